@@ -1,0 +1,1 @@
+redoguard_add_component(protocol DEPENDS redoguard_redo redoguard_runtime)

@@ -1,0 +1,62 @@
+#pragma once
+
+// The contract between the writer, which knows only pages, and the layers that know rows and SQL.
+
+#include <functional>
+
+#include "base/time.h"
+#include "redo/page.h"
+
+namespace redoguard {
+
+// The pages that one transaction sees. A method that returns nullptr has recorded the page as missing: the
+// execution is incomplete, all its writes and results will be discarded, and it runs again when the pages
+// have arrived. Callers should continue where they can, so that one execution finds all missing pages.
+class PageAccess {
+ public:
+  virtual ~PageAccess() = default;
+  // The exact content. The transaction depends on it. On a writer this needs exclusive ownership.
+  virtual const Page* read_page(PageId page_id) = 0;
+  // Any committed version, possibly outdated or from an earlier use of `page_id`; no dependency.
+  virtual const Page* read_hint(PageId page_id) = 0;
+  // Like read_page, and allows write_bytes. The returned page shows later writes; earlier pointers may not.
+  virtual const Page* open_page_for_write(PageId page_id) = 0;
+  // Like open_page_for_write with an all-zero body. Immediate for an unused page of the own home thread.
+  virtual const Page* format_page(PageId page_id) = 0;
+  // `offset` is relative to Page::body. `bytes` may overlap the page.
+  virtual void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) = 0;
+  virtual void append_annotation(ByteSpan bytes) = 0;
+  [[nodiscard]] virtual bool is_incomplete() const = 0;
+  // The thread from whose extents the transaction allocates.
+  [[nodiscard]] virtual ThreadIndex get_thread() const = 0;
+  [[nodiscard]] virtual ThreadIndex get_thread_count() const = 0;
+  [[nodiscard]] virtual uint64_t generate_random() = 0;
+};
+
+// Runs transaction programs on the writer's loop, on any instance and any number of times. Page pointers stay
+// valid until execute_program returns.
+class ProgramExecutor {
+ public:
+  virtual ~ProgramExecutor() = default;
+  // Appends the answer for the client to `output`. Returns false to roll back. Does not throw.
+  virtual bool execute_program(ByteSpan program, PageAccess& pages, Bytes& output) = 0;
+};
+
+enum class CommitOutcome : uint8_t {
+  kCommitted,    // `output` is valid; `scn` is 0 if the program wrote nothing.
+  kRolledBack,   // `output` is valid: the program asked for the rollback.
+  kUnavailable,  // Not committed: no standby, no space or overload (57P03).
+  kNotPrimary,   // Not committed (25006).
+  kTooLarge,     // Not committed: the record would exceed kMaxRecordSize (54000).
+  kUnknown,      // Possibly committed (08007).
+};
+
+struct CommitResult {
+  CommitOutcome outcome = CommitOutcome::kUnknown;
+  Scn scn;
+  Bytes output;  // For the other outcomes, the reason as text.
+};
+
+using CommitCallback = std::function<void(CommitResult)>;
+
+}  // namespace redoguard

@@ -1,0 +1,1 @@
+redoguard_add_component(runtime DEPENDS redoguard_base)
