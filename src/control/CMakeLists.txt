@@ -1,0 +1,1 @@
+redoguard_add_component(control DEPENDS redoguard_protocol)
