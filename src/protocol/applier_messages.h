@@ -63,4 +63,67 @@ struct GetApplierStatus {
   using Response = ApplierStatus;
 };
 
+// From a snapshot reader. The applier then sends CommitPointPublished on this connection, starting with its
+// newest commit point. Repeating the request changes `lists_pages` and renews nothing else.
+struct SubscribeCommitPoints {
+  static constexpr uint16_t kType = 204;
+  using Response = EmptyResponse;
+  FencingToken applier_token;
+  Epoch epoch;
+  bool lists_pages = false;
+};
+
+struct CommitPointPublished {
+  static constexpr uint16_t kType = 205;
+  FencingToken applier_token;
+  Epoch epoch;
+  Scn scn;
+  WallTime time{};
+  // `changes` holds a ChangedPage for every page change in (listed_after_scn, scn], each page's in SCN order.
+  // Without a list, listed_after_scn equals scn.
+  Scn listed_after_scn;
+  SharedBytes changes;
+};
+
+struct ChangedPage {
+  PageId page_id;
+  Scn scn;
+};
+
+// The pages exactly as of `scn`, once it is published. kSnapshotTooOld or kCorruption if any page fails.
+struct GetPagesAsOf {
+  static constexpr uint16_t kType = 206;
+  using Response = PageVersions;
+  FencingToken applier_token;
+  Epoch epoch;
+  Scn scn;
+  std::vector<PageId> page_ids;
+};
+
+// The most pages that one GetCurrentPages, GetPagesAsOf or GetPageDigests may name.
+inline constexpr size_t kMaxRequestPageCount = 65536;
+
+struct PageDigest {
+  Scn scn;                // Of the version; 0 if the page was never changed.
+  uint32_t checksum = 0;  // CRC32C of the body.
+  bool is_damaged = false;
+
+  friend bool operator==(const PageDigest&, const PageDigest&) = default;
+};
+
+struct PageDigests {
+  std::vector<PageDigest> digests;
+  PageId page_limit;  // No page at or above it was changed by this applier; see StorageStatus::page_limit.
+};
+
+// Digests of `page_count` pages from `first_page_id`, as of `scn`, once it is published. Fails with
+// kSnapshotTooOld if a version is no longer retained. Needs no token.
+struct GetPageDigests {
+  static constexpr uint16_t kType = 207;
+  using Response = PageDigests;
+  Scn scn;
+  PageId first_page_id;
+  uint32_t page_count = 0;
+};
+
 }  // namespace redoguard

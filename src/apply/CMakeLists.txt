@@ -1,0 +1,1 @@
+redoguard_add_component(apply DEPENDS redoguard_protocol)

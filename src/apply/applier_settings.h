@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace redoguard {
+
+// Sizes are totals over all workers or threads. Memory is used only while the instance has the role.
+struct ApplierSettings {
+  uint32_t worker_count = 4;
+  uint64_t cache_size = 2 * kGibibyte;
+  // Before-images for reads at older SCNs. A read that needs more fails with kSnapshotTooOld.
+  uint64_t version_history_size = 1 * kGibibyte;
+  // Frames that wait for the merge. Each thread may always hold one frame, whatever its size.
+  uint64_t frame_queue_size = 256 * kMebibyte;
+  uint64_t redo_read_size = 4 * kMebibyte;
+  // The merge hands the workers at most `max_batch_count` batches of about `batch_size` redo bytes.
+  uint64_t batch_size = 2 * kMebibyte;
+  uint32_t max_batch_count = 8;
+  // A worker serves page requests after at most this many page changes.
+  uint32_t slice_change_count = 256;
+  // The most pages in one storage request.
+  uint32_t io_page_count = 128;
+  // A checkpoint completes about every `checkpoint_redo_size` bytes of redo and at least every
+  // `checkpoint_interval`; without new records, after `idle_checkpoint_interval`.
+  uint64_t checkpoint_redo_size = 1 * kGibibyte;
+  Duration checkpoint_interval = 30s;
+  Duration idle_checkpoint_interval = 2s;
+  Duration tick_interval = 10ms;  // Progress reports, page writing and retries.
+  Duration tail_poll_interval = 50ms;
+  Duration storage_timeout = 30s;
+};
+
+}  // namespace redoguard

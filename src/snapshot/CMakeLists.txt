@@ -1,0 +1,1 @@
+redoguard_add_component(snapshot DEPENDS redoguard_protocol)
