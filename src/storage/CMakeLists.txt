@@ -1,0 +1,1 @@
+redoguard_add_component(storage DEPENDS redoguard_protocol)
