@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/types.h"
+
+namespace redoguard::sql {
+
+// Maps statement text and parameter types to immutable entries. It keeps two generations: when the young one
+// is full it replaces the old one, so entries in use survive. Not thread-safe.
+template <typename Entry>
+class BoundedCache {
+ public:
+  using EntryPointer = std::shared_ptr<const Entry>;
+
+  // The result is valid until the next call.
+  const EntryPointer* find_entry(std::string_view text, std::span<const TypeId> types) {
+    const KeyView key{text, {reinterpret_cast<const char*>(types.data()), types.size()}};
+    if (const auto found = young_.find(key); found != young_.end()) return &found->second;
+    const auto found = old_.find(key);
+    if (found == old_.end()) return nullptr;
+    EntryPointer entry = std::move(found->second);
+    old_.erase(found);
+    return &store_entry(text, types, std::move(entry));
+  }
+
+  const EntryPointer& store_entry(std::string_view text, std::span<const TypeId> types, EntryPointer entry) {
+    if (young_size_ > kGenerationSize) {
+      old_ = std::exchange(young_, {});
+      young_size_ = 0;
+    }
+    young_size_ += text.size() + kEntryOverhead;
+    Key key{std::string(text), {reinterpret_cast<const char*>(types.data()), types.size()}};
+    return young_.insert_or_assign(std::move(key), std::move(entry)).first->second;
+  }
+
+ private:
+  // In bytes of statement text. A plan is up to about 50 times larger than its text.
+  static constexpr size_t kGenerationSize = 256 * kKibibyte;
+  static constexpr size_t kEntryOverhead = 128;
+
+  using Key = std::pair<std::string, std::string>;
+  using KeyView = std::pair<std::string_view, std::string_view>;
+  struct KeyHash {
+    using is_transparent = void;
+    size_t operator()(KeyView key) const { return absl::Hash<KeyView>()(key); }
+  };
+  struct KeyEqual {
+    using is_transparent = void;
+    bool operator()(KeyView left, KeyView right) const { return left == right; }
+  };
+
+  absl::flat_hash_map<Key, EntryPointer, KeyHash, KeyEqual> young_;
+  absl::flat_hash_map<Key, EntryPointer, KeyHash, KeyEqual> old_;
+  size_t young_size_ = 0;
+};
+
+}  // namespace redoguard::sql

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+namespace redoguard::sql {
+
+namespace sqlstate {
+inline constexpr std::string_view kProtocolViolation = "08P01";
+inline constexpr std::string_view kFeatureNotSupported = "0A000";
+inline constexpr std::string_view kCardinalityViolation = "21000";
+inline constexpr std::string_view kStringDataRightTruncation = "22001";
+inline constexpr std::string_view kNumericValueOutOfRange = "22003";
+inline constexpr std::string_view kInvalidDatetimeFormat = "22007";
+inline constexpr std::string_view kDatetimeFieldOverflow = "22008";
+inline constexpr std::string_view kInvalidTimeZoneDisplacement = "22009";
+inline constexpr std::string_view kSubstringError = "22011";
+inline constexpr std::string_view kDivisionByZero = "22012";
+inline constexpr std::string_view kInvalidRowCountInLimit = "2201W";
+inline constexpr std::string_view kInvalidRowCountInOffset = "2201X";
+inline constexpr std::string_view kCharacterNotInRepertoire = "22021";
+inline constexpr std::string_view kInvalidParameterValue = "22023";
+inline constexpr std::string_view kInvalidEscapeSequence = "22025";
+inline constexpr std::string_view kInvalidTextRepresentation = "22P02";
+inline constexpr std::string_view kInvalidBinaryRepresentation = "22P03";
+inline constexpr std::string_view kBadCopyFileFormat = "22P04";
+inline constexpr std::string_view kNotNullViolation = "23502";
+inline constexpr std::string_view kUniqueViolation = "23505";
+inline constexpr std::string_view kCheckViolation = "23514";
+inline constexpr std::string_view kSyntaxError = "42601";
+inline constexpr std::string_view kDuplicateColumn = "42701";
+inline constexpr std::string_view kAmbiguousColumn = "42702";
+inline constexpr std::string_view kUndefinedColumn = "42703";
+inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kDuplicateObject = "42710";
+inline constexpr std::string_view kAmbiguousFunction = "42725";
+inline constexpr std::string_view kGroupingError = "42803";
+inline constexpr std::string_view kDatatypeMismatch = "42804";
+inline constexpr std::string_view kCannotCoerce = "42846";
+inline constexpr std::string_view kUndefinedFunction = "42883";
+inline constexpr std::string_view kUndefinedTable = "42P01";
+inline constexpr std::string_view kUndefinedParameter = "42P02";
+inline constexpr std::string_view kDuplicateTable = "42P07";
+inline constexpr std::string_view kAmbiguousParameter = "42P08";
+inline constexpr std::string_view kInvalidColumnReference = "42P10";
+inline constexpr std::string_view kInvalidTableDefinition = "42P16";
+inline constexpr std::string_view kIndeterminateDatatype = "42P18";
+inline constexpr std::string_view kProgramLimitExceeded = "54000";
+inline constexpr std::string_view kStatementTooComplex = "54001";
+inline constexpr std::string_view kTooManyColumns = "54011";
+inline constexpr std::string_view kDataCorrupted = "XX001";
+}  // namespace sqlstate
+
+// An error for the client; what() is the primary message. It may contain row data and must not be logged.
+class SqlError : public std::runtime_error {
+ public:
+  SqlError(std::string_view error_code, const std::string& message, std::string error_detail = {})
+      : std::runtime_error(message), code(error_code), detail(std::move(error_detail)) {}
+
+  std::string code;  // The SQLSTATE.
+  std::string detail;
+  std::string context;  // The "where" field, such as the line of COPY data.
+};
+
+template <typename... Arguments>
+[[noreturn]] void throw_error(std::string_view code, fmt::format_string<Arguments...> format,
+                              Arguments&&... arguments) {
+  throw SqlError(code, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+[[noreturn]] inline void throw_unsupported(std::string_view construct) {
+  throw_error(sqlstate::kFeatureNotSupported, "{} is not supported", construct);
+}
+
+}  // namespace redoguard::sql

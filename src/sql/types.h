@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace redoguard::sql {
+
+inline constexpr size_t kMaxValueSize = 16 * kMebibyte;
+
+// The numeric values are part of the transaction program format.
+enum class TypeId : uint8_t {
+  kUnspecified,  // A parameter whose type the planner infers.
+  kUnknown,      // A string literal, converted to the type that its context requires.
+  kBoolean,
+  kSmallint,
+  kInteger,
+  kBigint,
+  kNumeric,
+  kText,
+  kVarchar,
+  kChar,
+  kBytea,
+  kUuid,
+  kDate,
+  kTimestamp,
+  kTimestampTz,
+};
+
+struct Type {
+  TypeId id = TypeId::kUnspecified;
+  int32_t modifier = -1;  // PostgreSQL's typmod.
+
+  friend bool operator==(const Type&, const Type&) = default;
+};
+
+[[nodiscard]] uint32_t get_type_oid(TypeId type);
+// PostgreSQL's typlen.
+[[nodiscard]] int16_t get_type_length(TypeId type);
+// The name in error messages, such as "character varying".
+[[nodiscard]] std::string_view get_type_name(TypeId type);
+// OIDs 0 and 705 give kUnspecified. Throws 0A000 for a type outside the subset.
+[[nodiscard]] TypeId get_type_by_oid(uint32_t oid);
+// Looks up a name of pg_type, such as "int8".
+[[nodiscard]] std::optional<TypeId> find_type_by_internal_name(std::string_view name);
+
+[[nodiscard]] constexpr bool is_integer_type(TypeId type) {
+  return type >= TypeId::kSmallint && type <= TypeId::kBigint;
+}
+[[nodiscard]] constexpr bool is_number_type(TypeId type) {
+  return type >= TypeId::kSmallint && type <= TypeId::kNumeric;
+}
+[[nodiscard]] constexpr bool is_string_type(TypeId type) {
+  return type >= TypeId::kText && type <= TypeId::kChar;
+}
+[[nodiscard]] constexpr bool is_datetime_type(TypeId type) { return type >= TypeId::kDate; }
+// Whether a Value of this type holds an integer rather than bytes.
+[[nodiscard]] constexpr bool is_stored_as_integer(TypeId type) {
+  return type == TypeId::kBoolean || is_integer_type(type) || is_datetime_type(type);
+}
+
+// NULL, an integer or borrowed bytes; the type is known from the plan. A date is in days and a timestamp in
+// microseconds since 2000-01-01.
+class Value {
+ public:
+  Value() = default;  // NULL.
+  [[nodiscard]] static Value make_integer(int64_t integer) {
+    Value value;
+    value.integer_ = integer;
+    value.is_null_ = false;
+    return value;
+  }
+  [[nodiscard]] static Value make_boolean(bool boolean) { return make_integer(boolean ? 1 : 0); }
+  [[nodiscard]] static Value make_bytes(ByteSpan bytes) {
+    Value value;
+    value.data_ = bytes.data();
+    value.size_ = static_cast<uint32_t>(bytes.size());
+    value.is_null_ = false;
+    return value;
+  }
+
+  [[nodiscard]] bool is_null() const { return is_null_; }
+  [[nodiscard]] bool is_true() const { return !is_null_ && integer_ != 0; }
+  [[nodiscard]] bool is_false() const { return !is_null_ && integer_ == 0; }
+  [[nodiscard]] int64_t get_integer() const { return integer_; }
+  [[nodiscard]] ByteSpan get_bytes() const { return {data_, size_}; }
+
+ private:
+  union {
+    int64_t integer_ = 0;
+    const char* data_;
+  };
+  uint32_t size_ = 0;
+  bool is_null_ = true;
+};
+
+}  // namespace redoguard::sql
