@@ -26,6 +26,11 @@ class PageAccess {
   // `offset` is relative to Page::body. `bytes` may overlap the page.
   virtual void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) = 0;
   virtual void append_annotation(ByteSpan bytes) = 0;
+  // The caller will probably read these pages next. Never makes the execution incomplete.
+  virtual void prefetch_pages(std::span<const PageId> /*page_ids*/) {}
+  // Allows pages to be dropped from memory. After a call that returns true, only pointers obtained since the
+  // previous such call stay valid.
+  virtual bool release_pages() { return false; }
   [[nodiscard]] virtual bool is_incomplete() const = 0;
   // The thread from whose extents the transaction allocates.
   [[nodiscard]] virtual ThreadIndex get_thread() const = 0;

@@ -1,0 +1,1 @@
+redoguard_add_component(tree DEPENDS redoguard_protocol)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "tree/tree_store.h"
+
+namespace redoguard {
+
+// The keys with lower <= key < upper. The successor of a key is that key followed by a zero byte.
+struct KeyRange {
+  Bytes lower;
+  std::optional<Bytes> upper;
+};
+
+enum class ScanDirection : uint8_t { kForward, kReverse };
+
+// Iterates over a key range: `while (cursor.advance_row()) { ... }`. The tree may change between calls, and
+// the store may be attached to other pages; the cursor then continues after its current key. Rows of missing
+// leaves are skipped, and the scan may end early once the execution is incomplete.
+class TreeCursor {
+ public:
+  TreeCursor(TreeStore& store, const TreeId& tree, KeyRange range = {},
+             ScanDirection direction = ScanDirection::kForward);
+
+  // Moves to the first or next row. Returns false at the end.
+  [[nodiscard]] bool advance_row();
+  // Valid until the next advance_row.
+  [[nodiscard]] ByteSpan get_key() const { return key_; }
+  // Reads overflow pages on demand. Empty if one is missing or the row was erased. Valid as in TreeStore.
+  [[nodiscard]] std::optional<ByteSpan> read_value();
+
+ private:
+  [[nodiscard]] bool is_forward() const { return direction_ == ScanDirection::kForward; }
+  void seek_leaf();
+  void exclude_up_to(std::optional<ByteSpan> fence);
+  void prefetch_overflow_pages();
+
+  TreeStore& store_;
+  TreeId tree_;
+  KeyRange range_;  // Shrinks as the scan proceeds.
+  ScanDirection direction_;
+  Bytes key_;
+  bool has_row_ = false;
+  bool is_finished_ = false;
+  const Page* leaf_ = nullptr;
+  uint64_t store_version_ = 0;
+  // The slots of `leaf_` that are in the range and not yet returned.
+  size_t begin_index_ = 0;
+  size_t end_index_ = 0;
+  size_t row_index_ = 0;
+  size_t visited_leaf_count_ = 0;
+  size_t missing_leaf_count_ = 0;
+  size_t prefetched_leaf_count_ = 0;
+  size_t overflow_read_count_ = 0;
+  bool has_prefetched_overflow_ = false;
+};
+
+}  // namespace redoguard
