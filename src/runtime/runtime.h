@@ -14,7 +14,14 @@
 namespace redoguard {
 
 // The numeric values are part of the wire format.
-enum class Service : uint8_t { kStorage = 1, kAgent = 2, kWriter = 3, kReceiver = 4, kApplier = 5 };
+enum class Service : uint8_t {
+  kStorage = 1,
+  kAgent = 2,
+  kWriter = 3,
+  kReceiver = 4,
+  kApplier = 5,
+  kPageStorage = 6
+};
 
 struct Address {
   std::string site;

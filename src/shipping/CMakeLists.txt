@@ -1,0 +1,1 @@
+redoguard_add_component(shipping DEPENDS redoguard_protocol)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/identifiers.h"
+#include "shipping/settings.h"
+
+namespace redoguard {
+
+struct PeerLinkDelay {
+  InstanceId instance;
+  Duration delay;
+};
+
+// Decides whether an instance ships to one standby over its own link or through a peer.
+class RouteSelector {
+ public:
+  explicit RouteSelector(const ShippingSettings& settings) : settings_(settings) {}
+
+  // `own_delay` is empty while the own link is down; `peers` lists those whose links are up.
+  void update_route(TimePoint now, std::optional<Duration> own_delay, std::span<const PeerLinkDelay> peers);
+  // 0 for the own link.
+  [[nodiscard]] InstanceId get_assistant() const { return assistant_; }
+
+ private:
+  [[nodiscard]] bool is_late(std::optional<Duration> delay, Duration reference_delay) const {
+    return !delay || *delay > 2 * reference_delay + settings_.late_link_margin;
+  }
+
+  const ShippingSettings& settings_;
+  InstanceId assistant_;
+  TimePoint last_late_time_;
+};
+
+}  // namespace redoguard

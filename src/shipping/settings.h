@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace redoguard {
+
+struct ShippingSettings {
+  bool is_assistance_enabled = true;
+  // A link is late when its round trip exceeds twice the best peer's by this much.
+  Duration late_link_margin = 15ms;
+  // A late link is used again once it has been healthy for this long.
+  Duration link_recovery_time = 2s;
+  // Of the acknowledgements and ShipFrames messages that are sent when no redo flows.
+  Duration keepalive_interval = 20ms;
+  Duration idle_probe_interval = 50ms;    // For the standby instances that are not the receiver.
+  Duration link_timeout = 3s;             // A connection that stays silent for this long is opened again.
+  uint64_t window_size = 64 * kMebibyte;  // Unacknowledged bytes per thread and standby.
+  uint64_t recent_frames_size = 96 * kMebibyte;  // Per thread; older frames are read from storage.
+  uint64_t read_size = 4 * kMebibyte;
+};
+
+}  // namespace redoguard

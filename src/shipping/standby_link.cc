@@ -1,0 +1,74 @@
+#include "shipping/standby_link.h"
+
+namespace redoguard {
+
+StandbyLink::StandbyLink(EventLoop& loop, const SiteTopology& standby, const ShippingSettings& settings,
+                         std::function<void(const Acknowledgement&)> on_acknowledgement)
+    : loop_(loop),
+      settings_(settings),
+      on_acknowledgement_(std::move(on_acknowledgement)),
+      endpoints_(standby.instance_count),
+      last_call_time_(loop.get_time()) {
+  for (uint32_t index = 0; index < standby.instance_count; ++index) {
+    endpoints_[index].address = {standby.name, {index + 1}, Service::kReceiver};
+    connect_endpoint(endpoints_[index]);
+  }
+}
+
+void StandbyLink::connect_endpoint(Endpoint& endpoint) {
+  if (receiver_ == &endpoint) receiver_ = nullptr;
+  RpcClient& client = endpoint.client.emplace(loop_, endpoint.address);
+  client.handle_notification<LinkProbeReply>([this, &endpoint](LinkProbeReply) {
+    endpoint.last_message_time = loop_.get_time();
+    endpoint.round_trip = endpoint.last_message_time - endpoint.probe_time;
+    endpoint.is_probe_pending = false;
+  });
+  client.handle_notification<Acknowledgement>([this, &endpoint](const Acknowledgement& acknowledgement) {
+    endpoint.last_message_time = loop_.get_time();
+    receiver_ = &endpoint;
+    on_acknowledgement_(acknowledgement);
+  });
+  client.handle_close([this, &endpoint] {
+    if (receiver_ == &endpoint) receiver_ = nullptr;
+  });
+  endpoint.round_trip.reset();
+  endpoint.last_message_time = endpoint.probe_time = loop_.get_time();
+  endpoint.is_probe_pending = true;
+  client.send_notification(LinkProbe{});
+}
+
+void StandbyLink::probe_connections() {
+  const TimePoint now = loop_.get_time();
+  // Silence while this loop was stalled says nothing about the link.
+  const bool was_stalled = now - last_call_time_ > settings_.link_timeout / 4;
+  last_call_time_ = now;
+  for (Endpoint& endpoint : endpoints_) {
+    if (was_stalled) endpoint.last_message_time = now;
+    const bool is_probe_due =
+        &endpoint == receiver_ || now - endpoint.probe_time >= settings_.idle_probe_interval;
+    if (endpoint.client->has_connection() ? now - endpoint.last_message_time > settings_.link_timeout
+                                          : is_probe_due) {
+      connect_endpoint(endpoint);
+    } else if (is_probe_due && !endpoint.is_probe_pending) {
+      endpoint.probe_time = now;
+      endpoint.is_probe_pending = true;
+      endpoint.client->send_notification(LinkProbe{});
+    }
+  }
+}
+
+void StandbyLink::send_frames(const ShipFrames& message) {
+  // Each thread has a window, but repeated attempts could queue several windows on a stalled connection.
+  if (receiver_ != nullptr &&
+      receiver_->client->get_queued_size() <= settings_.window_size * kMaxThreadCount) {
+    receiver_->client->send_notification(message);
+  }
+}
+
+std::optional<Duration> StandbyLink::get_delay() const {
+  if (receiver_ == nullptr) return std::nullopt;
+  if (!receiver_->is_probe_pending) return receiver_->round_trip;
+  return std::max(receiver_->round_trip.value_or(0s), loop_.get_time() - receiver_->probe_time);
+}
+
+}  // namespace redoguard

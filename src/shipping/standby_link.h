@@ -1,0 +1,42 @@
+#pragma once
+
+#include "shipping/messages.h"
+#include "shipping/settings.h"
+
+namespace redoguard {
+
+// One primary instance's connections to one standby site. It stays connected to every instance there, so a
+// new receiver announces itself with its first acknowledgement and nobody has to search for it.
+class StandbyLink {
+ public:
+  StandbyLink(EventLoop& loop, const SiteTopology& standby, const ShippingSettings& settings,
+              std::function<void(const Acknowledgement&)> on_acknowledgement);
+
+  // Probes the connections and replaces silent ones. Call it every few milliseconds.
+  void probe_connections();
+  // Drops the message if no receiver is connected.
+  void send_frames(const ShipFrames& message);
+  // The round trip to the receiver, or the age of an unanswered probe if that is longer.
+  [[nodiscard]] std::optional<Duration> get_delay() const;
+
+ private:
+  struct Endpoint {
+    Address address;
+    std::optional<RpcClient> client;
+    TimePoint last_message_time;
+    TimePoint probe_time;
+    bool is_probe_pending = false;
+    std::optional<Duration> round_trip;
+  };
+
+  void connect_endpoint(Endpoint& endpoint);
+
+  EventLoop& loop_;
+  const ShippingSettings& settings_;
+  std::function<void(const Acknowledgement&)> on_acknowledgement_;
+  std::vector<Endpoint> endpoints_;
+  Endpoint* receiver_ = nullptr;
+  TimePoint last_call_time_;
+};
+
+}  // namespace redoguard
