@@ -1,8 +1,8 @@
 #pragma once
 
 // Messages of Service::kApplier. `applier_token` is SiteView::applier.token as the sender knows it. An
-// instance that is not that applier, or not in `epoch`, ignores notifications and answers requests with
-// kUnavailable.
+// instance that is not that applier, not in `epoch` or closed, ignores notifications and answers requests
+// with kUnavailable.
 
 #include "protocol/cluster.h"
 #include "runtime/rpc.h"
@@ -64,7 +64,8 @@ struct GetApplierStatus {
 };
 
 // From a snapshot reader. The applier then sends CommitPointPublished on this connection, starting with its
-// newest commit point. Repeating the request changes `lists_pages` and renews nothing else.
+// newest commit point: with `lists_pages` every commit point, otherwise about one every 10 ms. Repeating the
+// request changes `lists_pages`. The applier closes the connection when the role or the epoch changes.
 struct SubscribeCommitPoints {
   static constexpr uint16_t kType = 204;
   using Response = EmptyResponse;
@@ -90,14 +91,33 @@ struct ChangedPage {
   Scn scn;
 };
 
-// The pages exactly as of `scn`, once it is published. kSnapshotTooOld or kCorruption if any page fails.
+struct PageAsOf {
+  PageId page_id;
+  Scn scn;
+
+  friend auto operator<=>(const PageAsOf&, const PageAsOf&) = default;
+};
+
+struct VersionDescription {
+  ScnVector dependencies;  // As in PageVersions.
+  // The change that replaced the version; 0 if there is none up to the commit point that was published when
+  // the request arrived.
+  Scn next_change_scn;
+  std::optional<Error> error;  // kSnapshotTooOld or kCorruption; the page is then all zero.
+};
+
+struct DescribedVersions {
+  std::vector<VersionDescription> descriptions;
+  SharedBytes pages;
+};
+
+// Each page exactly as of its SCN, once all these SCNs are published.
 struct GetPagesAsOf {
   static constexpr uint16_t kType = 206;
-  using Response = PageVersions;
+  using Response = DescribedVersions;
   FencingToken applier_token;
   Epoch epoch;
-  Scn scn;
-  std::vector<PageId> page_ids;
+  std::vector<PageAsOf> pages;
 };
 
 // The most pages that one GetCurrentPages, GetPagesAsOf or GetPageDigests may name.
@@ -107,6 +127,9 @@ struct PageDigest {
   Scn scn;                // Of the version; 0 if the page was never changed.
   uint32_t checksum = 0;  // CRC32C of the body.
   bool is_damaged = false;
+  // The page was formatted after the requested SCN and its earlier content is gone; there is nothing to
+  // compare.
+  bool is_replaced = false;
 
   friend bool operator==(const PageDigest&, const PageDigest&) = default;
 };

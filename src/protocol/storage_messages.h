@@ -171,6 +171,9 @@ struct WriteCheckpoint {
   using Response = EmptyResponse;
   FencingToken token;
   Checkpoint checkpoint;
+  // If not 0: kConflict while the role is kClosed or the site has another epoch. Otherwise a late request
+  // could raise page_scn_limit after a role change has compared it with a cut.
+  Epoch epoch;
 };
 
 // For init, seed and rewind, while the role is kEmpty and the record has `record_revision`: discards all
