@@ -1,0 +1,1 @@
+redoguard_add_component(instance DEPENDS redoguard_apply redoguard_control redoguard_snapshot redoguard_writer)

@@ -1,0 +1,1 @@
+redoguard_add_component(writer DEPENDS redoguard_shipping)

@@ -1,0 +1,297 @@
+#include "writer/commit_scheduler.h"
+
+#include "base/mutation.h"
+
+namespace redoguard {
+namespace {
+
+// Between batches the loop serves page requests, storage responses and acknowledgements.
+constexpr size_t kBatchTransactionCount = 32;
+// After this many runs a transaction keeps the pages of earlier runs too, so that its page set converges.
+constexpr uint32_t kAccumulatingRunCount = 3;
+// A result that a departed instance sent before it left can arrive after the membership change.
+constexpr Duration kDepartedExecutorTimeout = 50ms;
+
+Duration get_size_allowance(uint64_t size) { return std::chrono::milliseconds(size / (16 * kKibibyte)); }
+
+}  // namespace
+
+CommitScheduler::CommitScheduler(EventLoop& loop, const WriterSettings& settings, ThreadIndex thread_count,
+                                 ProgramExecutor& executor, PeerGroup& peers, ScnClock& clock,
+                                 WriterStatus& statistics)
+    : loop_(loop),
+      settings_(settings),
+      executor_(executor),
+      peers_(peers),
+      clock_(clock),
+      statistics_(statistics),
+      execution_(loop, get_own_thread(peers.get_instance()), thread_count),
+      contention_(settings, peers),
+      // Random, so that a result for an earlier incarnation matches no program of this one.
+      last_forward_id_(loop.generate_random() / 2) {}
+
+Transaction& CommitScheduler::add_transaction(SharedBytes program, CommitCallback callback,
+                                              InstanceId origin) {
+  Transaction& transaction = transactions_.emplace_back();
+  transaction.position = std::prev(transactions_.end());
+  transaction.deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(program.size());
+  transaction.may_forward = program.size() <= settings_.max_forwarded_size;
+  transaction.program = std::move(program);
+  transaction.callback = std::move(callback);
+  transaction.origin = origin;
+  ready_queue_.push_back(&transaction);
+  return transaction;
+}
+
+void CommitScheduler::submit_program(SharedBytes program, CommitCallback callback) {
+  add_transaction(std::move(program), std::move(callback), peers_.get_instance());
+}
+
+void CommitScheduler::process_message(ForwardProgram message) {
+  Transaction& transaction = add_transaction(std::move(message.program), {}, message.origin);
+  transaction.forward_id = message.forward_id;
+  transaction.may_forward = false;
+  if (message.executor_incarnation != peers_.get_incarnation(peers_.get_instance())) {
+    abandon_transaction(transaction, std::nullopt);
+  }
+}
+
+void CommitScheduler::process_message(ForwardedResult message) {
+  auto node = forwarded_.extract(message.forward_id);
+  if (node.empty()) return;
+  ForwardedProgram& forwarded = node.mapped();
+  if (message.result) {
+    const CommitOutcome outcome = message.result->outcome;
+    if (outcome != CommitOutcome::kCommitted && outcome != CommitOutcome::kRolledBack) {
+      return forwarded.callback(std::move(*message.result));
+    }
+    // The executor has waited for protection; only the leases of this instance remain to be checked.
+    checked_revealable_.reset();
+    return replies_.add_reply({}, forwarded.deadline,
+                              {{std::move(forwarded.callback)}, std::move(*message.result)});
+  }
+  add_transaction(std::move(forwarded.program), std::move(forwarded.callback), peers_.get_instance())
+      .may_forward = false;
+}
+
+void CommitScheduler::process_message(const AnnounceContention& message) {
+  contention_.mark_contended(message.page_id, loop_.get_time());
+}
+
+void CommitScheduler::change_membership() {
+  ready_queue_.clear();
+  for (Transaction& transaction : transactions_) {
+    transaction.needed_pages.clear();
+    transaction.pinned_count = 0;
+    ready_queue_.push_back(&transaction);
+  }
+  for (auto& [forward_id, forwarded] : forwarded_) {
+    if (peers_.get_incarnation(forwarded.executor.instance) != forwarded.executor.token) {
+      forwarded.deadline = std::min(forwarded.deadline, loop_.get_time() + kDepartedExecutorTimeout);
+    }
+  }
+}
+
+void CommitScheduler::pin_for_waiters(CachedPage& page) {
+  for (Transaction* transaction : page.waiters) {
+    ++page.pin_count;
+    ++transaction->pinned_count;
+    // Ahead of new transactions, because its pins can hold up other instances.
+    ready_queue_.push_front(transaction);
+  }
+  page.waiters.clear();
+}
+
+bool CommitScheduler::pin_needed_pages(Transaction& transaction, PageOwnership& ownership) {
+  for (; transaction.pinned_count < transaction.needed_pages.size(); ++transaction.pinned_count) {
+    CachedPage& page = ownership.request_page(transaction.needed_pages[transaction.pinned_count]);
+    if (!page.is_readable() || page.successor != InstanceId{}) {
+      page.waiters.push_back(&transaction);
+      return false;
+    }
+    ++page.pin_count;
+  }
+  return true;
+}
+
+void CommitScheduler::unpin_pages(Transaction& transaction, PageOwnership& ownership) {
+  for (; transaction.pinned_count > 0; --transaction.pinned_count) {
+    ownership.unpin_page(*ownership.find_page(transaction.needed_pages[transaction.pinned_count - 1]));
+  }
+}
+
+bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
+  batch_time_ = loop_.get_time();
+  for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
+    Transaction& transaction = *ready_queue_.front();
+    ready_queue_.pop_front();
+    if (!transaction.is_abandoned) {
+      if (!pin_needed_pages(transaction, ownership)) continue;
+      run_transaction(transaction, ownership, thread);
+    }
+    unpin_pages(transaction, ownership);
+    if (transaction.is_abandoned) {
+      transactions_.erase(transaction.position);
+    } else {
+      request_needed_pages(transaction, ownership);
+    }
+  }
+  return !ready_queue_.empty();
+}
+
+void CommitScheduler::run_transaction(Transaction& transaction, PageOwnership& ownership,
+                                      ThreadWriter& thread) {
+  ++transaction.run_count;
+  output_.clear();
+  execution_.start_run(ownership);
+  const bool should_commit = executor_.execute_program(transaction.program.get_span(), execution_, output_);
+  if (execution_.is_incomplete()) {
+    execution_.roll_back_changes();
+    transaction.is_abandoned = forward_if_contended(transaction);
+    return;
+  }
+  finish_run(transaction, should_commit, thread);
+  transaction.is_abandoned = true;
+  for (CachedPage* page : execution_.get_used_pages())
+    contention_.record_use(*page, transaction.origin, batch_time_);
+}
+
+void CommitScheduler::finish_run(Transaction& transaction, bool should_commit, ThreadWriter& thread) {
+  CommitResult result{
+      should_commit ? CommitOutcome::kCommitted : CommitOutcome::kRolledBack, {}, std::move(output_)};
+  const uint64_t record_size = should_commit && execution_.has_changes() ? execution_.prepare_record() : 0;
+  if (record_size > kMaxRecordSize) {
+    result = {
+        CommitOutcome::kTooLarge,
+        {},
+        fmt::format("the transaction needs {} bytes of redo; the limit is {}", record_size, kMaxRecordSize)};
+  }
+  if (record_size > 0 && record_size <= kMaxRecordSize) {
+    result.scn = clock_.issue_scn(execution_.get_thread());
+    execution_.commit_changes(result.scn, thread.reserve_record(record_size));
+    ++statistics_.commit_count;
+    statistics_.redo_size += record_size;
+  } else {
+    execution_.roll_back_changes();
+    checked_revealable_.reset();
+  }
+
+  ScnVector dependencies = execution_.get_dependencies();
+  if (result.scn == Scn{} ? is_mutation_enabled(Mutation::kRevealWithoutProtection)
+                          : is_mutation_enabled(Mutation::kAcknowledgeOwnStreamOnly)) {
+    dependencies = {};
+    dependencies[execution_.get_thread()] = result.scn;
+  }
+  const TimePoint deadline = batch_time_ + settings_.commit_timeout + get_size_allowance(record_size);
+  replies_.add_reply(
+      dependencies, deadline,
+      {{std::move(transaction.callback), transaction.origin, transaction.forward_id}, std::move(result)});
+}
+
+bool CommitScheduler::forward_if_contended(Transaction& transaction) {
+  const InstanceId target = peers_.get_forwarding_target();
+  if (!transaction.may_forward || target == peers_.get_instance()) return false;
+  const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
+  if (std::ranges::none_of(execution_.get_missing_pages(), is_contended) &&
+      std::ranges::none_of(execution_.get_used_pages(), is_contended, &CachedPage::page_id)) {
+    return false;
+  }
+  const Assignment executor{target, peers_.get_incarnation(target)};
+  peers_.find_client(target)->send_notification(
+      ForwardProgram{transaction.origin, executor.token, ++last_forward_id_, transaction.program});
+  // The executor answers after at most one timeout for pages and one for protection.
+  forwarded_.emplace(last_forward_id_, ForwardedProgram{executor, std::move(transaction.program),
+                                                        std::move(transaction.callback),
+                                                        transaction.deadline + 2 * settings_.commit_timeout});
+  ++statistics_.forwarded_count;
+  return true;
+}
+
+void CommitScheduler::request_needed_pages(Transaction& transaction, PageOwnership& ownership) {
+  auto& needed = transaction.needed_pages;
+  if (transaction.run_count < kAccumulatingRunCount) needed.clear();
+  for (const CachedPage* page : execution_.get_used_pages()) {
+    // A page without content was claimed for a format, and can be claimed again.
+    if (page->content || page->state != CachedPage::State::kOwned) needed.push_back(page->page_id);
+  }
+  for (const PageId page_id : execution_.get_missing_pages()) {
+    needed.push_back(page_id);
+    ownership.request_page(page_id);
+  }
+  std::ranges::sort(needed);
+  needed.erase(std::unique(needed.begin(), needed.end()), needed.end());
+  if (pin_needed_pages(transaction, ownership)) ready_queue_.push_front(&transaction);
+}
+
+void CommitScheduler::release_replies(const ScnVector& revealable) {
+  if (checked_revealable_ == revealable) return;
+  checked_revealable_ = revealable;
+  replies_.release_covered(revealable,
+                           [this](Reply& reply) { send_result(reply.recipient, std::move(reply.result)); });
+}
+
+void CommitScheduler::send_result(Recipient& recipient, std::optional<CommitResult> result) {
+  if (recipient.forward_id == 0) return recipient.callback(std::move(*result));
+  if (RpcClient* origin = peers_.find_client(recipient.origin)) {
+    origin->send_notification(ForwardedResult{recipient.forward_id, std::move(result)});
+  }
+}
+
+void CommitScheduler::abandon_transaction(Transaction& transaction, std::optional<CommitResult> result) {
+  if (std::exchange(transaction.is_abandoned, true)) return;
+  has_abandoned_transactions_ = true;
+  if (result) ++statistics_.refused_count;
+  transaction.program = {};
+  Recipient recipient{std::move(transaction.callback), transaction.origin, transaction.forward_id};
+  send_result(recipient, std::move(result));
+}
+
+void CommitScheduler::return_forwarded_programs() {
+  for (Transaction& transaction : transactions_) {
+    if (transaction.forward_id != 0) abandon_transaction(transaction, std::nullopt);
+  }
+}
+
+void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarded, CommitOutcome refusal,
+                                          const std::string& reason) {
+  const TimePoint now = loop_.get_time();
+  contention_.expire_pages(now);
+  for (Transaction& transaction : transactions_) {
+    if (transaction.deadline <= time) abandon_transaction(transaction, CommitResult{refusal, {}, reason});
+  }
+  replies_.release_expired(time, [&](Reply& reply) {
+    const bool has_record = reply.result.scn != Scn{};
+    ++(has_record ? statistics_.unknown_outcome_count : statistics_.refused_count);
+    send_result(reply.recipient, CommitResult{has_record ? CommitOutcome::kUnknown : refusal, {}, reason});
+  });
+  absl::erase_if(forwarded_, [&](auto& entry) {
+    ForwardedProgram& forwarded = entry.second;
+    if (forwarded.deadline > (includes_forwarded ? time : now)) return false;
+    ++statistics_.unknown_outcome_count;
+    forwarded.callback(
+        {CommitOutcome::kUnknown,
+         {},
+         fmt::format("instance {} ran the transaction and did not answer", forwarded.executor.instance)});
+    return true;
+  });
+}
+
+void CommitScheduler::drop_abandoned_transactions(PageOwnership& ownership) {
+  if (!std::exchange(has_abandoned_transactions_, false)) return;
+  const auto is_abandoned = [](const Transaction* transaction) { return transaction->is_abandoned; };
+  std::erase_if(ready_queue_, is_abandoned);
+  std::list<Transaction> abandoned;
+  for (auto next = transactions_.begin(); next != transactions_.end();) {
+    const auto transaction = next++;
+    if (!transaction->is_abandoned) continue;
+    abandoned.splice(abandoned.end(), transactions_, transaction);
+    if (transaction->pinned_count == transaction->needed_pages.size()) continue;
+    if (CachedPage* page = ownership.find_page(transaction->needed_pages[transaction->pinned_count])) {
+      page->waiters.erase(std::remove(page->waiters.begin(), page->waiters.end(), &*transaction),
+                          page->waiters.end());
+    }
+  }
+  for (Transaction& transaction : abandoned) unpin_pages(transaction, ownership);
+}
+
+}  // namespace redoguard

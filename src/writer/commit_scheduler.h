@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "protocol/status_messages.h"
+#include "writer/contention_tracker.h"
+#include "writer/execution.h"
+#include "writer/reply_queue.h"
+#include "writer/thread_writer.h"
+#include "writer/transaction.h"
+
+namespace redoguard {
+
+// Takes each program from submission to its answer: run it, acquire missing pages or forward it, write its
+// record, and hold the answer until it may be revealed.
+//
+// A waiting transaction pins its pages in ascending order and never one above the page that it waits for, so
+// transactions on different instances cannot deadlock.
+class CommitScheduler {
+ public:
+  CommitScheduler(EventLoop& loop, const WriterSettings& settings, ThreadIndex thread_count,
+                  ProgramExecutor& executor, PeerGroup& peers, ScnClock& clock, WriterStatus& statistics);
+
+  void submit_program(SharedBytes program, CommitCallback callback);
+  void process_message(ForwardProgram message);
+  void process_message(ForwardedResult message);
+  void process_message(const AnnounceContention& message);
+
+  // Forgets all pins and waits, because the ownership of every page starts anew.
+  void change_membership();
+  void pin_for_waiters(CachedPage& page);
+  // Runs a bounded number of transactions. Returns true if more are ready.
+  bool run_transactions(PageOwnership& ownership, ThreadWriter& thread);
+  void release_replies(const ScnVector& revealable);
+
+  // Gives the programs that other instances forwarded, and that have not run, back to them.
+  void return_forwarded_programs();
+  // Ends the transactions whose deadline is at or before `time`: those that wrote no redo with `refusal`, the
+  // others with kUnknown. Those that another instance runs keep waiting unless `includes_forwarded`.
+  void expire_transactions(TimePoint time, bool includes_forwarded, CommitOutcome refusal,
+                           const std::string& reason);
+  // Releases the pins of transactions that ended while they waited.
+  void drop_abandoned_transactions(PageOwnership& ownership);
+
+  [[nodiscard]] bool has_unanswered_commits() const { return !replies_.is_empty() || !forwarded_.empty(); }
+  [[nodiscard]] bool has_waiting_transactions() const { return !transactions_.empty(); }
+
+ private:
+  struct Recipient {
+    CommitCallback callback;
+    InstanceId origin;
+    uint64_t forward_id = 0;
+  };
+  struct Reply {
+    Recipient recipient;
+    CommitResult result;
+  };
+  struct ForwardedProgram {
+    Assignment executor;
+    SharedBytes program;
+    CommitCallback callback;
+    TimePoint deadline;
+  };
+
+  Transaction& add_transaction(SharedBytes program, CommitCallback callback, InstanceId origin);
+  bool pin_needed_pages(Transaction& transaction, PageOwnership& ownership);
+  static void unpin_pages(Transaction& transaction, PageOwnership& ownership);
+  void run_transaction(Transaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
+  void finish_run(Transaction& transaction, bool should_commit, ThreadWriter& thread);
+  bool forward_if_contended(Transaction& transaction);
+  void request_needed_pages(Transaction& transaction, PageOwnership& ownership);
+  void send_result(Recipient& recipient, std::optional<CommitResult> result);
+  void abandon_transaction(Transaction& transaction, std::optional<CommitResult> result);
+
+  EventLoop& loop_;
+  const WriterSettings& settings_;
+  ProgramExecutor& executor_;
+  PeerGroup& peers_;
+  ScnClock& clock_;
+  WriterStatus& statistics_;
+  Execution execution_;
+  ContentionTracker contention_;
+  TimePoint batch_time_;
+  Bytes output_;
+  std::list<Transaction> transactions_;
+  std::deque<Transaction*> ready_queue_;
+  bool has_abandoned_transactions_ = false;
+  absl::btree_map<uint64_t, ForwardedProgram> forwarded_;
+  uint64_t last_forward_id_;
+  ReplyQueue<Reply> replies_;
+  std::optional<ScnVector> checked_revealable_;  // No queued reply is covered by it.
+};
+
+}  // namespace redoguard

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "writer/cached_page.h"
+#include "writer/peer_group.h"
+
+namespace redoguard {
+
+// Finds the pages that clients of several instances use in turn so often that moving them would be the
+// bottleneck. It counts the instance where a transaction arrived, not where it ran, so forwarding does not
+// hide contention, and a page that only one instance's clients use is never contended.
+class ContentionTracker {
+ public:
+  ContentionTracker(const WriterSettings& settings, PeerGroup& peers) : settings_(settings), peers_(peers) {}
+
+  void record_use(CachedPage& page, InstanceId origin, TimePoint now) {
+    if (std::exchange(page.last_origin, origin) == origin) return;
+    // A leaky bucket: each alternation adds one interval, and time drains it.
+    const Duration interval = settings_.contention_interval;
+    page.contention_horizon =
+        std::clamp(page.contention_horizon + interval, now + interval, now + kCapacity * interval);
+    if (page.contention_horizon - now < kThreshold * interval || now < page.next_announcement_time) return;
+    page.next_announcement_time = now + settings_.contention_lifetime / 3;
+    mark_contended(page.page_id, now);
+    peers_.broadcast_message(AnnounceContention{{}, page.page_id});
+  }
+
+  void mark_contended(PageId page_id, TimePoint now) {
+    deadlines_[page_id] = now + settings_.contention_lifetime;
+  }
+  [[nodiscard]] bool is_contended(PageId page_id) const { return deadlines_.contains(page_id); }
+  void expire_pages(TimePoint now) {
+    absl::erase_if(deadlines_, [now](const auto& entry) { return entry.second < now; });
+  }
+
+ private:
+  static constexpr int kThreshold = 6;
+  static constexpr int kCapacity = 24;
+
+  const WriterSettings& settings_;
+  PeerGroup& peers_;
+  absl::flat_hash_map<PageId, TimePoint> deadlines_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,205 @@
+#include "writer/page_ownership.h"
+
+#include "base/check.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxLoadPageCount = 256;
+constexpr Duration kLoadTimeout = 60s;
+constexpr Duration kLoadRetryDelay = 10ms;
+constexpr size_t kEvictionStepCount = 1024;
+
+using State = CachedPage::State;
+
+}  // namespace
+
+PageOwnership::PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
+                             const WriterSettings& settings, PeerGroup& peers,
+                             std::function<void(CachedPage&)> on_arrival)
+    : loop_(loop),
+      settings_(settings),
+      peers_(peers),
+      on_arrival_(std::move(on_arrival)),
+      applier_(loop, {site, view.applier.instance, Service::kApplier}),
+      applier_token_(view.applier.token),
+      epoch_(view.record.configuration.epoch),
+      retry_timer_(loop.create_timer([this] {
+        // One request each, so that a damaged page fails only the transactions that need it.
+        for (const PageId page_id : std::exchange(failed_loads_, {})) load_pages({page_id});
+      })) {
+  // Growing a large table would stall commits for milliseconds.
+  pages_.reserve(2 * settings.cache_size / kPageSize);
+  directory_.reserve(2 * settings.cache_size / kPageSize);
+}
+
+template <typename T>
+void PageOwnership::deliver_message(InstanceId instance, T message) {
+  if (instance != peers_.get_instance()) return peers_.send_message(instance, std::move(message));
+  message.header.sender = instance;
+  process_message(message);
+}
+
+CachedPage& PageOwnership::get_or_create_page(PageId page_id) {
+  std::unique_ptr<CachedPage>& page = pages_[page_id];
+  if (!page) {
+    page = std::make_unique<CachedPage>();
+    page->page_id = page_id;
+    eviction_queue_.push_back(page.get());
+  }
+  return *page;
+}
+
+CachedPage& PageOwnership::request_page(PageId page_id) {
+  CachedPage& page = get_or_create_page(page_id);
+  if (page.state == State::kNotOwned) {
+    page.state = State::kRequested;
+    page.tenure_number = ++last_tenure_number_;
+    deliver_message(peers_.get_page_home(page_id), RequestPage{{}, page_id, page.tenure_number});
+  } else if (page.is_held() && !page.content) {
+    start_load(page);
+  }
+  return page;
+}
+
+CachedPage* PageOwnership::claim_page(PageId page_id) {
+  if (CachedPage* page = find_page(page_id); page != nullptr && page->state != State::kNotOwned) {
+    return page->is_held() ? page : nullptr;
+  }
+  const Tenure tenure{peers_.get_instance(), ++last_tenure_number_};
+  if (peers_.get_page_home(page_id) != tenure.instance || !directory_.emplace(page_id, tenure).second)
+    return nullptr;
+  CachedPage& page = get_or_create_page(page_id);
+  page.state = State::kOwned;
+  page.tenure_number = tenure.number;
+  page.content.reset();
+  page.dependencies = {};
+  return &page;
+}
+
+void PageOwnership::unpin_page(CachedPage& page) {
+  --page.pin_count;
+  transfer_if_possible(page);
+}
+
+void PageOwnership::process_message(const RequestPage& message) {
+  const Tenure previous =
+      std::exchange(directory_[message.page_id], {message.header.sender, message.tenure_number});
+  if (previous == Tenure{}) return deliver_message(message.header.sender, GrantPage{{}, message.page_id});
+  deliver_message(previous.instance,
+                  TransferPage{{}, message.page_id, previous.number, message.header.sender});
+}
+
+void PageOwnership::process_message(const TransferPage& message) {
+  CachedPage* page = find_page(message.page_id);
+  if (page == nullptr || page->state == State::kNotOwned || page->tenure_number != message.tenure_number) {
+    // That tenure ended with an eviction, and its ReleasePage crossed this message.
+    return deliver_message(message.successor, GrantPage{{}, message.page_id});
+  }
+  page->successor = message.successor;
+  transfer_if_possible(*page);
+}
+
+void PageOwnership::process_message(const GrantPage& message) {
+  CachedPage* page = find_page(message.page_id);
+  REDOGUARD_CHECK(page != nullptr && page->state == State::kRequested, "page_id={}", message.page_id);
+  page->last_origin = message.last_origin;
+  page->contention_horizon = loop_.get_time() + message.contention;
+  if (message.page.size() != kPageSize) return start_load(*page);
+  ++transfer_count_;
+  install_content(*page, message.page.data(), message.dependencies);
+}
+
+void PageOwnership::process_message(const ReleasePage& message) {
+  const auto entry = directory_.find(message.page_id);
+  if (entry != directory_.end() && entry->second == Tenure{message.header.sender, message.tenure_number}) {
+    directory_.erase(entry);
+  }
+}
+
+void PageOwnership::start_load(CachedPage& page) {
+  page.state = State::kLoading;
+  unsent_loads_.push_back(page.page_id);
+}
+
+void PageOwnership::send_page_loads() {
+  for (size_t start = 0; start < unsent_loads_.size(); start += kMaxLoadPageCount) {
+    const size_t end = std::min(start + kMaxLoadPageCount, unsent_loads_.size());
+    load_pages({unsent_loads_.begin() + start, unsent_loads_.begin() + end});
+  }
+  unsent_loads_.clear();
+}
+
+void PageOwnership::load_pages(std::vector<PageId> page_ids) {
+  const GetCurrentPages request{applier_token_, epoch_, membership_scn_, page_ids};
+  applier_.send_request(
+      request, kLoadTimeout, [this, page_ids = std::move(page_ids)](Result<PageVersions> versions) {
+        if (!versions) {
+          failed_loads_.insert(failed_loads_.end(), page_ids.begin(), page_ids.end());
+          if (!retry_timer_->is_scheduled()) retry_timer_->start_after(kLoadRetryDelay);
+          return;
+        }
+        REDOGUARD_CHECK(versions->dependencies.size() == page_ids.size() &&
+                        versions->pages.size() == page_ids.size() * kPageSize);
+        for (size_t index = 0; index < page_ids.size(); ++index) {
+          install_content(*find_page(page_ids[index]), versions->pages.data() + index * kPageSize,
+                          versions->dependencies[index]);
+        }
+      });
+}
+
+void PageOwnership::install_content(CachedPage& page, const char* content, const ScnVector& dependencies) {
+  // A new buffer, because the network may still be reading the old one.
+  page.content = allocate_page();
+  std::memcpy(static_cast<void*>(page.content.get()), content, kPageSize);
+  page.dependencies = dependencies;
+  page.state = State::kOwned;
+  on_arrival_(page);
+  transfer_if_possible(page);
+}
+
+void PageOwnership::transfer_if_possible(CachedPage& page) {
+  if (page.successor == InstanceId{} || page.state != State::kOwned || page.pin_count > 0) return;
+  if (page.dependencies[get_own_thread(peers_.get_instance())] > durable_scn_) {
+    if (!std::exchange(page.is_awaiting_flush, true)) pages_awaiting_flush_.push_back(&page);
+    return;
+  }
+  GrantPage grant{
+      {}, page.page_id, page.dependencies, page.last_origin, page.contention_horizon - loop_.get_time()};
+  if (page.content) grant.page = {page.content, get_object_bytes(*page.content)};
+  if (!page.is_hint) page.content.reset();
+  page.state = State::kNotOwned;
+  deliver_message(std::exchange(page.successor, {}), std::move(grant));
+  if (!page.waiters.empty()) request_page(page.page_id);
+}
+
+void PageOwnership::advance_durable_scn(Scn scn) {
+  durable_scn_ = scn;
+  for (CachedPage* page : std::exchange(pages_awaiting_flush_, {})) {
+    page->is_awaiting_flush = false;
+    transfer_if_possible(*page);
+  }
+}
+
+void PageOwnership::evict_pages(Scn published_scn) {
+  const size_t capacity = settings_.cache_size / kPageSize;
+  for (size_t skip_count = 0; pages_.size() > capacity && skip_count < kEvictionStepCount;) {
+    CachedPage* page = eviction_queue_.front();
+    eviction_queue_.pop_front();
+    const bool is_idle = page->state == State::kNotOwned ||
+                         (page->state == State::kOwned && page->successor == InstanceId{} &&
+                          page->pin_count == 0 && page->dependencies.get_maximum() <= published_scn);
+    if (std::exchange(page->is_referenced, false) || !is_idle || !page->waiters.empty()) {
+      eviction_queue_.push_back(page);
+      ++skip_count;
+      continue;
+    }
+    const PageId page_id = page->page_id;
+    if (page->state == State::kOwned) {
+      deliver_message(peers_.get_page_home(page_id), ReleasePage{{}, page_id, page->tenure_number});
+    }
+    pages_.erase(page_id);
+  }
+}
+
+}  // namespace redoguard

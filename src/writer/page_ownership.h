@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "protocol/applier_messages.h"
+#include "writer/cached_page.h"
+#include "writer/peer_group.h"
+
+namespace redoguard {
+
+// One writer's pages and its part of the ownership directory, for one membership.
+//
+// The home of a page remembers only its last requester and tells that one who comes next, so the requesters
+// form a queue and a transfer takes three messages. A page leaves only after its redo is durable, and is
+// evicted only after the applier has published it; so the applier has the newest version of every page that
+// nobody owns.
+class PageOwnership {
+ public:
+  // `on_arrival` gets each page that has become readable, and pins it for its waiters.
+  PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
+                const WriterSettings& settings, PeerGroup& peers,
+                std::function<void(CachedPage&)> on_arrival);
+
+  // All changes of earlier memberships are at or below `scn`. Required before the first request_page.
+  void set_membership_scn(Scn scn) { membership_scn_ = scn; }
+
+  [[nodiscard]] CachedPage* find_page(PageId page_id) {
+    const auto page = pages_.find(page_id);
+    return page == pages_.end() ? nullptr : page->second.get();
+  }
+  // Starts to acquire the page unless it is here or on its way. A page that is about to leave is requested
+  // again only if it has waiters by then.
+  CachedPage& request_page(PageId page_id);
+  // Returns the page, possibly without content, if it is held or can be taken without a message.
+  [[nodiscard]] CachedPage* claim_page(PageId page_id);
+  void unpin_page(CachedPage& page);
+
+  // The own thread is durable up to `scn`.
+  void advance_durable_scn(Scn scn);
+  void send_page_loads();
+  void evict_pages(Scn published_scn);
+  [[nodiscard]] size_t get_page_count() const { return pages_.size(); }
+  [[nodiscard]] uint64_t get_transfer_count() const { return transfer_count_; }
+
+  void process_message(const RequestPage& message);
+  void process_message(const TransferPage& message);
+  void process_message(const GrantPage& message);
+  void process_message(const ReleasePage& message);
+
+ private:
+  template <typename T>
+  void deliver_message(InstanceId instance, T message);
+  CachedPage& get_or_create_page(PageId page_id);
+  void start_load(CachedPage& page);
+  void load_pages(std::vector<PageId> page_ids);
+  void install_content(CachedPage& page, const char* content, const ScnVector& dependencies);
+  void transfer_if_possible(CachedPage& page);
+
+  EventLoop& loop_;
+  const WriterSettings& settings_;
+  PeerGroup& peers_;
+  std::function<void(CachedPage&)> on_arrival_;
+  RpcClient applier_;
+  FencingToken applier_token_;
+  Epoch epoch_;
+  Scn membership_scn_;
+  Scn durable_scn_;
+  absl::flat_hash_map<PageId, std::unique_ptr<CachedPage>> pages_;
+  std::deque<CachedPage*> eviction_queue_;  // Every page once, in second-chance order.
+  absl::flat_hash_map<PageId, Tenure> directory_;
+  std::vector<CachedPage*> pages_awaiting_flush_;
+  std::vector<PageId> unsent_loads_;
+  std::vector<PageId> failed_loads_;
+  std::unique_ptr<Timer> retry_timer_;
+  uint64_t last_tenure_number_ = 0;
+  uint64_t transfer_count_ = 0;
+};
+
+}  // namespace redoguard

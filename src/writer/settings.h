@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace redoguard {
+
+struct WriterSettings {
+  // Owned pages. A transaction, and pages that the applier has not caught up with, may exceed it.
+  uint64_t cache_size = 256 * kMebibyte;
+
+  Duration tick_interval = 5ms;
+  Duration gossip_interval = 20ms;
+  Duration heartbeat_interval = 20ms;  // The longest time between two frames of a thread.
+  Duration heartbeat_delay = 1ms;      // How long a thread without records stays behind the clock.
+  // An idle clock advances this often, because a checkpoint passes only the frames below its SCN.
+  Duration idle_scn_interval = 100ms;
+  // Frames per thread that may be on their way to storage. Records collect in the next frame meanwhile.
+  uint32_t max_pending_frame_count = 1;
+
+  // New commits wait while the synchronous standby has been silent for this long.
+  Duration standby_silence_limit = 100ms;
+  // After this long without the standby, a lease or disk space, new commits are refused and those in redo end
+  // with an unknown outcome.
+  Duration outage_timeout = 1500ms;
+  // The longest wait for pages or protection otherwise, plus 1 s for each 16 MiB of the transaction.
+  Duration commit_timeout = 10s;
+  // How long a broken connection to a peer may go unexplained by a membership change.
+  Duration peer_failure_timeout = 1s;
+
+  // New commits wait while one of these is exceeded, locally or on the synchronous standby.
+  uint64_t max_unflushed_size = 32 * kMebibyte;
+  uint64_t max_backlog_size = 512 * kMebibyte;
+  uint64_t max_checkpoint_age_size = 8 * kGibibyte;
+
+  // A page is contended when clients of different instances alternate on it more often than once in this
+  // time.
+  Duration contention_interval = 10ms;
+  Duration contention_lifetime = 500ms;  // How long an announcement of a contended page holds.
+  uint64_t max_forwarded_size = 256 * kKibibyte;
+};
+
+}  // namespace redoguard
