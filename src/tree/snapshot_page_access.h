@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "protocol/engine.h"
 
@@ -40,7 +41,9 @@ class SnapshotPageAccess final : public PageAccess {
 
  private:
   const Page* find_private_page(PageId page_id) const;
+  const SnapshotPage* find_shared_page(PageId page_id);
   const SnapshotPage* load_shared_page(PageId page_id);
+  void fetch_shared_pages(std::span<const PageId> page_ids);
 
   PageFetcher fetcher_;
   ThreadIndex thread_count_;
@@ -50,6 +53,7 @@ class SnapshotPageAccess final : public PageAccess {
   absl::flat_hash_map<PageId, SnapshotPagePointer> recent_pages_;
   absl::flat_hash_map<PageId, SnapshotPagePointer> older_pages_;
   std::vector<PageId> missing_pages_;
+  absl::flat_hash_set<PageId> missing_page_set_;
 };
 
 }  // namespace redoguard

@@ -4,6 +4,8 @@
 
 namespace redoguard {
 
+struct NodeLocation;
+
 // The keys with lower <= key < upper. The successor of a key is that key followed by a zero byte.
 struct KeyRange {
   Bytes lower;
@@ -29,16 +31,19 @@ class TreeCursor {
 
  private:
   [[nodiscard]] bool is_forward() const { return direction_ == ScanDirection::kForward; }
+  [[nodiscard]] bool is_leaf_current() const { return leaf_ != nullptr && store_version_ == store_.version_; }
   void seek_leaf();
-  void exclude_up_to(std::optional<ByteSpan> fence);
+  void exclude_visited_range(ByteSpan lower_fence, std::optional<ByteSpan> upper_fence);
+  void skip_missing_node(const NodeLocation& location);
+  void prefetch_leaves(const NodeLocation& location);
   void prefetch_overflow_pages();
 
   TreeStore& store_;
   TreeId tree_;
-  KeyRange range_;  // Shrinks as the scan proceeds.
+  KeyRange range_;  // Shrinks whenever the cursor leaves `leaf_`.
   ScanDirection direction_;
   Bytes key_;
-  bool has_row_ = false;
+  bool is_key_in_range_ = false;  // `range_` does not yet exclude `key_`.
   bool is_finished_ = false;
   const Page* leaf_ = nullptr;
   uint64_t store_version_ = 0;
@@ -46,11 +51,11 @@ class TreeCursor {
   size_t begin_index_ = 0;
   size_t end_index_ = 0;
   size_t row_index_ = 0;
-  size_t visited_leaf_count_ = 0;
-  size_t missing_leaf_count_ = 0;
-  size_t prefetched_leaf_count_ = 0;
+  size_t finished_leaf_count_ = 0;
+  size_t missing_node_count_ = 0;
   size_t overflow_read_count_ = 0;
-  bool has_prefetched_overflow_ = false;
+  size_t next_leaf_prefetch_ = 1;      // The finished_leaf_count_ at which the next prefetch is due.
+  size_t next_overflow_prefetch_ = 2;  // The same for overflow_read_count_.
 };
 
 }  // namespace redoguard

@@ -1,0 +1,194 @@
+#include "tree/stored_value.h"
+
+#include "tree/page_allocator.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kChunkCountOffset = 2;  // The number of live chunks in an overflow page.
+constexpr size_t kOverflowHeaderSize = 16;
+constexpr size_t kMaxChunkSize = kPageBodySize - kOverflowHeaderSize;
+constexpr uint8_t kMaxDepth = 3;
+constexpr size_t kPrefetchChunkCount = 128;
+
+struct [[gnu::packed]] ChunkReference {
+  uint64_t page;
+  uint16_t offset;
+  uint16_t size;
+
+  [[nodiscard]] PageId get_page_id() const { return {page}; }
+};
+static_assert(sizeof(ChunkReference) == 12);
+
+[[noreturn]] void throw_malformed_value(size_t size) {
+  throw TreeError(ErrorCode::kCorruption, fmt::format("malformed overflow reference: size={}", size));
+}
+
+size_t get_reference_count(ByteSpan references) {
+  if (references.empty() || references.size() % sizeof(ChunkReference) != 0) {
+    throw_malformed_value(references.size());
+  }
+  return references.size() / sizeof(ChunkReference);
+}
+
+ChunkReference get_reference(ByteSpan references, size_t index) {
+  const auto reference = load_unaligned<ChunkReference>(references.data() + index * sizeof(ChunkReference));
+  if (size_t{reference.offset} + reference.size > kPageBodySize) throw_malformed_value(reference.size);
+  return reference;
+}
+
+const Page* open_overflow_page(PageAccess& pages, const TreeId& tree, PageId page_id) {
+  return check_tree_page(pages, pages.open_page_for_write(page_id), page_id, PageType::kOverflow, tree);
+}
+
+bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator, ByteSpan chunk,
+                 Bytes& references) {
+  const PageAllocator::PackingPosition packing = allocator.get_packing_position();
+  const size_t free_size = packing.page_id == PageId{} ? 0 : kMaxChunkSize - packing.used_size;
+  PageAllocator::PackingPosition target = packing;
+  const Page* page = nullptr;
+  if (chunk.size() <= free_size) {
+    page = open_overflow_page(pages, tree, target.page_id);
+  } else if (const std::optional<PageId> allocated = allocator.allocate_page()) {
+    target = {*allocated, 0};
+    page = format_tree_page(pages, target.page_id, PageType::kOverflow, tree);
+  }
+  if (page == nullptr) return false;
+
+  const ChunkReference reference{target.page_id.value,
+                                 static_cast<uint16_t>(kOverflowHeaderSize + target.used_size),
+                                 static_cast<uint16_t>(chunk.size())};
+  write_field(pages, target.page_id, kChunkCountOffset,
+              static_cast<uint16_t>(load_field<uint16_t>(*page, kChunkCountOffset) + 1));
+  pages.write_bytes(target.page_id, reference.offset, chunk);
+  references.append(get_object_bytes(reference));
+  target.used_size += chunk.size();
+  if (target.page_id == packing.page_id || kMaxChunkSize - target.used_size > free_size) {
+    allocator.set_packing_position(target);
+  }
+  return true;
+}
+
+void free_chunk(PageAccess& pages, const TreeId& tree, PageId page_id) {
+  const Page* page = open_overflow_page(pages, tree, page_id);
+  if (page == nullptr) return;
+  const auto chunk_count = static_cast<uint16_t>(load_field<uint16_t>(*page, kChunkCountOffset) - 1);
+  write_field(pages, page_id, kChunkCountOffset, chunk_count);
+  if (chunk_count != 0) return;
+  auto allocator = PageAllocator::open_state(pages, tree, get_home_thread(page_id, pages.get_thread_count()));
+  if (!allocator) return;
+  if (allocator->get_packing_position().page_id == page_id) allocator->set_packing_position({});
+  allocator->free_page(page_id);
+}
+
+// Returns the concatenated chunks. Reads every page even if one is missing.
+std::optional<Bytes> concatenate_chunks(ByteSpan references, absl::FunctionRef<const Page*(PageId)> read_page,
+                                        absl::FunctionRef<void(std::span<const PageId>)> prefetch_pages) {
+  const size_t count = get_reference_count(references);
+  if (count > kMaxValueSize / kMaxChunkSize + 1) throw_malformed_value(references.size());
+  std::vector<PageId> page_ids(count);
+  for (size_t index = 0; index < count; ++index)
+    page_ids[index] = get_reference(references, index).get_page_id();
+
+  Bytes output;
+  output.reserve(count * kMaxChunkSize);
+  bool is_complete = true;
+  for (size_t index = 0; index < count; ++index) {
+    if (index % kPrefetchChunkCount == 0) {
+      prefetch_pages(std::span(page_ids).subspan(index, std::min(kPrefetchChunkCount, count - index)));
+    }
+    const Page* page = read_page(page_ids[index]);
+    const ChunkReference reference = get_reference(references, index);
+    is_complete &= page != nullptr;
+    if (is_complete) output.append(page->body + reference.offset, reference.size);
+  }
+  return is_complete ? std::optional(std::move(output)) : std::nullopt;
+}
+
+}  // namespace
+
+bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& output) {
+  const size_t depth_offset = output.size();
+  output.push_back(0);
+  if (value.size() <= kMaxInlineValueSize) {
+    output.append(value);
+    return true;
+  }
+  auto allocator = PageAllocator::open_state(pages, tree, pages.get_thread());
+  if (!allocator) return false;
+  bool is_complete = true;
+  for (Bytes references;; value = references) {
+    ++output[depth_offset];
+    for (size_t offset = 0; offset < value.size(); offset += kMaxChunkSize) {
+      is_complete &= store_chunk(pages, tree, *allocator, value.substr(offset, kMaxChunkSize), output);
+    }
+    if (!is_complete || output.size() - depth_offset - 1 <= kMaxInlineValueSize) return is_complete;
+    references.assign(output, depth_offset + 1);
+    output.resize(depth_offset + 1);
+  }
+}
+
+bool overwrite_overflow_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value, ByteSpan value) {
+  if (stored_value.front() != 1 || stored_value.size() != 1 + sizeof(ChunkReference)) return false;
+  const ChunkReference reference = get_reference(stored_value.substr(1), 0);
+  if (reference.size != value.size()) return false;
+  if (open_overflow_page(pages, tree, reference.get_page_id()) != nullptr) {
+    pages.write_bytes(reference.get_page_id(), reference.offset, value);
+  }
+  return true;
+}
+
+void free_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value) {
+  if (is_inline_value(stored_value)) return;
+  // Each depth is read before the chunks that hold it are freed.
+  Bytes stored_references(stored_value);
+  Bytes buffer;
+  for (uint8_t depth = 0; depth < static_cast<uint8_t>(stored_value.front()); ++depth) {
+    stored_references.front() = static_cast<char>(stored_value.front() - depth - 1);
+    const std::optional<ByteSpan> references = load_value(pages, tree, stored_references, buffer);
+    if (!references) return;
+    for (size_t index = 0; index < get_reference_count(*references); ++index) {
+      free_chunk(pages, tree, get_reference(*references, index).get_page_id());
+    }
+  }
+}
+
+std::optional<ByteSpan> load_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value,
+                                   Bytes& buffer) {
+  if (is_inline_value(stored_value)) return stored_value.substr(1);
+  return resolve_value(
+      stored_value, buffer,
+      [&](PageId page_id) {
+        return check_tree_page(pages, pages.read_page(page_id), page_id, PageType::kOverflow, tree);
+      },
+      [&](std::span<const PageId> page_ids) { pages.prefetch_pages(page_ids); });
+}
+
+std::optional<ByteSpan> resolve_value(ByteSpan stored_value, Bytes& buffer,
+                                      absl::FunctionRef<const Page*(PageId)> read_page,
+                                      absl::FunctionRef<void(std::span<const PageId>)> prefetch_pages) {
+  if (stored_value.empty() || static_cast<uint8_t>(stored_value.front()) > kMaxDepth) {
+    throw_malformed_value(stored_value.size());
+  }
+  ByteSpan payload = stored_value.substr(1);
+  for (uint8_t depth = stored_value.front(); depth > 0; --depth) {
+    if (get_reference_count(payload) == 1) {
+      const ChunkReference reference = get_reference(payload, 0);
+      const Page* page = read_page(reference.get_page_id());
+      if (page == nullptr) return std::nullopt;
+      payload = {page->body + reference.offset, reference.size};
+    } else if (std::optional<Bytes> chunks = concatenate_chunks(payload, read_page, prefetch_pages)) {
+      buffer = std::move(*chunks);
+      payload = buffer;
+    } else {
+      return std::nullopt;
+    }
+  }
+  return payload;
+}
+
+PageId get_first_overflow_page(ByteSpan stored_value) {
+  return get_reference(stored_value.substr(1), 0).get_page_id();
+}
+
+}  // namespace redoguard
