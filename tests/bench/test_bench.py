@@ -1,0 +1,83 @@
+"""Runs `redoguard bench` against PostgreSQL, where the right answers are known, and shows that its checks fail."""
+
+import pytest
+
+from harness import run_redoguard
+from harness.bench import BenchRun
+from harness.postgres import run_postgres
+
+SMALL_RUN = ["--accounts", 500, "--rate", 300, "--connections", 8, "--warmup", "0"]
+
+
+def start_bench(servers, output_directory, *arguments):
+    endpoints = [server.endpoint for server in servers]
+    return BenchRun(endpoints, servers[0].environment, output_directory, [*SMALL_RUN, *arguments])
+
+
+@pytest.mark.parametrize("arguments", [
+    [],
+    ["--key", "uuid", "--lookup-ratio", 1],
+    ["--key", "text", "--style", "simple", "--lookup-ratio", 1],
+    ["--key", "composite", "--style", "interactive", "--hot-account-share", 0.45],
+    ["--key", "increasing", "--distribution", "uniform", "--burst-factor", 3, "--message-size", 13],
+    ["--rotate-tables", "500ms", "--hot-set-period", "300ms"],
+], ids=str)
+def test_workload_variant_passes_verification(postgres, output_directory, arguments):
+    with start_bench([postgres], output_directory, *arguments) as run:
+        run.wait_for_progress(line_count=2)
+        report = run.finish_run()
+    verification = report["verification"]
+    assert report["passed"]
+    assert report["payments_lost"] == 0
+    assert report["payments"]["acknowledged"] > 0
+    assert verification["checked_payments"] + verification["truncated_payments"] == len(run.read_record())
+
+
+@pytest.mark.parametrize("damage, counter", [
+    ("DELETE FROM payments WHERE payment_id = {first}", "payments_lost"),
+    ("UPDATE payments SET amount = amount + 1 WHERE payment_id = {first}", "wrong_rows"),
+    ("UPDATE payments SET message = 'x' WHERE payment_id = {first}", "wrong_rows"),
+    ("UPDATE accounts SET balance = balance + 1 WHERE account_id = 7", "wrong_balances"),
+    ("INSERT INTO payments VALUES ({first} + 1000000, 1, 2, 3, now(), '')", "unsent_rows"),
+])
+def test_damage_fails_verification(postgres, output_directory, damage, counter):
+    with start_bench([postgres], output_directory, "--reset") as run, postgres.connect() as connection:
+        run.wait_for_progress()
+        connection.execute(damage.format(first="(SELECT min(payment_id) FROM payments)"))
+        report = run.finish_run()
+    assert not report["passed"]
+    assert run.process.returncode == 1
+    assert (report | report["verification"])[counter] == 1
+
+
+def test_load_follows_failover_and_resolves_unknown_outcomes(output_directory):
+    with run_postgres(standby_count=1) as (primary, standby):
+        with start_bench([primary, standby], output_directory) as run:
+            run.wait_for_progress()
+            # Commits now wait for a standby that never connects, so their outcome is unknown after the crash.
+            with primary.connect() as connection:
+                connection.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+                connection.execute("SELECT pg_reload_conf()")
+            run.wait_for_progress()
+            primary.kill_server()
+            standby.run_program("pg_ctl", "promote", "--wait")
+            run.wait_for_progress()
+            report = run.finish_run()
+    assert report["passed"]
+    assert report["payments"]["resolved_as_duplicate"] > 0
+    assert report["payments"]["unknown"] == 0
+    assert all(endpoint["latency_ms"] for endpoint in report["endpoints"])
+    assert report["endpoints"][1]["standby_lag_ms"] is not None
+
+
+@pytest.mark.parametrize("arguments, message", [
+    (["--endpoints", "no-port"], "no-port"),
+    (["--rate", "-1"], "--rate"),
+    (["--key", "float"], "--key"),
+    (["--duration", "0"], "--duration"),
+    ([], "--endpoints"),
+])
+def test_invalid_option_is_a_usage_error(arguments, message):
+    result = run_redoguard("bench", *arguments, check=False)
+    assert result.returncode == 2
+    assert message in result.stderr

@@ -1,0 +1,80 @@
+"""Fixtures for tests on real processes. tests/README.md lists the environment variables."""
+
+import contextlib
+import os
+import re
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Any, Callable, Generator, Iterator
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, Cluster, PostgresServer
+from harness.cluster import run_cluster
+from harness.postgres import run_postgres
+
+SANITIZER_REPORT = re.compile(r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:).*$", re.MULTILINE)
+failed_tests: list[str] = []
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    if (yield).get_result().failed:
+        failed_tests.append(item.nodeid)
+
+
+@contextlib.contextmanager
+def create_output_directory(name: str) -> Iterator[Path]:
+    """A directory on the real disk, kept only if a test fails while it exists."""
+    parent = Path(os.environ.get("REDOGUARD_TEST_DIRECTORY", REPOSITORY_DIRECTORY / "build" / "test-output"))
+    parent.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(prefix=re.sub(r"\W+", "_", name)[:60] + "-", dir=parent.resolve()))
+    print(f"output directory: {directory}")
+    initial_failure_count = len(failed_tests)
+    yield directory
+    reports = [
+        f"{log}: {line}"
+        for log in directory.glob("*/logs/*.log")
+        for line in SANITIZER_REPORT.findall(log.read_text(errors="replace"))
+    ]
+    assert not reports
+    if len(failed_tests) == initial_failure_count:
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def output_directory(request: pytest.FixtureRequest) -> Iterator[Path]:
+    with create_output_directory(request.node.name) as directory:
+        yield directory
+
+
+@pytest.fixture
+def start_cluster(output_directory: Path) -> Iterator[Callable[..., Cluster]]:
+    """A function that takes the keyword arguments of run_cluster; its clusters stop when the test ends."""
+    with contextlib.ExitStack() as stack:
+        def start_next_cluster(**options: Any) -> Cluster:
+            directory = output_directory / f"cluster{len(list(output_directory.glob('cluster*')))}"
+            return stack.enter_context(run_cluster(directory, **options))
+
+        yield start_next_cluster
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A cluster for one test, which may damage it."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="session")
+def shared_cluster() -> Iterator[Cluster]:
+    """One cluster per pytest process, for tests that inject no fault and use their own table names."""
+    with create_output_directory("shared") as directory, run_cluster(directory / "cluster0") as started_cluster:
+        yield started_cluster
+
+
+@pytest.fixture(scope="session")
+def postgres() -> Iterator[PostgresServer]:
+    """One PostgreSQL 15 server per pytest process."""
+    with run_postgres() as servers:
+        yield servers[0]
