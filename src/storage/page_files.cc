@@ -1,0 +1,202 @@
+#include "storage/page_files.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/serialization.h"
+#include "storage/record_file.h"
+
+namespace redoguard::storage {
+namespace {
+
+constexpr const char* kDoubleWriteFileName = "double-write";
+constexpr std::string_view kDataFilePrefix = "data-";
+constexpr size_t kMaxReadCount = 32;  // In flight per request.
+constexpr size_t kMaxReadPageCount = 64;
+
+// The double-write file is an envelope with one entry per page, followed by the pages.
+struct CopyEntry {
+  PageId page_id;
+  uint32_t checksum = 0;
+};
+
+std::string get_data_file_name(uint64_t index) { return fmt::format("{}{:06}", kDataFilePrefix, index); }
+
+uint64_t get_index_size(uint64_t page_count) {
+  const uint64_t body_size = sizeof(uint32_t) + page_count * (sizeof(PageId) + sizeof(uint32_t));
+  return round_up(sizeof(EnvelopeHeader) + body_size, kDiskBlockSize);
+}
+
+PageBatch parse_copies(const SharedBytes& file, DatabaseId database_id) {
+  const Result<Envelope> envelope = parse_envelope(file.get_span());
+  if (!envelope) return {};
+  const auto entries = decode_value<std::vector<CopyEntry>>(envelope->body);
+  if (!entries) return {};
+  uint64_t offset = get_index_size(entries->size());
+  if (offset + entries->size() * kPageSize > file.size()) return {};
+  PageBatch batch;
+  for (const CopyEntry& entry : *entries) {
+    const SharedBytes page = file.get_slice(offset, kPageSize);
+    offset += kPageSize;
+    if (load_unaligned<uint32_t>(page.data()) != entry.checksum ||
+        !validate_page(page.get_span(), database_id, entry.page_id)) {
+      return {};
+    }
+    batch[entry.page_id] = page;
+  }
+  return batch;
+}
+
+}  // namespace
+
+Task<PageBatch> PageFiles::recover_files(uint64_t data_file_size, DatabaseId database_id) {
+  file_page_count_ = data_file_size / kPageSize;
+  uint64_t stored_copies_size = 0;
+  const std::vector<DiskFile> files = co_await disk_.list_files();
+  for (const DiskFile& file : files) {
+    uint64_t index = 0;
+    if (file.name == kDoubleWriteFileName) {
+      stored_copies_size = file.size;
+    } else if (file.name.starts_with(kDataFilePrefix) &&
+               absl::SimpleAtoi(file.name.substr(kDataFilePrefix.size()), &index) &&
+               file.name == get_data_file_name(index)) {
+      file_sizes_[index] = file.size;
+    } else {
+      continue;
+    }
+    // A killed process leaves writes that are readable but not durable.
+    co_await disk_.sync_file(file.name);
+  }
+  const std::string name = kDoubleWriteFileName;
+  const uint64_t size = std::max(
+      stored_copies_size, get_index_size(settings_.page_batch_size / kPageSize) + settings_.page_batch_size);
+  const bool is_allocated = co_await disk_.allocate_file(name, size);
+  if (!is_allocated) disk_.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
+  const SharedBytes copies = co_await disk_.read_range(name, 0, round_up(size, kDiskBlockSize));
+  PageBatch batch = parse_copies(copies, database_id);
+  // Otherwise another torn write could complete the outdated batch that the index describes.
+  if (batch.empty()) co_await clear_copies();
+  co_return batch;
+}
+
+Task<> PageFiles::clear_copies() {
+  const std::string name = kDoubleWriteFileName;
+  const SharedBytes zeros = disk_.gather_bytes(Bytes(kDiskBlockSize, '\0'));
+  co_await disk_.write_durably(name, 0, zeros);
+}
+
+Task<> PageFiles::remove_files() {
+  co_await clear_copies();
+  while (!file_sizes_.empty()) {
+    const std::string name = get_data_file_name(file_sizes_.begin()->first);
+    file_sizes_.erase(file_sizes_.begin());
+    co_await disk_.remove_file(name);
+  }
+}
+
+PageId PageFiles::get_page_limit() const {
+  if (file_sizes_.empty()) return {};
+  const auto [index, size] = *file_sizes_.rbegin();
+  return {index * file_page_count_ + size / kPageSize};
+}
+
+Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
+  Bytes pages(page_ids.size() * kPageSize, '\0');
+  std::deque<std::pair<size_t, Future<SharedBytes>>> reads;
+  for (size_t index = 0; index < page_ids.size() || !reads.empty();) {
+    if (index == page_ids.size() || reads.size() == kMaxReadCount) {
+      const auto read = std::move(reads.front());
+      reads.pop_front();
+      const SharedBytes bytes = co_await read.second;
+      std::ranges::copy(bytes.get_span(), pages.data() + read.first * kPageSize);
+      continue;
+    }
+    const PageId first = page_ids[index];
+    size_t count = 1;
+    while (index + count < page_ids.size() && count < kMaxReadPageCount &&
+           page_ids[index + count].value == first.value + count &&
+           get_file_index(page_ids[index + count]) == get_file_index(first)) {
+      ++count;
+    }
+    const auto file = file_sizes_.find(get_file_index(first));
+    if (file != file_sizes_.end() && get_file_offset(first) < file->second) {
+      reads.emplace_back(index, disk_.read_range(get_data_file_name(file->first), get_file_offset(first),
+                                                 count * kPageSize));
+    }
+    index += count;
+  }
+  co_return pages;
+}
+
+void PageFiles::add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
+                          ByteSpan bytes) const {
+  if (writes.empty() || writes.back().offset + writes.back().size != offset ||
+      writes.back().size >= settings_.page_write_quantum_size || writes.back().file_name != file_name) {
+    writes.push_back({file_name, offset});
+  }
+  writes.back().size += bytes.size();
+  writes.back().parts.push_back(bytes);
+}
+
+Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes) {
+  std::deque<Future<bool>> completions;
+  uint64_t in_flight_size = 0;
+  bool is_written = true;
+  for (size_t submitted_count = 0, finished_count = 0; finished_count < writes.size();) {
+    if (submitted_count < writes.size() && in_flight_size < settings_.max_page_write_size &&
+        completions.size() < settings_.max_page_write_count) {
+      const FileWrite& write = writes[submitted_count++];
+      in_flight_size += write.size;
+      completions.push_back(
+          disk_.write_range(write.file_name, write.offset, disk_.gather_bytes(write.parts)));
+      continue;
+    }
+    const Future<bool> completion = completions.front();
+    const bool has_succeeded = co_await completion;
+    is_written = is_written && has_succeeded;
+    completions.pop_front();
+    in_flight_size -= writes[finished_count++].size;
+  }
+  if (!is_written) co_return false;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (index == 0 || writes[index].file_name != writes[index - 1].file_name) {
+      co_await disk_.sync_file(writes[index].file_name);
+    }
+  }
+  co_return true;
+}
+
+Task<> PageFiles::write_copies(const PageBatch& batch, DatabaseId database_id) {
+  std::vector<CopyEntry> entries;
+  for (const auto& [page_id, page] : batch)
+    entries.push_back({page_id, load_unaligned<uint32_t>(page.data())});
+  const Bytes index = seal_envelope(database_id, 0, encode_value(entries));
+  const std::string name = kDoubleWriteFileName;
+  std::vector<FileWrite> writes;
+  add_write(writes, name, 0, index);
+  for (const auto& [page_id, page] : batch) {
+    add_write(writes, name, writes.back().offset + writes.back().size, page.get_span());
+  }
+  const bool is_written = co_await write_paced(writes);
+  if (!is_written) disk_.terminate_process(fmt::format("write to reserved space failed: file={}", name));
+}
+
+Task<bool> PageFiles::write_pages(const PageBatch& batch) {
+  std::vector<FileWrite> writes;
+  for (auto entry = batch.begin(); entry != batch.end();) {
+    const uint64_t index = get_file_index(entry->first);
+    const std::string name = get_data_file_name(index);
+    for (; entry != batch.end() && get_file_index(entry->first) == index; ++entry) {
+      add_write(writes, name, get_file_offset(entry->first), entry->second.get_span());
+    }
+    const uint64_t end = writes.back().offset + writes.back().size;
+    if (file_sizes_.contains(index) && file_sizes_[index] >= end) continue;
+    const uint64_t size =
+        std::min(round_up(end, settings_.data_file_growth_size), file_page_count_ * kPageSize);
+    const bool is_resized = co_await disk_.resize_file(name, size);
+    if (!is_resized) co_return false;
+    file_sizes_[index] = size;
+  }
+  co_return co_await write_paced(writes);
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "redo/page.h"
+#include "storage/disk_client.h"
+#include "storage/storage_settings.h"
+
+namespace redoguard::storage {
+
+using PageBatch = absl::btree_map<PageId, SharedBytes>;
+
+// The sparse data files and the double-write file. Writing methods must not overlap each other.
+class PageFiles {
+ public:
+  PageFiles(DiskClient& disk, const StorageSettings& settings) : disk_(disk), settings_(settings) {}
+
+  // Returns the batch in the double-write file; it is empty if that file is torn.
+  Task<PageBatch> recover_files(uint64_t data_file_size, DatabaseId database_id);
+  Task<> remove_files();
+  [[nodiscard]] PageId get_page_limit() const;
+
+  // A page that is being written may come back torn.
+  Task<Bytes> read_pages(const std::vector<PageId>& page_ids);
+  // Replaces the content of the double-write file, durably.
+  Task<> write_copies(const PageBatch& batch, DatabaseId database_id);
+  // Writes in place, durably. Returns false if the disk is full; pages may then be torn.
+  Task<bool> write_pages(const PageBatch& batch);
+
+ private:
+  struct FileWrite {
+    std::string file_name;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    std::vector<ByteSpan> parts;
+  };
+
+  void add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
+                 ByteSpan bytes) const;
+  Task<bool> write_paced(const std::vector<FileWrite>& writes);
+  Task<> clear_copies();
+  [[nodiscard]] uint64_t get_file_index(PageId page_id) const { return page_id.value / file_page_count_; }
+  [[nodiscard]] uint64_t get_file_offset(PageId page_id) const {
+    return page_id.value % file_page_count_ * kPageSize;
+  }
+
+  DiskClient& disk_;
+  const StorageSettings& settings_;
+  uint64_t file_page_count_ = 1;
+  absl::btree_map<uint64_t, uint64_t> file_sizes_;  // By file index.
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,195 @@
+#include "storage/page_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard::storage {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 4096;
+
+Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
+  if (page_ids.size() > kMaxRequestPageCount) {
+    return make_error(ErrorCode::kLimitExceeded, "page_count={} exceeds {}", page_ids.size(),
+                      kMaxRequestPageCount);
+  }
+  for (const PageId page_id : page_ids) {
+    if (page_id > kMaxPageId) {
+      return make_error(ErrorCode::kInvalidArgument, "page_id={} exceeds {}", page_id, kMaxPageId);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
+                     std::function<void(PageStatus)> on_status)
+    : settings_(settings),
+      on_status_(std::move(on_status)),
+      files_(disk, settings),
+      write_finished_(disk.get_loop()) {}
+
+Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
+  database_id_ = database_id;
+  unfinished_batch_ = co_await files_.recover_files(data_file_size, database_id);
+  for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
+  co_await finish_batch();
+}
+
+void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
+  token_ = token;
+  database_id_ = database_id;
+}
+
+Task<> PageStore::wait_for_writes() {
+  const uint64_t accepted_write_count = finished_write_count_ + writes_.size();
+  while (finished_write_count_ < accepted_write_count) co_await write_finished_.wait_for_notification();
+}
+
+Task<> PageStore::discard_pages() {
+  co_await wait_for_writes();
+  unfinished_batch_.clear();
+  copied_page_ids_.clear();
+  damage_.reset();
+  co_await files_.remove_files();
+  report_status();
+}
+
+void PageStore::report_status() {
+  PageStatus status{files_.get_page_limit(), damage_ ? damage_->second : ""};
+  if (!unfinished_batch_.empty()) {
+    status.page_limit = std::max(status.page_limit, PageId{unfinished_batch_.rbegin()->first.value + 1});
+  }
+  if (std::exchange(reported_status_, status) != status) on_status_(std::move(status));
+}
+
+void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> callback) {
+  if (Result<> validity = validate_page_ids(request.page_ids); !validity) {
+    return callback(tl::unexpected(validity.error()));
+  }
+  if (reads_.size() >= kMaxConcurrentReadCount) {
+    return callback(make_error(ErrorCode::kUnavailable, "too many page reads: read_count={}", reads_.size()));
+  }
+  tasks_.start_task(run_read(std::move(request.page_ids), std::move(callback)));
+}
+
+void PageStore::add_replacements(PendingRead& read) const {
+  for (size_t index = 0; index < read.page_ids.size(); ++index) {
+    const auto entry = unfinished_batch_.find(read.page_ids[index]);
+    if (entry != unfinished_batch_.end()) read.replacements[index] = entry->second;
+  }
+}
+
+Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback) {
+  const auto read = reads_.emplace(reads_.end());
+  read->page_ids = std::move(page_ids);
+  add_replacements(*read);
+  Bytes pages = co_await files_.read_pages(read->page_ids);
+  for (const auto& [index, page] : read->replacements) {
+    std::memcpy(pages.data() + index * kPageSize, page.data(), kPageSize);
+  }
+  for (size_t index = 0; index < read->page_ids.size() && !damage_; ++index) {
+    const PageId page_id = read->page_ids[index];
+    const Result<> validity =
+        validate_page(ByteSpan(pages).substr(index * kPageSize, kPageSize), database_id_, page_id);
+    if (validity) continue;
+    spdlog::warn("{}", validity.error().message);
+    damage_.emplace(page_id, validity.error().message);
+    report_status();
+  }
+  reads_.erase(read);
+  callback(PageImages{SharedBytes(std::move(pages))});
+}
+
+Result<> PageStore::validate_write(const WritePages& request) const {
+  if (request.token != token_) return make_error(ErrorCode::kFenced, "the token is not the page writer's");
+  if (Result<> validity = validate_page_ids(request.page_ids); !validity) return validity;
+  if (request.pages.size() != request.page_ids.size() * kPageSize) {
+    return make_error(ErrorCode::kInvalidArgument, "payload_size={} does not match page_count={}",
+                      request.pages.size(), request.page_ids.size());
+  }
+  if (queued_size_ >= settings_.max_queued_write_size) {
+    return make_error(ErrorCode::kUnavailable, "page write queue is full: max_queued_write_size={}",
+                      settings_.max_queued_write_size);
+  }
+  for (size_t index = 0; index < request.page_ids.size(); ++index) {
+    const ByteSpan page = request.pages.get_span().substr(index * kPageSize, kPageSize);
+    if (Result<> validity = validate_page(page, database_id_, request.page_ids[index]); !validity) {
+      return validity;
+    }
+  }
+  return {};
+}
+
+void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> callback) {
+  if (Result<> validity = validate_write(request); !validity)
+    return callback(tl::unexpected(validity.error()));
+  queued_size_ += request.pages.size();
+  writes_.push_back({std::move(request), std::move(callback)});
+  if (!is_writing_) tasks_.start_task(run_writes());
+}
+
+Task<> PageStore::run_writes() {
+  is_writing_ = true;
+  while (!writes_.empty()) {
+    // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
+    const bool is_retry = !unfinished_batch_.empty();
+    if (!is_retry) co_await start_batch();
+    const bool is_written = co_await finish_batch();
+    while (!writes_.empty()) {
+      if (!is_written) {
+        finish_write(make_error(ErrorCode::kDiskFull, "no space for pages"));
+      } else if (!is_retry && writes_.front().batched_count == writes_.front().request.page_ids.size()) {
+        finish_write(EmptyResponse{});
+      } else {
+        break;
+      }
+    }
+  }
+  is_writing_ = false;
+}
+
+Task<> PageStore::start_batch() {
+  PageBatch batch;
+  PageBatch copies;
+  for (PendingWrite& write : writes_) {
+    const WritePages& request = write.request;
+    while (write.batched_count < request.page_ids.size() &&
+           batch.size() < settings_.page_batch_size / kPageSize) {
+      const size_t index = write.batched_count++;
+      const PageId page_id = request.page_ids[index];
+      const SharedBytes& page = batch[page_id] = request.pages.get_slice(index * kPageSize, kPageSize);
+      if (!request.may_tear || copied_page_ids_.contains(page_id) || copies.contains(page_id)) {
+        copies[page_id] = page;
+      }
+    }
+  }
+  if (!copies.empty()) {
+    co_await files_.write_copies(copies, database_id_);
+    copied_page_ids_.clear();
+    for (const auto& [page_id, page] : copies) copied_page_ids_.insert(page_id);
+  }
+  unfinished_batch_ = std::move(batch);
+  for (PendingRead& read : reads_) add_replacements(read);
+}
+
+Task<bool> PageStore::finish_batch() {
+  const bool is_written = co_await files_.write_pages(unfinished_batch_);
+  if (is_written) {
+    if (damage_ && unfinished_batch_.contains(damage_->first)) damage_.reset();
+    unfinished_batch_.clear();
+  }
+  report_status();
+  co_return is_written;
+}
+
+void PageStore::finish_write(const Result<EmptyResponse>& result) {
+  const PendingWrite write = std::move(writes_.front());
+  writes_.pop_front();
+  queued_size_ -= write.request.pages.size();
+  ++finished_write_count_;
+  write_finished_.notify_all();
+  write.callback(result);
+}
+
+}  // namespace redoguard::storage
