@@ -61,7 +61,7 @@ Future<bool> DiskClient::rename_file(const std::string& name, const std::string&
 }
 
 Future<bool> DiskClient::remove_file(const std::string& name) {
-  return submit_request<bool>({kRemove, name}, {});
+  return submit_request<bool>({kRemove, name}, ErrorCode::kNotFound);
 }
 
 SharedBytes DiskClient::gather_bytes(std::span<const ByteSpan> parts) {

@@ -29,6 +29,7 @@ class DiskClient {
   Future<bool> write_durably(const std::string& name, uint64_t offset, SharedBytes data);
   Future<bool> sync_file(const std::string& name);
   Future<bool> rename_file(const std::string& name, const std::string& new_name);
+  // Returns false if the file is absent.
   Future<bool> remove_file(const std::string& name);
 
   // The concatenation of `parts` in an aligned buffer, padded with zeros to whole blocks.

@@ -46,7 +46,10 @@ Task<bool> SegmentStore::prepare_segment(ThreadIndex thread, RedoOffset offset) 
   }
   if (file.size < segment_size_) {
     const bool is_allocated = co_await disk_.allocate_file(file.name, segment_size_);
-    if (!is_allocated) co_return false;
+    if (!is_allocated) {
+      if (!segments_[thread].contains(start)) co_await disk_.remove_file(file.name);
+      co_return false;
+    }
     file.size = segment_size_;
   }
   segments_[thread][start] = file;

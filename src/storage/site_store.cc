@@ -34,7 +34,8 @@ Task<> SiteStore::load_control_record() {
   const std::optional<Envelope> envelope = co_await control_file_.load_record();
   if (envelope) {
     Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
-    if (!record || record->segment_size == 0 || record->data_file_size < kPageSize ||
+    if (!record || record->boundaries.size() != kMaxThreadCount || record->segment_size == 0 ||
+        record->data_file_size < kPageSize ||
         std::ranges::any_of(record->boundaries, &std::vector<ThreadPosition>::empty)) {
       disk_.terminate_process("malformed control record");
     }
@@ -47,7 +48,7 @@ Task<> SiteStore::load_control_record() {
     }
     control_.segment_size = settings_.segment_size;
     control_.data_file_size = settings_.data_file_size;
-    control_.boundaries.fill({ThreadPosition{}});
+    control_.boundaries.assign(kMaxThreadCount, std::vector<ThreadPosition>(1));
   }
   segments_.load_segments(files, control_.segment_size);
 }

@@ -19,7 +19,7 @@ struct ControlRecord {
   uint64_t data_file_size = 0;
   SiteRecord site;
   Checkpoint checkpoint;
-  std::array<std::vector<ThreadPosition>, kMaxThreadCount> boundaries;  // RedoThread::get_boundaries.
+  std::vector<std::vector<ThreadPosition>> boundaries;  // RedoThread::get_boundaries of all 8 threads.
   std::optional<Erasure> erasure;
 };
 
