@@ -1,0 +1,4 @@
+if(NOT REDOGUARD_TESTS)
+  return()
+endif()
+add_subdirectory(environment)

@@ -1,0 +1,1 @@
+redoguard_add_component(simulated_environment DEPENDS redoguard_runtime)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/environment/simulated_file.h"
+
+namespace redoguard {
+
+// A directory in memory that survives its processes. Requests take effect at a random time before they
+// complete, and not at all if their process has ended by then. It must outlive the running of its
+// Environment.
+class SimulatedDisk final : public Disk {
+ public:
+  using Image = std::map<std::string, SimulatedFile>;
+
+  explicit SimulatedDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override;
+
+  // Requests that start meanwhile wait until the disk stops hanging.
+  void set_hanging(bool is_hanging);
+  // The share of requests that fail with kIoError. A failed write may have been applied.
+  void set_failure_percent(uint64_t percent) { failure_percent_ = percent; }
+  void set_extra_latency(Duration latency) { extra_latency_ = latency; }
+  void set_capacity(uint64_t capacity) { capacity_ = capacity; }
+  [[nodiscard]] uint64_t get_used_size() const;
+
+  // The effect of a power loss. Crash the process first.
+  void lose_unsynced_writes();
+  [[nodiscard]] Image copy_image() const;
+  // Crash the process first. An empty image wipes the disk.
+  void restore_image(const Image& image);
+  // Durably inverts the lowest bit of one byte.
+  void flip_bit(const std::string& file_name, uint64_t offset);
+
+ private:
+  struct Operation;
+  using OperationPointer = std::shared_ptr<Operation>;
+
+  void start_operation(const OperationPointer& operation);
+  void complete_operation(const OperationPointer& operation);
+  Result<DiskResponse> execute_request(Operation& operation);
+  Result<DiskResponse> execute_file_request(Operation& operation);
+  [[nodiscard]] uint64_t get_free_size() const { return capacity_ - std::min(capacity_, get_used_size()); }
+
+  Scheduler& scheduler_;
+  std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
+  uint64_t last_operation_id_ = 0;
+  std::set<uint64_t> pending_operation_ids_;
+  bool is_hanging_ = false;
+  std::vector<OperationPointer> hanging_operations_;
+  uint64_t failure_percent_ = 0;
+  Duration extra_latency_{};
+  uint64_t capacity_ = 1024 * kGibibyte;
+};
+
+}  // namespace redoguard
