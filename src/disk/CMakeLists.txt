@@ -1,0 +1,1 @@
+redoguard_add_component(disk DEPENDS redoguard_storage uring TEST_DEPENDS redoguard_io)

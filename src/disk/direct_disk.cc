@@ -1,0 +1,68 @@
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <map>
+
+#include "disk/buffer_pool.h"
+#include "disk/ring.h"
+#include "disk/uring_disk.h"
+
+namespace redoguard {
+namespace {
+
+// Enough for a write of every thread, a batch of page writes, and the operations on names and sizes.
+constexpr size_t kBlockingThreadCount = 24;
+
+class DirectDisk final : public Disk {
+ public:
+  DirectDisk(std::unique_ptr<Directory> directory, DiskBackend backend)
+      : directory_(std::move(directory)), backend_(backend) {}
+
+  void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
+    std::unique_ptr<DiskJob> job(new DiskJob{loop, std::move(request), std::move(callback)});
+    const DiskOperation operation = job->request.operation;
+    if (operation == DiskOperation::kRead) job->read_buffer = allocate_buffer(job->request.size);
+    Ring* ring = operation <= DiskOperation::kSync ? find_ring(loop) : nullptr;
+    if (ring != nullptr) return ring->submit_job(std::move(job));
+    run_blocking(std::move(job));
+  }
+
+  std::shared_ptr<char> allocate_buffer(size_t size) override { return buffers_->allocate_buffer(size); }
+
+ private:
+  // Each loop has its own ring, so that submitting page writes never delays redo.
+  Ring* find_ring(const EventLoop& loop) {
+    const std::lock_guard lock(mutex_);
+    const auto [entry, is_new] = rings_.try_emplace(&loop);
+    if (is_new && backend_ == DiskBackend::kUring) {
+      auto ring = Ring::create_ring(*directory_, [this](auto job) { run_blocking(std::move(job)); });
+      if (ring) entry->second = std::move(*ring);
+      if (!ring) spdlog::warn("{}; using blocking system calls", ring.error().message);
+    }
+    return entry->second.get();
+  }
+
+  void run_blocking(std::unique_ptr<DiskJob> job) {
+    asio::post(threads_, [this, job = std::move(job)] {
+      job->complete_job(directory_->execute_request(job->request, job->read_buffer.get()));
+    });
+  }
+
+  const std::unique_ptr<Directory> directory_;
+  const DiskBackend backend_;
+  const std::shared_ptr<BufferPool> buffers_ = std::make_shared<BufferPool>();
+  asio::thread_pool threads_{kBlockingThreadCount};
+  std::mutex mutex_;
+  std::map<const EventLoop*, std::unique_ptr<Ring>> rings_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_direct_disk(const std::filesystem::path& directory, DiskBackend backend) {
+  Result<std::unique_ptr<Directory>> opened = Directory::open_directory(directory);
+  if (!opened) return tl::unexpected(opened.error());
+  return std::make_unique<DirectDisk>(std::move(*opened), backend);
+}
+
+}  // namespace redoguard
