@@ -1,7 +1,6 @@
 #include "simulation/environment/scheduler.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace redoguard {
 
