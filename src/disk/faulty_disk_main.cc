@@ -1,11 +1,15 @@
 // The disk of redoguard_faulty, a build of the whole program for fault tests. It injects the faults that the
-// JSON file DIRECTORY.faults names; README.md lists the keys.
+// file DIRECTORY.faults lists; README.md describes them.
 
-#include <atomic>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
 #include <fstream>
 #include <map>
 #include <mutex>
-#include <nlohmann/json.hpp>
+#include <random>
+#include <set>
+#include <sstream>
 #include <thread>
 
 #include "disk/uring_disk.h"
@@ -15,45 +19,23 @@ namespace {
 
 using enum DiskOperation;
 
-struct DiskFaults {
-  bool fail_writes = false;
-  bool fail_syncs = false;
-  bool hang = false;
-  int64_t free_size = -1;
-  int64_t delay_ms = 0;
-  int slow_thread = 0;
-  bool lose_page_writes = false;
-  bool lose_unsynced_writes = false;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskFaults, fail_writes, fail_syncs, hang, free_size,
-                                                delay_ms, slow_thread, lose_page_writes, lose_unsynced_writes)
+constexpr size_t kSectorSize = 512;
 
 class FaultyDisk final : public Disk {
  public:
-  FaultyDisk(std::unique_ptr<Disk> disk, std::filesystem::path faults_path)
-      : disk_(std::move(disk)), faults_path_(std::move(faults_path)) {
-    load_faults();
+  FaultyDisk(std::unique_ptr<Disk> disk, std::filesystem::path directory)
+      : disk_(std::move(disk)), directory_(std::move(directory)) {
+    poll_faults();
     thread_ = std::jthread([this](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
-        load_faults();
-        release_requests();
-      }
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) poll_faults();
     });
   }
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
-    std::unique_lock lock(mutex_);
-    const DiskFaults faults = faults_;
-    const bool is_slow = faults.delay_ms > 0 && request.operation == kWriteDurable &&
-                         (faults.slow_thread == 0 ||
-                          request.file_name.starts_with(fmt::format("redo-{}-", faults.slow_thread)));
-    if (faults.hang || is_slow) {
-      const TimePoint release_time = loop.get_time() + (is_slow ? faults.delay_ms : 0) * 1ms;
-      held_requests_.push_back({&loop, release_time, std::move(request), std::move(callback)});
-      return;
-    }
-    lock.unlock();
-    execute_request(loop, std::move(request), std::move(callback), faults);
+    const std::lock_guard lock(mutex_);
+    HeldRequest held{&loop, loop.get_time() + get_delay(request), std::move(request), std::move(callback)};
+    if (is_held(held)) return held_requests_.push_back(std::move(held));
+    execute_request(loop, std::move(held.request), std::move(held.callback));
   }
 
   std::shared_ptr<char> allocate_buffer(size_t size) override { return disk_->allocate_buffer(size); }
@@ -66,84 +48,106 @@ class FaultyDisk final : public Disk {
     DiskCallback callback;
   };
 
-  // A file that does not parse is being written, and changes nothing.
-  void load_faults() {
-    std::ifstream file(faults_path_);
-    const nlohmann::json json = file ? nlohmann::json::parse(file, nullptr, false) : nlohmann::json::object();
-    const std::lock_guard lock(mutex_);
-    if (json.is_object()) faults_ = json.get<DiskFaults>();
+  [[nodiscard]] Duration get_delay(const DiskRequest& request) const {
+    for (const std::string& line : faults_) {
+      std::string name;
+      int thread_number = 0;
+      int milliseconds = 0;
+      std::istringstream(line) >> name >> thread_number >> milliseconds;
+      if (name == "slow-redo" && request.operation == kWriteDurable &&
+          request.file_name.starts_with(fmt::format("redo-{}-", thread_number))) {
+        return milliseconds * 1ms;
+      }
+    }
+    return {};
   }
 
-  void release_requests() {
+  [[nodiscard]] bool is_held(const HeldRequest& held) const {
+    return faults_.contains("hang") || faults_.contains("power-loss") ||
+           held.loop->get_time() < held.release_time;
+  }
+
+  void poll_faults() {
+    std::set<std::string> faults;
+    std::ifstream file(directory_.string() + ".faults");
+    for (std::string line; std::getline(file, line);) faults.insert(line);
     const std::lock_guard lock(mutex_);
+    // One polling interval later, so that the requests of that interval are in flight.
+    if (faults_.contains("power-loss")) lose_power();
+    if (faults != faults_) {
+      spdlog::warn("disk faults: {}", absl::StrJoin(faults, ", "));
+      faults_ = std::move(faults);
+      loses_next_page_write_ = faults_.contains("lose-page-write");
+    }
     std::erase_if(held_requests_, [this](const HeldRequest& held) {
-      if (faults_.hang || (faults_.delay_ms > 0 && held.loop->get_time() < held.release_time)) return false;
-      held.loop->post_task([this, held, faults = faults_] {
-        execute_request(*held.loop, held.request, held.callback, faults);
+      if (is_held(held)) return false;
+      held.loop->post_task([this, held] {
+        const std::lock_guard task_lock(mutex_);
+        execute_request(*held.loop, held.request, held.callback);
       });
       return true;
     });
   }
 
-  void execute_request(EventLoop& loop, DiskRequest request, DiskCallback callback,
-                       const DiskFaults& faults) {
+  [[noreturn]] void lose_power() {
+    for (const HeldRequest& held : held_requests_)
+      unsynced_writes_.emplace(held.request.file_name, held.request);
+    std::mt19937 random(std::random_device{}());
+    for (const auto& [name, write] : unsynced_writes_) {
+      std::fstream file(directory_ / name, std::ios::in | std::ios::out | std::ios::binary);
+      for (size_t offset = 0; offset < write.data.size(); offset += kSectorSize) {
+        if (random() % 2 == 0)
+          file.seekp(write.offset + offset).write(write.data.data() + offset, kSectorSize);
+      }
+    }
+    spdlog::warn("injected power loss: request_count={}", unsynced_writes_.size());
+    spdlog::default_logger()->flush();
+    _exit(1);
+  }
+
+  void execute_request(EventLoop& loop, DiskRequest request, DiskCallback callback) {
     const auto complete = [&](Result<DiskResponse> response) {
-      loop.post_task([callback, response] { callback(response); });
+      loop.post_task([callback, response = std::move(response)] { callback(response); });
     };
     const DiskOperation operation = request.operation;
-    const bool is_page_write = operation == kWrite && request.file_name.starts_with("data-");
-    if ((faults.fail_writes && (operation == kWrite || operation == kWriteDurable)) ||
-        (faults.fail_syncs && (operation == kSync || operation == kWriteDurable))) {
-      return complete(make_error(ErrorCode::kIoError, "injected I/O error: file={}", request.file_name));
+    const std::string name = request.file_name;
+    const bool is_page_write = operation == kWrite && name.starts_with("data-");
+    if (faults_.contains("io-error") ||
+        (faults_.contains("sync-error") && (operation == kSync || operation == kWriteDurable))) {
+      return complete(make_error(ErrorCode::kIoError, "injected I/O error: file={}", name));
     }
-    if (faults.free_size == 0 &&
-        (is_page_write || (operation == kAllocate && request.file_name.starts_with("redo-")))) {
-      return complete(make_error(ErrorCode::kDiskFull, "injected full disk: file={}", request.file_name));
-    }
-    if (faults.free_size >= 0 && operation == kGetFreeSize) {
-      return complete(DiskResponse{.free_size = static_cast<uint64_t>(faults.free_size)});
-    }
-    if (faults.lose_page_writes && is_page_write) return complete({});
-    if (operation == kSync) return flush_writes(loop, std::move(request), std::move(callback));
-    if (faults.lose_unsynced_writes && (operation == kWrite || operation == kWriteDurable)) {
-      return write_first_block(loop, std::move(request), std::move(callback));
-    }
-    disk_->submit_request(loop, std::move(request), std::move(callback));
-  }
-
-  // The rest follows only with the flush, so killing the process tears the write. Reads do not see the rest;
-  // the storage service reads no range between its write and its flush.
-  void write_first_block(EventLoop& loop, DiskRequest request, DiskCallback callback) {
-    const DiskRequest first_block{kWrite, request.file_name, request.offset, kDiskBlockSize,
-                                  request.data.get_slice(0, kDiskBlockSize)};
-    disk_->submit_request(loop, first_block, [this, &loop, request, callback](Result<DiskResponse> response) {
-      if (!response) return callback(std::move(response));
-      if (request.operation == kWriteDurable) return disk_->submit_request(loop, request, callback);
-      {
-        const std::lock_guard lock(mutex_);
-        unsynced_writes_.emplace(request.file_name, request);
+    if (faults_.contains("full")) {
+      if (operation == kGetFreeSize) return complete({});
+      if (is_page_write || (operation == kAllocate && name.starts_with("redo-"))) {
+        return complete(make_error(ErrorCode::kDiskFull, "injected full disk: file={}", name));
       }
-      callback({});
-    });
-  }
-
-  void flush_writes(EventLoop& loop, DiskRequest sync, DiskCallback callback) {
-    std::unique_lock lock(mutex_);
-    const auto entry = unsynced_writes_.lower_bound(sync.file_name);
-    if (entry == unsynced_writes_.end() || entry->first != sync.file_name) {
-      return disk_->submit_request(loop, std::move(sync), std::move(callback));
     }
-    disk_->submit_request(loop, std::move(unsynced_writes_.extract(entry).mapped()),
-                          [this, &loop, sync, callback](Result<DiskResponse> response) {
+    if (is_page_write && std::exchange(loses_next_page_write_, false)) {
+      spdlog::warn("lost page write: file={} offset={} size={}", name, request.offset, request.data.size());
+      return complete({});
+    }
+    // Reads do not see these writes. The storage service reads no range between its write and its flush.
+    if (operation == kWrite) {
+      unsynced_writes_.emplace(name, std::move(request));
+      return complete({});
+    }
+    if (operation == kRemove) unsynced_writes_.erase(name);
+    const auto write = unsynced_writes_.lower_bound(name);
+    if (operation != kSync || write == unsynced_writes_.end() || write->first != name) {
+      return disk_->submit_request(loop, std::move(request), std::move(callback));
+    }
+    disk_->submit_request(loop, std::move(unsynced_writes_.extract(write).mapped()),
+                          [this, &loop, request, callback](Result<DiskResponse> response) {
                             if (!response) return callback(std::move(response));
-                            flush_writes(loop, sync, callback);
+                            submit_request(loop, request, callback);
                           });
   }
 
   const std::unique_ptr<Disk> disk_;
-  const std::filesystem::path faults_path_;
+  const std::filesystem::path directory_;
   std::mutex mutex_;
-  DiskFaults faults_;
+  std::set<std::string> faults_;
+  bool loses_next_page_write_ = false;
   std::vector<HeldRequest> held_requests_;
   std::multimap<std::string, DiskRequest> unsynced_writes_;  // By file name, oldest first.
   std::jthread thread_;
@@ -154,7 +158,7 @@ class FaultyDisk final : public Disk {
 Result<std::unique_ptr<Disk>> open_uring_disk(const std::filesystem::path& directory) {
   Result<std::unique_ptr<Disk>> disk = open_direct_disk(directory, DiskBackend::kUring);
   if (!disk) return disk;
-  return std::make_unique<FaultyDisk>(std::move(*disk), std::filesystem::canonical(directory) += ".faults");
+  return std::make_unique<FaultyDisk>(std::move(*disk), std::filesystem::canonical(directory));
 }
 
 }  // namespace redoguard

@@ -8,9 +8,9 @@ namespace {
 constexpr size_t kMaxConcurrentReadCount = 4096;
 
 Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
-  if (page_ids.size() > kMaxRequestPageCount) {
+  if (page_ids.size() > kMaxStoredPagesPerRequest) {
     return make_error(ErrorCode::kLimitExceeded, "page_count={} exceeds {}", page_ids.size(),
-                      kMaxRequestPageCount);
+                      kMaxStoredPagesPerRequest);
   }
   for (const PageId page_id : page_ids) {
     if (page_id > kMaxPageId) {

@@ -7,7 +7,7 @@
 
 namespace redoguard::storage {
 
-inline constexpr size_t kMaxRequestPageCount = 8192;
+inline constexpr size_t kMaxStoredPagesPerRequest = 8192;
 inline constexpr PageId kMaxPageId{uint64_t{1} << 40};
 
 struct PageStatus {

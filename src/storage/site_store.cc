@@ -315,6 +315,13 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(WriteCheckpoint request) 
   Result<> validity = check_page_token(request.token);
   if (validity) validity = check_positions(request.checkpoint.starts);
   if (!validity) co_return tl::unexpected(validity.error());
+  const SiteRecord& site = control_.site;
+  if (request.epoch != Epoch{} &&
+      (site.role == SiteRole::kClosed || request.epoch != site.configuration.epoch)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the site is closed or in another epoch: epoch={} site_epoch={}", request.epoch,
+                         site.configuration.epoch);
+  }
   for (ThreadIndex thread = 0; thread < request.checkpoint.starts.size(); ++thread) {
     const RedoOffset offset = request.checkpoint.starts[thread].offset;
     const RedoThread& redo = threads_[thread];
