@@ -1,0 +1,84 @@
+"""Checks the record of a `redoguard bench` run with the default key and without table rotation."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Iterator
+
+import numpy
+
+from harness.bench import BenchRun
+from history.analysis import Array, Expectations
+from history.checks import CLOCK_TOLERANCE, check_history, summarize_violations
+from history.model import History
+from history.recorder import Recorder
+
+# Outcome in src/bench/payment.h.
+ACKNOWLEDGED, DUPLICATE, REFUSED = 1, 2, 3
+QUERY_ROW_COUNT = 50_000
+
+
+@dataclass
+class BenchRecord:
+    """One element per payment."""
+
+    payments: Array  # Of harness.bench.RECORD_TYPE.
+    sites: Array
+    is_stored: Array
+
+    def get_times(self, offset_column: str) -> Array:
+        return numpy.asarray(self.payments["scheduled_time_ns"] / 1e9 + self.payments[offset_column] / 1e6)
+
+    def get_acknowledgements(self) -> dict[str, Array]:
+        times = numpy.stack([self.get_times("send_delay_us"), self.get_times("latency_us")])
+        is_acknowledged = self.payments["outcome"] == ACKNOWLEDGED
+        return {str(site): times[:, is_acknowledged & (self.sites == site)] for site in numpy.unique(self.sites)}
+
+    def save_record(self, file: Path) -> None:
+        numpy.savez(file, **vars(self))
+
+
+def load_bench_record(file: Path) -> BenchRecord:
+    return BenchRecord(**numpy.load(file))
+
+
+def read_bench_record(run: BenchRun, recorder: Recorder) -> BenchRecord:
+    """Reads the record of the finished `run`, and from the primary which of its payments exist."""
+    payments = run.read_record()
+    payment_ids = numpy.sort(payments["payment_id"])
+    stored_ids = [payment_ids[:0]]
+    for offset in range(0, len(payment_ids), QUERY_ROW_COUNT):
+        first_id, last_id = payment_ids[offset:offset + QUERY_ROW_COUNT][[0, -1]]
+        query = f"SELECT payment_id FROM payments WHERE payment_id BETWEEN {first_id} AND {last_id}"
+        rows = recorder.run_on_primary(lambda session: session.execute_query(query, timeout=120)[0])
+        stored_ids.append(numpy.array([int(str(row[0])) for row in rows], dtype=numpy.uint64))
+    sites = numpy.array([endpoint.site for endpoint in run.endpoints])[payments["endpoint_index"]]
+    return BenchRecord(payments, sites, numpy.isin(payments["payment_id"], numpy.concatenate(stored_ids)))
+
+
+def check_bench_record(record: BenchRecord, expectations: Expectations) -> Iterator[str]:
+    outcomes = record.payments["outcome"]
+    is_lost = ((outcomes == ACKNOWLEDGED) | (outcomes == DUPLICATE)) & ~record.is_stored
+    findings = {"refused but stored": (outcomes == REFUSED) & record.is_stored, "lost": is_lost}
+    if report := expectations.loss_report:
+        is_old = record.sites != report.promoted_site
+        finish_times = record.get_times("latency_us")
+        is_in_tail = is_old & (finish_times >= (report.time or -numpy.inf) - CLOCK_TOLERANCE)
+        findings["lost"] = is_lost & ~is_in_tail
+        first_lost_time = finish_times[is_lost].min(initial=numpy.inf)
+        findings["kept although an earlier payment is lost"] = (
+            is_old & record.is_stored & (outcomes == ACKNOWLEDGED) & (record.get_times("send_delay_us") > first_lost_time)
+        )
+    for finding, is_affected in findings.items():
+        if is_affected.any():
+            first = dict(zip(record.payments.dtype.names or (), record.payments[is_affected][0]))
+            yield f"{is_affected.sum()} payments {finding}; the first on site {record.sites[is_affected][0]}: {first}"
+
+
+def check_combined_history(
+    history: History, record: BenchRecord | None, expectations: Expectations
+) -> dict[str, list[str]]:
+    """check_history, and the checks of the benchmark's record if there is one."""
+    violations = check_history(history, expectations, record.get_acknowledgements() if record else None)
+    if record and (bench_violations := summarize_violations(check_bench_record(record, expectations))):
+        violations[check_bench_record.__name__] = bench_violations
+    return violations
