@@ -149,7 +149,15 @@ class CrashWorkload {
     EXPECT_LE(start.offset, status->checkpoint.starts[0].offset);
     const Result<Bytes> frames = site_.read_thread(0, start.offset);
     if (!site_.process->is_alive()) return;
-    EXPECT_TRUE(frames.value() == frames_.substr(start.offset.value, tail.offset.value - start.offset.value));
+    // A torn write may leave other bytes in the padding of a complete frame.
+    ByteSpan expected_frames =
+        ByteSpan(frames_).substr(start.offset.value, tail.offset.value - start.offset.value);
+    ASSERT_EQ(frames.value().size(), expected_frames.size());
+    for (ByteSpan actual_frames = *frames; !actual_frames.empty();) {
+      const Frame actual = take_frame(actual_frames);
+      const Frame expected = take_frame(expected_frames);
+      ASSERT_TRUE(actual.header.checksum == expected.header.checksum && actual.records == expected.records);
+    }
 
     for (uint64_t index = 0; index < kPageCount; ++index) {
       const auto images = site_.send_request(ReadPages{{get_page_id(index)}});

@@ -76,10 +76,14 @@ TEST_F(RedoTest, RoleChangeReturnsFinalTails) {
   Bytes frames;
   append_test_frame(frames, 0, tails[0], 200000);
   const auto append = site.start_request(AppendFrames{0, view.thread_writers[0].token, SharedBytes(frames)});
-  site.scheduler.run_for(250ms);
+  bool is_writing = false;
+  site.on_disk_request = [&](const DiskRequest& request) {
+    is_writing = is_writing || (request.file_name == kFirstSegment && !request.data.empty());
+  };
+  ASSERT_TRUE(site.scheduler.run_until([&] { return is_writing; }, 5s));
   ASSERT_FALSE(append->has_value());
   const ThreadPosition closed_tail = site.set_role(SiteRole::kClosed, {2})->threads[0].tail;
-  EXPECT_EQ(site.wait_for_response(append).value_or(ThreadPosition{}), closed_tail);
+  EXPECT_EQ(site.wait_for_response(append).value(), closed_tail);
   site.scheduler.run_for(1s);
   EXPECT_EQ(site.get_status().threads[0].tail, closed_tail);
 }
