@@ -41,6 +41,16 @@ std::string format_process_name(const ProcessName& process) {
   return fmt::format("{}.{}", process.site, process.instance);
 }
 
+CredentialFiles make_credential_files(const std::filesystem::path& directory) {
+  return {.directory = directory,
+          .cluster_secret = directory / "cluster.secret",
+          .authority_certificate = directory / "ca.crt",
+          .authority_key = directory / "ca.key",
+          .certificate = directory / "node.crt",
+          .key = directory / "node.key",
+          .users = directory / "users"};
+}
+
 Result<const SiteConfig*> Config::find_site(std::string_view name) const {
   return find_by_name(sites, name, "site", file);
 }

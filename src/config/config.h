@@ -84,6 +84,8 @@ struct CredentialFiles {
   std::filesystem::path users;
 };
 
+[[nodiscard]] CredentialFiles make_credential_files(const std::filesystem::path& directory);
+
 struct Config {
   std::filesystem::path file;  // Absolute, like all other paths.
   CredentialFiles credentials;
@@ -99,7 +101,8 @@ struct Config {
   bool automatic_failover = true;
   bool assisted_shipping = true;
   uint64_t cache_size = 4 * kGibibyte;       // Per instance.
-  uint64_t redo_retention = 64 * kGibibyte;  // Per site.
+  uint64_t redo_retention = 16 * kGibibyte;  // Per site.
+  Duration checkpoint_interval = 30s;
   uint32_t session_threads = 4;
   uint32_t apply_threads = 4;
   uint32_t network_threads = 2;

@@ -16,16 +16,6 @@ constexpr const char* kNameExpectation =
 constexpr size_t kMaxSiteCount = 8;
 constexpr size_t kMaxReportedErrorCount = 10;
 
-CredentialFiles make_credential_files(const std::filesystem::path& directory) {
-  return {.directory = directory,
-          .cluster_secret = directory / "cluster.secret",
-          .authority_certificate = directory / "ca.crt",
-          .authority_key = directory / "ca.key",
-          .certificate = directory / "node.crt",
-          .key = directory / "node.key",
-          .users = directory / "users"};
-}
-
 class ConfigParser {
  public:
   explicit ConfigParser(const std::filesystem::path& file) { config_.file = file; }
@@ -58,7 +48,8 @@ class ConfigParser {
     root.read_boolean("automatic_failover", config_.automatic_failover);
     root.read_boolean("assisted_shipping", config_.assisted_shipping);
     root.read_size("cache_size", config_.cache_size, 4 * kMebibyte);
-    root.read_size("redo_retention", config_.redo_retention, 16 * kMebibyte);
+    root.read_size("redo_retention", config_.redo_retention, 64 * kMebibyte);
+    root.read_duration("checkpoint_interval", config_.checkpoint_interval, 100ms);
     root.read_integer("session_threads", config_.session_threads, 1, 64);
     root.read_integer("apply_threads", config_.apply_threads, 1, 64);
     root.read_integer("network_threads", config_.network_threads, 0, 16);

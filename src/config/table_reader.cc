@@ -76,6 +76,17 @@ void TableReader::read_size(const std::string& key, uint64_t& value, uint64_t mi
   value = *size;
 }
 
+void TableReader::read_duration(const std::string& key, Duration& value, Duration minimum) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  const auto duration = parse_duration(node->value_exact<std::string>().value_or(""));
+  if (!duration || *duration < minimum) {
+    return reject_value(key,
+                        fmt::format("expected a duration with a unit, at least \"{}ms\"", minimum / 1ms));
+  }
+  value = *duration;
+}
+
 void TableReader::read_table(const std::string& key, const Visitor& visitor) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace redoguard {
 
@@ -34,6 +35,7 @@ class TableReader {
                    std::string_view expectation);
   void read_path(const std::string& key, std::filesystem::path& value);
   void read_size(const std::string& key, uint64_t& value, uint64_t minimum);
+  void read_duration(const std::string& key, Duration& value, Duration minimum);
   template <typename Integer>
   void read_integer(const std::string& key, Integer& value, int64_t minimum, int64_t maximum) {
     if (const auto integer = find_integer(key, minimum, maximum)) value = static_cast<Integer>(*integer);
