@@ -50,7 +50,8 @@ struct SiteView {
   std::vector<Assignment> thread_writers;
   SiteRecord record;
   SiteVerification verification;
-  bool is_disk_full = false;  // Free space is below the reserve; a primary refuses commits.
+  bool is_disk_full = false;      // Free space is below the reserve; a primary refuses commits.
+  uint64_t storage_start_id = 0;  // Random; changes whenever the storage service starts.
 };
 
 // What the agent tells the other components of its instance, after every change and lease renewal.
