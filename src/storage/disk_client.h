@@ -2,8 +2,8 @@
 
 #include <atomic>
 
+#include "runtime/task.h"
 #include "storage/disk.h"
-#include "storage/task.h"
 
 namespace redoguard::storage {
 

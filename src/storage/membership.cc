@@ -9,6 +9,7 @@ Membership::Membership(EventLoop& loop, const StorageSettings& settings, ViewSen
     : loop_(loop), settings_(settings), send_view_(std::move(send_view)), on_change_(std::move(on_change)) {}
 
 void Membership::start_serving(SiteRecord record) {
+  view_.storage_start_id = generate_token().value;
   evicted_lease_deadline_ = compute_lease_deadline();
   view_.membership_id = generate_token().value;
   view_.record = std::move(record);
