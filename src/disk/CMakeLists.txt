@@ -5,4 +5,8 @@ if(REDOGUARD_TESTS)
   add_executable(redoguard_faulty ${PROJECT_SOURCE_DIR}/src/cli/main.cc faulty_disk_main.cc)
   target_compile_definitions(redoguard_faulty PRIVATE $<TARGET_PROPERTY:redoguard,COMPILE_DEFINITIONS>)
   target_link_libraries(redoguard_faulty PRIVATE ${program_libraries} redoguard_disk)
+
+  add_executable(storage_benchmark storage_benchmark_main.cc)
+  target_link_libraries(storage_benchmark PRIVATE $<$<NOT:$<BOOL:${REDOGUARD_SANITIZERS}>>:mimalloc>
+    redoguard_disk redoguard_io)
 endif()
