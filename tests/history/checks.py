@@ -151,7 +151,8 @@ def check_scn_is_commit_order(analysis: Analysis) -> Iterator[str]:
 def check_reads_are_fresh(analysis: Analysis) -> Iterator[str]:
     """A primary returns every payment known before the read; a standby, those known max_standby_lag before."""
     report = analysis.expectations.loss_report
-    is_on_promoted_site = [report is not None and read.site == report.promoted_site for read in analysis.reads]
+    promoted_site = report.promoted_site if report else None
+    is_on_promoted_site = numpy.array([read.site == promoted_site for read in analysis.reads], dtype=bool)
     # After the promotion a former primary may be a standby of the promoted site.
     is_primary = numpy.array([read.is_primary for read in analysis.reads], dtype=bool)
     may_omit_tail = numpy.where(is_primary, is_on_promoted_site, analysis.has_new_payment | is_on_promoted_site)

@@ -126,7 +126,7 @@ class Recorder:
                     debtor, creditor = generator.sample(accounts, 2)
                     now = time.monotonic()
                     payment = Payment(
-                        writer, next(sequences), endpoint.name, debtor, creditor, generator.randrange(1, 10**9),
+                        writer, next(sequences), endpoint.name, debtor, creditor, generator.randrange(1, 10**6),
                         generator.choice(MESSAGE_SIZES), start_time=now, send_time=now, finish_time=now,
                     )
                     self.history.payments.append(payment)
