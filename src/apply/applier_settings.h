@@ -10,7 +10,7 @@ struct ApplierSettings {
   uint32_t worker_count = 4;
   uint64_t cache_size = 2 * kGibibyte;
   // Before-images for reads at older SCNs. A read that needs more fails with kSnapshotTooOld.
-  uint64_t version_history_size = 1 * kGibibyte;
+  uint64_t version_history_size = 512 * kMebibyte;
   // Frames that wait for the merge. Each thread may always hold one frame, whatever its size.
   uint64_t frame_queue_size = 256 * kMebibyte;
   uint64_t redo_read_size = 4 * kMebibyte;
@@ -21,8 +21,8 @@ struct ApplierSettings {
   uint32_t slice_change_count = 256;
   // The most pages in one storage request.
   uint32_t io_page_count = 128;
-  // A checkpoint completes about every `checkpoint_redo_size` bytes of redo and at least every
-  // `checkpoint_interval`; without new records, after `idle_checkpoint_interval`.
+  // The checkpoint trails apply by about `checkpoint_redo_size` bytes of redo and at most
+  // `checkpoint_interval`; without new records, by `idle_checkpoint_interval`.
   uint64_t checkpoint_redo_size = 1 * kGibibyte;
   Duration checkpoint_interval = 30s;
   Duration idle_checkpoint_interval = 2s;

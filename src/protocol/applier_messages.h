@@ -30,6 +30,8 @@ struct ApplyProgress {
   WallTime published_time{};
   uint64_t backlog_size = 0;         // Durable redo bytes that are not applied.
   uint64_t checkpoint_age_size = 0;  // Durable redo bytes after the checkpoint.
+
+  friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
 };
 
 struct PageVersions {

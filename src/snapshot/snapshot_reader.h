@@ -9,13 +9,13 @@
 namespace redoguard {
 
 struct SnapshotSettings {
-  uint64_t cache_size = 512 * kMebibyte;
+  uint64_t cache_size = 256 * kMebibyte;
   uint32_t fetch_page_count = 256;  // The most pages in one request to the applier.
   // A fetch that no applier has answered within this time fails with kUnavailable.
   Duration fetch_timeout = 5s;
   Duration retry_interval = 20ms;
   // After this time without a read, the reader drops its cache and stops receiving changed page identifiers.
-  Duration idle_timeout = 10s;
+  Duration idle_timeout = 2s;
 };
 
 // Follows the site's applier and caches page versions for the sessions of one instance. Exists for the life
@@ -35,7 +35,8 @@ class SnapshotReader final : public SnapshotSource {
   void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
                    std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override;
 
-  // Increases whenever a cut invalidates a commit point that this reader had published. Thread-safe.
+  // Increases whenever a commit point that this reader had published may have left the history: by a cut, or
+  // because a primary instance lost its membership. Thread-safe.
   [[nodiscard]] uint64_t get_reset_count() const;
 
  private:

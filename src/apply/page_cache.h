@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <vector>
+
+#include "apply/version_history.h"
+
+namespace redoguard {
+
+enum class PageState : uint8_t { kLoading, kValid, kDamaged };
+
+// The list of PageWriter that holds a page.
+enum class DirtyState : uint8_t {
+  kClean,
+  kFormatted,  // Its first unwritten change is a format.
+  kChanged,
+};
+
+struct CachedPage {
+  Page* page = nullptr;
+  PageState state = PageState::kLoading;
+  DirtyState dirty_state = DirtyState::kClean;
+  bool is_being_written = false;
+  bool is_referenced = false;
+  PageId page_id;
+  VersionMetadata metadata;
+  Scn first_dirty_scn;
+  double first_dirty_clock = 0;
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> dirty_hook;
+
+  [[nodiscard]] bool is_unwritten() const { return dirty_state != DirtyState::kClean || is_being_written; }
+};
+
+// A fixed number of page slots with CLOCK replacement. Pages that are loading or unwritten are not evicted;
+// the callers keep them below the capacity.
+class PageCache {
+ public:
+  PageCache(size_t size, VersionHistory& history);
+
+  [[nodiscard]] CachedPage* find_page(PageId page_id) const {
+    const auto entry = index_.find(page_id);
+    return entry == index_.end() ? nullptr : entry->second;
+  }
+  // `page_id` must not be cached. The slot is kLoading, has arbitrary content, and continues the page's
+  // history.
+  CachedPage& insert_page(PageId page_id);
+  [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
+
+ private:
+  CachedPage& evict_page();
+
+  VersionHistory& history_;
+  MappedMemory memory_;
+  std::vector<CachedPage> slots_;  // Never reallocated.
+  size_t clock_index_ = 0;
+  absl::flat_hash_map<PageId, CachedPage*> index_;
+};
+
+}  // namespace redoguard

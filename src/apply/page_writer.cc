@@ -1,0 +1,183 @@
+#include "apply/page_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxPendingWriteCount = 8;
+constexpr int kTicksPerTimerInterval = 5;
+
+}  // namespace
+
+PageWriter::PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
+                       std::function<void()> on_pages_written)
+    : context_(context),
+      cache_(cache),
+      on_pages_written_(std::move(on_pages_written)),
+      storage_(loop, context.get_page_storage_address()),
+      timer_(loop.create_timer([this] { handle_timer(); })),
+      page_scn_limit_(context.recovery_end_scn) {}
+
+void PageWriter::add_dirty_page(CachedPage& page, Scn scn, bool is_format) {
+  if (!page.is_being_written) ++unwritten_count_;
+  DirtyList& list = is_format ? formatted_ : changed_;
+  page.dirty_state = list.state;
+  page.first_dirty_scn = scn;
+  page.first_dirty_clock = clock_;
+  list.pages.push_back(page);
+}
+
+void PageWriter::advance_redo_clock(uint64_t merged_size) {
+  advance_clock(static_cast<double>(merged_size - merged_size_) / context_.settings.checkpoint_redo_size);
+  merged_size_ = merged_size;
+}
+
+void PageWriter::advance_clock(double step) {
+  clock_ += step;
+  for (DirtyList* list : {&formatted_, &changed_}) {
+    const auto page_count = static_cast<double>(list->pages.size());
+    list->credit = std::min(list->credit + page_count * step / list->period, page_count);
+  }
+}
+
+void PageWriter::handle_timer() {
+  const ApplierSettings& settings = context_.settings;
+  const double redo_step = clock_ - clock_at_timer_start_;
+  const std::chrono::duration<double> period =
+      redo_step > 0 ? settings.checkpoint_interval : settings.idle_checkpoint_interval;
+  advance_clock(std::max(kTicksPerTimerInterval * settings.tick_interval / period - redo_step, 0.0));
+  send_covered_writes();
+  write_due_pages();
+}
+
+bool PageWriter::is_write_due(const DirtyList& list) const {
+  if (list.pages.empty()) return false;
+  return list.credit >= context_.settings.io_page_count ||
+         clock_ - list.pages.front().first_dirty_clock >= list.period;
+}
+
+void PageWriter::write_due_pages() {
+  if (is_draining_ || unwritten_count_ == 0) return;
+  while (writes_.size() < kMaxPendingWriteCount) {
+    const size_t dirty_count = formatted_.pages.size() + changed_.pages.size();
+    const bool needs_space = dirty_count >= cache_.get_capacity() * 11 / 16 || !can_add_dirty_page();
+    const bool prefers_formatted = formatted_.pages.size() * 8 > dirty_count;
+    // When both lists are due, the one that holds back the checkpoint goes first.
+    const bool is_formatted_older =
+        changed_.pages.empty() || (!formatted_.pages.empty() && formatted_.pages.front().first_dirty_scn <
+                                                                    changed_.pages.front().first_dirty_scn);
+    DirtyList& older = is_formatted_older ? formatted_ : changed_;
+    DirtyList& newer = is_formatted_older ? changed_ : formatted_;
+    if (is_write_due(older) && copy_pages(older)) continue;
+    if (is_write_due(newer) && copy_pages(newer)) continue;
+    if (!needs_space) break;
+    if (!(prefers_formatted && copy_pages(formatted_)) && !copy_pages(changed_) && !copy_pages(formatted_))
+      break;
+  }
+  if (!timer_->is_scheduled()) {
+    clock_at_timer_start_ = clock_;
+    timer_->start_after(kTicksPerTimerInterval * context_.settings.tick_interval);
+  }
+}
+
+// Takes the oldest pages with their dirty neighbours, which makes the writes of a dense table sequential.
+std::vector<CachedPage*> PageWriter::select_pages(DirtyList& list) {
+  const size_t target_count = std::min<size_t>(context_.settings.io_page_count, cache_.get_capacity() / 16);
+  std::vector<CachedPage*> pages;
+  for (auto oldest = list.pages.begin(); oldest != list.pages.end() && pages.size() < target_count;
+       ++oldest) {
+    if (oldest->is_being_written) continue;
+    const uint64_t group_start = oldest->page_id.value / kGroupPageCount * kGroupPageCount;
+    for (uint64_t index = 0; index < kGroupPageCount; ++index) {
+      CachedPage* page = cache_.find_page(PageId{group_start + index});
+      if (page == nullptr || page->dirty_state != list.state || page->is_being_written) continue;
+      page->is_being_written = true;
+      pages.push_back(page);
+    }
+  }
+  std::ranges::sort(pages, {}, &CachedPage::page_id);
+  return pages;
+}
+
+bool PageWriter::copy_pages(DirtyList& list) {
+  PendingWrite write{.pages = select_pages(list)};
+  if (write.pages.empty()) return false;
+  const auto copies = allocate_pages(write.pages.size());
+  Page* copy = copies.get();
+  for (CachedPage* page : write.pages) {
+    *copy = *page->page;
+    seal_page(*copy++, context_.database_id, page->page_id);
+    write.request.page_ids.push_back(page->page_id);
+    write.first_dirty_scn = std::min(write.first_dirty_scn, page->first_dirty_scn);
+    write.newest_scn = std::max(write.newest_scn, page->page->header.scn);
+    page->dirty_state = DirtyState::kClean;
+    list.pages.erase(list.pages.iterator_to(*page));
+  }
+  write.request.token = context_.token;
+  // The checkpoint stays below first_dirty_scn until this write is durable, so recovery repeats the format.
+  write.request.may_tear = list.state == DirtyState::kFormatted;
+  write.request.pages = share_pages(copies, write.pages.size());
+  list.credit = list.pages.empty() ? 0 : list.credit - static_cast<double>(write.pages.size());
+  list.credit = std::max(list.credit, -static_cast<double>(kGroupPageCount));
+  if (write.newest_scn > page_scn_limit_) context_.on_page_scn_limit_needed(write.newest_scn);
+  writes_.push_back(std::move(write));
+  if (!has_write_failed_) send_covered_writes();
+  return true;
+}
+
+void PageWriter::set_page_scn_limit(Scn limit) {
+  page_scn_limit_ = limit;
+  send_covered_writes();
+}
+
+void PageWriter::send_covered_writes() {
+  for (auto write = writes_.begin(); write != writes_.end() && !is_draining_; ++write) {
+    if (write->is_in_flight || write->newest_scn > page_scn_limit_) continue;
+    write->is_in_flight = true;
+    storage_.send_request(
+        write->request, context_.settings.storage_timeout,
+        [this, write](const Result<EmptyResponse>& response) { finish_write(write, response); });
+  }
+}
+
+void PageWriter::finish_write(std::list<PendingWrite>::iterator write,
+                              const Result<EmptyResponse>& response) {
+  write->is_in_flight = false;
+  if (!response && !has_write_failed_)
+    spdlog::warn("page write failed, retrying: {}", response.error().message);
+  has_write_failed_ = !response;
+  if (response) {
+    for (CachedPage* page : write->pages) {
+      page->is_being_written = false;
+      if (!page->is_unwritten()) --unwritten_count_;
+    }
+    writes_.erase(write);
+    on_pages_written_();
+  }
+  report_if_drained();
+}
+
+Scn PageWriter::get_written_scn() const {
+  Scn first_dirty_scn = kMaxScn;
+  for (const DirtyList* list : {&formatted_, &changed_}) {
+    if (!list->pages.empty())
+      first_dirty_scn = std::min(first_dirty_scn, list->pages.front().first_dirty_scn);
+  }
+  for (const PendingWrite& write : writes_)
+    first_dirty_scn = std::min(first_dirty_scn, write.first_dirty_scn);
+  return {first_dirty_scn.value - 1};
+}
+
+void PageWriter::drain_writes(std::function<void()> on_drained) {
+  is_draining_ = true;
+  on_drained_ = std::move(on_drained);
+  report_if_drained();
+}
+
+void PageWriter::report_if_drained() {
+  if (on_drained_ && std::ranges::none_of(writes_, &PendingWrite::is_in_flight))
+    std::exchange(on_drained_, {})();
+}
+
+}  // namespace redoguard

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+
+#include "apply/page_cache.h"
+#include "apply/shard_protocol.h"
+#include "protocol/storage_messages.h"
+
+namespace redoguard {
+
+// Writes the dirty pages of one shard to the data files, oldest first and at an even rate.
+//
+// Its clock counts checkpoint periods: it advances by 1 per `checkpoint_redo_size` bytes of redo or per
+// checkpoint interval, whichever is faster. A page is written when it has been dirty for about one period, so
+// a page that changes constantly costs one write per period.
+class PageWriter {
+ public:
+  // `on_pages_written` runs after pages have become evictable.
+  PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
+             std::function<void()> on_pages_written);
+
+  // False: the cache has no room for another unwritten page.
+  [[nodiscard]] bool can_add_dirty_page() const { return unwritten_count_ < cache_.get_capacity() * 13 / 16; }
+  // `page` was clean and has been changed by the record `scn`.
+  void add_dirty_page(CachedPage& page, Scn scn, bool is_format);
+  // `merged_size` as in ApplyBatch.
+  void advance_redo_clock(uint64_t merged_size);
+  void write_due_pages();
+  // The durable Checkpoint::page_scn_limit. Copies of newer pages are held until it covers them.
+  void set_page_scn_limit(Scn limit);
+  // The data files hold every applied change up to this SCN.
+  [[nodiscard]] Scn get_written_scn() const;
+  // Starts no more writes, and calls `on_drained` once none is in flight.
+  void drain_writes(std::function<void()> on_drained);
+
+ private:
+  struct DirtyList {
+    DirtyState state;
+    double period;      // The time for which a page stays in the list, in units of the clock.
+    double credit = 0;  // The number of pages that the even rate allows now.
+    boost::intrusive::list<CachedPage,
+                           boost::intrusive::member_hook<CachedPage, decltype(CachedPage::dirty_hook),
+                                                         &CachedPage::dirty_hook>>
+        pages;  // Ascending by first_dirty_scn.
+  };
+  struct PendingWrite {
+    WritePages request;
+    std::vector<CachedPage*> pages;
+    Scn first_dirty_scn = kMaxScn;
+    Scn newest_scn;
+    bool is_in_flight = false;
+  };
+
+  void advance_clock(double step);
+  void handle_timer();
+  [[nodiscard]] bool is_write_due(const DirtyList& list) const;
+  [[nodiscard]] std::vector<CachedPage*> select_pages(DirtyList& list);
+  bool copy_pages(DirtyList& list);
+  void send_covered_writes();
+  void finish_write(std::list<PendingWrite>::iterator write, const Result<EmptyResponse>& response);
+  void report_if_drained();
+
+  const ShardContext& context_;
+  PageCache& cache_;
+  std::function<void()> on_pages_written_;
+  RpcClient storage_;
+  std::unique_ptr<Timer> timer_;
+  // A formatted page is usually filled once and never changed again, so keeping it dirty gains nothing.
+  DirtyList formatted_{DirtyState::kFormatted, 0.125};
+  DirtyList changed_{DirtyState::kChanged, 1};
+  std::list<PendingWrite> writes_;
+  size_t unwritten_count_ = 0;
+  Scn page_scn_limit_;
+  double clock_ = 0;
+  uint64_t merged_size_ = 0;
+  double clock_at_timer_start_ = 0;
+  bool has_write_failed_ = false;
+  bool is_draining_ = false;
+  std::function<void()> on_drained_;
+};
+
+}  // namespace redoguard
