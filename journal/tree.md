@@ -1,0 +1,42 @@
+# B+tree layout
+
+## Problem
+
+One writer thread runs two read-modify-writes and one insert per payment. Redo is the bytes that the tree writes, so the
+layout decides both CPU time and redo volume. Pages are owned exclusively, so a lookup must not take inner pages.
+
+## Choices
+
+- **Fence keys instead of sibling links.** A leaf proves that it is the right one, so inner pages can be outdated hints, and a
+  split touches no neighbour.
+- **The key prefix comes from the keys, not from the fences.** The rightmost leaf has no upper fence, so a prefix derived from
+  fences would be empty in every leaf of a bulk load, and all heads of 8-byte integers would be equal.
+- **An append split uses the successor of the last key as separator.** A prefix of the new key is shorter, but descending
+  inserts into the gap would then get one leaf each.
+- **Free lists are arrays in the allocation page.** A list threaded through the free pages needs one read per allocation. On a
+  writer each such read may discard the execution, which makes a large COPY after TRUNCATE quadratic.
+- **Freed pages return to their home thread.** Otherwise a purge on one instance would collect pages that the inserting
+  instances never see.
+
+These were reasoned, not measured against their alternatives.
+
+## Measurements
+
+A throwaway driver over a flat array of pages, one thread, on the shared 32-core machine. Other work was not fully stopped, so
+the ranges over the runs are wide. Redo counts each byte range with its 4-byte header, without page change headers.
+
+| Operation | Time | Redo bytes | Annotation bytes |
+|---|---|---|---|
+| Ascending load of 10,000,000 rows of 8 + 20 bytes | 299 to 321 ns | 58 | 42 |
+| Read-modify-write of a uniformly random one of those rows | 1,500 to 1,836 ns | 6 | 42 |
+| Insert of 4,060 bytes, 256 interleaved ascending ranges, page faults included | 2,586 to 3,731 ns | 4,235 | 34 |
+| Insert with a random 16-byte key and a 12-byte value | 756 to 1,129 ns | 690 | 42 |
+
+Random keys log mostly the slots after the insert position.
+
+## What failed
+
+The read-modify-write looked like a chain of cache misses in the slot array. Interpolating the first probe from the heads of
+the first and last slot gave 1,607 and 1,593 ns against 1,500 ns for bisection with prefetching. Transparent huge pages gave
+1,484 and 1,658 ns against 1,563 and 1,555 ns. Neither was kept. The first touch of each page costs as much as the search in
+it, so the next thing to try is to prefetch the leaves of a whole batch of programs.
