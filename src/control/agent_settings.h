@@ -7,22 +7,24 @@ namespace redoguard {
 struct AgentSettings {
   // Membership of the site's storage service.
   Duration membership_renewal_interval = 50ms;
-  Duration storage_timeout = 1000ms;  // Of one request to the own site's storage.
+  Duration storage_timeout = 2000ms;  // Of one request to the own site's storage.
+  // A primary instance gives up its write lease when storage has not renewed its membership for this long.
+  Duration storage_failure_timeout = 650ms;
   Duration retry_interval = 20ms;
 
   // The write lease. All sites must use the same duration.
-  Duration write_lease_duration = 1200ms;
+  Duration write_lease_duration = 1000ms;
   Duration write_lease_renewal_interval = 100ms;
-  Duration store_poll_interval = 100ms;  // On a site that does not renew the lease.
-  Duration store_timeout = 500ms;
+  Duration store_poll_interval = 50ms;  // On the synchronous standby; other standbys poll a quarter as often.
+  Duration store_timeout = 600ms;
 
   Duration peer_poll_interval = 100ms;
   Duration peer_timeout = 1000ms;  // Of one request to another site.
 
   bool is_automatic_failover_enabled = true;
-  // Maximum availability stops waiting for a synchronous standby that is silent for this long.
+  // Maximum availability stops waiting for a synchronous standby that has protected nothing for this long.
   Duration downgrade_timeout = 1000ms;
-  // A switchover whose driver has disappeared is cancelled after this long.
+  // The primary cancels a switchover or promotion that has made no progress for this long.
   Duration switchover_timeout = 5000ms;
   // An instance drains and rejoins when only its own redo writes take longer than this.
   Duration slow_append_threshold = 200ms;

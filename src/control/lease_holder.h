@@ -1,0 +1,47 @@
+#pragma once
+
+#include "control/cluster_observer.h"
+#include "control/site_member.h"
+
+namespace redoguard {
+
+// Acquires, renews and releases one instance's write lease. Polls the configuration store otherwise.
+class LeaseHolder {
+ public:
+  // `on_change` runs when the deadline changes.
+  LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+              const SiteMember& member, ClusterObserver& observer, std::function<void()> on_change);
+
+  // Must be called after the membership or the newest record has changed.
+  void update_role();
+  [[nodiscard]] TimePoint get_deadline() const;
+  // The lease is held in the store, not only by virtue of a detached record.
+  [[nodiscard]] bool holds_stored_lease() const { return loop_.get_time() < deadline_; }
+
+ private:
+  [[nodiscard]] bool is_lease_needed() const;
+  [[nodiscard]] bool can_renew_lease() const;
+  [[nodiscard]] const ClusterObserver::ObservedLease& get_own_lease() const;
+  [[nodiscard]] Duration get_poll_interval() const;
+  Task<> run_lease_loop();
+  Task<Result<bool>> renew_lease();
+  Task<Result<bool>> release_lease();
+
+  EventLoop& loop_;
+  const InstanceIdentity& identity_;
+  const AgentSettings& settings_;
+  const SiteMember& member_;
+  ClusterObserver& observer_;
+  std::function<void()> on_change_;
+
+  uint64_t holder_id_;
+  uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
+  TimePoint deadline_;
+  bool was_lease_needed_ = false;
+  uint64_t record_version_ = 0;
+  RpcPool clients_;
+  Alarm alarm_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,47 @@
+#pragma once
+
+// Messages of Service::kAgent. Only a site's coordinator executes requests that change roles; other agents
+// answer kUnavailable. kConflict is a refusal. A response means that the change has started.
+
+#include "control/role_rules.h"
+
+namespace redoguard {
+
+// Saves the receiver a poll of the configuration store.
+struct RecordChanged {
+  static constexpr uint16_t kType = 500;
+  ClusterRecord record;
+};
+
+// To the site that is to be promoted.
+struct StartFailover {
+  static constexpr uint16_t kType = 501;
+  using Response = EmptyResponse;
+  FailoverOptions options;
+};
+
+// To the site that is to become the primary.
+struct StartSwitchover {
+  static constexpr uint16_t kType = 502;
+  using Response = EmptyResponse;
+};
+
+// To the primary.
+struct ChangeProtection {
+  static constexpr uint16_t kType = 503;
+  using Response = EmptyResponse;
+  ProtectionMode mode = ProtectionMode::kMaximumProtection;
+  std::string synchronous_site;  // Empty keeps the current one.
+};
+
+struct AgentStatus {
+  bool holds_write_lease = false;
+  std::string failure;  // Why the coordinator cannot bring the site into its role; empty if it can.
+};
+
+struct GetAgentStatus {
+  static constexpr uint16_t kType = 504;
+  using Response = AgentStatus;
+};
+
+}  // namespace redoguard

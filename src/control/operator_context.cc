@@ -1,0 +1,66 @@
+#include "control/operator_context.h"
+
+namespace redoguard {
+
+OperatorContext::OperatorContext(EventLoop& event_loop, std::vector<SiteTopology> topology,
+                                 const ConfigurationStoreFactory& create_store,
+                                 OperatorSettings operator_settings)
+    : loop(event_loop),
+      sites(std::move(topology)),
+      settings(operator_settings),
+      collector(loop, sites, create_store, settings.status_timeout),
+      clients(loop),
+      alarm_(loop) {}
+
+Task<Result<>> OperatorContext::wait_before_retry(const Error& error) {
+  if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
+    co_return tl::unexpected(error);
+  }
+  if (loop.get_time() >= deadline_) {
+    co_return make_error(ErrorCode::kTimeout, "not finished within {} ms: {}", settings.timeout / 1ms,
+                         error.message);
+  }
+  co_await alarm_.wait_for(settings.poll_interval);
+  co_return Result<>();
+}
+
+Result<> OperatorContext::check_site_name(const std::string& site) const {
+  if (std::ranges::find(sites, site, &SiteTopology::name) != sites.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the configuration has no site named '{}'", site);
+}
+
+Duration OperatorContext::get_request_timeout() const {
+  return std::min(settings.request_timeout, std::max(deadline_ - loop.get_time(), settings.status_timeout));
+}
+
+Task<Result<ClusterState>> OperatorContext::fetch_state() {
+  ClusterState state = co_await collector.fetch_state();
+  if (state.record) co_return state;
+  if (state.has_store_majority) {
+    co_return make_error(ErrorCode::kNotFound, "there is no configuration record; run `redoguard init`");
+  }
+  co_return make_error(ErrorCode::kUnavailable, "neither etcd nor a site with a database is reachable");
+}
+
+Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const ClusterRecord& record,
+                                                 Duration max_duration) {
+  const TimePoint deadline = loop.get_time() + max_duration;
+  Scn watermark_scn;
+  while (true) {
+    const Result<SiteStatus> status = co_await clients.fetch_site_status(site, settings.status_timeout);
+    if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
+    if (status->is_empty()) co_return make_error(ErrorCode::kConflict, "site {} is empty", site);
+    if (status->storage.view.verification.protection_term >= record.configuration.protection_term) {
+      co_return Result<>();
+    }
+    if (std::exchange(watermark_scn, status->get_watermark()) < status->get_watermark()) restart_timeout();
+    const Error error{loop.get_time() < deadline ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                      status->storage.view.members.empty()
+                          ? fmt::format("no instance of site {} is running", site)
+                          : fmt::format("site {} has not caught up with the primary", site)};
+    const Result<> retry = co_await wait_before_retry(error);
+    if (!retry) co_return retry;
+  }
+}
+
+}  // namespace redoguard

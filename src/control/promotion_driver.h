@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/role_context.h"
+#include "control/role_rules.h"
+
+namespace redoguard {
+
+// The coordinator's steps on a site that may become the primary. Each one resumes from the stored state.
+class PromotionDriver {
+ public:
+  explicit PromotionDriver(RoleContext& context) : context_(context) {}
+
+  Task<StepResult> start_manual_failover(const RoleInputs& inputs, const FailoverOptions& options);
+  Task<StepResult> start_switchover(const RoleInputs& inputs);
+  // On a standby: starts a failover if the primary has abandoned its write lease.
+  Task<StepResult> monitor_primary(const RoleInputs& inputs);
+  // On a switchover's target: starts the promotion once this site holds all redo of the idle primary.
+  Task<StepResult> continue_switchover(const RoleInputs& inputs);
+  // On a promotion's target, which is closed: stores the cut once the write leases have ended.
+  Task<StepResult> continue_promotion(const RoleInputs& inputs);
+
+ private:
+  [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
+  [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
+  Task<Result<SiteStatus>> fetch_idle_primary(const RoleInputs& inputs);
+
+  RoleContext& context_;
+  std::optional<TimePoint> eligible_time_;
+  uint64_t fenced_promotion_id_ = 0;
+  WallTime fenced_time_{};
+};
+
+}  // namespace redoguard

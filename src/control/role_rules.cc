@@ -1,0 +1,332 @@
+#include "control/role_rules.h"
+
+#include "base/mutation.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kMaxSwitchoverLag = 1s;
+
+template <typename... Arguments>
+tl::unexpected<Error> make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(ErrorCode::kConflict, format, std::forward<Arguments>(arguments)...);
+}
+
+bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
+  return std::ranges::find(sites, site) != sites.end();
+}
+
+bool is_foreign(const ClusterRecord& record, const SiteStatus& status) {
+  return !status.control.epoch_ids.empty() &&
+         status.get_configuration().database_id != record.configuration.database_id;
+}
+
+// Returns the first thread in which `positions` has redo that `status` lacks.
+std::optional<ThreadIndex> find_missing_thread(const SiteStatus& status,
+                                               const std::vector<ThreadPosition>& positions) {
+  for (ThreadIndex thread = 0; thread < positions.size(); ++thread) {
+    const ThreadPosition& tail = status.storage.threads[thread].tail;
+    const ThreadPosition& position = positions[thread];
+    if (position.offset > tail.offset || position.scn > tail.scn ||
+        (position.offset == tail.offset && position.checksum != tail.checksum)) {
+      return thread;
+    }
+  }
+  return std::nullopt;
+}
+
+// The site protected commits in the current term, although its storage may have restarted since.
+bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
+                        const SiteStatus& status) {
+  return configuration.synchronous_site == site && configuration.requires_standby() &&
+         (status.storage.view.verification.protection_term == configuration.protection_term ||
+          status.control.verified_term == configuration.protection_term);
+}
+
+Result<> check_sites_off(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses,
+                         const FailoverOptions& options) {
+  const std::string& primary = record.configuration.primary_site;
+  const std::string& standby = record.configuration.synchronous_site;
+  const std::string cause =
+      record.is_detached ? "the last promotion was made without etcd" : "etcd has no majority";
+  for (const std::string& other : {primary, standby}) {
+    const bool must_be_off = other == primary || !statuses.contains(other);
+    if (!other.empty() && other != site && must_be_off && !is_listed(options.sites_off, other)) {
+      return make_refusal("{}, so site {} may still accept writes; switch it off and name it in --sites-off",
+                          cause, other);
+    }
+  }
+  if (options.sites_off.empty()) return make_refusal("{}; name the missing sites in --sites-off", cause);
+  if (!options.accepts_data_loss) {
+    return make_refusal("{}, so site {} cannot prove that it holds every commit; add --accept-data-loss",
+                        cause, site);
+  }
+  return {};
+}
+
+std::string select_synchronous_site(const ClusterConfiguration& previous,
+                                    const std::vector<SiteTopology>& sites, const Promotion& promotion) {
+  if (promotion.target == previous.primary_site) return previous.synchronous_site;
+  if (promotion.reason == PromotionReason::kSwitchover) return previous.primary_site;
+  std::optional<std::tuple<bool, bool, bool, std::string>> best;
+  for (const SiteTopology& site : sites) {
+    const std::tuple rank(is_listed(promotion.sites_off, site.name), site.name == previous.primary_site,
+                          site.name != previous.synchronous_site, site.name);
+    if (site.name != promotion.target && (!best || rank < *best)) best = rank;
+  }
+  return best ? std::get<std::string>(*best) : std::string();
+}
+
+}  // namespace
+
+Result<> check_promotable(const ClusterRecord& record, const std::string& site,
+                          const SiteStatuses& statuses) {
+  const SiteStatus* status = find_site_status(statuses, site);
+  if (status == nullptr) return make_refusal("the storage of site {} is unreachable", site);
+  if (is_foreign(record, *status)) {
+    return make_refusal("site {} holds another database: database_id={} expected_database_id={}", site,
+                        status->get_configuration().database_id, record.configuration.database_id);
+  }
+  if (status->is_empty()) {
+    const bool is_rewind = status->control.copy && status->control.copy->is_rewind;
+    return make_refusal("site {0} has no complete copy of the database; run `redoguard {1} {0}`", site,
+                        is_rewind ? "rejoin" : "seed");
+  }
+  if (!status->is_in_epoch_of(record)) {
+    return make_refusal("site {} has not followed epoch {}", site, record.configuration.epoch);
+  }
+  if (status->get_watermark() < status->storage.checkpoint.page_scn_limit) {
+    return make_refusal("the copy on site {} is not consistent yet: watermark_scn={} required_scn={}", site,
+                        status->get_watermark(), status->storage.checkpoint.page_scn_limit);
+  }
+  if (status->storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
+  return {};
+}
+
+Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
+                           const SiteStatuses& statuses) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& status = statuses.at(site);
+  if (site == configuration.primary_site) return make_refusal("site {} is the primary", site);
+  if (site != configuration.synchronous_site) return make_refusal("site {} is an asynchronous standby", site);
+  if (!configuration.requires_standby()) {
+    return make_refusal("the primary acknowledges commits without site {}: {}", site,
+                        configuration.is_degraded ? "maximum-availability is degraded"
+                                                  : "the protection mode is maximum-performance");
+  }
+  if (!status.storage.damage.empty()) {
+    return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
+  }
+  if (status.storage.view.verification.protection_term == configuration.protection_term) return {};
+  if (!has_passed_barrier(configuration, site, status)) {
+    return make_refusal("site {} has not caught up since it became the synchronous standby", site);
+  }
+  // Both sites restarted, and the comparison shows that the old disk is the primary's.
+  const SiteStatus* primary = find_site_status(statuses, configuration.primary_site);
+  if (primary != nullptr && !primary->is_empty() && !is_foreign(record, *primary) &&
+      !primary->is_verified() && !check_primary_disk(record, statuses)) {
+    return {};
+  }
+  return make_refusal(
+      "the storage of site {} restarted, possibly with an old disk, and has not caught up with the primary",
+      site);
+}
+
+Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses) {
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& primary = statuses.at(configuration.primary_site);
+  if (!configuration.cuts.empty()) {
+    if (const auto thread = find_missing_thread(primary, configuration.cuts.back().ends)) {
+      return make_refusal("site {} has an old disk: thread {} ends before the start of epoch {}",
+                          configuration.primary_site, *thread + 1, configuration.epoch);
+    }
+  }
+  for (const auto& [site, status] : statuses) {
+    if (status.is_empty() || !status.is_in_epoch_of(record)) continue;
+    if (const auto thread = find_missing_thread(primary, status.get_tails())) {
+      return make_refusal("site {} has an old disk: site {} holds more of thread {}",
+                          configuration.primary_site, site, *thread + 1);
+    }
+  }
+  return {};
+}
+
+Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses) {
+  if (Result<> disk = check_primary_disk(record, statuses); !disk) return disk;
+  const ClusterConfiguration& configuration = record.configuration;
+  if (configuration.synchronous_site.empty()) return {};
+  for (const auto& [site, status] : statuses) {
+    const bool is_peer = configuration.requires_standby() ? site == configuration.synchronous_site
+                                                          : site != configuration.primary_site;
+    if (is_peer && !status.is_empty() && !is_foreign(record, status)) return {};
+  }
+  return make_refusal(
+      "the storage of site {0} restarted, possibly with an old disk, and cannot be compared with site {1}; "
+      "`redoguard failover --to {0} --accept-data-loss` opens it regardless",
+      configuration.primary_site, configuration.synchronous_site);
+}
+
+Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
+                                    const SiteStatuses& statuses, const FailoverOptions& options,
+                                    bool has_store_majority) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) {
+    return tl::unexpected(promotable.error());
+  }
+  for (const std::string& other : options.sites_off) {
+    const SiteStatus* status = find_site_status(statuses, other);
+    if (other == site || (status != nullptr && !status->storage.view.members.empty())) {
+      return make_refusal("--sites-off names site {}, which is running", other);
+    }
+  }
+  ClusterRecord next = record;
+  next.is_detached = record.is_detached || !has_store_majority;
+  if (next.is_detached) {
+    if (Result<> off = check_sites_off(record, site, statuses, options); !off) {
+      return tl::unexpected(off.error());
+    }
+  }
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& status = statuses.at(site);
+  const Result<> eligibility = site == configuration.primary_site
+                                   ? make_refusal("site {} is not verified to hold every commit", site)
+                                   : check_eligibility(record, site, statuses);
+  if (!eligibility && !options.accepts_data_loss) {
+    return make_refusal("{}; commits after SCN {} may be lost, so the promotion needs --accept-data-loss",
+                        eligibility.error().message, status.get_watermark());
+  }
+  next.promotion =
+      Promotion{.target = site,
+                .reason = PromotionReason::kManualFailover,
+                .is_lossless = eligibility && !next.is_detached,
+                .keeps_durable_vector =
+                    site == configuration.primary_site || has_passed_barrier(configuration, site, status),
+                .storage_start_id = status.storage.view.storage_start_id,
+                .protection_mode = options.protection_mode.value_or(configuration.protection_mode),
+                .sites_off = options.sites_off};
+  return next;
+}
+
+Result<> check_switchover(const ClusterRecord& record, const std::string& site,
+                          const SiteStatuses& statuses) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  if (record.promotion) return make_refusal("site {} is being promoted", record.promotion->target);
+  if (record.is_detached) return make_refusal("etcd does not hold the configuration record");
+  const SiteStatus& target = statuses.at(site);
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  if (primary == nullptr || !primary->is_open_primary_of(record) || primary->storage.view.members.empty()) {
+    return make_refusal("the primary, site {}, is not open; use `redoguard failover`",
+                        record.configuration.primary_site);
+  }
+  if (!target.is_verified()) return make_refusal("site {} has not caught up with the primary", site);
+  if (!target.storage.damage.empty()) {
+    return make_refusal("the storage of site {} is damaged: {}", site, target.storage.damage);
+  }
+  for (ThreadIndex thread = 0; thread < record.configuration.thread_count; ++thread) {
+    const auto lag = primary->storage.threads[thread].tail.time - target.storage.threads[thread].tail.time;
+    if (lag > kMaxSwitchoverLag) {
+      return make_refusal("site {} is {} ms behind in thread {}; the limit for a switchover is {} ms", site,
+                          lag / 1ms, thread + 1, kMaxSwitchoverLag / 1ms);
+    }
+  }
+  return {};
+}
+
+Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
+                                             const std::vector<SiteTopology>& sites, ProtectionMode mode,
+                                             const std::string& synchronous_site) {
+  ClusterRecord next = record;
+  ClusterConfiguration& configuration = next.configuration;
+  if (record.promotion || !configuration.switchover_target.empty()) {
+    return make_error(ErrorCode::kUnavailable, "a role change is in progress");
+  }
+  if (mode > ProtectionMode::kMaximumPerformance) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown protection mode={}", static_cast<int>(mode));
+  }
+  if (!synchronous_site.empty()) {
+    if (synchronous_site == configuration.primary_site ||
+        std::ranges::find(sites, synchronous_site, &SiteTopology::name) == sites.end()) {
+      return make_refusal("--sync-standby names {}, which is not a standby site", synchronous_site);
+    }
+    configuration.synchronous_site = synchronous_site;
+  }
+  configuration.protection_mode = mode;
+  if (mode != ProtectionMode::kMaximumAvailability) configuration.is_degraded = false;
+  if (configuration.requires_standby() && configuration.synchronous_site.empty()) {
+    return make_refusal("{} needs a synchronous standby; name one with --sync-standby",
+                        get_protection_mode_name(mode));
+  }
+  return next;
+}
+
+ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                          const SiteStatus& target) {
+  ClusterRecord next = record;
+  ClusterConfiguration& configuration = next.configuration;
+  Promotion promotion = *std::exchange(next.promotion, {});
+  promotion.storage_start_id = target.storage.view.storage_start_id;
+  const ThreadPosition& limiting_tail = target.storage.threads[target.get_limiting_thread()].tail;
+
+  EpochCut cut{configuration.epoch, target.get_tails(), target.get_durable_vector()};
+  if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
+    cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.thread_count);
+  }
+  // A target that had not received all redo of earlier epochs shortens those too.
+  for (EpochCut& earlier_cut : configuration.cuts) clamp_cut(earlier_cut, cut);
+  configuration.cuts.push_back(std::move(cut));
+  ++configuration.epoch.value;
+  configuration.synchronous_site = select_synchronous_site(record.configuration, sites, promotion);
+  configuration.primary_site = promotion.target;
+  configuration.protection_mode = promotion.protection_mode;
+  configuration.is_degraded = false;
+  configuration.switchover_target.clear();
+  next.history.push_back({std::move(promotion), limiting_tail.scn, limiting_tail.time});
+  return next;
+}
+
+Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
+                                  const SiteStatus& status) {
+  const ClusterConfiguration& own = status.get_configuration();
+  const std::vector<uint64_t> epoch_ids = record.get_epoch_ids();
+  const size_t common_count =
+      std::ranges::mismatch(epoch_ids, status.control.epoch_ids).in1 - epoch_ids.begin();
+  if (is_foreign(record, status) || common_count == 0) {
+    return make_refusal("site {} holds another database: database_id={} expected_database_id={}", site,
+                        own.database_id, record.configuration.database_id);
+  }
+  if (common_count == epoch_ids.size() || own.epoch > record.configuration.epoch) {
+    return make_refusal(
+        "site {0} was promoted separately to epoch {1} and cannot follow epoch {2}; save its redo with "
+        "`redoguard redo dump`, empty its data directory and run `redoguard seed {0}`",
+        site, own.epoch, record.configuration.epoch);
+  }
+
+  FollowPlan plan{record.configuration.cuts[common_count - 1]};
+  const bool has_diverged = common_count < status.control.epoch_ids.size();
+  if (has_diverged) clamp_cut(plan.limit, own.cuts[common_count - 1]);
+  const std::span missed_epochs = std::span(record.history).subspan(common_count);
+  const Promotion& first_missed = missed_epochs.front().promotion;
+  if (!has_diverged && first_missed.target == site && missed_epochs.size() == 1) return plan;
+
+  const bool is_lossless = std::ranges::all_of(
+      missed_epochs, [](const EpochRecord& epoch) { return epoch.promotion.is_lossless; });
+  const bool drops_records = !status.get_durable_vector().is_covered_by(plan.limit.kept);
+  // A standby applies only what the synchronous standby holds, so a lossless cut drops none of that.
+  plan.restarts_applier = has_diverged || (drops_records && (!is_lossless || own.primary_site == site));
+  plan.needs_export = plan.restarts_applier &&
+                      (has_diverged || !is_lossless || first_missed.reason != PromotionReason::kSwitchover);
+  plan.needs_rewind =
+      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.thread_count);
+  return plan;
+}
+
+bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby) {
+  const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
+  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
+    if (standby.storage.threads[thread].tail.offset < primary.storage.threads[thread].start.offset)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace redoguard

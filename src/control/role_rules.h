@@ -1,0 +1,56 @@
+#pragma once
+
+// The decisions of role changes, as functions without side effects. Agents and operator commands share them.
+// A failed Result carries the reason for the operator.
+
+#include "control/site_status.h"
+
+namespace redoguard {
+
+struct FailoverOptions {
+  bool accepts_data_loss = false;
+  std::vector<std::string> sites_off;
+  std::optional<ProtectionMode> protection_mode;
+};
+
+// Whether `site` holds a complete copy of the current epoch's database, as every promotion requires.
+[[nodiscard]] Result<> check_promotable(const ClusterRecord& record, const std::string& site,
+                                        const SiteStatuses& statuses);
+// Whether `site` is promotable and known to hold every acknowledged commit.
+[[nodiscard]] Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
+                                         const SiteStatuses& statuses);
+// Fails if some site holds redo that the primary's disk must once have had. `statuses` includes the primary.
+[[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
+// Whether a primary whose storage restarted may open.
+[[nodiscard]] Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses);
+
+// Returns `record` with a pending manual failover to `site`. The caller sets the promotion's id and time.
+[[nodiscard]] Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
+                                                  const SiteStatuses& statuses,
+                                                  const FailoverOptions& options, bool has_store_majority);
+[[nodiscard]] Result<> check_switchover(const ClusterRecord& record, const std::string& site,
+                                        const SiteStatuses& statuses);
+// An empty `synchronous_site` keeps the current one.
+[[nodiscard]] Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
+                                                           const std::vector<SiteTopology>& sites,
+                                                           ProtectionMode mode,
+                                                           const std::string& synchronous_site);
+// Returns `record` with its pending promotion turned into a new epoch. The tails of `target` are final.
+[[nodiscard]] ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                                        const SiteStatus& target);
+
+// What a site of an earlier epoch or another history must do before it adopts the current epoch.
+struct FollowPlan {
+  EpochCut limit;                 // The redo that the site shares with the current history.
+  bool needs_export = false;      // It drops transactions that a client may have been told about.
+  bool needs_rewind = false;      // Its data files may hold changes of dropped transactions.
+  bool restarts_applier = false;  // Its applier may have applied dropped transactions.
+};
+
+[[nodiscard]] Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
+                                                const SiteStatus& status);
+
+// Whether `primary` has recycled redo that `standby` has not received.
+[[nodiscard]] bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby);
+
+}  // namespace redoguard
