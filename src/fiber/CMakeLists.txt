@@ -1,0 +1,1 @@
+redoguard_add_component(fiber DEPENDS redoguard_base boost_context)

@@ -1,0 +1,1 @@
+redoguard_add_component(pgwire DEPENDS redoguard_session ssl crypto)

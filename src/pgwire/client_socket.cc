@@ -1,0 +1,114 @@
+#include "pgwire/client_socket.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include "session/errors.h"
+
+namespace redoguard {
+namespace {
+
+void wait_until_deadline(TimePoint deadline) {
+  if (TimePoint::clock::now() >= deadline) throw ConnectionClosed{};
+  Fiber::get_current().wait_for_wake(deadline);
+}
+
+std::string take_tls_error() {
+  std::array<char, 256> text{};
+  ERR_error_string_n(ERR_get_error(), text.data(), text.size());
+  ERR_clear_error();
+  return text.data();
+}
+
+}  // namespace
+
+void TlsDeleter::operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
+
+void TlsDeleter::operator()(SSL* connection) const { SSL_free(connection); }
+
+Result<TlsContext> create_tls_context(const std::filesystem::path& certificate_file,
+                                      const std::filesystem::path& key_file) {
+  TlsContext context(SSL_CTX_new(TLS_server_method()));
+  if (!context || SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot load tls_certificate_file={} with tls_key_file={}: {}",
+                      certificate_file.string(), key_file.string(), take_tls_error());
+  }
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.get(),
+                      SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  return context;
+}
+
+ClientSocket::~ClientSocket() {
+  if (tls_ && SSL_is_init_finished(tls_.get()) == 1) SSL_shutdown(tls_.get());
+  ERR_clear_error();
+}
+
+size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
+  if (tls_) {
+    size_t size = 0;
+    const int result = SSL_read_ex(tls_.get(), buffer, capacity, &size);
+    if (result != 1) check_tls_result(result);
+    return size;
+  }
+  if (!socket_.is_readable) return 0;
+  const ssize_t size = recv(socket_.get_descriptor(), buffer, capacity, 0);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) throw ConnectionClosed{};
+  // A short read has emptied the socket, which saves the call that would return EAGAIN.
+  if (size < static_cast<ssize_t>(capacity)) socket_.is_readable = socket_.is_closed_by_peer;
+  return size < 0 ? 0 : size;
+}
+
+void ClientSocket::send_bytes(ByteSpan bytes, Duration stall_timeout) {
+  TimePoint deadline = kNoDeadline;
+  while (!bytes.empty()) {
+    const size_t size = send_available(bytes);
+    bytes.remove_prefix(size);
+    if (size > 0) {
+      deadline = kNoDeadline;
+      continue;
+    }
+    if (deadline == kNoDeadline) deadline = TimePoint::clock::now() + stall_timeout;
+    wait_until_deadline(deadline);
+  }
+}
+
+size_t ClientSocket::send_available(ByteSpan bytes) {
+  if (tls_) {
+    size_t size = 0;
+    const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &size);
+    if (result != 1) check_tls_result(result);
+    return size;
+  }
+  const ssize_t size = send(socket_.get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) throw ConnectionClosed{};
+  return size < 0 ? 0 : size;
+}
+
+void ClientSocket::start_tls(SSL_CTX& context, TimePoint deadline) {
+  tls_.reset(SSL_new(&context));
+  if (!tls_ || SSL_set_fd(tls_.get(), socket_.get_descriptor()) != 1) throw ConnectionClosed{};
+  for (int result = SSL_accept(tls_.get()); result != 1; result = SSL_accept(tls_.get())) {
+    check_tls_result(result);
+    wait_until_deadline(deadline);
+  }
+}
+
+void ClientSocket::check_tls_result(int result) {
+  const int error = SSL_get_error(tls_.get(), result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return;
+  // The error queue belongs to the thread, and SSL_get_error of the next connection would read it.
+  ERR_clear_error();
+  SSL_set_quiet_shutdown(tls_.get(), 1);
+  throw ConnectionClosed{};
+}
+
+}  // namespace redoguard

@@ -1,0 +1,104 @@
+#pragma once
+
+// The formats of a transaction program and of its output. Neither is stored on disk.
+//
+// Program: the parameter blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
+// Output:  an OutputHeader, its StatementResults, and for kStatementFailed a StatementFailure.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/time.h"
+#include "sql/plan.h"
+
+namespace redoguard {
+
+// A program whose results exceed this ends with kNeedsSession, and the session streams them instead.
+inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
+
+struct ProgramHeader {
+  WallTime transaction_time{};
+  uint8_t origin = 0;
+  uint32_t statement_count = 0;
+};
+
+enum class StatementAction : uint8_t {
+  kDescribe,  // Only compare the signature: the statement was prepared from a cached plan.
+  kReport,    // The client has not seen the result; return it.
+  kVerify,    // The client has seen the result; compare its digest.
+};
+
+struct ParameterRange {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+struct ProgramStatement {
+  StatementAction action = StatementAction::kReport;
+  ByteSpan text;
+  ByteSpan parameter_types;  // One sql::TypeId per byte.
+  // From append_plan_signature. If it is empty the client relies on no description, and the result includes
+  // the RowDescription.
+  ByteSpan signature;
+  ParameterRange parameters;
+  ByteSpan result_formats;
+  ByteSpan time_zone;
+  uint64_t row_limit = 0;  // The result is only the first rows; 0 is no limit.
+  ByteSpan digest;
+  ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
+};
+
+// What sql::SessionFunctions returned when the statement ran on the snapshot.
+struct SessionAnswers {
+  struct Setting {
+    std::string name;
+    std::string value;
+  };
+
+  Scn current_scn;
+  std::optional<Scn> last_commit_scn;
+  std::string user_name;
+  std::string database_name;
+  std::vector<Setting> settings;
+};
+
+enum class ProgramStatus : uint8_t {
+  kCompleted,
+  kStatementFailed,  // A kReport statement raised an error.
+  kConflict,         // A kVerify statement gave another result.
+  kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
+  kMalformed,
+};
+
+struct StatementResult {
+  uint64_t row_count = 0;  // At most the row limit.
+  ByteSpan messages;       // Notices, RowDescription and DataRows.
+};
+
+struct StatementFailure {
+  std::string code;
+  std::string message;
+  std::string detail;
+  std::string context;
+};
+
+struct OutputHeader {
+  ProgramStatus status = ProgramStatus::kMalformed;
+  uint32_t result_count = 0;  // One for each kReport statement that succeeded.
+};
+
+// Appends all that a client can know about `plan` without executing it: parameter types and result columns.
+void append_plan_signature(const sql::Plan& plan, Bytes& output);
+
+[[nodiscard]] inline ByteSpan get_type_bytes(std::span<const sql::TypeId> types) {
+  return {reinterpret_cast<const char*>(types.data()), types.size()};
+}
+
+[[nodiscard]] inline std::span<const sql::TypeId> get_types(ByteSpan type_bytes) {
+  return {reinterpret_cast<const sql::TypeId*>(type_bytes.data()), type_bytes.size()};
+}
+
+}  // namespace redoguard

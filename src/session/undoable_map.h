@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace redoguard {
+
+// Named objects of a session. Changes can be undone until forget_changes.
+template <typename T>
+class UndoableMap {
+ public:
+  using Pointer = std::shared_ptr<T>;
+
+  // nullptr if there is none.
+  [[nodiscard]] const Pointer& find_entry(std::string_view name) const {
+    static const Pointer kMissing;
+    if (name.empty()) return unnamed_;
+    const auto found = named_.find(absl::string_view(name.data(), name.size()));
+    return found == named_.end() ? kMissing : found->second;
+  }
+  [[nodiscard]] bool is_empty() const { return !unnamed_ && named_.empty(); }
+  [[nodiscard]] size_t get_named_count() const { return named_.size(); }
+
+  // nullptr removes the entry.
+  void set_entry(std::string_view name, Pointer entry) {
+    if (entry || find_entry(name)) changes_.emplace_back(name, exchange_entry(name, std::move(entry)));
+  }
+  void remove_named_entries() {
+    for (auto& [name, entry] : named_) changes_.emplace_back(name, std::move(entry));
+    named_.clear();
+  }
+
+  [[nodiscard]] size_t get_change_count() const { return changes_.size(); }
+  void undo_changes(size_t kept_change_count) {
+    for (; changes_.size() > kept_change_count; changes_.pop_back()) {
+      exchange_entry(changes_.back().first, std::move(changes_.back().second));
+    }
+  }
+  void forget_changes() {
+    changes_.clear();
+    if (changes_.capacity() > kMaxRetainedChangeCount) changes_.shrink_to_fit();
+  }
+  // These cannot be undone.
+  void remove_unnamed_entry() { unnamed_.reset(); }
+  void clear_entries() {
+    unnamed_.reset();
+    named_.clear();
+    forget_changes();
+  }
+
+ private:
+  static constexpr size_t kMaxRetainedChangeCount = 64;
+
+  Pointer exchange_entry(std::string_view name, Pointer entry) {
+    if (name.empty()) return std::exchange(unnamed_, std::move(entry));
+    const auto position = named_.try_emplace(std::string(name)).first;
+    position->second.swap(entry);
+    if (!position->second) named_.erase(position);
+    return entry;
+  }
+
+  Pointer unnamed_;
+  absl::flat_hash_map<std::string, Pointer> named_;
+  std::vector<std::pair<std::string, Pointer>> changes_;
+};
+
+}  // namespace redoguard
