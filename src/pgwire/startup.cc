@@ -145,7 +145,7 @@ class StartupExchange {
     if (access.mode == AccessMode::kUnavailable) {
       sql::throw_error(sqlstate::kCannotConnectNow, "the instance is starting, fenced or not yet up to date");
     }
-    client_.identity.generation = access.generation;
+    client_.identity.access = access;
     if (server_.connection_count > server_.settings.max_connection_count) {
       sql::throw_error(sqlstate::kTooManyConnections, "too many connections: max_connection_count={}",
                        server_.settings.max_connection_count);

@@ -325,12 +325,10 @@ void Session::send_output() {
 void Session::send_ready_for_query() {
   context_.variables.report_changes(context_.output);
   const TransactionBlock block = transaction_.state.block;
-  // A primary never becomes a standby within one generation.
-  if (block == TransactionBlock::kIdle && reported_hot_standby_ != false) {
-    const bool is_standby = context_.environment.engine.get_access().mode != AccessMode::kReadWrite;
-    if (std::exchange(reported_hot_standby_, is_standby) != is_standby) {
-      append_parameter_status("in_hot_standby", is_standby ? "on" : "off", context_.output);
-    }
+  if (context_.is_on_standby) context_.refresh_access();
+  if (block == TransactionBlock::kIdle &&
+      std::exchange(reported_hot_standby_, context_.is_on_standby) != context_.is_on_standby) {
+    append_parameter_status("in_hot_standby", context_.is_on_standby ? "on" : "off", context_.output);
   }
   const char status = block == TransactionBlock::kFailed     ? 'E'
                       : block == TransactionBlock::kExplicit ? 'T'

@@ -10,15 +10,20 @@ SessionContext::SessionContext(SessionEnvironment& session_environment, SessionC
     : environment(session_environment),
       client(session_client),
       identity(std::move(session_identity)),
-      variables(identity.user_name, identity.is_read_only_user) {}
+      variables(identity.user_name, identity.is_read_only_user),
+      is_on_standby(identity.access.mode == AccessMode::kReadOnly) {}
 
-Engine::Access SessionContext::check_access() const {
+bool SessionContext::refresh_access() {
   const Engine::Access access = environment.engine.get_access();
-  if (access.generation != identity.generation) {
+  if (access.mode != AccessMode::kUnavailable) is_on_standby = access.mode == AccessMode::kReadOnly;
+  return access.generation == identity.access.generation;
+}
+
+void SessionContext::check_access() {
+  if (!refresh_access()) {
     terminate_session(sqlstate::kAdminShutdown,
                       "terminating connection because the role or history of this site has changed");
   }
-  return access;
 }
 
 void SessionContext::start_statement_timer() {

@@ -48,7 +48,7 @@ struct SessionIdentity {
   std::string user_name;
   std::string database_name;
   bool is_read_only_user = true;
-  uint64_t generation = 0;  // Engine::Access::generation when the session was admitted.
+  Engine::Access access;  // When the session was admitted.
 };
 
 // The state that all parts of one session use: variables, unsent output, and the reasons to stop waiting.
@@ -60,8 +60,10 @@ class SessionContext {
   SessionContext(SessionEnvironment& session_environment, SessionClient& session_client,
                  SessionIdentity session_identity);
 
-  // Throws SessionTerminated if the session belongs to an earlier generation.
-  Engine::Access check_access() const;
+  // Updates `is_on_standby`, and returns false if the session belongs to an earlier generation.
+  bool refresh_access();
+  // Like refresh_access, but throws SessionTerminated.
+  void check_access();
   void start_statement_timer();
   // Throws 57014 after a CancelRequest or statement_timeout. Returns the statement's deadline.
   TimePoint check_for_cancellation();
@@ -82,6 +84,7 @@ class SessionContext {
   SessionClient& client;
   const SessionIdentity identity;
   SessionVariables variables;
+  bool is_on_standby;  // Unchanged while the instance is unavailable.
   std::optional<Scn> last_commit_scn;
   Bytes output;
   // The output of the completed steps. An error discards the rest, which may be unconfirmed.

@@ -11,10 +11,10 @@ Transaction::Transaction(SessionContext& context)
 
 void Transaction::ensure_started() {
   if (state.block != TransactionBlock::kIdle) return;
-  const bool is_on_standby = context_.check_access().mode == AccessMode::kReadOnly;
+  context_.check_access();
   state = {.block = TransactionBlock::kImplicit,
-           .is_read_only = is_on_standby || context_.variables.get_values().is_read_only_by_default,
-           .is_on_standby = is_on_standby,
+           .is_read_only = context_.is_on_standby || context_.variables.get_values().is_read_only_by_default,
+           .is_on_standby = context_.is_on_standby,
            .start_time = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now())};
 }
 

@@ -84,7 +84,7 @@ bool TransactionCoordinator::stop_deferring() {
 
 bool TransactionCoordinator::release_input() {
   if (!stop_deferring()) return false;
-  rewind_point_.reset();
+  end_round();
   return true;
 }
 

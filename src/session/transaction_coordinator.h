@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/serialization.h"
+#include "session/errors.h"
 #include "session/portal.h"
 
 namespace redoguard {
@@ -30,7 +31,7 @@ class TransactionCoordinator {
   void defer_statement(LoggedStatement statement);
   // Returns false if the round was rewound; the caller must then end its step.
   [[nodiscard]] bool stop_deferring();
-  // Like stop_deferring, and no earlier step will be repeated once it has returned true.
+  // Like stop_deferring, and ends the round if it returns true.
   [[nodiscard]] bool release_input();
 
   // Returns false if the round was rewound.

@@ -29,7 +29,7 @@ SnapshotPageAccess& TransactionSnapshot::get_pages() {
 std::unique_ptr<SnapshotPageAccess> TransactionSnapshot::make_unchanged_pages() {
   return std::make_unique<SnapshotPageAccess>(
       [this](std::span<const PageId> page_ids) { return fetch_pages(page_ids); },
-      context_.check_access().thread_count, context_.environment.random());
+      context_.identity.access.thread_count, context_.environment.random());
 }
 
 Scn TransactionSnapshot::pin_snapshot() {
@@ -50,7 +50,7 @@ const CommitPoint& TransactionSnapshot::open_snapshot() {
 
 void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) const {
   const Duration max_lag = context_.variables.get_values().max_standby_lag;
-  if (max_lag == 0s || context_.check_access().mode == AccessMode::kReadWrite) return;
+  if (max_lag == 0s || !context_.is_on_standby) return;
   const Duration lag = std::chrono::system_clock::now() - commit_point.time;
   if (lag <= max_lag) return;
   sql::throw_error(sqlstate::kObjectNotInPrerequisiteState,
