@@ -1,1 +1,2 @@
-redoguard_add_component(sql DEPENDS redoguard_redo absl::time pg_query)
+redoguard_add_component(sql DEPENDS redoguard_tree absl::time absl::function_ref absl::hash absl::cleanup pg_query)
+target_compile_definitions(redoguard_sql PRIVATE REDOGUARD_VERSION="${PROJECT_VERSION}")

@@ -18,25 +18,25 @@ class BoundedCache {
  public:
   using EntryPointer = std::shared_ptr<const Entry>;
 
-  // The result is valid until the next call.
-  const EntryPointer* find_entry(std::string_view text, std::span<const TypeId> types) {
+  // nullptr if absent.
+  EntryPointer find_entry(std::string_view text, std::span<const TypeId> types) {
     const KeyView key{text, {reinterpret_cast<const char*>(types.data()), types.size()}};
-    if (const auto found = young_.find(key); found != young_.end()) return &found->second;
-    const auto found = old_.find(key);
-    if (found == old_.end()) return nullptr;
-    EntryPointer entry = std::move(found->second);
-    old_.erase(found);
-    return &store_entry(text, types, std::move(entry));
+    if (const auto found = young_.find(key); found != young_.end()) return found->second;
+    const auto node = old_.extract(key);
+    if (node.empty()) return nullptr;
+    store_entry(text, types, node.mapped());
+    return node.mapped();
   }
 
-  const EntryPointer& store_entry(std::string_view text, std::span<const TypeId> types, EntryPointer entry) {
+  void store_entry(std::string_view text, std::span<const TypeId> types, EntryPointer entry) {
+    if (text.size() > kGenerationSize) return;
     if (young_size_ > kGenerationSize) {
       old_ = std::exchange(young_, {});
       young_size_ = 0;
     }
     young_size_ += text.size() + kEntryOverhead;
     Key key{std::string(text), {reinterpret_cast<const char*>(types.data()), types.size()}};
-    return young_.insert_or_assign(std::move(key), std::move(entry)).first->second;
+    young_.insert_or_assign(std::move(key), std::move(entry));
   }
 
  private:

@@ -71,8 +71,14 @@ template <typename... Arguments>
   throw SqlError(code, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-[[noreturn]] inline void throw_unsupported(std::string_view construct) {
-  throw_error(sqlstate::kFeatureNotSupported, "{} is not supported", construct);
-}
+class UnsupportedError : public SqlError {
+ public:
+  explicit UnsupportedError(std::string_view name)
+      : SqlError(sqlstate::kFeatureNotSupported, fmt::format("{} is not supported", name)), construct(name) {}
+
+  std::string construct;
+};
+
+[[noreturn]] inline void throw_unsupported(std::string_view construct) { throw UnsupportedError(construct); }
 
 }  // namespace redoguard::sql

@@ -61,6 +61,19 @@ struct Type {
   return type == TypeId::kBoolean || is_integer_type(type) || is_datetime_type(type);
 }
 
+// For a type that is stored as an integer: whether `integer` fits its width.
+[[nodiscard]] constexpr bool is_in_range(TypeId type, int64_t integer) {
+  if (type == TypeId::kSmallint) return integer == static_cast<int16_t>(integer);
+  return type != TypeId::kInteger || integer == static_cast<int32_t>(integer);
+}
+[[noreturn]] void throw_out_of_range(TypeId type);
+// Throws 54000 if `size` exceeds kMaxValueSize.
+void check_value_size(size_t size);
+
+// The modifier of char(n) and varchar(n) is n + kModifierOffset; that of numeric(p,s) is (p << 16 | s) +
+// kModifierOffset; that of timestamp(p) is p.
+inline constexpr int32_t kModifierOffset = 4;
+
 // NULL, an integer or borrowed bytes; the type is known from the plan. A date is in days and a timestamp in
 // microseconds since 2000-01-01.
 class Value {

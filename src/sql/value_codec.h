@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "sql/arena.h"
 #include "sql/time_zone.h"
 #include "sql/types.h"
 
@@ -19,12 +20,19 @@ void validate_utf8(std::string_view text);
 void append_parameter(TypeId type, WireFormat format, std::optional<ByteSpan> input, TimeZone time_zone,
                       Bytes& parameters);
 
+// Converts the text form, which is valid UTF-8. The result borrows from `text` or `arena`.
+[[nodiscard]] Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena);
+
 // Appends the wire form of the non-null `value`, without a length prefix.
 void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone time_zone, Bytes& output);
+
+[[nodiscard]] std::string format_value(TypeId type, Value value, TimeZone time_zone);
 
 // Appends a self-delimiting encoding of `value`, which may be NULL: the element of a parameter block.
 void append_encoded_value(TypeId type, Value value, Bytes& output);
 // Removes one encoded value from the front of `input`. The result borrows from `input`.
 [[nodiscard]] Value take_encoded_value(TypeId type, ByteSpan& input);
+// Removes `size` bytes from the front of `input`; throws XX001 if it is shorter.
+[[nodiscard]] ByteSpan take_bytes(ByteSpan& input, size_t size);
 
 }  // namespace redoguard::sql

@@ -1,0 +1,76 @@
+#include "sql/executor.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/execution.h"
+#include "sql/row_codec.h"
+#include "sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+void load_slots(Execution& execution, ByteSpan parameters) {
+  std::vector<Value>& slots = execution.buffers.slots;
+  slots.resize(execution.plan.parameter_types.size() + execution.body.invariants.size());
+  size_t index = 0;
+  for (const TypeId type : execution.plan.parameter_types) {
+    if (parameters.empty())
+      throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", index + 1);
+    slots[index++] = take_encoded_value(type, parameters);
+  }
+  const Evaluator evaluator{execution.context, execution.buffers.statement_arena, slots.data()};
+  for (const Expression& invariant : execution.body.invariants)
+    slots[index++] = evaluator.evaluate_expression(invariant);
+}
+
+// An idle session keeps only small buffers.
+void release_memory(ExecutionBuffers& buffers) {
+  constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
+  buffers.statement_arena.release_memory();
+  buffers.row_arena.release_memory();
+  for (Bytes* bytes : {&buffers.key, &buffers.new_key, &buffers.new_value}) {
+    if (bytes->capacity() > kMaxRetainedSize) Bytes().swap(*bytes);
+  }
+  if (buffers.slots.capacity() > kMaxRetainedSize / sizeof(Value)) buffers.slots = std::vector<Value>();
+}
+
+}  // namespace
+
+std::span<const Value> Execution::evaluate_targets(const std::vector<Expression>& targets) const {
+  buffers.results.clear();
+  for (const Expression& target : targets) buffers.results.push_back(evaluate_expression(target));
+  return buffers.results;
+}
+
+void Execution::load_row(const Table& table, ByteSpan key, ByteSpan value) const {
+  decode_row_key(table, key, buffers.row_arena, buffers.row.data());
+  decode_row_value(table, value, buffers.row_arena, buffers.row.data());
+}
+
+Executor::Executor() : buffers_(std::make_unique<ExecutionBuffers>()) {}
+Executor::~Executor() = default;
+
+uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, PageAccess& pages,
+                                ExecutionContext& context, RowSink& sink) {
+  const absl::Cleanup cleanup = [this] { release_memory(*buffers_); };
+  const PlanBody& body = *plan.body;
+  Execution execution{plan, body, *buffers_, context, sink};
+  buffers_->store.attach_pages(pages);
+  // ON CONFLICT DO UPDATE reads two rows.
+  const size_t row_size = body.table ? 2 * body.table->columns.size() : 0;
+  if (buffers_->row.size() < row_size) buffers_->row.resize(row_size);
+  if (buffers_->new_row.size() < row_size) buffers_->new_row.resize(row_size);
+  load_slots(execution, parameters);
+  if (const auto* modify = std::get_if<ModifyPlan>(&body.operation))
+    return execute_modification(execution, *modify);
+  if (const auto* select = std::get_if<SelectPlan>(&body.operation))
+    return execute_select(execution, *select);
+  if (const auto* insert = std::get_if<InsertPlan>(&body.operation)) {
+    return plan.kind == StatementKind::kCopyFrom ? execute_copy_batch(execution, *insert, parameters)
+                                                 : execute_insert(execution, *insert);
+  }
+  execute_schema_change(execution, std::get<SchemaPlan>(body.operation));
+  return 0;
+}
+
+}  // namespace redoguard::sql
