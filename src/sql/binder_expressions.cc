@@ -171,14 +171,14 @@ Expression Binder::bind_in(const PgQuery__AExpr& node, std::string_view name) {
   for (const Expression& element : elements) {
     if (has_no_column(element)) types.push_back(element.type.id);
   }
-  const std::optional<TypeId> common_type = types.size() > 2 ? select_common_type(types) : std::nullopt;
+  const std::optional<TypeId> common_type = select_common_type(types);
   std::optional<Expression> unused_left = std::move(left);
   const auto take_left = [&] {
     return unused_left ? *std::exchange(unused_left, std::nullopt) : bind_node(*node.lexpr);
   };
   std::vector<Expression> alternatives;
   auto separate_begin = elements.begin();
-  if (common_type) {
+  if (common_type && types.size() > 2) {
     separate_begin = std::stable_partition(elements.begin(), elements.end(), has_no_column);
     const TypeId type = resolve_comparison_type(name, types[0], *common_type);
     std::vector<Expression> arguments = make_list(coerce_for_comparison(coercer_, take_left(), type));
