@@ -214,7 +214,11 @@ void Network::receive_packet(const StreamPointer& stream, int side, const Packet
     return;
   }
   scheduler_.record_trace(compute_crc32c(packet.header, packet.type) + packet.payload.size());
-  handlers->on_message({packet.type, packet.request_id, packet.header, packet.payload});
+  const Message message{packet.type, packet.request_id, packet.header, packet.payload};
+  for (const Observer& observer : observers_) {
+    observer(stream->endpoints[1 - side].host, stream->endpoints[side].host, message);
+  }
+  handlers->on_message(message);
 }
 
 void Network::close_endpoint(const StreamPointer& stream, int side) {

@@ -42,6 +42,10 @@ class Network {
   // Closes the connections between two hosts at both ends, and loses their undelivered messages.
   void reset_connections(const Host& first, const Host& second);
 
+  // `observer` sees each message just before its receiver does. It must not end a process.
+  using Observer = std::function<void(const Host& source, const Host& destination, const Message&)>;
+  void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
+
   [[nodiscard]] std::unique_ptr<Connection> open_connection(SimulatedLoop& loop, const Address& address);
   [[nodiscard]] std::unique_ptr<Listener> listen_for_service(
       SimulatedLoop& loop, Service service, std::function<void(std::unique_ptr<Connection>)> on_accept);
@@ -68,6 +72,7 @@ class Network {
 
   Scheduler& scheduler_;
   std::map<std::pair<Host, Host>, Link> links_;
+  std::vector<Observer> observers_;
   std::map<Address, std::shared_ptr<Acceptor>> acceptors_;
   std::vector<std::weak_ptr<Stream>> streams_;
   size_t live_stream_count_ = 0;  // At the last pruning of `streams_`.

@@ -13,6 +13,7 @@ namespace redoguard {
 class SimulatedDisk final : public Disk {
  public:
   using Image = std::map<std::string, SimulatedFile>;
+  static constexpr uint64_t kDefaultCapacity = 1024 * kGibibyte;
 
   explicit SimulatedDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
 
@@ -52,7 +53,7 @@ class SimulatedDisk final : public Disk {
   std::vector<OperationPointer> hanging_operations_;
   uint64_t failure_percent_ = 0;
   Duration extra_latency_{};
-  uint64_t capacity_ = 1024 * kGibibyte;
+  uint64_t capacity_ = kDefaultCapacity;
 };
 
 }  // namespace redoguard

@@ -3,11 +3,6 @@
 #include "simulation/environment/environment.h"
 
 namespace redoguard {
-namespace {
-
-constexpr Duration kWallClockStart = 1'800'000'000s;
-
-}  // namespace
 
 SimulatedProcess::SimulatedProcess(Environment& environment, Host host)
     : environment_(environment),
@@ -45,8 +40,8 @@ TimePoint SimulatedProcess::get_time() const {
 }
 
 WallTime SimulatedProcess::get_wall_time() const {
-  return WallTime(std::chrono::floor<WallTime::duration>(
-      kWallClockStart + environment_.get_scheduler().get_time() + wall_clock_offset_));
+  return kWallClockStart +
+         std::chrono::floor<WallTime::duration>(environment_.get_scheduler().get_time() + wall_clock_offset_);
 }
 
 }  // namespace redoguard

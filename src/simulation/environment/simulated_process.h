@@ -9,6 +9,9 @@ namespace redoguard {
 
 class Environment;
 
+// The wall time at simulated time 0.
+inline constexpr WallTime kWallClockStart{1'800'000'000s};
+
 // Thrown by terminate_process to unwind to the loop.
 struct ProcessTermination {};
 

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "instance/instance.h"
+#include "simulation/environment/memory_store.h"
+#include "simulation/environment/simulated_disk.h"
+#include "simulation/payment_program.h"
+#include "storage/storage_service.h"
+
+namespace redoguard {
+
+// Drawn per seed, so that small caches, windows and segments make rare paths common.
+struct ClusterSettings {
+  std::vector<SiteTopology> sites;  // The first is the primary, the second the synchronous standby.
+  StorageSettings storage;
+  InstanceSettings instance;
+
+  [[nodiscard]] static ClusterSettings draw_settings(Scheduler& scheduler);
+};
+
+// The processes, disks and configuration store of all sites. A process that terminates itself is restarted.
+class SimulatedCluster {
+ public:
+  // The state of one host. The pointers are null while its process is down.
+  struct Node {
+    Host host;
+    SimulatedProcess* process = nullptr;
+    EventLoop* session_loop = nullptr;
+    std::unique_ptr<PaymentExecutor> executor;
+    std::unique_ptr<Instance> instance;
+    std::unique_ptr<StorageService> storage;
+    int stop_count = 0;
+    int pause_count = 0;
+    Epoch appended_epoch;  // Of the last frames that the host sent to its storage.
+  };
+
+  SimulatedCluster(Environment& environment, ClusterSettings settings);
+  ~SimulatedCluster();
+
+  [[nodiscard]] const ClusterSettings& get_settings() const { return settings_; }
+  [[nodiscard]] std::vector<std::string> list_sites() const;
+  [[nodiscard]] std::vector<Host> list_instances(const std::string& site) const;
+  [[nodiscard]] std::vector<Host> list_instances() const;
+  // The instances and the storage process.
+  [[nodiscard]] std::vector<Host> list_processes(const std::string& site) const;
+  [[nodiscard]] Node& get_node(const Host& host) { return nodes_.at(host); }
+  [[nodiscard]] SimulatedDisk& get_disk(const std::string& site) { return disks_.at(site); }
+  [[nodiscard]] MemoryStore& get_store() { return store_; }
+
+  // Stops and pauses nest: each needs one start or resume.
+  void stop_host(const Host& host);
+  void start_host(const Host& host);
+  void pause_host(const Host& host);
+  void resume_host(const Host& host);
+  // From now on the site's storage process may terminate itself. Any other termination is a Violation.
+  void allow_storage_termination(const std::string& site) { sites_with_disk_errors_.insert(site); }
+
+ private:
+  void set_link_delays();
+  void create_process(Node& node);
+  void restart_after_termination(const Host& host, const std::string& reason);
+
+  Environment& environment_;
+  ClusterSettings settings_;
+  MemoryStore store_;
+  std::map<std::string, SimulatedDisk> disks_;
+  std::map<Host, Node> nodes_;
+  std::set<std::string> sites_with_disk_errors_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/mutation.h"
+#include "base/time.h"
+
+namespace redoguard {
+
+enum class TraceLevel : uint8_t { kNone, kEvents, kOperations, kMessages };
+
+struct SimulationOptions {
+  uint64_t seed = 0;
+  Mutation mutation = Mutation::kNone;
+  TraceLevel trace_level = TraceLevel::kNone;  // The trace goes to standard output.
+};
+
+struct BranchCount {
+  std::string name;
+  uint64_t count = 0;
+};
+
+struct SimulationResult {
+  uint64_t seed = 0;
+  std::string failure;  // Empty if every check passed.
+  uint64_t trace_hash = 0;
+  uint64_t event_count = 0;
+  Duration simulated_time{};
+  uint64_t commit_count = 0;
+  uint64_t read_count = 0;
+  std::vector<BranchCount> branch_counts;  // Ascending by name.
+};
+
+// Runs three sites under load and faults, ends the faults, and checks progress and the clients' history. It
+// replaces the process's logger and mutation, and a failed REDOGUARD_CHECK aborts; run_seeds isolates these
+// effects.
+[[nodiscard]] SimulationResult run_simulation(const SimulationOptions& options);
+
+}  // namespace redoguard
