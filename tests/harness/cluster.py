@@ -56,6 +56,11 @@ class Cluster:
         status: dict[str, Any] = json.loads(self.run_command("status", "--json", check=False).stdout)
         return status
 
+    def list_processes(self) -> dict[str, dict[str, Any]]:
+        """The entries of `dev list --json`, by name."""
+        output = self.run_command("dev", "list", "--json", "--directory", self.directory).stdout
+        return {entry["name"]: entry for entry in json.loads(output)}
+
     def get_endpoints(self, site: str) -> list[Endpoint]:
         return [endpoint for endpoint in self.endpoints.values() if endpoint.site == site]
 

@@ -8,8 +8,10 @@ from harness.waiting import TIMEOUT_SCALE
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
-def get_binary_path() -> Path:
-    return Path(os.environ.get("REDOGUARD_BINARY", REPOSITORY_DIRECTORY / "build" / "redoguard")).resolve()
+def get_binary_path(environment: Mapping[str, str] | None = None) -> Path:
+    """The value of REDOGUARD_BINARY in `environment`, or else in the process environment."""
+    variables = os.environ | dict(environment or {})
+    return Path(variables.get("REDOGUARD_BINARY", REPOSITORY_DIRECTORY / "build" / "redoguard")).resolve()
 
 
 def get_clean_environment() -> dict[str, str]:
@@ -30,7 +32,7 @@ def run_redoguard(
 ) -> subprocess.CompletedProcess[str]:
     """Runs the redoguard program; with `check`, an exit status other than 0 raises with the output."""
     result = subprocess.run(
-        [str(get_binary_path()), *map(str, arguments)],
+        [str(get_binary_path(environment)), *map(str, arguments)],
         env=get_clean_environment() | dict(environment or {}),
         input=input_text or "",
         capture_output=True,

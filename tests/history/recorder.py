@@ -50,10 +50,8 @@ class Recorder:
         self.history = History(self.workload.writer_count, self.workload.account_count)
         self.history.wall_clock_offset = time.time() - time.monotonic()
         self.stop_event = threading.Event()
-        # While set, the writers of these instances start no payment.
+        # The writers of these instances start no payment.
         self.idle_instances: set[str] = set()
-        # While set, these writers start no payment.
-        self.idle_writers: set[int] = set()
         self.executor = ThreadPoolExecutor(max_workers=3 * len(self.endpoints))
         self.clients: list[Future[None]] = []
 
@@ -122,7 +120,7 @@ class Recorder:
         sequences = itertools.count(1)
         with Session(endpoint, self.environment, self.stop_event) as session:
             while self.wait_for_connection(session):
-                if endpoint.name not in self.idle_instances and writer not in self.idle_writers:
+                if endpoint.name not in self.idle_instances:
                     debtor, creditor = generator.sample(accounts, 2)
                     now = time.monotonic()
                     payment = Payment(

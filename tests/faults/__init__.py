@@ -1,0 +1,1 @@
+"""Faults on real processes under load, judged by the history checker."""

@@ -1,0 +1,157 @@
+"""Injects a seeded random sequence of faults into a one-machine cluster and checks the history of every round."""
+
+import argparse
+import collections
+import functools
+import random
+import shutil
+import time
+from pathlib import Path
+from typing import Callable
+
+from faults.scenario import Scenario, run_faulty_cluster, run_load
+from harness.cluster import SITES
+from history.recorder import Recorder
+
+# Injects a fault and returns the function that ends it.
+Fault = Callable[[Scenario, random.Random], Callable[[], object]]
+EPISODES_PER_ROUND = 8
+
+
+def select_target(scenario: Scenario, generator: random.Random) -> str:
+    site = generator.choice(SITES)
+    instance = generator.choice(scenario.get_instances(site))
+    return generator.choice([site, instance, instance, f"{site}.storage", f"{site}.etcd"])
+
+
+def select_link(scenario: Scenario, generator: random.Random) -> tuple[str, str]:
+    source, destination = generator.sample(SITES, 2)
+    return generator.choice([source, generator.choice(scenario.get_instances(source))]), destination
+
+
+def kill_process(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    target = select_target(scenario, generator)
+    scenario.run_dev("kill", target)
+    return functools.partial(scenario.run_dev, "start", target)
+
+
+def pause_process(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    target = select_target(scenario, generator)
+    scenario.run_dev("pause", target)
+    return functools.partial(scenario.run_dev, "resume", target)
+
+
+def degrade_link(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    link = select_link(scenario, generator)
+    conditions = [["--cut"], ["--cut", "--one-way"], ["--rtt", "300ms"], ["--rtt", "3s"], ["--bandwidth", "100KB"]]
+    scenario.run_dev("link", *link, *generator.choice(conditions))
+    return functools.partial(scenario.run_dev, "link", *link, "--reset")
+
+
+def isolate_site(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    site, *other_sites = generator.sample(SITES, len(SITES))
+
+    def set_links(option: str) -> None:
+        for other_site in other_sites:
+            scenario.run_dev("link", site, other_site, option)
+
+    set_links("--cut")
+    return functools.partial(set_links, "--reset")
+
+
+def fail_disk(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    site = generator.choice(SITES)
+    scenario.set_disk_faults(site, generator.choice(["hang", "io-error", "sync-error", "power-loss", "full"]))
+    return functools.partial(scenario.set_disk_faults, site)
+
+
+def switch_primary(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    scenario.run_command("switchover", "--to", generator.choice(SITES), "--timeout", "5s", check=False)
+    return lambda: None
+
+
+def destroy_disk(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
+    site = generator.choice(SITES)
+    scenario.run_dev("destroy", generator.choice([site, f"{site}.storage", f"{site}.etcd"]))
+    return functools.partial(scenario.run_dev, "start", site)
+
+
+OVERLAPPING_FAULTS: list[Fault] = [
+    kill_process, kill_process, pause_process, degrade_link, isolate_site, fail_disk, switch_primary,
+]
+
+
+def run_episode(scenario: Scenario, generator: random.Random) -> list[str]:
+    """Up to three overlapping faults, or one destroyed disk: with a second fault, that may need a forced promotion."""
+    faults = generator.choices(OVERLAPPING_FAULTS, k=generator.randint(1, 3))
+    if generator.random() < 0.1:
+        faults = [destroy_disk]
+    repairs = []
+    for fault in faults:
+        repairs.append(fault(scenario, generator))
+        scenario.keep_fault(generator.choice([0.05, 0.3, 0.8, 1.5, 3]))
+    generator.shuffle(repairs)
+    for repair in repairs:
+        repair()
+        scenario.keep_fault(generator.uniform(0, 0.5))
+    # A storage service exits some milliseconds after a disk error.
+    scenario.keep_fault(0.1)
+    for site in SITES:
+        scenario.run_dev("start", site)
+    primary = scenario.recover_sites()
+    scenario.wait_for_commits(primary, count=1)
+    return [fault.__name__ for fault in faults]
+
+
+def check_and_drop_tables(recorder: Recorder) -> None:
+    """Checks that the final state of an earlier round has survived the faults since."""
+    expected_state = (recorder.history.final_payments, recorder.history.final_balances)
+    history = recorder.finish_history()
+    assert (history.final_payments, history.final_balances) == expected_state, "an earlier round's rows changed"
+    tables = f"{recorder.workload.payments_table}, {recorder.workload.accounts_table}"
+    recorder.run_on_primary(lambda session: session.execute_query(f"DROP TABLE IF EXISTS {tables}"))
+
+
+def run_fault_mix(directory: Path, seed: int, duration: float, rate: int = 300) -> collections.Counter[str]:
+    """Runs rounds until `duration` seconds have passed, and returns the counts of faults and operations."""
+    generator = random.Random(seed)
+    counts: collections.Counter[str] = collections.Counter()
+    previous_recorder = None
+    with run_faulty_cluster(directory / "cluster", settings={"checkpoint_interval": "2s"}) as cluster:
+        deadline = time.monotonic() + duration
+        while not counts or time.monotonic() < deadline:
+            counts["rounds"] += 1
+            round_directory = directory / f"round{counts['rounds']}"
+            round_directory.mkdir()
+            with run_load(cluster, round_directory, rate, seed + counts["rounds"]) as scenario:
+                scenario.expectations.allowed_sqlstates = {"53100"}
+                for _ in range(EPISODES_PER_ROUND):
+                    counts.update(run_episode(scenario, generator))
+                scenario.check_recovery()
+            counts.update({
+                "payments": len(scenario.history.payments), "reads": len(scenario.history.reads),
+                "bench payments": len(scenario.bench.read_record()),
+                "promotions": scenario.expectations.promotion_count,
+            })
+            if previous_recorder:
+                check_and_drop_tables(previous_recorder)
+            previous_recorder = scenario.recorder
+            shutil.rmtree(round_directory)
+            cluster.log_event(f"no violation with seed={seed}: {dict(counts)}")
+    return counts
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="scripts/fault-mix", description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new directory for the cluster, its logs and the histories")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="selects the faults; default random")
+    parser.add_argument("--duration", type=float, default=1800, metavar="SECONDS", help="default 1800")
+    parser.add_argument("--rate", type=int, default=300, help="payments per second beside the checker's own")
+    arguments = parser.parse_args()
+    arguments.directory.mkdir(parents=True)
+    print(f"seed={arguments.seed}", flush=True)
+    run_fault_mix(arguments.directory.resolve(), arguments.seed, arguments.duration, arguments.rate)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,305 @@
+"""Loss of the primary, of the synchronous standby and of etcd members."""
+
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from history.model import UNKNOWN
+from history.workload import encode_payment_id
+
+PROMOTION_MESSAGE = "starting an automatic failover"
+
+
+def set_site_links(scenario, site, option):
+    for other_site in sorted(set("abc") - {site}):
+        scenario.run_dev("link", site, other_site, option)
+
+
+@pytest.mark.parametrize("is_loaded", [True, False], ids=["loaded", "idle"])
+@pytest.mark.parametrize("fault", ["destroy", "io-error", "hang"])
+def test_06_standby_takes_over_when_primary_storage_fails(scenario, fault, is_loaded):
+    if not is_loaded:
+        scenario.suspend_load()
+        scenario.keep_fault(1)
+    if fault == "destroy":
+        scenario.run_dev("destroy", "a.storage")
+    else:
+        scenario.set_disk_faults("a", fault)
+    scenario.cluster.wait_for_primary("b")
+    scenario.resume_load()
+    scenario.wait_for_failover_readiness("c")
+    assert scenario.get_site_status("c")["role"] == "synchronous"
+    scenario.check_promises("b", "c")
+
+
+@pytest.mark.parametrize("delay", [0, 0.05, 0.1, 0.2, 0.35, 0.5])
+def test_07_promotion_is_finished_by_another_instance(start_scenario, delay):
+    """A slow storage link stretches the promotion, so that each `delay` interrupts another step."""
+    scenario = start_scenario(settings={"assisted_shipping": False}, arguments=["--proxy-local-links"])
+    # The late thread makes the cut void records of the other threads.
+    scenario.run_dev("link", "a.4", "b", "--rtt", "300ms")
+    scenario.run_dev("link", "b", "b.storage", "--rtt", "40ms")
+    scenario.wait_for_commits("a", count=2)
+    scenario.run_dev("destroy", "a.storage")
+    promoter = wait_until(
+        lambda: [name for name in scenario.get_instances("b") if PROMOTION_MESSAGE in scenario.cluster.read_log(name)],
+        "the start of the promotion",
+        interval=0.002,
+    )[0]
+    scenario.keep_fault(delay)
+    scenario.run_dev("kill", promoter)
+    scenario.wait_for_commits(*set(scenario.get_instances("b")) - {promoter}, count=1)
+    scenario.run_dev("link", "b", "b.storage", "--reset")
+    # Crash recovery now reads across the end of the old epoch.
+    scenario.run_dev("kill", "c")
+    scenario.run_dev("kill", "b")
+    scenario.run_dev("start", "b")
+    scenario.run_dev("start", "c")
+    scenario.check_promises("b", "c")
+
+
+def test_08_unprotected_commit_is_never_revealed(scenario):
+    cluster = scenario.cluster
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE transfers (transfer_id bigint PRIMARY KEY)")
+
+    def try_statement(instance, statement, timeout_ms=0):
+        """The rows, or else the SQLSTATE; 08006 stands for a failed connection."""
+        try:
+            with cluster.connect(instance) as connection:
+                connection.execute(f"SET statement_timeout = {timeout_ms}")
+                cursor = connection.execute(statement)
+                return cursor.fetchall() if cursor.description else "success"
+        except psycopg.Error as error:
+            return error.sqlstate or "08006"
+
+    def assert_hidden():
+        for instance, transfer_id in itertools.product(("a.1", "a.3"), (1, 2)):
+            assert try_statement(instance, f"INSERT INTO transfers VALUES ({transfer_id})") in ("57P03", "08007", "08006")
+        for instance in ("a.1", "a.4", "b.1", "c.1"):
+            assert try_statement(instance, "SELECT * FROM transfers") in ([], "57P03", "08006")
+
+    with cluster.connect("a.1") as connection, ThreadPoolExecutor() as executor:
+        scenario.run_dev("link", "a", "b", "--cut")
+        cut_time = time.monotonic()
+        cancelled = executor.submit(connection.execute, "INSERT INTO transfers VALUES (1)")
+        timed_out = executor.submit(try_statement, "a.2", "INSERT INTO transfers VALUES (2)", 100)
+        scenario.keep_fault(0.1)
+        connection.cancel()
+        assert_hidden()
+        assert cancelled.exception().sqlstate in ("08007", "57P03")
+        assert timed_out.result() in ("08007", "57P03")
+    scenario.keep_fault()
+    status = cluster.get_status()
+    assert (status["primary"], status["protection"]["configured"]) == ("a", "maximum-protection")
+    assert status["protection"]["actual"] == "blocked"
+    assert {"08007", "57P03"} <= scenario.get_write_sqlstates("a", since=cut_time)
+
+    # Site b must not take over while a restarts, so that a's unprotected commits are recovered.
+    scenario.run_dev("pause", "b")
+    scenario.run_dev("kill", "a")
+    scenario.run_dev("start", "a")
+    scenario.keep_fault()
+    assert_hidden()
+    assert not scenario.get_acknowledged("a", "b", since=cut_time)
+    scenario.run_dev("resume", "b")
+    scenario.run_dev("link", "a", "b", "--reset")
+    primary = scenario.wait_for_primary()
+    scenario.wait_for_commits(primary)
+    for transfer_id in (1, 2):
+        assert try_statement(f"{primary}.3", f"INSERT INTO transfers VALUES ({transfer_id})") in ("success", "23505")
+    scenario.check_recovery()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["resumed", "restarted"])
+@pytest.mark.parametrize("fault", ["pause", "isolate"])
+def test_09_deposed_primary_never_accepts_writes(scenario, fault, is_restarted):
+    if fault == "pause":
+        scenario.run_dev("pause", "a")
+    else:
+        set_site_links(scenario, "a", "--cut")
+    scenario.wait_for_commits("b")
+    promotion_time = time.monotonic()
+    # Site a comes back with its old configuration and cannot learn the new one at first.
+    set_site_links(scenario, "a", "--cut")
+    if is_restarted:
+        scenario.run_dev("kill", "a")
+    scenario.run_dev("start" if is_restarted else "resume", "a")
+    scenario.keep_fault()
+    set_site_links(scenario, "a", "--reset")
+    scenario.keep_fault()
+    scenario.rejoin_site("a")
+    assert not scenario.get_acknowledged("a", since=promotion_time)
+    scenario.check_promises("b", "ac")
+
+
+@pytest.mark.parametrize("order", ["".join(order) for order in itertools.permutations("abc")])
+def test_11_standby_that_missed_commits_is_not_promoted(scenario, order):
+    scenario.run_command("set-protection", "maximum-availability")
+    scenario.run_dev("link", "a", "b", "--cut")
+    scenario.wait_for_status(lambda status: status["protection"]["actual"] == "degraded", "the downgrade")
+    scenario.wait_for_commits("a")
+    scenario.run_dev("kill", "a")
+    scenario.run_dev("link", "a", "b", "--reset")
+
+    def assert_promotion_is_refused():
+        scenario.keep_fault()
+        status = scenario.cluster.get_status()
+        assert (status["primary"], status["epoch"]) == ("a", scenario.initial_epoch)
+        assert status["sites"]["b"]["failover_ready"] is False
+        assert status["sites"]["b"]["reasons"]
+        assert scenario.run_command("failover", "--to", "b", "--timeout", "5s", check=False)[0] == 1
+
+    assert_promotion_is_refused()
+    scenario.run_dev("kill", "b")
+    scenario.run_dev("kill", "c")
+    for site in order:
+        scenario.run_dev("start", site)
+        if order.endswith("a") and site == order[1]:
+            assert_promotion_is_refused()
+        else:
+            scenario.keep_fault(2)
+    scenario.wait_for_failover_readiness("b")
+    scenario.check_promises("a", "bc")
+
+
+def test_13_forced_promotion_loses_exactly_the_reported_tail(scenario, output_directory):
+    set_site_links(scenario, "c", "--cut")
+    cut_time = time.monotonic()
+    while (elapsed := time.monotonic() - cut_time) < 60:
+        site_status = scenario.get_site_status("c")
+        assert site_status["role"] == "asynchronous"
+        assert site_status["apply_lag_ms"] >= (elapsed - 0.1) * 1000
+        scenario.keep_fault(2)
+    scenario.wait_for_commits("a")
+    scenario.run_dev("kill", "b")
+    scenario.run_dev("kill", "a")
+    scenario.keep_fault()
+    assert scenario.get_site_status("c")["role"] == "asynchronous"
+    assert scenario.run_command("failover", "--to", "c", "--sites-off", "a,b", check=False)[0] == 1
+    assert scenario.run_command("failover", "--to", "c", "--accept-data-loss", "--timeout", "5s", check=False)[0] == 1
+    scenario.run_command(
+        "failover", "--to", "c", "--accept-data-loss", "--sites-off", "a,b", "--protection", "maximum-performance"
+    )
+    scenario.accept_reported_loss("c")
+    scenario.wait_for_commits("c")
+
+    set_site_links(scenario, "c", "--reset")
+    export_file = output_directory / "dropped.jsonl"
+    scenario.run_dev("start", "a")
+    scenario.keep_fault()
+    scenario.run_command("rejoin", "a", "--export", export_file)
+    scenario.run_dev("start", "b")
+    scenario.rejoin_site("b")
+    scenario.check_promises("c", "ab")
+
+    exported_ids = {
+        int(change["key"]["payment_id"])
+        for line in export_file.read_text().splitlines()
+        for change in json.loads(line)["changes"]
+        if change["table"] == scenario.recorder.workload.payments_table
+    }
+    stored_keys = {(row.writer, row.sequence) for row in scenario.history.final_payments}
+    absent = [payment for payment in scenario.history.payments if payment.key not in stored_keys]
+    lost_ids = {encode_payment_id(*payment.key) for payment in absent if payment.is_confirmed}
+    unknown_ids = {encode_payment_id(*payment.key) for payment in absent if payment.outcome == UNKNOWN}
+    assert lost_ids
+    assert exported_ids - unknown_ids == lost_ids
+
+
+def test_14_asynchronous_standby_drops_redo_that_the_new_primary_lacks(scenario):
+    scenario.run_dev("link", "a", "b", "--cut")
+
+    def is_ahead(status):
+        durable_scns = {
+            site: max(thread["durable_scn"] or 0 for thread in status["sites"][site]["threads"]) for site in "bc"
+        }
+        return durable_scns["c"] > durable_scns["b"]
+
+    scenario.wait_for_status(is_ahead, "redo on c that b lacks")
+    scenario.keep_fault(1)
+    scenario.run_dev("destroy", "a")
+    scenario.check_promises("b", "c")
+
+
+@pytest.mark.parametrize("source, destination", [("a", "b"), ("b", "a"), ("a", "bc"), ("bc", "a"), ("b", "c")])
+def test_20_one_way_cut_leaves_one_writer(scenario, source, destination):
+    links = list(itertools.product(source, destination))
+    for link in links:
+        scenario.run_dev("link", *link, "--cut", "--one-way")
+    scenario.keep_fault()
+    if len(links) == 1:
+        assert scenario.cluster.get_status()["epoch"] == scenario.initial_epoch
+    for link in links:
+        scenario.run_dev("link", *link, "--reset")
+    scenario.wait_for_commits(scenario.wait_for_primary())
+    scenario.check_recovery()
+
+
+def test_20_etcd_leader_dies_with_the_primary(start_scenario):
+    """Two witnesses keep a majority after the loss of site a's member and of the leader."""
+    scenario = start_scenario(arguments=["--witnesses", 2])
+    members = [name for name in scenario.cluster.list_processes() if name.endswith(".etcd")]
+
+    def find_leader():
+        changes = [
+            (line, member) for member in members for line in scenario.cluster.read_log(member).splitlines()
+            if "became leader at term" in line
+        ]
+        return max(changes, key=lambda change: int(change[0].partition("at term ")[2].split('"')[0]))[1]
+
+    scenario.run_dev("kill", find_leader())
+    scenario.run_dev("destroy", "a")
+    scenario.check_promises("b", "c")
+
+
+def test_20_commits_resume_after_etcd_regains_its_quorum(scenario):
+    scenario.run_dev("kill", "b.etcd")
+    scenario.run_dev("kill", "c.etcd")
+    scenario.keep_fault()
+    expiry_time = time.monotonic()
+    scenario.keep_fault(1)
+    assert not scenario.get_acknowledged("a", "b", "c", since=expiry_time)
+    scenario.run_dev("start", "b.etcd")
+    scenario.run_dev("start", "c.etcd")
+    scenario.wait_for_commits(scenario.wait_for_primary())
+    scenario.check_recovery()
+
+
+def test_20_wall_clock_jumps_change_no_role_and_no_order(start_scenario, output_directory):
+    """libfaketime moves the wall clock of every process together, except etcd, which does not use libc for it."""
+    offset_file = output_directory / "clock-offset"
+
+    def set_clock_offset(offset):
+        offset_file.with_suffix(".new").write_text(offset)
+        offset_file.with_suffix(".new").rename(offset_file)
+
+    set_clock_offset("+0")
+    scenario = start_scenario(environment={
+        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "FAKETIME_TIMESTAMP_FILE": str(offset_file),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    })
+    # Certificates are valid from the start of the test, so the clock never goes back beyond it.
+    for offset_hours in (48, 1, 24, 0):
+        set_clock_offset(f"+{offset_hours}h")
+
+        def has_clock_jumped():
+            with scenario.cluster.connect("a.1") as connection:
+                server_time = connection.execute("SELECT now()").fetchone()[0].timestamp()
+            return round((server_time - time.time()) / 3600) == offset_hours
+
+        wait_until(has_clock_jumped, "the clock jump")
+        scenario.keep_fault(2)
+        scenario.wait_for_commits("a")
+        scenario.wait_for_current_reads("b", "c")
+    assert scenario.cluster.get_status()["epoch"] == scenario.initial_epoch
+    scenario.run_dev("destroy", "a.storage")
+    scenario.check_promises("b", "c")

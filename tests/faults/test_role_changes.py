@@ -1,0 +1,128 @@
+"""Switchovers, foreign histories, and interrupted copies."""
+
+import contextlib
+import subprocess
+
+import psycopg
+import pytest
+
+from faults.disk_images import restore_image, save_image
+from faults.scenario import run_faulty_cluster
+from harness import get_binary_path, wait_until
+from harness.program import get_clean_environment
+
+
+def create_foreign_table(cluster, instance):
+    with cluster.connect(instance) as connection:
+        connection.execute("CREATE TABLE foreign_rows (row_id bigint PRIMARY KEY)")
+
+
+def assert_foreign_site_is_refused(scenario, image):
+    """Gives site c the disk `image`, whose history has the table foreign_rows."""
+    scenario.run_dev("kill", "c")
+    restore_image(scenario.cluster, "c.storage", image)
+    scenario.run_dev("start", "c")
+    scenario.keep_fault()
+    scenario.wait_for_commits("a")
+    site_status = scenario.get_site_status("c")
+    assert site_status["reasons"] and not site_status["failover_ready"]
+    for instance in scenario.cluster.endpoints:
+        with pytest.raises(psycopg.Error), scenario.cluster.connect(instance) as connection:
+            connection.execute("SELECT * FROM foreign_rows")
+    assert scenario.run_command("switchover", "--to", "c", "--timeout", "5s", check=False)[0] == 1
+    assert scenario.run_command("seed", "c", "--timeout", "5s", check=False)[0] == 1
+    scenario.run_command("seed", "c", "--accept-data-loss")
+    scenario.check_promises("a", "bc")
+
+
+def test_17_offline_standby_follows_three_switchovers(scenario):
+    scenario.run_dev("kill", "c")
+    for site in "bab":
+        scenario.run_command("switchover", "--to", site)
+    scenario.wait_for_commits("b")
+    scenario.run_dev("start", "c")
+    assert [epoch["loss"] for epoch in scenario.get_epochs()] == [None] * 4
+    scenario.check_promises("b", "ac")
+
+
+def test_17_foreign_database_is_refused(scenario, output_directory):
+    with run_faulty_cluster(output_directory / "foreign", instance_count=1) as foreign_cluster:
+        create_foreign_table(foreign_cluster, "a.1")
+        foreign_cluster.run_dev("down")
+        image = save_image(foreign_cluster, "b.storage").rename(scenario.cluster.directory / "c.storage.foreign")
+    assert_foreign_site_is_refused(scenario, image)
+
+
+def test_17_separately_promoted_clone_is_refused(start_scenario):
+    def create_clone(cluster):
+        """Promotes c and writes to it while the other sites are off, saves its disk, and undoes all that."""
+        cluster.run_dev("down")
+        images = {process: save_image(cluster, process) for process in ("c.storage", "c.etcd")}
+        cluster.run_dev("start", "proxy")
+        cluster.run_dev("start", "c")
+        arguments = ["--to", "c", "--accept-data-loss", "--sites-off", "a,b", "--protection", "maximum-performance"]
+        wait_until(lambda: cluster.run_command("failover", *arguments), "the promotion", ignored=(RuntimeError,))
+        create_foreign_table(cluster, "c.1")
+        cluster.run_dev("down")
+        save_image(cluster, "c.storage", "clone")
+        for process, image in images.items():
+            restore_image(cluster, process, image)
+        cluster.run_dev("up")
+
+    scenario = start_scenario(prepare=create_clone)
+    # The real history gets the clone's epoch number too.
+    for site in "ba":
+        scenario.run_command("switchover", "--to", site)
+    assert_foreign_site_is_refused(scenario, scenario.cluster.directory / "c.storage.clone")
+
+
+def interrupt_until_finished(scenario, site, arguments):
+    """Runs a command repeatedly and kills it later each time, in turn alone and with the processes of `site`."""
+    environment = get_clean_environment() | scenario.cluster.environment
+    command = [get_binary_path(environment), *arguments]
+    for attempt in range(40):
+        timeout = 0.02 * 1.35**attempt
+        scenario.cluster.log_event(f"{arguments} with timeout={timeout:.3f}")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=timeout)
+            assert result.returncode == 0, result.stdout + result.stderr
+            assert attempt > 0
+            return
+        if attempt % 2 == 1:
+            scenario.run_dev("kill", site)
+            scenario.run_dev("start", site)
+            scenario.wait_for_status(lambda status: status["sites"][site]["role"] != "unreachable", f"site {site}")
+    pytest.fail(f"{arguments} never finished")
+
+
+def test_18_interrupted_seed_finishes(start_scenario):
+    scenario = start_scenario(rate=1000)
+    scenario.keep_fault()
+    scenario.run_dev("destroy", "c.storage")
+    scenario.run_dev("start", "c.storage")
+    interrupt_until_finished(scenario, "c", ["seed", "c"])
+    scenario.check_promises("a", "bc")
+
+
+def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
+    scenario = start_scenario(rate=1000)
+    # Site a gets redo that b lacks, so the rejoin has something to export and drop.
+    scenario.run_dev("link", "a", "b", "--cut")
+    scenario.keep_fault(0.5)
+    scenario.run_dev("kill", "a")
+    scenario.run_dev("link", "a", "b", "--reset")
+    scenario.wait_for_commits("b")
+    scenario.run_dev("start", "a")
+    scenario.wait_for_status(lambda status: status["sites"]["a"]["role"] == "deposed", "role=deposed on a")
+    export_file = output_directory / "dropped.jsonl"
+    interrupt_until_finished(scenario, "a", ["rejoin", "a", "--export", export_file])
+    assert export_file.read_text()
+    scenario.check_promises("b", "ac")
+
+
+def test_18_primary_refuses_seed_and_rejoin(scenario):
+    for arguments in (["seed", "a"], ["seed", "a", "--accept-data-loss"], ["rejoin", "a"]):
+        exit_status, output = scenario.run_command(*arguments, check=False)
+        assert exit_status == 1
+        assert "primary" in output
+    scenario.check_promises("a", "bc")

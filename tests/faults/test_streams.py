@@ -1,0 +1,131 @@
+"""Late, slow and orphaned redo threads, and the receiver."""
+
+import mmap
+import random
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+
+UNASSISTED = {"assisted_shipping": False}
+DELAY = 0.3
+MAX_MEMORY_GROWTH = 512 * 2**20
+
+
+def get_resident_sizes(scenario):
+    processes = scenario.cluster.list_processes()
+    return {
+        name: int(Path(f"/proc/{processes[name]['pid']}/statm").read_text().split()[1]) * mmap.PAGESIZE
+        for name in scenario.cluster.endpoints
+    }
+
+
+def assert_not_delayed(scenario, instances, is_shared):
+    since = time.monotonic()
+    scenario.wait_for_commits(*instances, count=30, is_shared=is_shared)
+    for instance in instances:
+        assert scenario.get_median_latency(scenario.recorder.get_writer(instance, is_shared), since) < DELAY / 2
+
+
+def test_01_late_link_is_routed_around(scenario):
+    initial_sizes = get_resident_sizes(scenario)
+    for round_trip, duration in (("300ms", 2), ("30s", 35)):
+        scenario.run_dev("link", "a.4", "b", "--rtt", round_trip)
+        shipper = wait_until(lambda: {scenario.get_shipper("b", 4)} - {None, 4}, "an assisting shipper").pop()
+        assert_not_delayed(scenario, scenario.get_instances("a"), is_shared=True)
+        since = time.monotonic()
+        scenario.keep_fault(duration)
+        assert scenario.get_write_sqlstates("a", since=since) <= {"40001"}
+        assert scenario.get_shipper("b", 4) == shipper
+        scenario.wait_for_current_reads("b")
+    for name, size in get_resident_sizes(scenario).items():
+        assert size - initial_sizes[name] < MAX_MEMORY_GROWTH, name
+    scenario.run_dev("link", "a.4", "b", "--reset")
+    wait_until(lambda: scenario.get_shipper("b", 4) == 4, "direct shipping", timeout=120)
+    scenario.check_promises("a", "bc")
+
+
+def test_02_failover_with_unassisted_late_link_loses_nothing(start_scenario):
+    scenario = start_scenario(settings=UNASSISTED)
+    scenario.run_dev("link", "a.4", "b", "--rtt", "300ms")
+    since = time.monotonic()
+    assert_not_delayed(scenario, ["a.1", "a.2", "a.3"], is_shared=False)
+    scenario.wait_for_commits("a.4", count=3)
+    assert scenario.get_median_latency(scenario.recorder.get_writer("a.4", False), since) >= DELAY
+    assert scenario.get_shipper("b", 4) == 4
+    assert scenario.get_site_status("b")["apply_lag_ms"] >= DELAY / 2 * 1000
+    scenario.run_dev("destroy", "a.storage")
+    scenario.check_promises("b", "c")
+
+
+@pytest.mark.parametrize("cause", ["link", "disk"])
+def test_03_slow_redo_writes_of_one_instance_do_not_delay_others(start_scenario, cause):
+    scenario = start_scenario(arguments=["--proxy-local-links"])
+    since = time.monotonic()
+    if cause == "link":
+        scenario.run_dev("link", "a.4", "a.storage", "--rtt", "300ms")
+    else:
+        scenario.set_disk_faults("a", "slow-redo 4 300")
+    assert_not_delayed(scenario, ["a.1", "a.2", "a.3"], is_shared=False)
+
+    def is_drained_or_evicted():
+        finish_times = [payment.finish_time for payment in scenario.get_acknowledged("a.4", since=since)]
+        return time.monotonic() - max(finish_times, default=since) > 5 * DELAY
+
+    wait_until(is_drained_or_evicted, "a.4 to stop committing")
+    scenario.wait_for_commits("a.1", "a.2", "a.3")
+    scenario.run_dev("link", "a.4", "a.storage", "--reset")
+    scenario.set_disk_faults("a")
+    scenario.check_promises("a", "bc")
+
+
+def test_04_unsent_redo_survives_its_owner_and_its_adopter(start_scenario):
+    scenario = start_scenario(settings=UNASSISTED)
+    # At this bandwidth a frame takes hundreds of milliseconds, so the kill interrupts one.
+    for standby in "bc":
+        scenario.run_dev("link", "a.4", standby, "--bandwidth", "16KB")
+    scenario.keep_fault(2)
+    for instance in ("a.1", "a.2", "a.3"):
+        scenario.run_dev("link", instance, "c", "--bandwidth", "64KB")
+    scenario.run_dev("kill", "a.4")
+    adopter = wait_until(lambda: {scenario.get_shipper("b", 4)} - {None, 4}, "an adopter", interval=0.01).pop()
+    scenario.run_dev("kill", f"a.{adopter}")
+    survivors = set(scenario.get_instances("a")) - {"a.4", f"a.{adopter}"}
+    for instance in scenario.get_instances("a"):
+        for standby in "bc":
+            scenario.run_dev("link", instance, standby, "--reset")
+    scenario.wait_for_commits(*survivors)
+    scenario.wait_for_current_reads("b", "c")
+    scenario.run_dev("start", "a.4")
+    scenario.wait_for_commits("a.4")
+    scenario.run_dev("start", f"a.{adopter}")
+    scenario.check_promises("a", "bc")
+
+
+@pytest.mark.parametrize("fault, recovery", [("kill", "start"), ("pause", "resume")])
+def test_05_receiver_is_replaced(start_scenario, fault, recovery):
+    """The fault comes at random times. A small cache and a slow storage link lengthen every step of the receiver."""
+    scenario = start_scenario(rate=1000, cache_size="16MiB", arguments=["--proxy-local-links"])
+    scenario.run_dev("link", "b", "b.storage", "--rtt", "10ms")
+    generator = random.Random(5)
+    for _ in range(8):
+        scenario.keep_fault(generator.uniform(0, 1))
+        receiver = scenario.wait_for_receiver("b")
+        scenario.run_dev(fault, receiver)
+        wait_until(lambda: scenario.wait_for_receiver("b") != receiver, f"a successor of {receiver}")
+        scenario.wait_for_commits("a", count=1)
+        scenario.run_dev(recovery, receiver)
+        scenario.wait_for_current_reads("b")
+    scenario.check_promises("a", "bc")
+
+
+def test_10_evicted_instance_is_fenced_after_it_resumes(scenario):
+    instances = scenario.get_instances("a")
+    for instance in instances:
+        scenario.run_dev("pause", instance)
+        scenario.wait_for_commits(*set(instances) - {instance})
+        scenario.run_dev("resume", instance)
+        scenario.wait_for_commits(instance)
+    scenario.check_promises("a", "bc")
