@@ -117,14 +117,14 @@ class BenchmarkSite {
   void write_pages() {
     const double seconds = get_seconds(page_loop_.get_time());
     while (pending_page_write_count_ < kMaxPendingPageWriteCount) {
-      const bool is_random = random_page_count_ < options_.random_page_rate * seconds;
+      const bool is_random = new_page_count_ != 0 && random_page_count_ < options_.random_page_rate * seconds;
       if (!is_random && new_page_count_ * kPageSize >= options_.page_rate * 1e6 * seconds) break;
       WritePages request{view_.applier.token, !is_random};
       Bytes pages(kExtentPageCount * kPageSize, 'p');
       for (size_t index = 0; index < kExtentPageCount; ++index) {
         const PageId page_id{is_random
-                                 ? page_loop_.generate_random() % kRandomPageCount
-                                 : kRandomPageCount + new_page_count_ % (options_.max_data_size / kPageSize)};
+                                 ? page_loop_.generate_random() % std::min(new_page_count_, kRandomPageCount)
+                                 : new_page_count_ % (options_.max_data_size / kPageSize)};
         ++(is_random ? random_page_count_ : new_page_count_);
         request.page_ids.push_back(page_id);
         seal_page(reinterpret_cast<Page*>(pages.data())[index], kDatabaseId, page_id);

@@ -1,0 +1,60 @@
+#include "tools/redo_reader.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kStatusTimeout = 2s;
+constexpr uint64_t kReadSize = kMebibyte;
+
+}  // namespace
+
+std::vector<SiteStatus> get_site_statuses(BlockingClient& client, const std::vector<SiteTopology>& sites) {
+  std::vector<std::future<Result<StorageStatus>>> responses;
+  responses.reserve(sites.size());
+  for (const SiteTopology& site : sites) {
+    responses.push_back(client.start_request({site.name}, GetStorageStatus{}, kStatusTimeout));
+  }
+  std::vector<SiteStatus> statuses;
+  statuses.reserve(sites.size());
+  for (size_t index = 0; index < sites.size(); ++index) {
+    statuses.push_back({sites[index].name, responses[index].get()});
+  }
+  return statuses;
+}
+
+Result<> read_merged_redo(BlockingClient& client, const std::string& site,
+                          const ClusterConfiguration& configuration, const std::vector<ThreadExtent>& ranges,
+                          const RecordVisitor& visitor) {
+  std::vector<ThreadPosition> starts;
+  starts.reserve(ranges.size());
+  for (const ThreadExtent& range : ranges) starts.push_back(range.start);
+  RedoMerger merger(configuration, starts, {});
+  while (true) {
+    // Reading only the thread that holds back the watermark bounds the memory.
+    std::optional<ThreadIndex> next_thread;
+    for (ThreadIndex thread = 0; thread < ranges.size(); ++thread) {
+      if (merger.get_queue_end(thread).offset >= ranges[thread].tail.offset) {
+        merger.finish_thread(thread);
+      } else if (!next_thread || merger.get_queue_end(thread).scn < merger.get_queue_end(*next_thread).scn) {
+        next_thread = thread;
+      }
+    }
+    while (const std::optional<MergedRecord> record = merger.take_next_record()) {
+      const Result<bool> continues = visitor(*record);
+      if (!continues) return tl::unexpected(continues.error());
+      if (!*continues) return {};
+    }
+    if (!next_thread) return {};
+
+    const ReadFrames request{*next_thread, merger.get_queue_end(*next_thread).offset, kReadSize};
+    const Result<FrameRange> range = client.send_request({site}, request, kToolRequestTimeout);
+    if (!range) return tl::unexpected(range.error());
+    if (range->frames.empty()) {
+      return make_error(ErrorCode::kConflict, "the thread was truncated: site={} thread={}", site,
+                        *next_thread + 1);
+    }
+    if (Result<> result = merger.add_frames(*next_thread, range->frames); !result) return result;
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "apply/redo_merger.h"
+#include "io/blocking_client.h"
+#include "protocol/storage_messages.h"
+
+namespace redoguard {
+
+inline constexpr Duration kToolRequestTimeout = 60s;
+
+struct SiteStatus {
+  std::string site;
+  Result<StorageStatus> storage;
+};
+
+// Asks the storage services of all sites at the same time.
+[[nodiscard]] std::vector<SiteStatus> get_site_statuses(BlockingClient& client,
+                                                        const std::vector<SiteTopology>& sites);
+
+// Returns false to stop reading.
+using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
+
+// Visits in SCN order the records of `site` from each range's start to at least its tail.
+[[nodiscard]] Result<> read_merged_redo(BlockingClient& client, const std::string& site,
+                                        const ClusterConfiguration& configuration,
+                                        const std::vector<ThreadExtent>& ranges,
+                                        const RecordVisitor& visitor);
+
+}  // namespace redoguard
