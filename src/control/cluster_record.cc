@@ -1,5 +1,7 @@
 #include "control/cluster_record.h"
 
+#include <fmt/chrono.h>
+
 #include "base/checksum.h"
 
 namespace redoguard {
@@ -16,6 +18,12 @@ uint64_t get_detached_version(uint64_t version, uint64_t promotion_id) {
 }
 
 }  // namespace
+
+std::string EpochRecord::describe_loss() const {
+  if (promotion.is_lossless) return "no acknowledged commit is lost";
+  return fmt::format("commits after SCN {} ({}) {} lost", complete_scn, format_wall_time(complete_time),
+                     promotion.keeps_durable_vector ? "may be" : "are");
+}
 
 std::vector<uint64_t> ClusterRecord::get_epoch_ids() const {
   std::vector<uint64_t> epoch_ids;
@@ -83,6 +91,12 @@ void clamp_cut(EpochCut& cut, const EpochCut& limit) {
     cut.kept[thread] = std::min(cut.kept[thread], limit.kept[thread]);
     if (limit.ends[thread].offset < cut.ends[thread].offset) cut.ends[thread] = limit.ends[thread];
   }
+}
+
+std::string format_wall_time(WallTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const std::time_t unix_time = seconds.time_since_epoch().count();
+  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(unix_time), (time - seconds).count());
 }
 
 std::string_view get_protection_mode_name(ProtectionMode mode) {

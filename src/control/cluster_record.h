@@ -28,6 +28,8 @@ struct EpochRecord {
   WallTime fenced_time{};  // The target had stopped accepting redo.
   WallTime cut_time{};     // The previous primary's write leases had ended.
   std::optional<WallTime> opened_time;
+
+  [[nodiscard]] std::string describe_loss() const;
 };
 
 // Records are ordered by configuration.version. Only stored records are passed between processes.
@@ -98,6 +100,8 @@ void advance_version(const ClusterRecord& previous, ClusterRecord& next);
 // Reduces `cut` to what `limit` also keeps.
 void clamp_cut(EpochCut& cut, const EpochCut& limit);
 
+// ISO 8601 in UTC, with microseconds.
+[[nodiscard]] std::string format_wall_time(WallTime time);
 [[nodiscard]] std::string_view get_protection_mode_name(ProtectionMode mode);
 [[nodiscard]] std::string_view get_promotion_reason_name(PromotionReason reason);
 

@@ -45,7 +45,8 @@ class ConfigurationStore {
  public:
   virtual ~ConfigurationStore() = default;
   // `callback` runs exactly once, within `timeout`, and never inside this call. After kTimeout or
-  // kUnavailable the transaction may have been applied, or may still be applied later.
+  // kUnavailable the transaction may have been applied, or may still be applied later. A transaction may also
+  // be submitted more than once, and the response may be that of any one submission.
   virtual void execute_transaction(StoreTransaction transaction, Duration timeout,
                                    std::function<void(Result<StoreResponse>)> callback) = 0;
   // A hint that the store should keep its leader at `site`, which is expected to survive the primary.

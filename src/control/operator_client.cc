@@ -1,26 +1,16 @@
 #include "control/operator_client.h"
 
-#include <fmt/chrono.h>
-
 namespace redoguard {
 namespace {
 
 // A role change is complete without its synchronous standby; the summary only mentions one that is later.
 constexpr Duration kStandbyWaitDuration = 2s;
 
-std::string describe_loss(const Promotion& promotion, Scn complete_scn, WallTime complete_time) {
-  if (promotion.is_lossless) return "no acknowledged commit is lost";
-  const std::time_t seconds = std::chrono::system_clock::to_time_t(complete_time);
-  return fmt::format("commits after SCN {} ({:%FT%T}.{:06}Z) {} lost", complete_scn, fmt::gmtime(seconds),
-                     complete_time.time_since_epoch().count() % 1'000'000,
-                     promotion.keeps_durable_vector ? "may be" : "are");
-}
-
 std::string describe_epoch(const ClusterRecord& record) {
   const EpochRecord& epoch = record.history.back();
   return fmt::format("site {} is the primary in epoch {} ({}); {}", record.configuration.primary_site,
                      record.configuration.epoch, get_promotion_reason_name(epoch.promotion.reason),
-                     describe_loss(epoch.promotion, epoch.complete_scn, epoch.complete_time));
+                     epoch.describe_loss());
 }
 
 bool is_open_primary(const ClusterState& state, const std::string& site) {
@@ -213,8 +203,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
         plan_failover(*state->record, site, state->statuses, options, state->has_store_majority);
     if (!next) co_return tl::unexpected(next.error());
     const EpochRecord epoch = begin_epoch(*next, context_.sites, state->statuses.at(site)).history.back();
-    co_return fmt::format("site {} would become the primary; {}", site,
-                          describe_loss(epoch.promotion, epoch.complete_scn, epoch.complete_time));
+    co_return fmt::format("site {} would become the primary; {}", site, epoch.describe_loss());
   }
 
   const StartFailover request{options};

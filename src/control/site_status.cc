@@ -17,6 +17,13 @@ ScnVector SiteStatus::get_durable_vector() const {
   return durable;
 }
 
+uint64_t SiteStatus::get_retained_redo_size() const {
+  uint64_t size = 0;
+  for (const ThreadExtent& thread : storage.threads)
+    size += thread.tail.offset.value - thread.start.offset.value;
+  return size;
+}
+
 ThreadIndex SiteStatus::get_limiting_thread() const {
   const auto get_order = [](const ThreadExtent& thread) {
     return std::pair(thread.tail.scn, thread.tail.time);

@@ -26,6 +26,7 @@ struct SiteStatus {
   }
   [[nodiscard]] std::vector<ThreadPosition> get_tails() const;
   [[nodiscard]] ScnVector get_durable_vector() const;
+  [[nodiscard]] uint64_t get_retained_redo_size() const;
   // The thread whose tail has the lowest SCN, and among those the oldest time. Requires a database.
   [[nodiscard]] ThreadIndex get_limiting_thread() const;
   [[nodiscard]] Scn get_watermark() const { return storage.threads[get_limiting_thread()].tail.scn; }

@@ -1,0 +1,2 @@
+find_package(CURL REQUIRED GLOBAL)
+redoguard_add_component(etcd DEPENDS redoguard_config CURL::libcurl)

@@ -1,0 +1,148 @@
+#include "etcd/etcd_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "etcd/gateway_format.h"
+#include "etcd/https_client.h"
+
+namespace redoguard {
+namespace {
+
+// A transaction also goes to all other members when the preferred one has not answered for this long. A
+// member that is cut off from the leader does not fail, it waits, and a write lease must outlast the switch.
+constexpr Duration kHedgeDelay = 120ms;
+// The nearest member becomes the preferred one again after this long.
+constexpr Duration kPreferenceDuration = 3s;
+constexpr Duration kLeaderCheckInterval = 1s;
+
+class EtcdStore final : public ConfigurationStore {
+ public:
+  EtcdStore(EventLoop& loop, const Config& config, const ProcessName& source)
+      : loop_(loop), client_(config.credentials) {
+    for (const EtcdMemberConfig& member : config.etcd_members) {
+      if (member.name == source.site) nearest_member_ = members_.size();
+      members_.push_back({member.name, config.get_etcd_client_url(member, source)});
+    }
+  }
+
+  void execute_transaction(StoreTransaction transaction, Duration timeout,
+                           std::function<void(Result<StoreResponse>)> callback) override {
+    const TimePoint now = loop_.get_time();
+    if (now >= preference_deadline_) preferred_member_ = nearest_member_;
+    const uint64_t request_id = ++last_request_id_;
+    Request& request =
+        requests_[request_id] = {format_transaction(transaction),
+                                 transaction.read_keys.size(),
+                                 now + timeout,
+                                 preferred_member_,
+                                 std::move(callback),
+                                 loop_.create_timer([this, request_id] { hedge_request(request_id); })};
+    request.hedge_timer->start_after(kHedgeDelay);
+    send_request(request_id, request.first_member);
+  }
+
+  void prefer_leader_site(const std::string& site) override {
+    const auto member = std::ranges::find(members_, site, &Member::name);
+    if (member == members_.end() || loop_.get_time() < leader_check_time_) return;
+    leader_check_time_ = loop_.get_time() + kLeaderCheckInterval;
+    post_request(member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
+                 [this, site](const Result<std::string>& body) {
+                   const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+                   if (status && !status->leader_id.empty() && status->leader_id != status->member_id) {
+                     transfer_leadership(site, status->member_id);
+                   }
+                 });
+  }
+
+ private:
+  struct Member {
+    std::string name;
+    std::string url;
+  };
+  struct Request {
+    std::string body;
+    size_t read_count = 0;
+    TimePoint deadline;
+    size_t first_member = 0;
+    std::function<void(Result<StoreResponse>)> callback;
+    std::unique_ptr<Timer> hedge_timer;  // Null once every member has been asked.
+    size_t pending_count = 0;
+  };
+
+  // `callback` runs on the loop, unless the store has been destroyed.
+  void post_request(std::string url, std::string body, Duration timeout, HttpsClient::Callback callback) {
+    client_.post_json(std::move(url), std::move(body), timeout,
+                      [&loop = loop_, liveness = std::weak_ptr(liveness_),
+                       callback = std::move(callback)](Result<std::string> response) {
+                        loop.post_task([liveness, callback, response = std::move(response)] {
+                          if (!liveness.expired()) callback(response);
+                        });
+                      });
+  }
+
+  void send_request(uint64_t request_id, size_t member) {
+    Request& request = requests_.at(request_id);
+    ++request.pending_count;
+    post_request(members_[member].url + "/v3/kv/txn", request.body, request.deadline - loop_.get_time(),
+                 [=, this](const Result<std::string>& body) { handle_response(request_id, member, body); });
+  }
+
+  void hedge_request(uint64_t request_id) {
+    Request& request = requests_.at(request_id);
+    for (size_t member = 0; member < members_.size(); ++member) {
+      if (member != request.first_member) send_request(request_id, member);
+    }
+    request.hedge_timer.reset();
+  }
+
+  void handle_response(uint64_t request_id, size_t member, const Result<std::string>& body) {
+    const auto entry = requests_.find(request_id);
+    if (entry == requests_.end()) return;
+    Request& request = entry->second;
+    --request.pending_count;
+    Result<StoreResponse> response = body.and_then(
+        [&](const std::string& text) { return parse_transaction_response(text, request.read_count); });
+    if (!response && request.hedge_timer) hedge_request(request_id);
+    if (!response && request.pending_count > 0) return;
+    if (response && member != preferred_member_) {
+      preferred_member_ = member;
+      preference_deadline_ = loop_.get_time() + kPreferenceDuration;
+    }
+    if (!response) response.error().message = "etcd is unavailable: " + response.error().message;
+    const auto callback = std::move(request.callback);
+    requests_.erase(entry);
+    callback(std::move(response));
+  }
+
+  // Only the leader accepts the request.
+  void transfer_leadership(const std::string& site, const std::string& member_id) {
+    for (const Member& member : members_) {
+      if (member.name == site) continue;
+      post_request(member.url + "/v3/maintenance/transfer-leadership", format_leader_transfer(member_id),
+                   kLeaderCheckInterval, [site](const Result<std::string>& body) {
+                     if (body) spdlog::info("moved the etcd leader: site={}", site);
+                   });
+    }
+  }
+
+  EventLoop& loop_;
+  std::vector<Member> members_;
+  size_t nearest_member_ = 0;
+  size_t preferred_member_ = 0;
+  TimePoint preference_deadline_;
+  TimePoint leader_check_time_;
+  uint64_t last_request_id_ = 0;
+  std::map<uint64_t, Request> requests_;
+  std::shared_ptr<bool> liveness_ = std::make_shared<bool>();
+  HttpsClient client_;
+};
+
+}  // namespace
+
+ConfigurationStoreFactory make_etcd_store_factory(const Config& config, const ProcessName& source) {
+  return [config, source](EventLoop& loop) { return std::make_unique<EtcdStore>(loop, config, source); };
+}
+
+}  // namespace redoguard
