@@ -14,7 +14,7 @@ std::string format_figure(const std::optional<T>& value) {
   if constexpr (std::is_same_v<T, Duration>) {
     return *value < 10s ? fmt::format("{:.1f} ms", *value / 1.0ms) : fmt::format("{} s", *value / 1s);
   } else {
-    return fmt::to_string(*value);
+    return fmt::format("{}", *value);
   }
 }
 
@@ -60,7 +60,7 @@ std::string describe_loss(const ClusterStatus& status) {
                                   site.name));
     }
   }
-  return parts.empty() ? "unknown: no standby is reachable" : fmt::to_string(fmt::join(parts, "; "));
+  return parts.empty() ? "unknown: no standby is reachable" : fmt::format("{}", fmt::join(parts, "; "));
 }
 
 std::string format_site_row(const SiteReport& site, const SiteStatus* status) {
@@ -69,7 +69,7 @@ std::string format_site_row(const SiteReport& site, const SiteStatus* status) {
     for (const Assignment& member : status->storage.view.members) instances.push_back(member.instance);
   }
   return fmt::format("{:<6} {:<13} {:<10} {:>8} {:>13} {:>13} {:>13} {:>11}\n", site.name, site.role,
-                     instances.empty() ? "-" : fmt::to_string(fmt::join(instances, ",")),
+                     instances.empty() ? "-" : fmt::format("{}", fmt::join(instances, ",")),
                      format_figure(site.receiver), format_figure(site.watermark_scn),
                      format_figure(site.published_scn),
                      format_figure(is_standby(site) ? get_transport_lag(site) : std::nullopt),
