@@ -1,0 +1,239 @@
+#include "control/role_rules.h"
+
+#include <gmock/gmock.h>
+
+namespace redoguard {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ThreadIndex kThreadCount = 2;
+
+ThreadPosition make_position(uint64_t scn) {
+  return {{scn * kFrameAlignment}, {scn}, static_cast<uint32_t>(scn), WallTime(scn * 1ms)};
+}
+
+template <typename T>
+std::string get_refusal(const Result<T>& result) {
+  return result ? "accepted" : result.error().message;
+}
+
+// Site a is the primary and site b its synchronous standby. All sites are verified and at SCN 10.
+class RoleRulesTest : public testing::Test {
+ protected:
+  RoleRulesTest() {
+    record_.configuration = {1,     {7}, kThreadCount, {1}, "a", "b", ProtectionMode::kMaximumProtection,
+                             false, 1};
+    record_.history.push_back({Promotion{.id = 100, .target = "a", .is_lossless = true}});
+    for (const SiteTopology& site : sites_) {
+      adopt_record(site.name);
+      set_tails(site.name, 10, 10);
+      statuses_[site.name].storage.view.members = {{{1}, {1}}};
+    }
+  }
+
+  void adopt_record(const std::string& site) {
+    SiteStatus& status = statuses_[site];
+    const bool is_primary = site == record_.configuration.primary_site;
+    status.storage.view.record = {1, is_primary ? SiteRole::kPrimary : SiteRole::kStandby,
+                                  record_.configuration};
+    status.storage.view.verification.protection_term = record_.configuration.protection_term;
+    status.control = {record_, record_.get_epoch_ids(), record_.configuration.protection_term};
+  }
+
+  void set_tails(const std::string& site, uint64_t first_scn, uint64_t second_scn) {
+    statuses_[site].storage.threads = {{{}, make_position(first_scn)}, {{}, make_position(second_scn)}};
+  }
+
+  void restart_storage(const std::string& site) { statuses_[site].storage.view.verification = {}; }
+
+  void store_record(ClusterRecord next) {
+    advance_version(record_, next);
+    record_ = std::move(next);
+  }
+
+  void promote_site(const std::string& site, const FailoverOptions& options = {}) {
+    ClusterRecord next = plan_failover(record_, site, statuses_, options, true).value();
+    next.promotion->id = ++last_promotion_id_;
+    store_record(next);
+    store_record(begin_epoch(record_, sites_, statuses_[site]));
+    adopt_record(site);
+  }
+
+  std::string get_ineligibility(const std::string& site) {
+    return get_refusal(check_eligibility(record_, site, statuses_));
+  }
+  std::string get_verification_refusal() {
+    return get_refusal(check_primary_verification(record_, statuses_));
+  }
+  FollowPlan get_follow_plan(const std::string& site) {
+    return plan_following(record_, site, statuses_[site]).value();
+  }
+
+  const std::vector<SiteTopology> sites_{{"a", 2}, {"b", 2}, {"c", 1}};
+  ClusterRecord record_;
+  SiteStatuses statuses_;
+  uint64_t last_promotion_id_ = 100;
+};
+
+TEST_F(RoleRulesTest, OnlyTheSynchronousStandbyIsEligible) {
+  EXPECT_EQ(get_ineligibility("b"), "accepted");
+  EXPECT_THAT(get_ineligibility("a"), HasSubstr("is the primary"));
+  EXPECT_THAT(get_ineligibility("c"), HasSubstr("asynchronous"));
+}
+
+TEST_F(RoleRulesTest, StandbyIsIneligibleFromDowngradeUntilItPassesTheNextBarrier) {
+  ClusterRecord next = *plan_protection_change(record_, sites_, ProtectionMode::kMaximumAvailability, "");
+  store_record(next);
+  EXPECT_EQ(get_ineligibility("b"), "accepted");
+  next.configuration.is_degraded = true;
+  store_record(next);
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("degraded"));
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, ""));
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("has not caught up"));
+  adopt_record("b");
+  EXPECT_EQ(get_ineligibility("b"), "accepted");
+}
+
+TEST_F(RoleRulesTest, RestartedStandbyIsEligibleOnlyIfThePrimaryHasTheOldDisk) {
+  restart_storage("a");
+  restart_storage("b");
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("restarted"));
+  set_tails("a", 10, 8);
+  EXPECT_EQ(get_ineligibility("b"), "accepted");
+  statuses_["a"].control = {};
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("restarted"));
+}
+
+TEST_F(RoleRulesTest, InconsistentCopyIsNeverPromoted) {
+  statuses_["c"].storage.checkpoint.page_scn_limit = {11};
+  EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {true}, true)), HasSubstr("not consistent"));
+}
+
+TEST_F(RoleRulesTest, RestartedPrimaryOpensOnlyAfterComparingWithTheSynchronousStandby) {
+  restart_storage("a");
+  EXPECT_EQ(get_verification_refusal(), "accepted");
+  set_tails("c", 11, 10);
+  EXPECT_THAT(get_verification_refusal(), HasSubstr("site c holds more of thread 1"));
+  set_tails("c", 9, 9);
+  statuses_["b"].storage.threads[1].tail.checksum ^= 1;
+  EXPECT_THAT(get_verification_refusal(), HasSubstr("site b holds more of thread 2"));
+  statuses_.erase("b");
+  EXPECT_THAT(get_verification_refusal(), HasSubstr("cannot be compared with site b"));
+}
+
+TEST_F(RoleRulesTest, SynchronousStandbyIsCutAtItsDurableVector) {
+  set_tails("b", 12, 15);
+  promote_site("b");
+  const EpochCut& cut = record_.configuration.cuts.back();
+  EXPECT_EQ(cut.kept, statuses_["b"].get_durable_vector());
+  EXPECT_EQ(cut.ends, statuses_["b"].get_tails());
+  EXPECT_TRUE(record_.history.back().promotion.is_lossless);
+  EXPECT_EQ(record_.configuration.synchronous_site, "c");
+  EXPECT_EQ(record_.configuration.protection_term, record_.configuration.version);
+}
+
+TEST_F(RoleRulesTest, AsynchronousStandbyNeedsAcceptedLossAndIsCutAtItsWatermark) {
+  set_tails("c", 7, 9);
+  EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {}, true)),
+              HasSubstr("commits after SCN 7 may be lost"));
+  promote_site("c", {true});
+  EXPECT_EQ(record_.configuration.cuts.back().kept, ScnVector::make_uniform({7}, kThreadCount));
+  EXPECT_EQ(record_.history.back().describe_loss(),
+            "commits after SCN 7 (1970-01-01T00:00:00.007000Z) are lost");
+}
+
+TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsEveryMissingSiteDeclaredOff) {
+  const auto get_outcome = [&](std::vector<std::string> sites_off) {
+    return get_refusal(plan_failover(record_, "c", statuses_, {true, std::move(sites_off)}, false));
+  };
+  EXPECT_THAT(get_outcome({"a", "b"}), HasSubstr("site a, which is running"));
+  statuses_.erase("a");
+  statuses_.erase("b");
+  EXPECT_THAT(get_outcome({}), HasSubstr("site a may still accept writes"));
+  EXPECT_THAT(get_outcome({"a"}), HasSubstr("site b may still accept writes"));
+  EXPECT_EQ(get_outcome({"a", "b"}), "accepted");
+}
+
+TEST_F(RoleRulesTest, DetachedRecordIsNewerThanUnobservedChanges) {
+  statuses_.erase("a");
+  statuses_.erase("b");
+  store_record(*plan_failover(record_, "c", statuses_, {true, {"a", "b"}}, false));
+  EXPECT_TRUE(record_.is_detached);
+  EXPECT_GT(record_.configuration.version, uint64_t{1} << 32);
+}
+
+TEST_F(RoleRulesTest, StandbyAheadOfALosslessCutFollowsWithoutExport) {
+  set_tails("a", 14, 14);
+  set_tails("c", 13, 13);
+  promote_site("b");
+  EXPECT_FALSE(get_follow_plan("c").needs_export);
+  EXPECT_FALSE(get_follow_plan("c").restarts_applier);
+  EXPECT_TRUE(get_follow_plan("a").needs_export);
+  EXPECT_TRUE(get_follow_plan("a").restarts_applier);
+  EXPECT_FALSE(get_follow_plan("a").needs_rewind);
+}
+
+TEST_F(RoleRulesTest, StandbyAheadOfALossyCutExportsAndRewinds) {
+  set_tails("c", 5, 6);
+  promote_site("c", {true});
+  EXPECT_TRUE(get_follow_plan("b").needs_export);
+  EXPECT_FALSE(get_follow_plan("b").needs_rewind);
+  statuses_["b"].storage.checkpoint.page_scn_limit = {6};
+  EXPECT_TRUE(get_follow_plan("b").needs_rewind);
+}
+
+TEST_F(RoleRulesTest, PromotingASiteThatIsBehindAnEarlierCutShortensThatCut) {
+  set_tails("c", 4, 6);
+  promote_site("b");
+  adopt_record("c");
+  restart_storage("c");
+  statuses_["c"].control.verified_term = 0;
+  promote_site("c", {true});
+  const EpochCut& first_cut = record_.configuration.cuts.front();
+  EXPECT_EQ(first_cut.kept, ScnVector::make_uniform({4}, kThreadCount));
+  EXPECT_EQ(first_cut.ends, statuses_["c"].get_tails());
+  EXPECT_EQ(get_follow_plan("a").limit.ends, first_cut.ends);
+}
+
+TEST_F(RoleRulesTest, SeparatelyPromotedSiteFollowsFromTheLastCommonEpoch) {
+  const ClusterRecord common_record = record_;
+  set_tails("b", 8, 12);
+  promote_site("b");
+  record_ = common_record;
+  promote_site("c", {true});
+  const FollowPlan plan = get_follow_plan("b");
+  EXPECT_TRUE(plan.needs_export);
+  EXPECT_EQ(plan.limit.ends, (std::vector{make_position(8), make_position(10)}));
+}
+
+TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
+  statuses_["c"].storage.view.record.configuration.database_id = {8};
+  statuses_["c"].control.epoch_ids = {55};
+  EXPECT_THAT(get_refusal(plan_following(record_, "c", statuses_["c"])), HasSubstr("another database"));
+  EXPECT_THAT(get_ineligibility("c"), HasSubstr("another database"));
+}
+
+TEST_F(RoleRulesTest, SwitchoverRefusesALaggingTarget) {
+  EXPECT_EQ(get_refusal(check_switchover(record_, "c", statuses_)), "accepted");
+  set_tails("a", 10, 2010);
+  EXPECT_THAT(get_refusal(check_switchover(record_, "c", statuses_)),
+              HasSubstr("2000 ms behind in thread 2"));
+}
+
+TEST_F(RoleRulesTest, PrimaryCannotBeItsOwnSynchronousStandby) {
+  EXPECT_THAT(get_refusal(plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "a")),
+              HasSubstr("not a standby site"));
+}
+
+TEST_F(RoleRulesTest, DamagedRecordIsRejected) {
+  Bytes encoded = encode_control_value(record_);
+  EXPECT_EQ(get_refusal(decode_cluster_record(encoded)), "accepted");
+  encoded[3] ^= 1;
+  EXPECT_THAT(get_refusal(decode_cluster_record(encoded)), HasSubstr("checksum"));
+  record_.history.clear();
+  EXPECT_THAT(get_refusal(decode_cluster_record(encode_control_value(record_))), HasSubstr("inconsistent"));
+}
+
+}  // namespace
+}  // namespace redoguard
