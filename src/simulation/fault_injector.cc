@@ -313,6 +313,7 @@ void FaultInjector::fail_disk() {
 void FaultInjector::fill_disk() {
   const std::string site = draw_site();
   spdlog::info("fault full disk: site={} duration_ms={}", site, fault_duration_ / 1ms);
+  cluster_.allow_storage_termination(site);
   SimulatedDisk& disk = cluster_.get_disk(site);
   disk.set_capacity(disk.get_used_size() + scheduler_.draw_element({0, 64, 1200}) * kKibibyte);
   schedule_recovery([&disk] { disk.set_capacity(SimulatedDisk::kDefaultCapacity); });
@@ -385,12 +386,12 @@ void FaultInjector::lose_city() {
   fault_duration_ = 1h;
   for (const std::string& site : sites_off) cut_power(site);
   const FailoverOptions options{true, sites_off, ProtectionMode::kMaximumPerformance};
-  const auto is_promoted = [&] {
-    if (operator_.get_configuration().primary_site == survivor) return true;
+  for (int attempt = 0; operator_.get_configuration().primary_site != survivor; ++attempt) {
+    if (attempt == 100)
+      throw Violation("no progress: failover with --sites-off: {}", operator_.describe_status());
     operator_.start_failover(survivor, options);
-    return false;
-  };
-  if (!scheduler_.run_until(is_promoted, 30s)) throw Violation("no progress: failover with --sites-off");
+    scheduler_.run_for(300ms);
+  }
   scheduler_.run_for(scheduler_.draw_duration(0ms, 1s));
   end_all_faults();
 }

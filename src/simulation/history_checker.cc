@@ -162,14 +162,22 @@ class HistoryChecker {
       if (payments_.contains(id)) observe_payment(read, payments_.at(id), row.has_value());
     }
     if (!read.query.scans_payments) return;
-    for (auto& [id, payment] : payments_) observe_payment(read, payment, read.result.payments.contains(id));
+    for (auto& [id, payment] : payments_) {
+      if (!read.result.payments.contains(id)) observe_payment(read, payment, false);
+    }
+  }
+
+  // A primary's snapshot may lie beyond the cut. The read revealed nothing of that range, and a later epoch
+  // reuses it.
+  static bool may_reuse_snapshot_scn(const CompletedRead& read, const CommitAttempt& attempt) {
+    return read.is_on_primary && attempt.start_time > read.end_time && attempt.epoch != read.snapshot.epoch;
   }
 
   void observe_payment(const CompletedRead& read, OrderedPayment& payment, bool is_visible) {
     if (is_visible) {
       payment.maximum_scn = std::min(payment.maximum_scn, read.snapshot.scn);
       visible_payments_.emplace_back(read.end_time, &payment);
-    } else {
+    } else if (!may_reuse_snapshot_scn(read, history_.attempts[payment.row.attempt_index])) {
       payment.minimum_scn = std::max(payment.minimum_scn, Scn{read.snapshot.scn.value + 1});
     }
     if (payment.minimum_scn > payment.maximum_scn) {

@@ -69,6 +69,12 @@ bool SimulatedOperator::is_primary_open() const {
   return primary != nullptr && primary->is_open_primary_of(record_);
 }
 
+bool SimulatedOperator::is_synchronous_standby_empty() const {
+  const SiteStatus* standby =
+      find_site_status(status_.state.statuses, record_.configuration.synchronous_site);
+  return standby != nullptr && standby->is_empty();
+}
+
 bool SimulatedOperator::is_complete_since(Duration time) const {
   const ClusterConfiguration& configuration = record_.configuration;
   if (command_ || status_time_ <= std::max(time, command_end_time_) || !status_.accepts_commits ||

@@ -30,6 +30,7 @@ class SimulatedOperator {
   // The newest that was seen. Requires a status with a record.
   [[nodiscard]] const ClusterConfiguration& get_configuration() const { return record_.configuration; }
   [[nodiscard]] bool is_primary_open() const;
+  [[nodiscard]] bool is_synchronous_standby_empty() const;
   // A status from after `time` and the last command shows all sites following one primary with all instances.
   [[nodiscard]] bool is_complete_since(Duration time) const;
   [[nodiscard]] std::string describe_status() const;

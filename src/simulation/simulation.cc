@@ -11,8 +11,8 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kProgressTimeout = 40s;
-// After a lost disk and further faults no site may be eligible. The operator waits this long before forcing
-// one.
+// After a lost disk or an unfinished copy, a restart can leave no site that is known to hold every commit.
+// The operator waits this long before forcing one.
 constexpr Duration kForcedRecoveryDelay = 10s;
 
 class Simulation {
@@ -34,8 +34,7 @@ class Simulation {
   void run_phases() {
     operator_.start_initialization();
     wait_for_complete_cluster();
-    commit_program(cluster_.list_instances().front(),
-                   {Program::Kind::kCreateSchema, {}, 0, workload_.get_account_count()});
+    create_schema();
 
     workload_.start_clients();
     operator_.set_repair_percent(scheduler_.draw_element({0, 30, 100, 100}));
@@ -82,8 +81,8 @@ class Simulation {
   void wait_for_complete_cluster() {
     const Duration start_time = scheduler_.get_time();
     wait_for("all sites", [&] {
-      if (faults_.has_lost_disk() && !operator_.is_primary_open() &&
-          scheduler_.get_time() > start_time + kForcedRecoveryDelay) {
+      if ((faults_.has_lost_disk() || operator_.is_synchronous_standby_empty()) &&
+          !operator_.is_primary_open() && scheduler_.get_time() > start_time + kForcedRecoveryDelay) {
         operator_.start_forced_recovery();
       }
       return operator_.is_complete_since(start_time);
@@ -107,8 +106,21 @@ class Simulation {
                                                                     : std::nullopt;
   }
 
-  void commit_program(const Host& host, const Program& program) {
-    wait_for("a commit", [&] { return try_program(host, program).has_value(); });
+  // Every site must have the schema, because a forced failover could lose it.
+  void create_schema() {
+    const Program program{Program::Kind::kCreateSchema, {}, 0, workload_.get_account_count()};
+    wait_for("the schema",
+             [&] { return try_program(cluster_.list_instances().front(), program).has_value(); });
+    const Scn scn = history_.attempts.back().scn;
+    wait_for("the schema on all sites", [&] {
+      return std::ranges::all_of(cluster_.list_instances(),
+                                 [&](const Host& host) { return has_published(host, scn); });
+    });
+  }
+
+  bool has_published(const Host& host, Scn scn) {
+    const auto point = cluster_.get_node(host).instance->get_snapshot_source().get_commit_point();
+    return point && point->scn >= scn;
   }
 
   // Commits on every instance of the primary, then reads those commits on every instance of every site.
@@ -126,9 +138,7 @@ class Simulation {
     QueryResult state;
     for (const Host& host : cluster_.list_instances()) {
       wait_for(fmt::format("a read on {}", host.get_name()), [&] {
-        const std::optional<CommitPoint> point =
-            cluster_.get_node(host).instance->get_snapshot_source().get_commit_point();
-        if (!point || point->scn < final_scn_) return false;
+        if (!has_published(host, final_scn_)) return false;
         const auto read = await_result<const CompletedRead*>([&](auto callback) {
           workload_.submit_query(host, {{}, {}, true, host.instance.value == 1, true}, callback);
         });

@@ -75,7 +75,6 @@ constexpr size_t kFreeExtentsOffset = 24;
 
 // The allocation page of a tree in a thread.
 constexpr size_t kNextPageOffset = 16;  // A multiple of kExtentPageCount: a new extent is needed.
-constexpr size_t kRowCounterOffset = 24;
 constexpr size_t kPackingPageOffset = 32;
 constexpr size_t kPackingSizeOffset = 40;
 constexpr size_t kFreePagesOffset = 48;
@@ -164,12 +163,6 @@ std::optional<PageId> PageAllocator::allocate_page() {
 void PageAllocator::free_page(PageId page_id) {
   write_field(*pages_, page_id, 0, PageType::kUnused);
   PageStack(*pages_, page_id_, *page_, kFreePagesOffset).push_page(page_id);
-}
-
-uint64_t PageAllocator::increment_row_counter() {
-  const uint64_t counter = load_field<uint64_t>(*page_, kRowCounterOffset) + 1;
-  write_field(*pages_, page_id_, kRowCounterOffset, counter);
-  return counter;
 }
 
 PageAllocator::PackingPosition PageAllocator::get_packing_position() const {

@@ -32,7 +32,6 @@ class PageAllocator {
   [[nodiscard]] std::optional<PageId> allocate_page();
   // `page_id` is open for writing. Clears its type, so that an outdated hint cannot lead to its old content.
   void free_page(PageId page_id);
-  [[nodiscard]] uint64_t increment_row_counter();
   [[nodiscard]] PackingPosition get_packing_position() const;
   void set_packing_position(const PackingPosition& position);
 

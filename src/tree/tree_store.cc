@@ -10,7 +10,6 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kCatalogStampOffset = 16;
-constexpr int kRowIdThreadShift = 56;
 
 void check_row_size(ByteSpan key, ByteSpan value) {
   if (key.size() <= kMaxKeySize && value.size() <= kMaxValueSize) return;
@@ -76,13 +75,6 @@ void TreeStore::drop_tree(const TreeId& tree) {
   invalidate_pointers();
   free_tree(*pages_, tree);
   annotate_row_change(*pages_, RowOperation::kDropTree, tree);
-}
-
-uint64_t TreeStore::generate_row_id(const TreeId& tree) {
-  if (tree == kMissingTree) return 0;
-  auto allocator = PageAllocator::open_state(*pages_, tree, pages_->get_thread());
-  return uint64_t{pages_->get_thread()} << kRowIdThreadShift |
-         (allocator ? allocator->increment_row_counter() : 0);
 }
 
 std::optional<uint64_t> TreeStore::get_catalog_stamp() {

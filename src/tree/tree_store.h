@@ -35,8 +35,6 @@ class TreeStore {
   [[nodiscard]] TreeId create_tree();
   // The same transaction must remove every stored reference to `tree` and call bump_catalog_stamp.
   void drop_tree(const TreeId& tree);
-  // Unique within `tree`, ascending within a thread, and below 2^63.
-  [[nodiscard]] uint64_t generate_row_id(const TreeId& tree);
 
   // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
   // of a new database is 0. Empty if the guard page is missing.

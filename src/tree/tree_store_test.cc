@@ -158,11 +158,8 @@ TEST_F(TreeStoreTest, SchemaChangeReachesTheGuardOfEveryThread) {
   run_transaction([&] { EXPECT_EQ(store_.get_catalog_stamp(), 0); });
   run_transaction([&] { store_.bump_catalog_stamp(); });
   std::set<uint64_t> stamps;
-  std::set<uint64_t> row_ids;
-  for (ThreadIndex index = 0; index < 2 * kThreadCount; ++index) {
-    run_transaction([&] { stamps.insert(store_.get_catalog_stamp().value()); }, index % kThreadCount);
-    run_transaction([&] { EXPECT_TRUE(row_ids.insert(store_.generate_row_id(tree_)).second); },
-                    index % kThreadCount);
+  for (ThreadIndex index = 0; index < kThreadCount; ++index) {
+    run_transaction([&] { stamps.insert(store_.get_catalog_stamp().value()); }, index);
   }
   ASSERT_EQ(stamps.size(), 1);
   EXPECT_NE(*stamps.begin(), 0);
