@@ -52,8 +52,7 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
                                                ByteSpan parameter_types) {
   sql::BoundedCache<sql::Plan>& recent_plans = context_.environment.recent_plans;
   const std::span<const sql::TypeId> types = get_types(parameter_types);
-  const sql::PlanPointer* recent = recent_plans.find_entry(statement->text, types);
-  sql::PlanPointer plan = recent != nullptr ? *recent : nullptr;
+  sql::PlanPointer plan = recent_plans.find_entry(statement->text, types);
   if (!plan || !coordinator_.is_deferring()) {
     const sql::PlanPointer recent_plan = std::exchange(plan, plan_on_snapshot(*statement, parameter_types));
     if (plan != recent_plan) recent_plans.store_entry(statement->text, types, plan);
