@@ -4,16 +4,12 @@
 
 #include <csignal>
 
-#include "config/command.h"
-#if __has_include("admin/commands.h")
 #include "admin/commands.h"
-#endif
-#if __has_include("bench/commands.h")
 #include "bench/commands.h"
-#endif
-#if __has_include("tools/commands.h")
+#include "config/command.h"
+#include "dev/commands.h"
+#include "server/commands.h"
 #include "tools/commands.h"
-#endif
 
 namespace {
 
@@ -43,15 +39,11 @@ int main(int argument_count, char** arguments) {
          "--config", [](const std::string& file) { setenv(kConfigVariable, file.c_str(), 1); },
          fmt::format("Configuration file; default ${}", kConfigVariable))
       ->type_name("FILE");
-#if __has_include("admin/commands.h")
+  register_server_commands(app);
   register_admin_commands(app);
-#endif
-#if __has_include("tools/commands.h")
   register_tools_commands(app);
-#endif
-#if __has_include("bench/commands.h")
   register_bench_commands(app);
-#endif
+  register_dev_commands(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -107,6 +107,7 @@ struct Config {
   uint32_t apply_threads = 4;
   uint32_t network_threads = 2;
   uint32_t max_connections = 10000;
+  bool client_tls = true;  // Without it only loopback clients can connect.
   bool tls_on_loopback = false;
   std::string log_level = "info";
 

@@ -54,6 +54,7 @@ class ConfigParser {
     root.read_integer("apply_threads", config_.apply_threads, 1, 64);
     root.read_integer("network_threads", config_.network_threads, 0, 16);
     root.read_integer("max_connections", config_.max_connections, 1, 100000);
+    root.read_boolean("client_tls", config_.client_tls);
     root.read_boolean("tls_on_loopback", config_.tls_on_loopback);
     root.read_string("log_level", config_.log_level, "debug|info|warning|error",
                      "debug, info, warning or error");

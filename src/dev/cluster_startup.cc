@@ -1,0 +1,153 @@
+#include "dev/cluster_startup.h"
+
+#include <absl/strings/ascii.h>
+#include <libpq-fe.h>
+
+#include "admin/initialize.h"
+#include "server/etcd_member.h"
+#include "server/site_credentials.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kInitializeAttemptTimeout = 5s;
+constexpr const char* kCommitProbe =
+    "CREATE TABLE redoguard_dev_probe (id integer PRIMARY KEY); DROP TABLE redoguard_dev_probe";
+
+Result<> check_unchanged(const ClusterDirectory& files, const ClusterLayout& stored,
+                         const ClusterLayout& layout) {
+  if (encode_value(stored) == encode_value(layout)) return {};
+  if (std::tie(stored.base_port, stored.instance_count, stored.witness_count) !=
+      std::tie(layout.base_port, layout.instance_count, layout.witness_count)) {
+    return make_error(ErrorCode::kConflict,
+                      "the cluster in {} has --base-port {} --instances {} --witnesses {}, which cannot "
+                      "change; use another directory",
+                      files.root.string(), stored.base_port, stored.instance_count, stored.witness_count);
+  }
+  return DevCluster::open_cluster(files.root).and_then([](const DevCluster& cluster) -> Result<> {
+    for (const ClusterProcess* entry : cluster.list_processes()) {
+      if (entry->process.get_state() == ProcessState::kStopped) continue;
+      return make_error(ErrorCode::kConflict,
+                        "{} is running with other options; run `redoguard dev down` first", entry->name);
+    }
+    return {};
+  });
+}
+
+Result<> write_cluster_files(const ClusterDirectory& files,
+                             const std::function<void(ClusterLayout&)>& change_layout) {
+  const auto stored_layout = load_state_file<ClusterLayout>(files.layout_file);
+  ClusterLayout layout = stored_layout.value_or(ClusterLayout{});
+  change_layout(layout);
+  if (stored_layout) {
+    if (auto result = check_unchanged(files, *stored_layout, layout); !result) return result;
+    if (encode_value(*stored_layout) == encode_value(layout)) return {};
+  } else if (std::filesystem::exists(files.config_file)) {
+    return make_error(ErrorCode::kConflict, "{} exists and was not written by `redoguard dev up`",
+                      files.config_file.string());
+  }
+  const auto text = format_config_file(layout, measure_machine());
+  if (!text) return tl::unexpected(text.error());
+  return parse_config(*text, files.config_file)
+      .and_then([&](const Config&) { return create_private_directory(files.log_directory); })
+      .and_then([&] { return create_private_directory(files.state_directory); })
+      .and_then([&] { return write_private_file(files.layout_file, encode_value(layout)); })
+      .and_then([&] { return write_private_file(files.config_file, *text); });
+}
+
+Result<> prepare_processes(const DevCluster& cluster) {
+  const Config& config = cluster.get_config();
+  const ClusterDirectory& files = cluster.get_directory();
+  if (auto etcd_program = find_etcd_program(); !etcd_program) return tl::unexpected(etcd_program.error());
+  // A new proxy starts with the default links.
+  if (!DevCluster::check_running(cluster.find_processes("proxy").value())) {
+    const auto layout = load_state_file<ClusterLayout>(files.layout_file);
+    if (!layout) return tl::unexpected(layout.error());
+    store_state_file(files.links_file, encode_value(make_link_table(*layout)));
+  }
+  if (std::filesystem::exists(files.password_file)) return {};
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    if (auto result = allow_etcd_bootstrap(member); !result) return result;
+  }
+  return create_site_credentials(config).and_then(
+      [&](const std::string& password) { return write_private_file(files.password_file, password); });
+}
+
+Result<> execute_sql(const DevCluster& cluster, const InstanceConfig& instance, const char* sql) {
+  const auto password = read_small_file(cluster.get_directory().password_file);
+  if (!password) return tl::unexpected(password.error());
+  const std::string parameters = fmt::format(
+      "host={} port={} user={} password={} dbname={} connect_timeout=2 sslmode=prefer "
+      "target_session_attrs=any",
+      instance.host, instance.postgres_port, kInitialUserName, *password, cluster.get_config().database_name);
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(PQconnectdb(parameters.c_str()), PQfinish);
+  if (PQstatus(connection.get()) == CONNECTION_OK) {
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection.get(), sql), PQclear);
+    const ExecStatusType status = PQresultStatus(result.get());
+    if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) return {};
+  }
+  std::string message = PQerrorMessage(connection.get());
+  absl::StripAsciiWhitespace(&message);
+  return make_error(ErrorCode::kUnavailable, "port {}: {}", instance.postgres_port, message);
+}
+
+// All instances of one site must commit. In a new cluster the standbys must also answer; in an older one they
+// may be waiting for `rejoin` or `seed`.
+Result<> probe_cluster(const DevCluster& cluster, bool is_new) {
+  std::vector<std::string> failures;
+  bool has_committed = false;
+  for (const SiteConfig& site : cluster.get_config().sites) {
+    const bool expects_commit = !is_new || site.name == cluster.get_config().initial_primary;
+    Result<> result;
+    for (const InstanceConfig& instance : site.instances) {
+      if (result) result = execute_sql(cluster, instance, expects_commit ? kCommitProbe : "SELECT 1");
+    }
+    has_committed = has_committed || (result && expects_commit);
+    if (!result) failures.push_back(fmt::format("site {}: {}", site.name, result.error().message));
+  }
+  if (has_committed && (!is_new || failures.empty())) return {};
+  return make_error(ErrorCode::kUnavailable, "{}", fmt::join(failures, "\n"));
+}
+
+Result<> wait_for_commits(const DevCluster& cluster, Duration timeout) {
+  const bool is_new = !std::filesystem::exists(cluster.get_directory().ready_file);
+  bool is_initialized = !is_new;
+  Result<> result;
+  const auto is_settled = [&] {
+    result = DevCluster::check_running(cluster.list_processes());
+    if (!result) return true;
+    if (!is_initialized) result = initialize_cluster(cluster.get_config(), kInitializeAttemptTimeout);
+    is_initialized = result.has_value();
+    if (result) result = probe_cluster(cluster, is_new);
+    return result.has_value();
+  };
+  if (!wait_until(is_settled, timeout, kPollInterval)) {
+    return make_error(ErrorCode::kTimeout, "no commit succeeded within {} s; see the logs in {}\n{}",
+                      timeout / 1s, cluster.get_directory().log_directory.string(), result.error().message);
+  }
+  return result.and_then([&] { return write_private_file(cluster.get_directory().ready_file, ""); });
+}
+
+}  // namespace
+
+Result<DevCluster> start_cluster(const std::filesystem::path& directory,
+                                 const std::function<void(ClusterLayout&)>& change_layout, Duration timeout) {
+  const ClusterDirectory files(directory);
+  auto cluster = write_cluster_files(files, change_layout).and_then([&] {
+    return DevCluster::open_cluster(files.root);
+  });
+  if (!cluster) return cluster;
+  ProcessList stopped_processes = cluster->list_processes();
+  std::erase_if(stopped_processes,
+                [](const auto* entry) { return entry->process.get_state() != ProcessState::kStopped; });
+  const Result<> result = prepare_processes(*cluster)
+                              .and_then([&] { return cluster->start_processes(stopped_processes); })
+                              .and_then([&] { return wait_for_commits(*cluster, timeout); });
+  if (result) return cluster;
+  // An existing cluster that cannot commit keeps running, so that the operator can inspect and repair it.
+  if (!std::filesystem::exists(files.ready_file)) std::ignore = DevCluster::kill_processes(stopped_processes);
+  return tl::unexpected(result.error());
+}
+
+}  // namespace redoguard

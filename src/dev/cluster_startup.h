@@ -1,0 +1,15 @@
+#pragma once
+
+#include "dev/cluster_layout.h"
+#include "dev/dev_cluster.h"
+
+namespace redoguard {
+
+// Creates the cluster in `directory` unless it exists, starts its stopped processes and waits until a commit
+// succeeds. `change_layout` edits the stored layout, or the default one for a new cluster. If a new cluster
+// fails to start, its processes are stopped.
+[[nodiscard]] Result<DevCluster> start_cluster(const std::filesystem::path& directory,
+                                               const std::function<void(ClusterLayout&)>& change_layout,
+                                               Duration timeout);
+
+}  // namespace redoguard

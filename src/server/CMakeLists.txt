@@ -1,0 +1,4 @@
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+redoguard_add_component(server
+  DEPENDS redoguard_admin redoguard_disk redoguard_etcd redoguard_instance redoguard_io redoguard_pgwire
+          redoguard_session PkgConfig::httplib prometheus-cpp-core)

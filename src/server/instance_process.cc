@@ -1,0 +1,66 @@
+#include "server/instance_process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "etcd/etcd_store.h"
+#include "io/io_runtime.h"
+#include "server/component_settings.h"
+#include "server/http_server.h"
+#include "server/signal_waiter.h"
+#include "session/program_executor.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kSessionDrainTimeout = 5s;
+constexpr Duration kLeaveTimeout = 10s;
+
+}  // namespace
+
+Result<> run_instance_process(const Config& config, const ProcessName& process) {
+  const SignalWaiter signals({SIGTERM, SIGINT});
+  const auto instance_config = config.find_instance(process);
+  if (!instance_config) return tl::unexpected(instance_config.error());
+  const auto runtime = IoRuntime::create_for_process(config, process);
+  if (!runtime) return tl::unexpected(runtime.error());
+  (*runtime)->offload_sockets("writer");
+
+  const InstanceIdentity identity{config.get_topology(), process.site, process.instance};
+  const ConfigurationStoreFactory create_store = make_etcd_store_factory(config, process);
+  const std::unique_ptr<ProgramExecutor> executor = make_sql_program_executor();
+  Instance instance(**runtime, identity, make_instance_settings(config), *executor, create_store);
+  InstanceMonitor monitor(**runtime, identity, create_store);
+
+  PgwireSettings pgwire_settings = make_pgwire_settings(config, **instance_config, process.instance);
+  pgwire_settings.session.fetch_replication_rows = [&monitor](auto callback) {
+    monitor.collect_sample(
+        [callback](const MonitorSample& sample) { callback(make_replication_rows(sample.cluster)); });
+  };
+  const auto server = PgwireServer::start_server(std::move(pgwire_settings), instance);
+  if (!server) return tl::unexpected(server.error());
+  HttpServer http_server(instance, **server, monitor);
+  if (auto result = http_server.start_server({(*instance_config)->host, (*instance_config)->http_port});
+      !result)
+    return result;
+
+  std::promise<void> has_left;
+  (*runtime)->start_threads();
+  const absl::Cleanup stop_threads = [&] { (*runtime)->stop_threads(); };
+  spdlog::info("instance started: name={} postgres_port={}", format_process_name(process),
+               (*instance_config)->postgres_port);
+  spdlog::info("instance drains: signal={}", signals.wait_for_signal());
+  http_server.report_draining();
+  (*server)->drain_connections(kSessionDrainTimeout);
+  instance.drain_instance([&] { has_left.set_value(); });
+  if (has_left.get_future().wait_for(kLeaveTimeout) != std::future_status::ready) {
+    return make_error(ErrorCode::kTimeout, "the instance did not leave its site within {} s",
+                      kLeaveTimeout / 1s);
+  }
+  spdlog::info("instance stopped");
+  return {};
+}
+
+}  // namespace redoguard

@@ -1,0 +1,28 @@
+#include "server/storage_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "disk/uring_disk.h"
+#include "io/io_runtime.h"
+#include "server/component_settings.h"
+#include "server/signal_waiter.h"
+#include "storage/storage_service.h"
+
+namespace redoguard {
+
+Result<> run_storage_process(const Config& config, const SiteConfig& site) {
+  const SignalWaiter signals({SIGTERM, SIGINT});
+  const auto runtime = IoRuntime::create_for_process(config, {site.name});
+  if (!runtime) return tl::unexpected(runtime.error());
+  const auto disk = open_uring_disk(site.storage.data_directory);
+  if (!disk) return tl::unexpected(disk.error());
+  const StorageService service(**runtime, **disk, make_storage_settings(config));
+  (*runtime)->start_threads();
+  spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,
+               site.storage.data_directory.string());
+  spdlog::info("storage stops: signal={}", signals.wait_for_signal());
+  (*runtime)->stop_threads();
+  return {};
+}
+
+}  // namespace redoguard
