@@ -65,7 +65,9 @@ def plot_timeline(series: list[tuple[str, list[Report]]]) -> Figure:
 def main() -> None:
     plots = {"latency": plot_latency, "timeline": plot_timeline}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("plot", choices=plots, help="latency against load, or throughput and latency over time")
+    parser.add_argument(
+        "plot", choices=plots, help="latency against load, or throughput and latency over time"
+    )
     parser.add_argument("output_file", type=Path, help="a .png or .svg file")
     parser.add_argument("series", nargs="+", type=load_series, metavar="LABEL=FILE[,FILE...]")
     arguments = parser.parse_args()

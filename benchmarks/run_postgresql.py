@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Runs `redoguard bench` against PostgreSQL with a synchronous and an asynchronous standby behind link delays.
+"""Runs `redoguard bench` against PostgreSQL with a synchronous and an asynchronous standby behind link
+delays.
 
 Each further argument is the options of one run, as in "--rate 1000 --distribution zipf".
 """
@@ -22,7 +23,9 @@ from harness.program import get_clean_environment  # noqa: E402
 
 
 def get_tuned_settings(shared_buffers: str) -> dict[str, object]:
-    """Durability equals RedoGuard's: a commit waits for the local flush and the synchronous standby's flush."""
+    """Durability equals RedoGuard's: a commit waits for the local flush and the synchronous
+    standby's flush.
+    """
     return {
         "fsync": "on",
         "full_page_writes": "on",
@@ -69,7 +72,9 @@ def run_servers(arguments: argparse.Namespace) -> Iterator[list[PostgresServer]]
             stack.callback(server.kill_server)
         primary, *standbys = servers
         primary.create_primary()
-        primary.append_settings(get_tuned_settings(arguments.shared_buffers) | {"synchronous_standby_names": "b"})
+        primary.append_settings(
+            get_tuned_settings(arguments.shared_buffers) | {"synchronous_standby_names": "b"}
+        )
         primary.start_server()
         for standby, round_trip in zip(standbys, (arguments.sync_rtt, arguments.async_rtt)):
             proxy_port = standby.endpoint.port + len(servers)
@@ -77,7 +82,9 @@ def run_servers(arguments: argparse.Namespace) -> Iterator[list[PostgresServer]]
             standby.create_standby(primary, proxy_port)
             standby.append_settings({"primary_slot_name": standby.endpoint.name})
             with primary.connect() as connection:
-                connection.execute("SELECT pg_create_physical_replication_slot(%s, true)", [standby.endpoint.name])
+                connection.execute(
+                    "SELECT pg_create_physical_replication_slot(%s, true)", [standby.endpoint.name]
+                )
             standby.start_server()
         yield servers
 
@@ -86,14 +93,24 @@ def run_benchmark(servers: list[PostgresServer], options: list[str], report_file
     """Starts from freshly loaded and analyzed tables, a checkpoint, and standbys that have caught up."""
     primary = servers[0]
     endpoints = ",".join(server.endpoint.address for server in servers)
-    command = [str(get_binary_path()), "bench", "--endpoints", endpoints, "--standby-connections", "0", *options]
+    command = [
+        str(get_binary_path()),
+        "bench",
+        "--endpoints",
+        endpoints,
+        "--standby-connections",
+        "0",
+        *options,
+    ]
     if "--connections" not in options:
         command += ["--connections", "256"]
     environment = get_clean_environment() | primary.environment
     wait_for_standbys(primary)
     subprocess.run([*command, "--load-only"], env=environment, check=True)
     with primary.connect() as connection:
-        tables = connection.execute("SELECT tablename FROM pg_tables WHERE tablename LIKE 'payments%'").fetchall()
+        tables = connection.execute(
+            "SELECT tablename FROM pg_tables WHERE tablename LIKE 'payments%'"
+        ).fetchall()
         for (table,) in tables:
             connection.execute(f"TRUNCATE {table}")
             # The messages are random, so an attempt to compress them would only cost time.
@@ -106,21 +123,29 @@ def run_benchmark(servers: list[PostgresServer], options: list[str], report_file
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("output_directory", type=Path, help="receives postgresql-N.json for each run")
     parser.add_argument("runs", nargs="+", metavar="OPTIONS")
-    parser.add_argument("--bin-directory", type=Path, default=DEBIAN_BIN_DIRECTORY, help="default: %(default)s")
+    parser.add_argument(
+        "--bin-directory", type=Path, default=DEBIAN_BIN_DIRECTORY, help="default: %(default)s"
+    )
     parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="default: %(default)s")
     parser.add_argument("--sync-rtt", default="2ms")
     parser.add_argument("--async-rtt", default="30ms")
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    parser.add_argument("--shared-buffers", default=f"{memory_size // 8 // 2**20}MB", help="default: memory/8")
+    parser.add_argument(
+        "--shared-buffers", default=f"{memory_size // 8 // 2**20}MB", help="default: memory/8"
+    )
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     subprocess.run([arguments.bin_directory / "postgres", "--version"], check=True)
     with run_servers(arguments) as servers:
         results = [
-            run_benchmark(servers, shlex.split(options), arguments.output_directory / f"postgresql-{number}.json")
+            run_benchmark(
+                servers, shlex.split(options), arguments.output_directory / f"postgresql-{number}.json"
+            )
             for number, options in enumerate(arguments.runs, 1)
         ]
     return 0 if all(results) else 1

@@ -14,7 +14,9 @@ from harness import REPOSITORY_DIRECTORY, Cluster, PostgresServer
 from harness.cluster import run_cluster
 from harness.postgres import run_postgres
 
-SANITIZER_REPORT = re.compile(r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:).*$", re.MULTILINE)
+SANITIZER_REPORT = re.compile(
+    r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:).*$", re.MULTILINE
+)
 failed_tests: list[str] = []
 
 
@@ -53,6 +55,7 @@ def output_directory(request: pytest.FixtureRequest) -> Iterator[Path]:
 def start_cluster(output_directory: Path) -> Iterator[Callable[..., Cluster]]:
     """A function that takes the keyword arguments of run_cluster; its clusters stop when the test ends."""
     with contextlib.ExitStack() as stack:
+
         def start_next_cluster(**options: Any) -> Cluster:
             directory = output_directory / f"cluster{len(list(output_directory.glob('cluster*')))}"
             return stack.enter_context(run_cluster(directory, **options))
@@ -69,7 +72,9 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 @pytest.fixture(scope="session")
 def shared_cluster() -> Iterator[Cluster]:
     """One cluster per pytest process, for tests that inject no fault and use their own table names."""
-    with create_output_directory("shared") as directory, run_cluster(directory / "cluster0") as started_cluster:
+    with create_output_directory("shared") as directory, run_cluster(
+        directory / "cluster0"
+    ) as started_cluster:
         yield started_cluster
 
 

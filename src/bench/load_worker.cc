@@ -8,7 +8,7 @@ namespace {
 using std::chrono::microseconds;
 
 // Arrivals within this interval share one timer wake-up; the wait counts as latency.
-constexpr Duration kMinimumTimerInterval = 50us;
+constexpr Duration kMinimumTimerInterval = 100us;
 constexpr Duration kMaintenanceInterval = 5ms;
 constexpr Duration kRetryDelay = 10ms;
 // Replies are read between batches of new transactions, so that a backlog does not inflate their latency.

@@ -1,4 +1,6 @@
-"""Runs `redoguard bench` against PostgreSQL, where the right answers are known, and shows that its checks fail."""
+"""Runs `redoguard bench` against PostgreSQL, where the right answers are known, and shows that its
+checks fail.
+"""
 
 import pytest
 
@@ -14,14 +16,18 @@ def start_bench(servers, output_directory, *arguments):
     return BenchRun(endpoints, servers[0].environment, output_directory, [*SMALL_RUN, *arguments])
 
 
-@pytest.mark.parametrize("arguments", [
-    [],
-    ["--key", "uuid", "--lookup-ratio", 1],
-    ["--key", "text", "--style", "simple", "--lookup-ratio", 1],
-    ["--key", "composite", "--style", "interactive", "--hot-account-share", 0.45],
-    ["--key", "increasing", "--distribution", "uniform", "--burst-factor", 3, "--message-size", 13],
-    ["--rotate-tables", "500ms", "--hot-set-period", "300ms"],
-], ids=str)
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        [],
+        ["--key", "uuid", "--lookup-ratio", 1],
+        ["--key", "text", "--style", "simple", "--lookup-ratio", 1],
+        ["--key", "composite", "--style", "interactive", "--hot-account-share", 0.45],
+        ["--key", "increasing", "--distribution", "uniform", "--burst-factor", 3, "--message-size", 13],
+        ["--rotate-tables", "500ms", "--hot-set-period", "300ms"],
+    ],
+    ids=str,
+)
 def test_workload_variant_passes_verification(postgres, output_directory, arguments):
     with start_bench([postgres], output_directory, *arguments) as run:
         run.wait_for_progress(line_count=2)
@@ -33,13 +39,16 @@ def test_workload_variant_passes_verification(postgres, output_directory, argume
     assert verification["checked_payments"] + verification["truncated_payments"] == len(run.read_record())
 
 
-@pytest.mark.parametrize("damage, counter", [
-    ("DELETE FROM payments WHERE payment_id = {first}", "payments_lost"),
-    ("UPDATE payments SET amount = amount + 1 WHERE payment_id = {first}", "wrong_rows"),
-    ("UPDATE payments SET message = 'x' WHERE payment_id = {first}", "wrong_rows"),
-    ("UPDATE accounts SET balance = balance + 1 WHERE account_id = 7", "wrong_balances"),
-    ("INSERT INTO payments VALUES ({first} + 1000000, 1, 2, 3, now(), '')", "unsent_rows"),
-])
+@pytest.mark.parametrize(
+    "damage, counter",
+    [
+        ("DELETE FROM payments WHERE payment_id = {first}", "payments_lost"),
+        ("UPDATE payments SET amount = amount + 1 WHERE payment_id = {first}", "wrong_rows"),
+        ("UPDATE payments SET message = 'x' WHERE payment_id = {first}", "wrong_rows"),
+        ("UPDATE accounts SET balance = balance + 1 WHERE account_id = 7", "wrong_balances"),
+        ("INSERT INTO payments VALUES ({first} + 1000000, 1, 2, 3, now(), '')", "unsent_rows"),
+    ],
+)
 def test_damage_fails_verification(postgres, output_directory, damage, counter):
     with start_bench([postgres], output_directory, "--reset") as run, postgres.connect() as connection:
         run.wait_for_progress()
@@ -70,13 +79,16 @@ def test_load_follows_failover_and_resolves_unknown_outcomes(output_directory):
     assert report["endpoints"][1]["standby_lag_ms"] is not None
 
 
-@pytest.mark.parametrize("arguments, message", [
-    (["--endpoints", "no-port"], "no-port"),
-    (["--rate", "-1"], "--rate"),
-    (["--key", "float"], "--key"),
-    (["--duration", "0"], "--duration"),
-    ([], "--endpoints"),
-])
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (["--endpoints", "no-port"], "no-port"),
+        (["--rate", "-1"], "--rate"),
+        (["--key", "float"], "--key"),
+        (["--duration", "0"], "--duration"),
+        ([], "--endpoints"),
+    ],
+)
 def test_invalid_option_is_a_usage_error(arguments, message):
     result = run_redoguard("bench", *arguments, check=False)
     assert result.returncode == 2

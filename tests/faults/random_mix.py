@@ -1,4 +1,6 @@
-"""Injects a seeded random sequence of faults into a one-machine cluster and checks the history of every round."""
+"""Injects a seeded random sequence of faults into a one-machine cluster and checks the history of
+every round.
+"""
 
 import argparse
 import collections
@@ -43,7 +45,13 @@ def pause_process(scenario: Scenario, generator: random.Random) -> Callable[[], 
 
 def degrade_link(scenario: Scenario, generator: random.Random) -> Callable[[], object]:
     link = select_link(scenario, generator)
-    conditions = [["--cut"], ["--cut", "--one-way"], ["--rtt", "300ms"], ["--rtt", "3s"], ["--bandwidth", "100KB"]]
+    conditions = [
+        ["--cut"],
+        ["--cut", "--one-way"],
+        ["--rtt", "300ms"],
+        ["--rtt", "3s"],
+        ["--bandwidth", "100KB"],
+    ]
     scenario.run_dev("link", *link, *generator.choice(conditions))
     return functools.partial(scenario.run_dev, "link", *link, "--reset")
 
@@ -77,12 +85,20 @@ def destroy_disk(scenario: Scenario, generator: random.Random) -> Callable[[], o
 
 
 OVERLAPPING_FAULTS: list[Fault] = [
-    kill_process, kill_process, pause_process, degrade_link, isolate_site, fail_disk, switch_primary,
+    kill_process,
+    kill_process,
+    pause_process,
+    degrade_link,
+    isolate_site,
+    fail_disk,
+    switch_primary,
 ]
 
 
 def run_episode(scenario: Scenario, generator: random.Random) -> list[str]:
-    """Up to three overlapping faults, or one destroyed disk: with a second fault, that may need a forced promotion."""
+    """Up to three overlapping faults, or one destroyed disk: with a second fault, that may need a
+    forced promotion.
+    """
     faults = generator.choices(OVERLAPPING_FAULTS, k=generator.randint(1, 3))
     if generator.random() < 0.1:
         faults = [destroy_disk]
@@ -107,7 +123,10 @@ def check_and_drop_tables(recorder: Recorder) -> None:
     """Checks that the final state of an earlier round has survived the faults since."""
     expected_state = (recorder.history.final_payments, recorder.history.final_balances)
     history = recorder.finish_history()
-    assert (history.final_payments, history.final_balances) == expected_state, "an earlier round's rows changed"
+    assert (
+        history.final_payments,
+        history.final_balances,
+    ) == expected_state, "an earlier round's rows changed"
     tables = f"{recorder.workload.payments_table}, {recorder.workload.accounts_table}"
     recorder.run_on_primary(lambda session: session.execute_query(f"DROP TABLE IF EXISTS {tables}"))
 
@@ -128,11 +147,14 @@ def run_fault_mix(directory: Path, seed: int, duration: float, rate: int = 300) 
                 for _ in range(EPISODES_PER_ROUND):
                     counts.update(run_episode(scenario, generator))
                 scenario.check_recovery()
-            counts.update({
-                "payments": len(scenario.history.payments), "reads": len(scenario.history.reads),
-                "bench payments": len(scenario.bench.read_record()),
-                "promotions": scenario.expectations.promotion_count,
-            })
+            counts.update(
+                {
+                    "payments": len(scenario.history.payments),
+                    "reads": len(scenario.history.reads),
+                    "bench payments": len(scenario.bench.read_record()),
+                    "promotions": scenario.expectations.promotion_count,
+                }
+            )
             if previous_recorder:
                 check_and_drop_tables(previous_recorder)
             previous_recorder = scenario.recorder
@@ -143,8 +165,12 @@ def run_fault_mix(directory: Path, seed: int, duration: float, rate: int = 300) 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="scripts/fault-mix", description=__doc__)
-    parser.add_argument("directory", type=Path, help="a new directory for the cluster, its logs and the histories")
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="selects the faults; default random")
+    parser.add_argument(
+        "directory", type=Path, help="a new directory for the cluster, its logs and the histories"
+    )
+    parser.add_argument(
+        "--seed", type=int, default=random.randrange(10**6), help="selects the faults; default random"
+    )
     parser.add_argument("--duration", type=float, default=1800, metavar="SECONDS", help="default 1800")
     parser.add_argument("--rate", type=int, default=300, help="payments per second beside the checker's own")
     arguments = parser.parse_args()

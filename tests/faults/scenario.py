@@ -56,7 +56,9 @@ class Scenario:
         self.bench.process.send_signal(signal.SIGCONT)
 
     def get_instances(self, *targets: str) -> list[str]:
-        return [name for name, endpoint in self.cluster.endpoints.items() if {name, endpoint.site} & set(targets)]
+        return [
+            name for name, endpoint in self.cluster.endpoints.items() if {name, endpoint.site} & set(targets)
+        ]
 
     def get_site_status(self, site: str) -> dict[str, Any]:
         status: dict[str, Any] = self.cluster.get_status()["sites"][site]
@@ -66,7 +68,9 @@ class Scenario:
         threads = self.get_site_status(site)["threads"]
         return threads[thread - 1]["shipper"] if threads else None
 
-    def wait_for_status(self, condition: Callable[[dict[str, Any]], object], description: str) -> dict[str, Any]:
+    def wait_for_status(
+        self, condition: Callable[[dict[str, Any]], object], description: str
+    ) -> dict[str, Any]:
         def get_matching_status() -> dict[str, Any]:
             status = self.cluster.get_status()
             if not condition(status):
@@ -76,14 +80,20 @@ class Scenario:
         return wait_until(get_matching_status, description, interval=0.1, ignored=(LookupError,))
 
     def wait_for_receiver(self, site: str) -> str:
-        status = self.wait_for_status(lambda status: status["sites"][site]["receiver"], f"a receiver on {site}")
+        status = self.wait_for_status(
+            lambda status: status["sites"][site]["receiver"], f"a receiver on {site}"
+        )
         return f"{site}.{status['sites'][site]['receiver']}"
 
     def wait_for_failover_readiness(self, site: str) -> None:
-        self.wait_for_status(lambda status: status["sites"][site]["failover_ready"], f"failover_ready on {site}")
+        self.wait_for_status(
+            lambda status: status["sites"][site]["failover_ready"], f"failover_ready on {site}"
+        )
 
     def wait_for_primary(self) -> str:
-        status = self.wait_for_status(lambda status: status["accepts_commits"], "a primary that accepts commits")
+        status = self.wait_for_status(
+            lambda status: status["accepts_commits"], "a primary that accepts commits"
+        )
         return str(status["primary"])
 
     def get_acknowledged(self, *targets: str, since: float) -> list[Payment]:
@@ -96,13 +106,19 @@ class Scenario:
         ]
 
     def get_median_latency(self, writer: int, since: float) -> float:
-        payments = [payment for payment in self.get_acknowledged(*SITES, since=since) if payment.writer == writer]
+        payments = [
+            payment for payment in self.get_acknowledged(*SITES, since=since) if payment.writer == writer
+        ]
         return statistics.median(payment.finish_time - payment.send_time for payment in payments)
 
     def get_write_sqlstates(self, *targets: str, since: float) -> set[str]:
         instances = self.get_instances(*targets)
         errors = self.history.errors
-        return {error.sqlstate for error in errors if error.is_write and error.time > since and error.instance in instances}
+        return {
+            error.sqlstate
+            for error in errors
+            if error.is_write and error.time > since and error.instance in instances
+        }
 
     def wait_for_commits(self, *targets: str, count: int = 5, is_shared: bool | None = None) -> None:
         """Waits until each writer of `targets`, or each of the kind `is_shared`, has `count` new commits."""
@@ -111,7 +127,9 @@ class Scenario:
         for instance in self.get_instances(*targets):
             for writer in (self.recorder.get_writer(instance, kind) for kind in kinds):
                 wait_until(
-                    lambda: [payment.writer for payment in self.get_acknowledged(instance, since=since)].count(writer)
+                    lambda: [
+                        payment.writer for payment in self.get_acknowledged(instance, since=since)
+                    ].count(writer)
                     >= count,
                     f"{count} commits of writer {writer} on {instance}",
                     interval=0.1,
@@ -124,21 +142,26 @@ class Scenario:
         for instance in self.get_instances(*targets):
             wait_until(
                 lambda: any(
-                    read.instance == instance and max(read.sequences[newest.writer], default=0) >= newest.sequence
+                    read.instance == instance
+                    and max(read.sequences[newest.writer], default=0) >= newest.sequence
                     for read in self.history.reads[-200:]
                 ),
                 f"a current read on {instance}",
             )
 
     def set_disk_faults(self, site: str, *faults: str) -> None:
-        """Replaces the faults that src/disk/README.md describes. A running storage service applies them in 10 ms."""
+        """Replaces the faults that src/disk/README.md describes. A running storage service applies
+        them in 10 ms.
+        """
         self.cluster.log_event(f"disk faults of {site}: {faults}")
         new_file = self.cluster.directory / "new.faults"
         new_file.write_text("".join(f"{fault}\n" for fault in faults))
         new_file.rename(self.cluster.directory / f"{site}.storage.faults")
 
     def wait_for_log(self, process: str, text: str, previous_count: int = 0) -> None:
-        wait_until(lambda: self.cluster.read_log(process).count(text) > previous_count, f"{text!r} in {process}.log")
+        wait_until(
+            lambda: self.cluster.read_log(process).count(text) > previous_count, f"{text!r} in {process}.log"
+        )
 
     def cut_power(self, site: str) -> None:
         """Tears the unsynchronized writes of the site's disk and kills its processes."""
@@ -150,6 +173,7 @@ class Scenario:
 
     def recover_sites(self) -> str:
         """Runs the command that each site's status calls for until all sites serve; returns the primary."""
+
         def advance_recovery() -> str:
             status = self.cluster.get_status()
             for site, site_status in status["sites"].items():
@@ -158,7 +182,11 @@ class Scenario:
                 elif site_status["needs_seed"]:
                     self.run_command("seed", site, check=False)
             roles = {site_status["role"]: site_status for site_status in status["sites"].values()}
-            if not (status["accepts_commits"] and "asynchronous" in roles and roles["synchronous"]["failover_ready"]):
+            if not (
+                status["accepts_commits"]
+                and "asynchronous" in roles
+                and roles["synchronous"]["failover_ready"]
+            ):
                 raise LookupError(json.dumps(status))
             return str(status["primary"])
 
@@ -177,17 +205,23 @@ class Scenario:
         self.wait_for_current_reads(site)
 
     def get_epochs(self) -> list[dict[str, Any]]:
-        epochs: list[dict[str, Any]] = json.loads(self.cluster.run_command("history", "--json").stdout)["epochs"]
+        epochs: list[dict[str, Any]] = json.loads(self.cluster.run_command("history", "--json").stdout)[
+            "epochs"
+        ]
         return epochs
 
     def accept_reported_loss(self, promoted_site: str) -> LossReport:
         loss = self.get_epochs()[-1]["loss"]
-        loss_time = datetime.datetime.fromisoformat(loss["after_time"]).timestamp() - self.history.wall_clock_offset
+        loss_time = (
+            datetime.datetime.fromisoformat(loss["after_time"]).timestamp() - self.history.wall_clock_offset
+        )
         self.expectations.loss_report = LossReport(promoted_site, loss["after_scn"], loss_time)
         return self.expectations.loss_report
 
     def check_promises(self, primary: str, standbys: str) -> None:
-        """Requires progress on `primary` and the sites in `standbys`, stops the load and checks the history."""
+        """Requires progress on `primary` and the sites in `standbys`, stops the load and checks the
+        history.
+        """
         self.wait_for_commits(primary)
         self.wait_for_current_reads(primary, *standbys)
         status = self.cluster.get_status()
@@ -215,12 +249,30 @@ class Scenario:
 
 
 @contextlib.contextmanager
-def run_load(cluster: Cluster, output_directory: Path, rate: int = 300, seed: int = 1, bench_instances: Sequence[str] = ()) -> Iterator[Scenario]:
+def run_load(
+    cluster: Cluster,
+    output_directory: Path,
+    rate: int = 300,
+    seed: int = 1,
+    bench_instances: Sequence[str] = (),
+) -> Iterator[Scenario]:
     """Runs the recorder's clients and `rate` payments per second of `redoguard bench` on `cluster`."""
     endpoints = cluster.endpoints.values()
     # Without the wall clock library that a scenario may preload into the servers.
     environment = {name: value for name, value in cluster.environment.items() if name.startswith("PG")}
-    arguments = ["--rate", rate, "--accounts", 20000, "--connections", 32, "--seed", seed, "--warmup", 0, "--reset"]
+    arguments = [
+        "--rate",
+        rate,
+        "--accounts",
+        20000,
+        "--connections",
+        32,
+        "--seed",
+        seed,
+        "--warmup",
+        0,
+        "--reset",
+    ]
     bench_endpoints = [cluster.endpoints[name] for name in bench_instances or cluster.endpoints]
     with BenchRun(bench_endpoints, environment, output_directory, arguments) as bench:
         with Recorder(endpoints, environment, seed) as recorder:
@@ -239,6 +291,10 @@ def run_load(cluster: Cluster, output_directory: Path, rate: int = 300, seed: in
 def run_faulty_cluster(
     directory: Path, environment: Mapping[str, str] | None = None, **options: Any
 ) -> contextlib.AbstractContextManager[Cluster]:
-    """run_cluster with the build whose disk injects faults, and on SIGKILL loses its unsynchronized writes."""
+    """run_cluster with the build whose disk injects faults, and on SIGKILL loses its unsynchronized
+    writes.
+    """
     binary = get_binary_path().with_name("redoguard_faulty")
-    return run_cluster(directory, environment={"REDOGUARD_BINARY": str(binary), **(environment or {})}, **options)
+    return run_cluster(
+        directory, environment={"REDOGUARD_BINARY": str(binary), **(environment or {})}, **options
+    )

@@ -96,7 +96,8 @@ def test_15_power_loss_on_standby_with_destroyed_primary_loses_nothing(start_sce
     scenario.run_dev("start", "b")
     # Site b cannot prove that its disk is current, so the operator must confirm; the checker allows no loss.
     wait_until(
-        lambda: scenario.run_command("failover", "--to", "b", "--accept-data-loss", check=False)[0] == 0, "the failover"
+        lambda: scenario.run_command("failover", "--to", "b", "--accept-data-loss", check=False)[0] == 0,
+        "the failover",
     )
     scenario.check_promises("b", "c")
 
@@ -105,7 +106,9 @@ def test_15_power_loss_on_standby_with_destroyed_primary_loses_nothing(start_sce
 def test_15_failed_fsync_stops_storage_and_acknowledges_nothing(scenario, site):
     process = f"{site}.storage"
     scenario.set_disk_faults(site, "sync-error")
-    wait_until(lambda: scenario.cluster.list_processes()[process]["state"] == "stopped", f"the exit of {process}")
+    wait_until(
+        lambda: scenario.cluster.list_processes()[process]["state"] == "stopped", f"the exit of {process}"
+    )
     assert "injected I/O error" in scenario.cluster.read_log(process)
     scenario.set_disk_faults(site)
     if site == "b":
@@ -139,7 +142,9 @@ def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed(start_sce
     scenario.run_dev("kill", "b")
     assert flip_bit(scenario.cluster.directory / "b.storage", "redo-*", MARKER.encode())
     scenario.run_dev("start", "b")
-    status = scenario.wait_for_status(lambda status: "checksum" in get_reasons(status, "b"), "the damage in status")
+    status = scenario.wait_for_status(
+        lambda status: "checksum" in get_reasons(status, "b"), "the damage in status"
+    )
     assert "thread" in get_reasons(status, "b")
     assert not status["sites"]["b"]["failover_ready"]
     scenario.run_command("seed", "b")
@@ -203,7 +208,9 @@ def test_16_work_resumes_after_a_full_disk(start_scenario, site):
     scenario = start_scenario(rate=1000, settings=FREQUENT_CHECKPOINTS)
     scenario.expectations.allowed_sqlstates = {"53100"}
     scenario.set_disk_faults(site, "full")
-    scenario.wait_for_status(lambda status: "full" in json.dumps(status["sites"][site]["reasons"]), "the full disk")
+    scenario.wait_for_status(
+        lambda status: "full" in json.dumps(status["sites"][site]["reasons"]), "the full disk"
+    )
     scenario.keep_fault(8)
     if site == "c":
         scenario.wait_for_commits("a")

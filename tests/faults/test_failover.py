@@ -48,7 +48,11 @@ def test_07_promotion_is_finished_by_another_instance(start_scenario, delay):
     scenario.wait_for_commits("a", count=2)
     scenario.run_dev("destroy", "a.storage")
     promoter = wait_until(
-        lambda: [name for name in scenario.get_instances("b") if PROMOTION_MESSAGE in scenario.cluster.read_log(name)],
+        lambda: [
+            name
+            for name in scenario.get_instances("b")
+            if PROMOTION_MESSAGE in scenario.cluster.read_log(name)
+        ],
         "the start of the promotion",
         interval=0.002,
     )[0]
@@ -81,7 +85,11 @@ def test_08_unprotected_commit_is_never_revealed(scenario):
 
     def assert_hidden():
         for instance, transfer_id in itertools.product(("a.1", "a.3"), (1, 2)):
-            assert try_statement(instance, f"INSERT INTO transfers VALUES ({transfer_id})") in ("57P03", "08007", "08006")
+            assert try_statement(instance, f"INSERT INTO transfers VALUES ({transfer_id})") in (
+                "57P03",
+                "08007",
+                "08006",
+            )
         for instance in ("a.1", "a.4", "b.1", "c.1"):
             assert try_statement(instance, "SELECT * FROM transfers") in ([], "57P03", "08006")
 
@@ -113,7 +121,10 @@ def test_08_unprotected_commit_is_never_revealed(scenario):
     primary = scenario.wait_for_primary()
     scenario.wait_for_commits(primary)
     for transfer_id in (1, 2):
-        assert try_statement(f"{primary}.3", f"INSERT INTO transfers VALUES ({transfer_id})") in ("success", "23505")
+        assert try_statement(f"{primary}.3", f"INSERT INTO transfers VALUES ({transfer_id})") in (
+            "success",
+            "23505",
+        )
     scenario.check_recovery()
 
 
@@ -183,9 +194,19 @@ def test_13_forced_promotion_loses_exactly_the_reported_tail(scenario, output_di
     scenario.keep_fault()
     assert scenario.get_site_status("c")["role"] == "asynchronous"
     assert scenario.run_command("failover", "--to", "c", "--sites-off", "a,b", check=False)[0] == 1
-    assert scenario.run_command("failover", "--to", "c", "--accept-data-loss", "--timeout", "5s", check=False)[0] == 1
+    assert (
+        scenario.run_command("failover", "--to", "c", "--accept-data-loss", "--timeout", "5s", check=False)[0]
+        == 1
+    )
     scenario.run_command(
-        "failover", "--to", "c", "--accept-data-loss", "--sites-off", "a,b", "--protection", "maximum-performance"
+        "failover",
+        "--to",
+        "c",
+        "--accept-data-loss",
+        "--sites-off",
+        "a,b",
+        "--protection",
+        "maximum-performance",
     )
     scenario.accept_reported_loss("c")
     scenario.wait_for_commits("c")
@@ -218,7 +239,8 @@ def test_14_asynchronous_standby_drops_redo_that_the_new_primary_lacks(scenario)
 
     def is_ahead(status):
         durable_scns = {
-            site: max(thread["durable_scn"] or 0 for thread in status["sites"][site]["threads"]) for site in "bc"
+            site: max(thread["durable_scn"] or 0 for thread in status["sites"][site]["threads"])
+            for site in "bc"
         }
         return durable_scns["c"] > durable_scns["b"]
 
@@ -228,7 +250,9 @@ def test_14_asynchronous_standby_drops_redo_that_the_new_primary_lacks(scenario)
     scenario.check_promises("b", "c")
 
 
-@pytest.mark.parametrize("source, destination", [("a", "b"), ("b", "a"), ("a", "bc"), ("bc", "a"), ("b", "c")])
+@pytest.mark.parametrize(
+    "source, destination", [("a", "b"), ("b", "a"), ("a", "bc"), ("bc", "a"), ("b", "c")]
+)
 def test_20_one_way_cut_leaves_one_writer(scenario, source, destination):
     links = list(itertools.product(source, destination))
     for link in links:
@@ -249,7 +273,9 @@ def test_20_etcd_leader_dies_with_the_primary(start_scenario):
 
     def find_leader():
         changes = [
-            (line, member) for member in members for line in scenario.cluster.read_log(member).splitlines()
+            (line, member)
+            for member in members
+            for line in scenario.cluster.read_log(member).splitlines()
             if "became leader at term" in line
         ]
         return max(changes, key=lambda change: int(change[0].partition("at term ")[2].split('"')[0]))[1]
@@ -273,7 +299,9 @@ def test_20_commits_resume_after_etcd_regains_its_quorum(scenario):
 
 
 def test_20_wall_clock_jumps_change_no_role_and_no_order(start_scenario, output_directory):
-    """libfaketime moves the wall clock of every process together, except etcd, which does not use libc for it."""
+    """libfaketime moves the wall clock of every process together, except etcd, which does not use
+    libc for it.
+    """
     offset_file = output_directory / "clock-offset"
 
     def set_clock_offset(offset):
@@ -281,12 +309,14 @@ def test_20_wall_clock_jumps_change_no_role_and_no_order(start_scenario, output_
         offset_file.with_suffix(".new").rename(offset_file)
 
     set_clock_offset("+0")
-    scenario = start_scenario(environment={
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME_TIMESTAMP_FILE": str(offset_file),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    })
+    scenario = start_scenario(
+        environment={
+            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "FAKETIME_TIMESTAMP_FILE": str(offset_file),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+    )
     # Certificates are valid from the start of the test, so the clock never goes back beyond it.
     for offset_hours in (48, 1, 24, 0):
         set_clock_offset(f"+{offset_hours}h")

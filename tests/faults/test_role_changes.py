@@ -49,7 +49,9 @@ def test_17_foreign_database_is_refused(scenario, output_directory):
     with run_faulty_cluster(output_directory / "foreign", instance_count=1) as foreign_cluster:
         create_foreign_table(foreign_cluster, "a.1")
         foreign_cluster.run_dev("down")
-        image = save_image(foreign_cluster, "b.storage").rename(scenario.cluster.directory / "c.storage.foreign")
+        image = save_image(foreign_cluster, "b.storage").rename(
+            scenario.cluster.directory / "c.storage.foreign"
+        )
     assert_foreign_site_is_refused(scenario, image)
 
 
@@ -60,8 +62,18 @@ def test_17_separately_promoted_clone_is_refused(start_scenario):
         images = {process: save_image(cluster, process) for process in ("c.storage", "c.etcd")}
         cluster.run_dev("start", "proxy")
         cluster.run_dev("start", "c")
-        arguments = ["--to", "c", "--accept-data-loss", "--sites-off", "a,b", "--protection", "maximum-performance"]
-        wait_until(lambda: cluster.run_command("failover", *arguments), "the promotion", ignored=(RuntimeError,))
+        arguments = [
+            "--to",
+            "c",
+            "--accept-data-loss",
+            "--sites-off",
+            "a,b",
+            "--protection",
+            "maximum-performance",
+        ]
+        wait_until(
+            lambda: cluster.run_command("failover", *arguments), "the promotion", ignored=(RuntimeError,)
+        )
         create_foreign_table(cluster, "c.1")
         cluster.run_dev("down")
         save_image(cluster, "c.storage", "clone")
@@ -77,7 +89,9 @@ def test_17_separately_promoted_clone_is_refused(start_scenario):
 
 
 def interrupt_until_finished(scenario, site, arguments):
-    """Runs a command repeatedly and kills it later each time, in turn alone and with the processes of `site`."""
+    """Runs a command repeatedly and kills it later each time, in turn alone and with the processes
+    of `site`.
+    """
     environment = get_clean_environment() | scenario.cluster.environment
     command = [get_binary_path(environment), *arguments]
     for attempt in range(40):
@@ -91,7 +105,9 @@ def interrupt_until_finished(scenario, site, arguments):
         if attempt % 2 == 1:
             scenario.run_dev("kill", site)
             scenario.run_dev("start", site)
-            scenario.wait_for_status(lambda status: status["sites"][site]["role"] != "unreachable", f"site {site}")
+            scenario.wait_for_status(
+                lambda status: status["sites"][site]["role"] != "unreachable", f"site {site}"
+            )
     pytest.fail(f"{arguments} never finished")
 
 

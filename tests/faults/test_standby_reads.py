@@ -14,6 +14,10 @@ ROW_COUNT = 12_000
 FILLER = "x" * 1000
 
 
+def get_amount(index):
+    return 1 if index % 2 else -1
+
+
 def rewrite_table(cluster, stop_event):
     """Every committed state has ROW_COUNT rows whose amounts add up to 0, all of one generation."""
     generator = random.Random(19)
@@ -24,13 +28,13 @@ def rewrite_table(cluster, stop_event):
                 connection.execute("TRUNCATE scanned")
                 with connection.cursor().copy("COPY scanned FROM STDIN") as copy:
                     for index, row_id in enumerate(row_ids):
-                        copy.write_row((row_id, generation, 1 if index % 2 else -1, FILLER))
+                        copy.write_row((row_id, generation, get_amount(index), FILLER))
             for _ in range(300):
                 # Moving a row to a random key splits pages all over the tree.
                 index, new_id = generator.randrange(ROW_COUNT), generator.randrange(10**9)
                 connection.execute(
                     f"DELETE FROM scanned WHERE row_id = {row_ids[index]};"
-                    f"INSERT INTO scanned VALUES ({new_id}, {generation}, {1 if index % 2 else -1}, '{FILLER}')"
+                    f"INSERT INTO scanned VALUES ({new_id}, {generation}, {get_amount(index)}, '{FILLER}')"
                 )
                 row_ids[index] = new_id
                 if stop_event.wait(0.005):
@@ -62,7 +66,9 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
     scenario.recorder.idle_instances = {"a.4"}
     cluster = scenario.cluster
     with cluster.connect("a.1") as connection:
-        connection.execute("CREATE TABLE scanned (row_id bigint PRIMARY KEY, generation int, amount int, filler text)")
+        connection.execute(
+            "CREATE TABLE scanned (row_id bigint PRIMARY KEY, generation int, amount int, filler text)"
+        )
     scenario.wait_for_commits("a.1")
     scenario.wait_for_current_reads("b", "c")
     standbys = scenario.get_instances("b", "c")
@@ -70,7 +76,9 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
     outcomes = collections.Counter()
     with ThreadPoolExecutor(max_workers=1 + len(standbys)) as executor:
         clients = [executor.submit(rewrite_table, cluster, stop_event)]
-        clients += [executor.submit(scan_table, cluster, instance, stop_event, outcomes) for instance in standbys]
+        clients += [
+            executor.submit(scan_table, cluster, instance, stop_event, outcomes) for instance in standbys
+        ]
 
         def has_scanned_five_generations():
             scenario.wait_for_commits("a.1", "a.2", "a.3", count=1)

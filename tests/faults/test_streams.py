@@ -26,7 +26,9 @@ def assert_not_delayed(scenario, instances, is_shared):
     since = time.monotonic()
     scenario.wait_for_commits(*instances, count=30, is_shared=is_shared)
     for instance in instances:
-        assert scenario.get_median_latency(scenario.recorder.get_writer(instance, is_shared), since) < DELAY / 2
+        assert (
+            scenario.get_median_latency(scenario.recorder.get_writer(instance, is_shared), since) < DELAY / 2
+        )
 
 
 def test_01_late_link_is_routed_around(scenario):
@@ -90,7 +92,9 @@ def test_04_unsent_redo_survives_its_owner_and_its_adopter(start_scenario):
     for instance in ("a.1", "a.2", "a.3"):
         scenario.run_dev("link", instance, "c", "--bandwidth", "64KB")
     scenario.run_dev("kill", "a.4")
-    adopter = wait_until(lambda: {scenario.get_shipper("b", 4)} - {None, 4}, "an adopter", interval=0.01).pop()
+    adopter = wait_until(
+        lambda: {scenario.get_shipper("b", 4)} - {None, 4}, "an adopter", interval=0.01
+    ).pop()
     scenario.run_dev("kill", f"a.{adopter}")
     survivors = set(scenario.get_instances("a")) - {"a.4", f"a.{adopter}"}
     for instance in scenario.get_instances("a"):
@@ -106,7 +110,9 @@ def test_04_unsent_redo_survives_its_owner_and_its_adopter(start_scenario):
 
 @pytest.mark.parametrize("fault, recovery", [("kill", "start"), ("pause", "resume")])
 def test_05_receiver_is_replaced(start_scenario, fault, recovery):
-    """The fault comes at random times. A small cache and a slow storage link lengthen every step of the receiver."""
+    """The fault comes at random times. A small cache and a slow storage link lengthen every step of
+    the receiver.
+    """
     scenario = start_scenario(rate=1000, cache_size="16MiB", arguments=["--proxy-local-links"])
     scenario.run_dev("link", "b", "b.storage", "--rtt", "10ms")
     generator = random.Random(5)

@@ -12,15 +12,26 @@ from harness.program import get_binary_path, get_clean_environment
 from harness.waiting import TIMEOUT_SCALE, wait_until
 
 # PaymentRecord in src/bench/payment.h.
-RECORD_TYPE = numpy.dtype([
-    ("payment_id", "<u8"), ("scheduled_time_ns", "<i8"), ("send_delay_us", "<u4"), ("latency_us", "<u4"),
-    ("debtor_id", "<u4"), ("creditor_id", "<u4"), ("amount", "<u4"), ("generation", "<u2"),
-    ("endpoint_index", "u1"), ("outcome", "u1"),
-])
+RECORD_TYPE = numpy.dtype(
+    [
+        ("payment_id", "<u8"),
+        ("scheduled_time_ns", "<i8"),
+        ("send_delay_us", "<u4"),
+        ("latency_us", "<u4"),
+        ("debtor_id", "<u4"),
+        ("creditor_id", "<u4"),
+        ("amount", "<u4"),
+        ("generation", "<u2"),
+        ("endpoint_index", "u1"),
+        ("outcome", "u1"),
+    ]
+)
 
 
 class BenchRun:
-    """`redoguard bench` in the background, until finish_run. Entering the context waits for the load to start."""
+    """`redoguard bench` in the background, until finish_run. Entering the context waits for the
+    load to start.
+    """
 
     def __init__(
         self,
@@ -34,11 +45,24 @@ class BenchRun:
         self.report_file = output_directory / "bench.json"
         self.record_file = output_directory / "bench.record"
         addresses = ",".join(endpoint.address for endpoint in self.endpoints)
-        command = [get_binary_path(), "bench", "--endpoints", addresses, "--duration", "24h", "--json",
-                   "--record", self.record_file, *arguments]
+        command = [
+            get_binary_path(),
+            "bench",
+            "--endpoints",
+            addresses,
+            "--duration",
+            "24h",
+            "--json",
+            "--record",
+            self.record_file,
+            *arguments,
+        ]
         with self.log_file.open("w") as log, self.report_file.open("w") as report:
             self.process = subprocess.Popen(
-                list(map(str, command)), env=get_clean_environment() | dict(environment), stdout=report, stderr=log
+                list(map(str, command)),
+                env=get_clean_environment() | dict(environment),
+                stdout=report,
+                stderr=log,
             )
 
     def __enter__(self) -> "BenchRun":

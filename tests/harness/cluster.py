@@ -42,7 +42,9 @@ class Cluster:
         return run_redoguard(*arguments, environment=self.environment, **options)
 
     def run_dev(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
-        """Runs `redoguard dev ARGUMENTS`, as in run_dev("kill", "a.2") or run_dev("link", "a", "b", "--cut")."""
+        """Runs `redoguard dev ARGUMENTS`, as in run_dev("kill", "a.2") or run_dev("link", "a", "b",
+        "--cut").
+        """
         self.log_event("dev " + " ".join(map(str, arguments)))
         return self.run_command("dev", *arguments, "--directory", self.directory, **options)
 
@@ -69,7 +71,9 @@ class Cluster:
         return open_connection(self.endpoints[instance], self.environment, **options)
 
     def wait_for_primary(self, site: str, timeout: float = 60.0) -> None:
-        """Waits until status names `site` as the primary and each of its instances accepts a writing session."""
+        """Waits until status names `site` as the primary and each of its instances accepts a
+        writing session.
+        """
         wait_until(lambda: self.get_status()["primary"] == site, f"primary={site}", timeout)
         for endpoint in self.get_endpoints(site):
             wait_until(
@@ -97,7 +101,8 @@ def run_cluster(
     `settings` are keys of the configuration file, `arguments` further options of `dev up`, and `environment`
     further variables of every process.
     """
-    all_settings = {"session_threads": 2, "apply_threads": 2, "network_threads": 1, **(settings or {})}
+    all_settings: dict[str, object] = {"session_threads": 2, "apply_threads": 2, "network_threads": 1}
+    all_settings.update(settings or {})
     up_arguments = ["--instances", instance_count, "--cache-size", cache_size, *arguments]
     for key, value in all_settings.items():
         up_arguments += ["--set", f"{key}={str(value).lower() if isinstance(value, bool) else value}"]

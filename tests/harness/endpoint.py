@@ -25,9 +25,11 @@ def parse_endpoints(site: str, addresses: str) -> list[Endpoint]:
     return [Endpoint(f"{site}.{number}", host, int(port)) for number, (host, _, port) in enumerate(parts, 1)]
 
 
-def open_connection(endpoint: Endpoint, environment: Mapping[str, str], **options: Any) -> psycopg.Connection[Any]:
+def open_connection(
+    endpoint: Endpoint, environment: Mapping[str, str], **options: Any
+) -> psycopg.Connection[Any]:
     """Connects in autocommit mode with the PG* credentials of `environment`; `options` go to psycopg."""
-    defaults = {
+    defaults: dict[str, Any] = {
         "host": endpoint.host,
         "port": endpoint.port,
         "user": environment.get("PGUSER"),

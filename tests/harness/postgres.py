@@ -25,7 +25,11 @@ class PostgresServer:
         self.data_directory = data_directory
         self.bin_directory = bin_directory
         self.endpoint = Endpoint(data_directory.name, "127.0.0.1", port)
-        self.environment = {"PGUSER": "postgres", "PGPASSWORD": secrets.token_hex(16), "PGDATABASE": "postgres"}
+        self.environment = {
+            "PGUSER": "postgres",
+            "PGPASSWORD": secrets.token_hex(16),
+            "PGDATABASE": "postgres",
+        }
 
     def run_program(self, name: str, *arguments: object, check: bool = True) -> None:
         result = subprocess.run(
@@ -43,8 +47,13 @@ class PostgresServer:
         password_file = self.data_directory.with_suffix(".password")
         password_file.write_text(self.environment["PGPASSWORD"])
         self.run_program(
-            "initdb", "--username=postgres", "--auth=scram-sha-256", f"--pwfile={password_file}",
-            "--locale=C", "--encoding=UTF8", "--no-sync",
+            "initdb",
+            "--username=postgres",
+            "--auth=scram-sha-256",
+            f"--pwfile={password_file}",
+            "--locale=C",
+            "--encoding=UTF8",
+            "--no-sync",
         )
 
     def create_standby(self, primary: "PostgresServer", replication_port: int | None = None) -> None:
@@ -52,21 +61,28 @@ class PostgresServer:
         self.environment = primary.environment
         self.run_program("pg_basebackup", "-h", "127.0.0.1", "-p", primary.endpoint.port, "--checkpoint=fast")
         (self.data_directory / "standby.signal").touch()
-        self.append_settings({
-            "primary_conninfo": f"host=127.0.0.1 port={replication_port or primary.endpoint.port} user=postgres "
-            f"password={self.environment['PGPASSWORD']} application_name={self.endpoint.name}",
-            "synchronous_standby_names": "",
-        })
+        self.append_settings(
+            {
+                "primary_conninfo": f"host=127.0.0.1 port={replication_port or primary.endpoint.port} "
+                f"user=postgres password={self.environment['PGPASSWORD']} "
+                f"application_name={self.endpoint.name}",
+                "synchronous_standby_names": "",
+            }
+        )
 
     def append_settings(self, settings: Mapping[str, object]) -> None:
         with (self.data_directory / "postgresql.conf").open("a") as file:
             file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
 
     def start_server(self) -> None:
-        self.append_settings({
-            "port": self.endpoint.port, "listen_addresses": self.endpoint.host, "unix_socket_directories": "",
-            "timezone": "UTC",
-        })
+        self.append_settings(
+            {
+                "port": self.endpoint.port,
+                "listen_addresses": self.endpoint.host,
+                "unix_socket_directories": "",
+                "timezone": "UTC",
+            }
+        )
         self.run_program("pg_ctl", "start", "--wait", "--log", self.data_directory.with_suffix(".log"))
 
     def kill_server(self) -> None:
@@ -87,19 +103,25 @@ def create_server_directory(parent_directory: Path | None = None) -> Iterator[Pa
 @contextlib.contextmanager
 def run_postgres(standby_count: int = 0) -> Iterator[list[PostgresServer]]:
     """Yields a primary and its standbys, of which the first is synchronous. Nothing is flushed to disk."""
-    with reserve_ports() as base_port, create_server_directory() as directory, contextlib.ExitStack() as stack:
+    with contextlib.ExitStack() as stack:
+        base_port = stack.enter_context(reserve_ports())
+        directory = stack.enter_context(create_server_directory())
         servers = [
-            PostgresServer(directory / f"server{index}", base_port + index) for index in range(1 + standby_count)
+            PostgresServer(directory / f"server{index}", base_port + index)
+            for index in range(1 + standby_count)
         ]
         primary = servers[0]
         for server in servers:
             stack.callback(server.kill_server)
             if server is primary:
                 server.create_primary()
-                server.append_settings({
-                    "fsync": "off", "max_connections": 200,
-                    "synchronous_standby_names": "server1" if standby_count else "",
-                })
+                server.append_settings(
+                    {
+                        "fsync": "off",
+                        "max_connections": 200,
+                        "synchronous_standby_names": "server1" if standby_count else "",
+                    }
+                )
             else:
                 server.create_standby(primary)
             server.start_server()

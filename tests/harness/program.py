@@ -41,5 +41,7 @@ def run_redoguard(
     )
     if check and result.returncode != 0:
         command = " ".join(map(str, arguments))
-        raise RuntimeError(f"redoguard {command}: exit status {result.returncode}\n{result.stdout}{result.stderr}")
+        raise RuntimeError(
+            f"redoguard {command}: exit status {result.returncode}\n{result.stdout}{result.stderr}"
+        )
     return result

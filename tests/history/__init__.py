@@ -1,1 +1,3 @@
-"""A black-box checker: records what SQL clients send and receive, and checks it against docs/guarantees.md."""
+"""A black-box checker: records what SQL clients send and receive, and checks it against
+docs/guarantees.md.
+"""

@@ -32,7 +32,9 @@ def record_history(arguments: argparse.Namespace) -> int:
         if arguments.bench:
             bench = BenchRun(endpoints, environment, arguments.directory, shlex.split(arguments.bench))
             stack.enter_context(bench)
-        recorder = Recorder(endpoints, environment, arguments.seed, has_scn_functions=not arguments.postgresql)
+        recorder = Recorder(
+            endpoints, environment, arguments.seed, has_scn_functions=not arguments.postgresql
+        )
         stack.enter_context(recorder)
         print("recording", flush=True)
         stop_event.wait(arguments.duration)
@@ -66,20 +68,32 @@ def check_recorded_history(arguments: argparse.Namespace) -> int:
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="scripts/check-history", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    record = commands.add_parser("record", help="run clients until --duration or SIGINT, and save their history")
+    record = commands.add_parser(
+        "record", help="run clients until --duration or SIGINT, and save their history"
+    )
     record.set_defaults(action=record_history)
     record.add_argument("directory", type=Path, help="a new directory for the history")
     record.add_argument("--site", action="append", required=True, metavar="NAME=HOST:PORT,...")
     record.add_argument("--duration", type=float, default=60, metavar="SECONDS")
     record.add_argument("--seed", type=int, default=1)
-    record.add_argument("--bench", metavar="OPTIONS", help="also run redoguard bench, as in --bench='--rate 60000'")
-    record.add_argument("--postgresql", action="store_true", help="do not use SCN functions or max_standby_lag")
+    record.add_argument(
+        "--bench", metavar="OPTIONS", help="also run redoguard bench, as in --bench='--rate 60000'"
+    )
+    record.add_argument(
+        "--postgresql", action="store_true", help="do not use SCN functions or max_standby_lag"
+    )
     check = commands.add_parser("check", help="check a saved history; the exit status is 1 after a violation")
     check.set_defaults(action=check_recorded_history)
     check.add_argument("directory", type=Path)
-    check.add_argument("--promotions", type=int, default=0, help="the number of promotions during the history")
-    check.add_argument("--loss", nargs=3, metavar=("SITE", "SCN", "TIME"), help="the report of a forced promotion")
-    check.add_argument("--allow-sqlstate", action="append", default=[], help="such as 53100 if a disk was full")
+    check.add_argument(
+        "--promotions", type=int, default=0, help="the number of promotions during the history"
+    )
+    check.add_argument(
+        "--loss", nargs=3, metavar=("SITE", "SCN", "TIME"), help="the report of a forced promotion"
+    )
+    check.add_argument(
+        "--allow-sqlstate", action="append", default=[], help="such as 53100 if a disk was full"
+    )
     return parser
 
 

@@ -25,8 +25,8 @@ class Expectations:
 class Analysis:
     """A writer's *chain* is its payments that ever took effect: stored, confirmed, or returned by a read.
 
-    A writer is sequential, so a correct snapshot holds a prefix of each chain. `positions[read, writer]` is the
-    length of that prefix.
+    A writer is sequential, so a correct snapshot holds a prefix of each chain. `positions[read, writer]` is
+    the length of that prefix.
     """
 
     def __init__(
@@ -70,7 +70,9 @@ class Analysis:
             numpy.minimum.at(times, self.positions[:, writer], finish_times)
             known_time = numpy.inf
             for position, payment in reversed(list(enumerate(chain, 1))):
-                known_time = min(known_time, times[position], payment.finish_time if payment.is_confirmed else numpy.inf)
+                known_time = min(
+                    known_time, times[position], payment.finish_time if payment.is_confirmed else numpy.inf
+                )
                 known_times[payment.key] = known_time
         return known_times
 
@@ -96,14 +98,19 @@ class Analysis:
 
         Where `may_omit_tail` is true, the lost tail does not count.
         """
+
         def compute_minimum(get_counted_value: Callable[[Payment], float]) -> Array:
             result = numpy.full(len(self.reads), numpy.inf)
             for writer, chain in enumerate(self.chains):
-                minimums = numpy.minimum.accumulate([numpy.inf, *map(get_counted_value, reversed(chain))])[::-1]
+                minimums = numpy.minimum.accumulate([numpy.inf, *map(get_counted_value, reversed(chain))])[
+                    ::-1
+                ]
                 result = numpy.minimum(result, minimums[self.positions[:, writer]])
             return result
 
-        without_tail = compute_minimum(lambda payment: numpy.inf if self.is_in_lost_tail(payment) else get_value(payment))
+        without_tail = compute_minimum(
+            lambda payment: numpy.inf if self.is_in_lost_tail(payment) else get_value(payment)
+        )
         return numpy.where(may_omit_tail, without_tail, compute_minimum(get_value))
 
     def find_reads_containing(self, predicate: Callable[[Payment], bool]) -> Array:

@@ -31,7 +31,9 @@ class BenchRecord:
     def get_acknowledgements(self) -> dict[str, Array]:
         times = numpy.stack([self.get_times("send_delay_us"), self.get_times("latency_us")])
         is_acknowledged = self.payments["outcome"] == ACKNOWLEDGED
-        return {str(site): times[:, is_acknowledged & (self.sites == site)] for site in numpy.unique(self.sites)}
+        return {
+            str(site): times[:, is_acknowledged & (self.sites == site)] for site in numpy.unique(self.sites)
+        }
 
     def save_record(self, file: Path) -> None:
         numpy.savez(file, **vars(self))
@@ -47,7 +49,7 @@ def read_bench_record(run: BenchRun, recorder: Recorder) -> BenchRecord:
     payment_ids = numpy.sort(payments["payment_id"])
     stored_ids = [payment_ids[:0]]
     for offset in range(0, len(payment_ids), QUERY_ROW_COUNT):
-        first_id, last_id = payment_ids[offset:offset + QUERY_ROW_COUNT][[0, -1]]
+        first_id, last_id = payment_ids[offset : offset + QUERY_ROW_COUNT][[0, -1]]
         query = f"SELECT payment_id FROM payments WHERE payment_id BETWEEN {first_id} AND {last_id}"
         rows = recorder.run_on_primary(lambda session: session.execute_query(query, timeout=120)[0])
         stored_ids.append(numpy.array([int(str(row[0])) for row in rows], dtype=numpy.uint64))
@@ -66,12 +68,16 @@ def check_bench_record(record: BenchRecord, expectations: Expectations) -> Itera
         findings["lost"] = is_lost & ~is_in_tail
         first_lost_time = finish_times[is_lost].min(initial=numpy.inf)
         findings["kept although an earlier payment is lost"] = (
-            is_old & record.is_stored & (outcomes == ACKNOWLEDGED) & (record.get_times("send_delay_us") > first_lost_time)
+            is_old
+            & record.is_stored
+            & (outcomes == ACKNOWLEDGED)
+            & (record.get_times("send_delay_us") > first_lost_time)
         )
     for finding, is_affected in findings.items():
         if is_affected.any():
             first = dict(zip(record.payments.dtype.names or (), record.payments[is_affected][0]))
-            yield f"{is_affected.sum()} payments {finding}; the first on site {record.sites[is_affected][0]}: {first}"
+            site = record.sites[is_affected][0]
+            yield f"{is_affected.sum()} payments {finding}; the first, on site {site}: {first}"
 
 
 def check_combined_history(

@@ -19,7 +19,11 @@ READ_SQLSTATES = {"57P03", "57P01", "72000", "55000"}
 
 def check_confirmed_payments_exist(analysis: Analysis) -> Iterator[str]:
     for payment in analysis.history.payments:
-        if payment.is_confirmed and payment.key not in analysis.stored_keys and not analysis.is_in_lost_tail(payment):
+        if (
+            payment.is_confirmed
+            and payment.key not in analysis.stored_keys
+            and not analysis.is_in_lost_tail(payment)
+        ):
             yield f"lost: {payment}"
 
 
@@ -37,8 +41,10 @@ def check_rows_were_sent(analysis: Analysis) -> Iterator[str]:
         yield "a primary key is stored twice"
     for row in analysis.history.final_payments:
         sent = payments.get((row.writer, row.sequence))
-        if not sent or not row.is_message_correct or (
-            (row.debtor, row.creditor, row.amount) != (sent.debtor, sent.creditor, sent.amount)
+        if (
+            not sent
+            or not row.is_message_correct
+            or ((row.debtor, row.creditor, row.amount) != (sent.debtor, sent.creditor, sent.amount))
         ):
             yield f"{row} differs from {sent}"
     latest_start_times = analysis.compute_included_maximum(lambda payment: payment.start_time)
@@ -73,13 +79,13 @@ def check_snapshots_are_atomic(analysis: Analysis) -> Iterator[str]:
         expected_balances += deltas.cumsum(axis=0)[analysis.positions[:, writer]]
     for index, read in enumerate(analysis.reads):
         expected_sequences = [
-            [payment.sequence for payment in reversed(chain[max(position - READ_DEPTH, 0):position])]
+            [payment.sequence for payment in reversed(chain[max(position - READ_DEPTH, 0) : position])]
             for chain, position in zip(analysis.chains, analysis.positions[index].tolist())
         ]
         if read.sequences != expected_sequences:
-            yield f"{analysis.describe_read(index)} has sequences={read.sequences}, expected {expected_sequences}"
+            yield f"{analysis.describe_read(index)} has {read.sequences}, expected {expected_sequences}"
         elif read.balances != expected_balances[index].tolist():
-            yield f"{analysis.describe_read(index)} has balances={read.balances}, expected {expected_balances[index]}"
+            yield f"{analysis.describe_read(index)} has {read.balances}, expected {expected_balances[index]}"
 
 
 def find_regressions(analysis: Analysis, indexes: Array) -> Iterator[tuple[int, int]]:
@@ -105,7 +111,9 @@ def check_snapshots_share_one_order(analysis: Analysis) -> Iterator[str]:
 def check_snapshots_follow_real_time(analysis: Analysis) -> Iterator[str]:
     """A snapshot that has a payment has every payment that any client knew of before that one was sent."""
     latest_start_times = analysis.compute_included_maximum(lambda payment: payment.start_time)
-    earliest_missing_times = analysis.compute_excluded_minimum(analysis.get_known_time, analysis.has_new_payment)
+    earliest_missing_times = analysis.compute_excluded_minimum(
+        analysis.get_known_time, analysis.has_new_payment
+    )
     for index in numpy.flatnonzero(earliest_missing_times < latest_start_times):
         yield (
             f"{analysis.describe_read(index)} has a payment sent at {latest_start_times[index]:.4f} "
@@ -122,7 +130,9 @@ def check_scn_is_commit_order(analysis: Analysis) -> Iterator[str]:
     for is_other_branch in branch_filters:
         latest: Payment | None = None
         previous_scn = None
-        for payment in sorted(itertools.filterfalse(is_other_branch, payments), key=lambda payment: payment.scn or 0):
+        for payment in sorted(
+            itertools.filterfalse(is_other_branch, payments), key=lambda payment: payment.scn or 0
+        ):
             if payment.scn == previous_scn:
                 yield f"shares its SCN with another payment: {payment}"
             if latest and analysis.get_known_time(payment) < latest.send_time:
@@ -139,7 +149,9 @@ def check_scn_is_commit_order(analysis: Analysis) -> Iterator[str]:
     lowest_excluded = numpy.where(
         analysis.has_lost_payment,
         analysis.compute_excluded_minimum(get_old_branch_scn, ~analysis.has_lost_payment),
-        analysis.compute_excluded_minimum(lambda payment: payment.scn or math.inf, ~analysis.has_lost_payment),
+        analysis.compute_excluded_minimum(
+            lambda payment: payment.scn or math.inf, ~analysis.has_lost_payment
+        ),
     )
     for index in numpy.flatnonzero((highest_included > read_scns) | (lowest_excluded <= read_scns)):
         yield (
@@ -149,15 +161,21 @@ def check_scn_is_commit_order(analysis: Analysis) -> Iterator[str]:
 
 
 def check_reads_are_fresh(analysis: Analysis) -> Iterator[str]:
-    """A primary returns every payment known before the read; a standby, those known max_standby_lag before."""
+    """A primary returns every payment known before the read; a standby, those known max_standby_lag
+    before.
+    """
     report = analysis.expectations.loss_report
     promoted_site = report.promoted_site if report else None
     is_on_promoted_site = numpy.array([read.site == promoted_site for read in analysis.reads], dtype=bool)
     # After the promotion a former primary may be a standby of the promoted site.
     is_primary = numpy.array([read.is_primary for read in analysis.reads], dtype=bool)
-    may_omit_tail = numpy.where(is_primary, is_on_promoted_site, analysis.has_new_payment | is_on_promoted_site)
+    may_omit_tail = numpy.where(
+        is_primary, is_on_promoted_site, analysis.has_new_payment | is_on_promoted_site
+    )
     earliest_missing_times = analysis.compute_excluded_minimum(analysis.get_known_time, may_omit_tail)
-    max_lags = [0 if read.is_primary else (read.max_lag or math.inf) + CLOCK_TOLERANCE for read in analysis.reads]
+    max_lags = [
+        0 if read.is_primary else (read.max_lag or math.inf) + CLOCK_TOLERANCE for read in analysis.reads
+    ]
     for index in numpy.flatnonzero(earliest_missing_times < analysis.read_start_times - max_lags):
         yield (
             f"{analysis.describe_read(index)} with max_lag={analysis.reads[index].max_lag} "
@@ -175,12 +193,17 @@ def check_reads_are_monotonic(analysis: Analysis) -> Iterator[str]:
                 yield f"{analysis.describe_read(first)} was followed by {analysis.describe_read(second)}"
 
 
-def find_site_alternation(acknowledgements: dict[str, tuple[Array, Array]], limit: int) -> list[tuple[str, float]]:
+def find_site_alternation(
+    acknowledgements: dict[str, tuple[Array, Array]], limit: int
+) -> list[tuple[str, float]]:
     """The longest sequence, up to `limit`, of (site, finish time) in which each commit was sent after the
-    previous one, of another site, was acknowledged. The values of `acknowledgements` are send and finish times.
+    previous one, of another site, was acknowledged. The values of `acknowledgements` are send and finish
+    times.
     """
     # Per site, the sequence of the current length that ends there earliest.
-    sequences = {site: [(site, finish.min())] for site, (_, finish) in acknowledgements.items() if finish.size}
+    sequences = {
+        site: [(site, finish.min())] for site, (_, finish) in acknowledgements.items() if finish.size
+    }
     longest: list[tuple[str, float]] = []
     while sequences and len(longest) < limit:
         longest = next(iter(sequences.values()))
@@ -198,17 +221,21 @@ def find_site_alternation(acknowledgements: dict[str, tuple[Array, Array]], limi
 
 def check_one_site_acknowledges(analysis: Analysis) -> Iterator[str]:
     """The acknowledging site changes no more often than a standby was promoted."""
-    intervals: dict[str, list[Array]] = {site: [times] for site, times in analysis.other_acknowledgements.items()}
+    intervals: dict[str, list[Array]] = {
+        site: [times] for site, times in analysis.other_acknowledgements.items()
+    }
     for payment in analysis.history.payments:
         if payment.outcome == ACKNOWLEDGED:
-            intervals.setdefault(payment.site, []).append(numpy.array([[payment.send_time], [payment.finish_time]]))
+            intervals.setdefault(payment.site, []).append(
+                numpy.array([[payment.send_time], [payment.finish_time]])
+            )
     merged = {site: numpy.concatenate(arrays, axis=1) for site, arrays in intervals.items()}
     promotion_count = analysis.expectations.promotion_count
     alternation = find_site_alternation(
         {site: (times[0], times[1]) for site, times in merged.items()}, limit=promotion_count + 2
     )
     if len(alternation) > promotion_count + 1:
-        yield f"with promotion_count={promotion_count}, these (site, time) acknowledged in turn: {alternation}"
+        yield f"promotion_count={promotion_count}, but these (site, time) acknowledged in turn: {alternation}"
 
 
 def check_reported_tail(analysis: Analysis) -> Iterator[str]:
@@ -216,8 +243,12 @@ def check_reported_tail(analysis: Analysis) -> Iterator[str]:
     report = analysis.expectations.loss_report
     if report is None:
         return
-    old_payments = list(itertools.filterfalse(analysis.is_on_promoted_site, itertools.chain(*analysis.chains)))
-    lost_times = [analysis.get_known_time(payment) for payment in old_payments if analysis.is_in_lost_tail(payment)]
+    old_payments = list(
+        itertools.filterfalse(analysis.is_on_promoted_site, itertools.chain(*analysis.chains))
+    )
+    lost_times = [
+        analysis.get_known_time(payment) for payment in old_payments if analysis.is_in_lost_tail(payment)
+    ]
     first_lost_time = min(lost_times, default=math.inf)
     if report.time is not None and first_lost_time < report.time - CLOCK_TOLERANCE:
         yield f"a payment known at {first_lost_time:.4f} is lost, before the time of {report}"
@@ -234,9 +265,13 @@ def check_errors_are_documented(analysis: Analysis) -> Iterator[str]:
     for read in analysis.reads:
         first_read_times.setdefault(read.instance, read.finish_time)
     for error in analysis.history.errors:
-        allowed = (WRITE_SQLSTATES if error.is_write else READ_SQLSTATES) | analysis.expectations.allowed_sqlstates
+        allowed = (
+            WRITE_SQLSTATES if error.is_write else READ_SQLSTATES
+        ) | analysis.expectations.allowed_sqlstates
         # A standby lacks the tables until it has applied their creation.
-        is_table_pending = error.sqlstate == "42P01" and error.time < first_read_times.get(error.instance, math.inf) + 1
+        is_table_pending = (
+            error.sqlstate == "42P01" and error.time < first_read_times.get(error.instance, math.inf) + 1
+        )
         if error.sqlstate not in allowed and not is_table_pending:
             yield str(error)
 

@@ -16,7 +16,9 @@ READ_DEPTH = 3
 
 @dataclass
 class Payment:
-    """A writer is bound to one instance, and starts a payment only when its previous one has a definite outcome."""
+    """A writer is bound to one instance, and starts a payment only when its previous one has a
+    definite outcome.
+    """
 
     writer: int
     sequence: int
@@ -108,6 +110,11 @@ class History:
 
 def load_history(file: Path) -> History:
     history = History(**json.loads(file.read_text()))
-    element_types = {"payments": Payment, "reads": Read, "errors": ClientError, "final_payments": StoredPayment}
+    element_types = {
+        "payments": Payment,
+        "reads": Read,
+        "errors": ClientError,
+        "final_payments": StoredPayment,
+    }
     lists = {name: [kind(**item) for item in getattr(history, name)] for name, kind in element_types.items()}
     return dataclasses.replace(history, **lists)

@@ -27,7 +27,8 @@ def is_outcome_unknown(sqlstate: str) -> bool:
 
 
 class Recorder:
-    """Runs a reader and two writers on each endpoint: one on accounts that all share, one on its own accounts.
+    """Runs a reader and two writers on each endpoint: one on accounts that all share, one on its own
+    accounts.
 
     Writers stay on their instance through every role change, so a deposed primary keeps receiving writes.
     `interval` is the mean pause of each client. Without `has_scn_functions` the SQL also runs on PostgreSQL.
@@ -84,7 +85,9 @@ class Recorder:
         def try_next_endpoint() -> tuple[Value] | None:
             with Session(next(endpoints), self.environment) as session:
                 session.open_connection(timeout=1)
-                return (action(session),) if session.query_value("SELECT pg_is_in_recovery()") == "f" else None
+                return (
+                    (action(session),) if session.query_value("SELECT pg_is_in_recovery()") == "f" else None
+                )
 
         return wait_until(try_next_endpoint, "a working primary", ignored=(QueryError,))[0]
 
@@ -98,7 +101,9 @@ class Recorder:
 
     def record_error(self, session: Session, is_write: bool, error: QueryError) -> None:
         if error.sqlstate:
-            client_error = ClientError(session.endpoint.name, time.monotonic(), is_write, error.sqlstate, error.message)
+            client_error = ClientError(
+                session.endpoint.name, time.monotonic(), is_write, error.sqlstate, error.message
+            )
             self.history.errors.append(client_error)
         self.stop_event.wait(ERROR_DELAY)
 
@@ -116,7 +121,9 @@ class Recorder:
         generator = random.Random(f"{self.seed} {writer}")
         first_private_account = SHARED_ACCOUNT_COUNT + 2 * writer
         is_shared = writer % 2 == 0
-        accounts = range(SHARED_ACCOUNT_COUNT) if is_shared else [first_private_account, first_private_account + 1]
+        accounts = (
+            range(SHARED_ACCOUNT_COUNT) if is_shared else [first_private_account, first_private_account + 1]
+        )
         sequences = itertools.count(1)
         with Session(endpoint, self.environment, self.stop_event) as session:
             while self.wait_for_connection(session):
@@ -124,11 +131,21 @@ class Recorder:
                     debtor, creditor = generator.sample(accounts, 2)
                     now = time.monotonic()
                     payment = Payment(
-                        writer, next(sequences), endpoint.name, debtor, creditor, generator.randrange(1, 10**6),
-                        generator.choice(MESSAGE_SIZES), start_time=now, send_time=now, finish_time=now,
+                        writer,
+                        next(sequences),
+                        endpoint.name,
+                        debtor,
+                        creditor,
+                        generator.randrange(1, 10**6),
+                        generator.choice(MESSAGE_SIZES),
+                        start_time=now,
+                        send_time=now,
+                        finish_time=now,
                     )
                     self.history.payments.append(payment)
-                    self.resolve_payment(session, payment, is_shared and generator.random() < INTERACTIVE_SHARE)
+                    self.resolve_payment(
+                        session, payment, is_shared and generator.random() < INTERACTIVE_SHARE
+                    )
                 self.stop_event.wait(generator.uniform(0, 2 * self.interval))
 
     def resolve_payment(self, session: Session, payment: Payment, is_interactive: bool) -> None:
@@ -173,13 +190,20 @@ class Recorder:
         # The role is read before the snapshot is taken; a session does not survive a demotion.
         query = f"SET max_standby_lag = {int((max_lag or 0) * 1000)};" if self.has_scn_functions else ""
         is_primary = session.query_value(query + "SELECT pg_is_in_recovery()") == "f"
+        scn_expression = "current_scn()" if self.has_scn_functions else "0"
         balance_rows, *payment_rows, scn_rows = session.execute_query(
             f"BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {self.workload.balances_query}"
-            f"{self.workload.newest_payments_query} SELECT {'current_scn()' if self.has_scn_functions else 0}; COMMIT"
+            f"{self.workload.newest_payments_query} SELECT {scn_expression}; COMMIT"
         )
         sequences = [[decode_payment_id(value)[1] for value in parse_column(rows)] for rows in payment_rows]
         scn = parse_column(scn_rows)[0] if self.has_scn_functions else None
         return Read(
-            session.endpoint.name, start_time, time.monotonic(), is_primary, sequences, parse_column(balance_rows),
-            scn, max_lag,
+            session.endpoint.name,
+            start_time,
+            time.monotonic(),
+            is_primary,
+            sequences,
+            parse_column(balance_rows),
+            scn,
+            max_lag,
         )

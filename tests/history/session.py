@@ -31,8 +31,12 @@ class Session:
         self.stop_event = stop_event or threading.Event()
         self.connection: pq.abc.PGconn | None = None
         self.connection_string = psycopg.conninfo.make_conninfo(
-            host=endpoint.host, port=endpoint.port, gssencmode="disable", user=environment.get("PGUSER"),
-            password=environment.get("PGPASSWORD"), dbname=environment.get("PGDATABASE"),
+            host=endpoint.host,
+            port=endpoint.port,
+            gssencmode="disable",
+            user=environment.get("PGUSER"),
+            password=environment.get("PGPASSWORD"),
+            dbname=environment.get("PGDATABASE"),
         )
 
     def __enter__(self) -> "Session":
@@ -77,7 +81,9 @@ class Session:
         results: list[pq.abc.PGresult] = []
         while True:
             while (has_output := connection.flush()) or connection.is_busy():
-                self.wait_for_socket(connection, select.POLLIN | (select.POLLOUT if has_output else 0), deadline)
+                self.wait_for_socket(
+                    connection, select.POLLIN | (select.POLLOUT if has_output else 0), deadline
+                )
                 connection.consume_input()
             result = connection.get_result()
             if result is None:

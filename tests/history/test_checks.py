@@ -10,7 +10,16 @@ from history import bench_record
 from history.analysis import Expectations
 from history.checks import CHECKS, check_history
 from history.model import (
-    ACKNOWLEDGED, READ_DEPTH, REFUSED, UNKNOWN, ClientError, History, LossReport, Payment, Read, StoredPayment,
+    ACKNOWLEDGED,
+    READ_DEPTH,
+    REFUSED,
+    UNKNOWN,
+    ClientError,
+    History,
+    LossReport,
+    Payment,
+    Read,
+    StoredPayment,
     load_history,
 )
 from history.recorder import Recorder
@@ -30,8 +39,18 @@ class HistoryBuilder:
         self.time += 0 if is_concurrent else 2
         number = len(self.history.payments) + 1
         payment = Payment(
-            writer, number, WRITER_INSTANCES[writer], 0, 1, 10**number, 0, self.time, self.time, self.time + 1,
-            outcome, number if has_scn and outcome == ACKNOWLEDGED else None,
+            writer,
+            number,
+            WRITER_INSTANCES[writer],
+            0,
+            1,
+            10**number,
+            0,
+            self.time,
+            self.time,
+            self.time + 1,
+            outcome,
+            number if has_scn and outcome == ACKNOWLEDGED else None,
         )
         self.history.payments.append(payment)
         return payment
@@ -42,12 +61,16 @@ class HistoryBuilder:
             [payment.sequence for payment in reversed(payments) if payment.writer == writer][:READ_DEPTH]
             for writer in range(3)
         ]
-        read = Read(instance, self.time, self.time + 1, is_primary, sequences, sum_balances(payments), **fields)
+        read = Read(
+            instance, self.time, self.time + 1, is_primary, sequences, sum_balances(payments), **fields
+        )
         self.history.reads.append(read)
         return read
 
     def store_payments(self, payments):
-        self.history.final_payments = [StoredPayment(*payment.key, 0, 1, payment.amount, True) for payment in payments]
+        self.history.final_payments = [
+            StoredPayment(*payment.key, 0, 1, payment.amount, True) for payment in payments
+        ]
         self.history.final_balances = sum_balances(payments)
 
     def force_promotion(self, scn, time=None):
@@ -217,15 +240,18 @@ def test_forced_promotion_with_exact_report_passes(tmp_path):
     assert check_history(load_history(tmp_path / "history.json"), builder.expectations) == {}
 
 
-@pytest.mark.parametrize("outcomes, sites, is_stored, loss_report, expected_checks", [
-    ([1, 2, 3, 4], "aaaa", [1, 1, 0, 1], None, set()),
-    ([1, 2], "aa", [1, 0], None, {"check_bench_record"}),
-    ([1, 3], "aa", [1, 1], None, {"check_bench_record"}),
-    ([1, 1, 1], "aca", [1, 1, 1], None, {"check_one_site_acknowledges"}),
-    ([1, 1, 1], "aac", [1, 0, 1], LossReport("c", 0, 0.5), set()),
-    ([1, 1, 1], "aac", [0, 0, 1], LossReport("c", 0, 0.5), {"check_bench_record"}),
-    ([1, 1, 1], "aac", [0, 1, 1], LossReport("c", 0), {"check_bench_record"}),
-])
+@pytest.mark.parametrize(
+    "outcomes, sites, is_stored, loss_report, expected_checks",
+    [
+        ([1, 2, 3, 4], "aaaa", [1, 1, 0, 1], None, set()),
+        ([1, 2], "aa", [1, 0], None, {"check_bench_record"}),
+        ([1, 3], "aa", [1, 1], None, {"check_bench_record"}),
+        ([1, 1, 1], "aca", [1, 1, 1], None, {"check_one_site_acknowledges"}),
+        ([1, 1, 1], "aac", [1, 0, 1], LossReport("c", 0, 0.5), set()),
+        ([1, 1, 1], "aac", [0, 0, 1], LossReport("c", 0, 0.5), {"check_bench_record"}),
+        ([1, 1, 1], "aac", [0, 1, 1], LossReport("c", 0), {"check_bench_record"}),
+    ],
+)
 def test_bench_record_is_checked(outcomes, sites, is_stored, loss_report, expected_checks):
     payments = numpy.zeros(len(outcomes), dtype=RECORD_TYPE)
     payments["outcome"] = outcomes
@@ -233,21 +259,31 @@ def test_bench_record_is_checked(outcomes, sites, is_stored, loss_report, expect
     payments["latency_us"] = 1000
     record = bench_record.BenchRecord(payments, numpy.array(list(sites)), numpy.array(is_stored, dtype=bool))
     history = History(writer_count=1, account_count=0)
-    assert set(bench_record.check_combined_history(history, record, Expectations(1, loss_report))) == expected_checks
+    assert (
+        set(bench_record.check_combined_history(history, record, Expectations(1, loss_report)))
+        == expected_checks
+    )
 
 
 def test_recorder_detects_split_brain_of_real_servers():
     with run_postgres(standby_count=2) as servers:
-        endpoints = [Endpoint(f"{site}.1", "127.0.0.1", server.endpoint.port) for site, server in zip("abc", servers)]
+        endpoints = [
+            Endpoint(f"{site}.1", "127.0.0.1", server.endpoint.port) for site, server in zip("abc", servers)
+        ]
         with Recorder(endpoints, servers[0].environment, has_scn_functions=False) as recorder:
+
             def count_acknowledgements(site):
-                return sum(payment.site == site and payment.is_confirmed for payment in recorder.history.payments)
+                return sum(
+                    payment.site == site and payment.is_confirmed for payment in recorder.history.payments
+                )
 
             wait_until(lambda: count_acknowledgements("a") > 20, "commits on the primary")
             servers[2].run_program("pg_ctl", "promote", "--wait")
             wait_until(lambda: count_acknowledgements("c") > 20, "commits on the promoted standby")
             history = recorder.finish_history()
     assert check_history(history, Expectations(promotion_count=1)).keys() >= {
-        "check_confirmed_payments_exist", "check_one_site_acknowledges", "check_snapshots_share_one_order",
+        "check_confirmed_payments_exist",
+        "check_one_site_acknowledges",
+        "check_snapshots_share_one_order",
         "check_reads_are_fresh",
     }

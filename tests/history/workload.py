@@ -13,7 +13,9 @@ SEQUENCE_LIMIT = 10**9
 
 
 def encode_payment_id(writer: int, sequence: int) -> int:
-    """Descends with `sequence`, so that an ascending scan of a writer's range starts at its newest payment."""
+    """Descends with `sequence`, so that an ascending scan of a writer's range starts at its newest
+    payment.
+    """
     return (writer + 1) * SEQUENCE_LIMIT - sequence
 
 
@@ -50,12 +52,14 @@ class Workload:
 
     def format_balances_query(self, accounts: list[int]) -> str:
         account_ids = ", ".join(str(account * ACCOUNT_SPACING) for account in accounts)
-        return f"SELECT balance FROM {self.accounts_table} WHERE account_id IN ({account_ids}) ORDER BY account_id;"
+        condition = f"account_id IN ({account_ids})"
+        return f"SELECT balance FROM {self.accounts_table} WHERE {condition} ORDER BY account_id;"
 
     def create_tables(self, session: Session) -> None:
         """Can be repeated after an unknown outcome."""
         session.execute_query(
-            f"CREATE TABLE IF NOT EXISTS {self.accounts_table} (account_id bigint PRIMARY KEY, balance bigint NOT NULL)"
+            f"CREATE TABLE IF NOT EXISTS {self.accounts_table} (account_id bigint PRIMARY KEY, "
+            "balance bigint NOT NULL)"
         )
         for account in range(self.account_count):
             account_ids = range(account * ACCOUNT_SPACING, (account + 1) * ACCOUNT_SPACING)
@@ -63,8 +67,8 @@ class Workload:
             session.execute_query(f"INSERT INTO {self.accounts_table} VALUES {values} ON CONFLICT DO NOTHING")
         # Created last, so that a snapshot with this table has every account.
         session.execute_query(
-            f"CREATE TABLE IF NOT EXISTS {self.payments_table} (payment_id bigint PRIMARY KEY, debtor bigint NOT NULL, "
-            "creditor bigint NOT NULL, amount bigint NOT NULL, message text NOT NULL)"
+            f"CREATE TABLE IF NOT EXISTS {self.payments_table} (payment_id bigint PRIMARY KEY, "
+            "debtor bigint NOT NULL, creditor bigint NOT NULL, amount bigint NOT NULL, message text NOT NULL)"
         )
 
     def execute_payment(self, session: Session, payment: Payment, is_interactive: bool) -> None:
