@@ -48,6 +48,7 @@ class Binder {
   std::vector<Expression> bind_nodes(NodeList nodes);
   const VisibleTable& get_visible_table(std::string_view name) const;
   Expression bind_column(NodeList fields);
+  Expression bind_cast(const PgQuery__TypeCast& node);
   Expression bind_operator(const PgQuery__AExpr& node);
   Expression bind_binary_operator(std::string_view name, const Node& left, const Node& right);
   Expression bind_distinct(const Node& left, const Node& right);

@@ -67,10 +67,8 @@ Expression Binder::bind_node(const Node& node) {
       return coercer_.make_parameter(node.param_ref->number);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column({node.column_ref->fields, node.column_ref->n_fields});
-    case PG_QUERY__NODE__NODE_TYPE_CAST: {
-      const Type type = resolve_type_name(*node.type_cast->type_name);
-      return coercer_.coerce_expression(bind_node(*node.type_cast->arg), type, CastContext::kExplicit);
-    }
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return bind_cast(*node.type_cast);
     case PG_QUERY__NODE__NODE_A_EXPR:
       return bind_operator(*node.a_expr);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
@@ -106,6 +104,18 @@ std::vector<Expression> Binder::bind_nodes(NodeList nodes) {
   expressions.reserve(nodes.size());
   for (const Node* node : nodes) expressions.push_back(bind_node(*node));
   return expressions;
+}
+
+Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
+  Expression operand = bind_node(*node.arg);
+  // Unlike PostgreSQL, libpg_query accepts a parameter in the notation DATE '2024-01-31', which has no
+  // location.
+  if (node.location < 0 && node.arg->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
+      operand.type.id != TypeId::kUnknown) {
+    throw_error(sqlstate::kSyntaxError, "syntax error: only a string literal may follow a type name");
+  }
+  return coercer_.coerce_expression(std::move(operand), resolve_type_name(*node.type_name),
+                                    CastContext::kExplicit);
 }
 
 Expression Binder::bind_operator(const PgQuery__AExpr& node) {

@@ -115,10 +115,8 @@ class Scanner {
   // A string continues if only white space with a newline precedes the next quote.
   [[nodiscard]] size_t find_continuation(size_t offset) const {
     bool has_newline = false;
-    while (is_space(get_byte(offset)) || has_pair(offset, '-', '-')) {
+    for (; is_space(get_byte(offset)); ++offset)
       has_newline |= query_[offset] == '\n' || query_[offset] == '\r';
-      offset = query_[offset] == '-' ? query_.find_first_of("\r\n", offset) : offset + 1;
-    }
     return has_newline && get_byte(offset) == '\'' ? offset : kNotFound;
   }
 

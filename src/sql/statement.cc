@@ -122,7 +122,7 @@ std::vector<ParsedStatement> QueryParser::parse_simple_query(std::string_view qu
             {get_statement(parameterized.text, parameterized.types), std::move(parameterized.parameters)});
         continue;
       } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch)
-        // The grammar requires a literal here, as in DATE '2024-01-31', or the original text is wrong too.
+        // The grammar requires a literal here, as in char(2), or the original text is wrong too.
       }
     }
     statements.push_back({get_statement(get_source_text(statement_tokens), {}), {}});
