@@ -1,5 +1,5 @@
 // Measures the apply rate from a backlog of payments. The applier runs on real threads and reads the redo
-// over loopback TCP from an in-memory storage, which discards page writes; no disk takes part.
+// over loopback TCP from an in-memory storage, which keeps only the account pages; no disk takes part.
 
 #include <spdlog/spdlog.h>
 
@@ -18,6 +18,7 @@ namespace {
 
 constexpr ThreadIndex kThreadCount = 4;
 constexpr uint64_t kAccountPageCount = 33000;
+constexpr PageId kFirstRowPageId{1 << 20};
 constexpr size_t kRowOverhead = 64;
 constexpr uint16_t kPageOverhead = 24;
 constexpr uint64_t kPaymentsPerFrame = 16;
@@ -48,7 +49,7 @@ class PaymentGenerator {
   };
 
   static PageId get_row_page_id(ThreadIndex thread, uint64_t index) {
-    return {kMebibyte + (index / kExtentPageCount * kThreadCount + thread) * kExtentPageCount +
+    return {kFirstRowPageId.value + (index / kExtentPageCount * kThreadCount + thread) * kExtentPageCount +
             index % kExtentPageCount};
   }
 
@@ -125,14 +126,16 @@ int run_benchmark(uint64_t payment_count, size_t message_size, const std::vector
   TestCluster cluster;
   const auto runtime = IoRuntime::create_for_process(cluster.get_config(), {"a"}).value();
   EventLoop& redo_loop = runtime->create_loop("redo");
-  MemoryStorage storage(redo_loop, runtime->create_loop("pages"), kThreadCount);
+  EventLoop& page_loop = runtime->create_loop("pages");
+  MemoryStorage storage(redo_loop, page_loop, kThreadCount);
   storage.applier_token = {1};
-  storage.discards_page_writes = true;
+  storage.first_discarded_page_id = kFirstRowPageId;
   const Checkpoint initial_checkpoint = storage.checkpoint;
   const Scn last_scn = PaymentGenerator(storage, message_size).generate_payments(payment_count);
   runtime->start_threads();
   const bool has_passed = std::ranges::all_of(worker_counts, [&](uint32_t worker_count) {
     redo_loop.post_task([&] { storage.checkpoint = initial_checkpoint; });
+    page_loop.post_task([&] { storage.pages.clear(); });
     return measure_apply(cluster.get_config(), *BlockingClient::create_client(cluster.get_config()).value(),
                          worker_count, last_scn);
   });

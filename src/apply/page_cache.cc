@@ -7,6 +7,10 @@ namespace {
 
 constexpr size_t kMinCapacity = 16;
 
+bool is_evictable(const CachedPage& page) {
+  return !page.is_unwritten() && page.state != PageState::kLoading;
+}
+
 }  // namespace
 
 PageCache::PageCache(size_t size, VersionHistory& history)
@@ -25,18 +29,30 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   return slot;
 }
 
+void PageCache::mark_probationary(CachedPage& page) {
+  page.is_referenced = false;
+  if (!std::exchange(page.is_probationary, true)) probationary_slots_.push_back(&page);
+}
+
 CachedPage& PageCache::evict_page() {
+  CachedPage& slot = select_victim();
+  index_.erase(slot.page_id);
+  history_.store_chain(slot.page_id, slot.metadata.history);
+  return slot;
+}
+
+CachedPage& PageCache::select_victim() {
+  while (probationary_slots_.size() > slots_.size() / 16) {
+    CachedPage& slot = *probationary_slots_.front();
+    probationary_slots_.pop_front();
+    slot.is_probationary = false;
+    if (!slot.is_referenced && is_evictable(slot)) return slot;
+  }
   for (size_t visit_count = 0;; ++visit_count) {
     REDOGUARD_CHECK(visit_count < 2 * slots_.size(), "no evictable page: capacity={}", slots_.size());
     CachedPage& slot = slots_[clock_index_];
     if (++clock_index_ == slots_.size()) clock_index_ = 0;
-    if (std::exchange(slot.is_referenced, false) || slot.is_unwritten() ||
-        slot.state == PageState::kLoading) {
-      continue;
-    }
-    index_.erase(slot.page_id);
-    history_.store_chain(slot.page_id, slot.metadata.history);
-    return slot;
+    if (!std::exchange(slot.is_referenced, false) && is_evictable(slot)) return slot;
   }
 }
 

@@ -22,6 +22,7 @@ struct CachedPage {
   DirtyState dirty_state = DirtyState::kClean;
   bool is_being_written = false;
   bool is_referenced = false;
+  bool is_probationary = false;
   PageId page_id;
   VersionMetadata metadata;
   Scn first_dirty_scn;
@@ -44,15 +45,20 @@ class PageCache {
   // `page_id` must not be cached. The slot is kLoading, has arbitrary content, and continues the page's
   // history.
   CachedPage& insert_page(PageId page_id);
+  // Unless it is referenced again, `page` is evicted before others, so that a stream of appended pages does
+  // not displace the working set.
+  void mark_probationary(CachedPage& page);
   [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
 
  private:
   CachedPage& evict_page();
+  CachedPage& select_victim();
 
   VersionHistory& history_;
   MappedMemory memory_;
   std::vector<CachedPage> slots_;  // Never reallocated.
   size_t clock_index_ = 0;
+  std::deque<CachedPage*> probationary_slots_;  // Oldest first.
   absl::flat_hash_map<PageId, CachedPage*> index_;
 };
 

@@ -150,7 +150,9 @@ void PageWriter::finish_write(std::list<PendingWrite>::iterator write,
   if (response) {
     for (CachedPage* page : write->pages) {
       page->is_being_written = false;
-      if (!page->is_unwritten()) --unwritten_count_;
+      if (page->is_unwritten()) continue;
+      --unwritten_count_;
+      if (write->request.may_tear) cache_.mark_probationary(*page);
     }
     writes_.erase(write);
     on_pages_written_();

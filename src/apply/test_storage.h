@@ -45,7 +45,8 @@ class MemoryStorage {
   FencingToken applier_token;
   Checkpoint checkpoint;
   std::map<PageId, Page> pages;
-  bool discards_page_writes = false;  // Page requests then share no state with the others.
+  // If set, pages from this one on are not stored, and page requests share no state with the others.
+  std::optional<PageId> first_discarded_page_id;
   bool fails_requests = false;
   uint64_t frame_read_count = 0;
   uint64_t checkpoint_read_count = 0;
@@ -118,11 +119,13 @@ class MemoryStorage {
   Result<EmptyResponse> execute_request(const WritePages& request) {
     if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
     page_write_count += request.page_ids.size();
-    for (size_t index = 0; index < request.page_ids.size() && !discards_page_writes; ++index) {
+    for (size_t index = 0; index < request.page_ids.size(); ++index) {
       const PageId page_id = request.page_ids[index];
+      if (first_discarded_page_id && page_id >= *first_discarded_page_id) continue;
       const ByteSpan image = request.pages.get_span().substr(index * kPageSize, kPageSize);
-      REDOGUARD_CHECK(validate_page(image, kTestDatabaseId, page_id));
       pages[page_id] = load_unaligned<Page>(image.data());
+      if (first_discarded_page_id) continue;
+      REDOGUARD_CHECK(validate_page(image, kTestDatabaseId, page_id));
       REDOGUARD_CHECK(pages[page_id].header.scn <= checkpoint.page_scn_limit);
       ++write_counts[page_id];
       tearable_writes.erase(page_id);
