@@ -51,6 +51,7 @@ bool ApplyShard::apply_changes() {
     if (count == context_.settings.slice_change_count) return true;
     ApplyBatch& batch = *batches_.front();
     const std::vector<ChangeReference>& changes = batch.changes[worker_index_];
+    prefetch_memory(changes);
     if (!apply_change(changes[next_change_index_])) {
       prefetch_pages();
       return false;
@@ -105,6 +106,20 @@ bool ApplyShard::apply_change(const ChangeReference& reference) {
                       history};
   if (cached->dirty_state == DirtyState::kClean) writer_.add_dirty_page(*cached, reference.scn, is_format);
   return true;
+}
+
+// A change touches the redo, the index, a slot and a page, each of which is usually a processor cache miss.
+void ApplyShard::prefetch_memory(const std::vector<ChangeReference>& changes) const {
+  constexpr size_t kStageDistance = 4;
+  if (const size_t index = next_change_index_ + 2 * kStageDistance; index < changes.size()) {
+    cache_.prefetch_index_entry(changes[index].page_id);
+    __builtin_prefetch(changes[index].change);
+    __builtin_prefetch(changes[index].change + sizeof(PageChangeHeader));
+    __builtin_prefetch(changes[index].record + offsetof(RecordHeader, dependencies));
+  }
+  if (const size_t index = next_change_index_ + kStageDistance; index < changes.size()) {
+    cache_.prefetch_page_bytes(changes[index].page_id, changes[index].get_change().ranges);
+  }
 }
 
 // Runs only while apply waits, so a shard whose pages are all cached pays nothing for it.

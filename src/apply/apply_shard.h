@@ -23,6 +23,7 @@ class ApplyShard {
   bool apply_changes();
   // Returns false if the change has to wait for a page read or write, or apply has failed.
   bool apply_change(const ChangeReference& reference);
+  void prefetch_memory(const std::vector<ChangeReference>& changes) const;
   void prefetch_pages();
   void report_mismatch(CachedPage& cached, const ChangeReference& reference);
 

@@ -18,9 +18,19 @@ PageCache::PageCache(size_t size, VersionHistory& history)
   slots_.reserve(get_capacity());
 }
 
+void PageCache::prefetch_page_bytes(PageId page_id, ByteSpan ranges) const {
+  const CachedPage* slot = find_page(page_id);
+  if (slot == nullptr) return;
+  __builtin_prefetch(slot);
+  __builtin_prefetch(&slot->metadata.history);
+  const Page* page = get_slot_page(*slot);
+  __builtin_prefetch(page);
+  while (!ranges.empty()) __builtin_prefetch(page->body + take_byte_range(ranges).offset);
+}
+
 CachedPage& PageCache::insert_page(PageId page_id) {
   CachedPage& slot = slots_.size() < get_capacity() ? slots_.emplace_back() : evict_page();
-  slot.page = reinterpret_cast<Page*>(memory_.data()) + (&slot - slots_.data());
+  slot.page = get_slot_page(slot);
   slot.state = PageState::kLoading;
   slot.is_referenced = false;
   slot.page_id = page_id;

@@ -42,6 +42,9 @@ class PageCache {
     const auto entry = index_.find(page_id);
     return entry == index_.end() ? nullptr : entry->second;
   }
+  // Processor cache hints; call the second one a few changes after the first.
+  void prefetch_index_entry(PageId page_id) const { index_.prefetch(page_id); }
+  void prefetch_page_bytes(PageId page_id, ByteSpan ranges) const;
   // `page_id` must not be cached. The slot is kLoading, has arbitrary content, and continues the page's
   // history.
   CachedPage& insert_page(PageId page_id);
@@ -51,6 +54,9 @@ class PageCache {
   [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
 
  private:
+  [[nodiscard]] Page* get_slot_page(const CachedPage& slot) const {
+    return reinterpret_cast<Page*>(memory_.data()) + (&slot - slots_.data());
+  }
   CachedPage& evict_page();
   CachedPage& select_victim();
 

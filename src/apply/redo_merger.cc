@@ -3,6 +3,9 @@
 namespace redoguard {
 namespace {
 
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kPrefetchSize = 4 * kCacheLineSize;
+
 Scn get_first_scn(ByteSpan records) {
   return load_unaligned<Scn>(records.data() + offsetof(RecordHeader, scn));
 }
@@ -92,6 +95,9 @@ std::optional<MergedRecord> RedoMerger::take_next_record(Scn limit_scn) {
   if (next_queue == nullptr) return std::nullopt;
   const char* start = next_queue->records.data();
   const RecordHeader header = take_record(next_queue->records).header;
+  const ByteSpan next_bytes = next_queue->records.substr(0, kPrefetchSize);
+  for (size_t offset = 0; offset < next_bytes.size(); offset += kCacheLineSize)
+    __builtin_prefetch(&next_bytes[offset]);
   return MergedRecord{.bytes = {start, header.size},
                       .scn = header.scn,
                       .thread = next_queue->frame->thread,
