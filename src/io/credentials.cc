@@ -51,9 +51,8 @@ std::string format_alternative_names(const Config& config) {
   });
 }
 
-// A null `issuer` makes the certificate self-signed. The subject has no common name, because etcd logs a
-// warning for each gateway request whose certificate has one.
-Result<CertificatePointer> sign_certificate(const std::string& subject_name, EVP_PKEY* key, X509* issuer,
+// A null `issuer` makes the certificate self-signed.
+Result<CertificatePointer> sign_certificate(const std::string& common_name, EVP_PKEY* key, X509* issuer,
                                             EVP_PKEY* issuer_key, int validity_days,
                                             std::vector<std::pair<int, std::string>> extensions) {
   CertificatePointer certificate(X509_new());
@@ -66,8 +65,8 @@ Result<CertificatePointer> sign_certificate(const std::string& subject_name, EVP
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(subject), serial_number) &&
       X509_time_adj_ex(X509_getm_notBefore(subject), -1, 0, nullptr) &&
       X509_time_adj_ex(X509_getm_notAfter(subject), validity_days, 0, nullptr) &&
-      X509_NAME_add_entry_by_txt(X509_get_subject_name(subject), "OU", MBSTRING_ASC,
-                                 reinterpret_cast<const unsigned char*>(subject_name.c_str()), -1, -1, 0) &&
+      X509_NAME_add_entry_by_txt(X509_get_subject_name(subject), "CN", MBSTRING_ASC,
+                                 reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0) &&
       X509_set_issuer_name(subject, X509_get_subject_name(issuer)) && X509_set_pubkey(subject, key));
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, subject, nullptr, nullptr, 0);
@@ -80,7 +79,7 @@ Result<CertificatePointer> sign_certificate(const std::string& subject_name, EVP
     }
   }
   if (X509_sign(subject, issuer_key, EVP_sha256()) == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot sign the certificate \"{}\"", subject_name);
+    return make_error(ErrorCode::kInvalidArgument, "cannot sign the certificate \"{}\"", common_name);
   }
   return certificate;
 }

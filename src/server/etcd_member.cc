@@ -144,11 +144,12 @@ std::vector<std::string> make_arguments(const Config& config, const EtcdMemberCo
       "--initial-advertise-peer-urls=" + member.get_peer_url(), "--heartbeat-interval=50",
       "--election-timeout=500", "--pre-vote",
       "--strict-reconfig-check=false",  // It refuses a rejoin for 5 s after any member has connected.
-      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=10000",
+      "--auto-compaction-mode=revision", "--auto-compaction-retention=10000", "--snapshot-count=10000",
       // The authority signs only this cluster's certificate, and NAT may change a peer's source address.
       "--experimental-peer-skip-client-san-verification", "--logger=zap"};
+  // A trusted CA file makes etcd require client certificates. --client-cert-auth would only add a log line
+  // for each gateway request.
   for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix + "trusted-ca-file=" + config.credentials.authority_certificate.string());
     arguments.push_back(prefix + "cert-file=" + config.credentials.certificate.string());
     arguments.push_back(prefix + "key-file=" + config.credentials.key.string());
