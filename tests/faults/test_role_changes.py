@@ -31,7 +31,7 @@ def assert_foreign_site_is_refused(scenario, image):
             connection.execute("SELECT * FROM foreign_rows")
     assert scenario.run_command("switchover", "--to", "c", "--timeout", "5s", check=False)[0] == 1
     assert scenario.run_command("seed", "c", "--timeout", "5s", check=False)[0] == 1
-    scenario.run_command("seed", "c", "--accept-data-loss")
+    scenario.run_command("seed", "c", "--discard-data")
     scenario.check_promises("a", "bc")
 
 
@@ -137,7 +137,7 @@ def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
 
 
 def test_18_primary_refuses_seed_and_rejoin(scenario):
-    for arguments in (["seed", "a"], ["seed", "a", "--accept-data-loss"], ["rejoin", "a"]):
+    for arguments in (["seed", "a"], ["seed", "a", "--discard-data"], ["rejoin", "a"]):
         exit_status, output = scenario.run_command(*arguments, check=False)
         assert exit_status == 1
         assert "primary" in output
