@@ -146,7 +146,7 @@ void add_seed_command(CLI::App& app) {
                          client.seed_site(arguments->site, arguments->copy, callback);
                        });
   command.add_option("site", arguments->site, "The site to fill")->required();
-  command.add_flag("--discard-data", arguments->copy.discards_data,
+  command.add_flag("--discard-data,--accept-data-loss", arguments->copy.discards_data,
                    "Replace the site's database even if it holds transactions that the primary lacks");
 }
 

@@ -40,7 +40,7 @@ class Agent::Implementation {
  private:
   void handle_membership_change() {
     const SiteView& view = member_.get_last_view();
-    observer_.observe_own_site(view.record);
+    observer_.observe_own_site(view);
     const std::pair view_key(member_.get_incarnation(), view.sequence);
     if (std::exchange(view_key_, view_key) != view_key) coordinator_.schedule_step();
     lease_holder_.update_role();

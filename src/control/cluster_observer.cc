@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/role_rules.h"
+
 namespace redoguard {
 
 ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identity,
@@ -31,16 +33,27 @@ Task<> ClusterObserver::poll_peer(std::string site) {
     Peer& peer = peers_[site];
     peer.poll_start_time = start_time;
     peer.is_reachable = status.has_value();
-    if (status) {
-      peer.last_status = std::move(*status);
-      const std::optional<ClusterRecord>& record = peer.last_status->control.newest_record;
-      if (record) offer_record(*record);
-    }
+    if (status) peer.last_status = std::move(*status);
+    offer_peer_records();
     co_await alarm.wait_for(settings_.peer_poll_interval);
   }
 }
 
-void ClusterObserver::observe_own_site(const SiteRecord& site_record) {
+void ClusterObserver::offer_peer_records() {
+  for (const auto& [site, peer] : peers_) {
+    if (!peer.is_reachable || !peer.last_status->control.newest_record) continue;
+    const ClusterRecord& record = *peer.last_status->control.newest_record;
+    const bool is_displaced = is_dormant_detached_site(*peer.last_status) &&
+                              (!are_peers_current() || is_own_site_open_primary_ ||
+                               has_other_open_primary(record, get_reachable_peers()));
+    if (!is_displaced) offer_record(record);
+  }
+}
+
+void ClusterObserver::observe_own_site(const SiteView& view) {
+  const SiteRecord& site_record = view.record;
+  is_own_site_open_primary_ =
+      site_record.role == SiteRole::kPrimary && view.verification.protection_term != 0;
   if (site_record.control_state == own_control_state_) return;
   own_control_state_ = site_record.control_state;
   own_database_id_ = site_record.configuration.database_id;

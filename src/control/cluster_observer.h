@@ -35,7 +35,7 @@ class ClusterObserver {
                   std::function<void()> on_snapshot);
 
   // Takes the record of the own site, and ignores records of other databases from then on.
-  void observe_own_site(const SiteRecord& site_record);
+  void observe_own_site(const SiteView& view);
   void offer_record(const ClusterRecord& record);
   // Also refreshes the snapshot. Returns whether the conditions held.
   Task<Result<bool>> execute_transaction(StoreTransaction transaction);
@@ -57,6 +57,7 @@ class ClusterObserver {
 
  private:
   Task<> poll_peer(std::string site);
+  void offer_peer_records();
   void accept_snapshot(const std::vector<StoredValue>& values);
 
   EventLoop& loop_;
@@ -67,6 +68,7 @@ class ClusterObserver {
 
   DatabaseId own_database_id_;
   Bytes own_control_state_;
+  bool is_own_site_open_primary_ = false;
   std::optional<ClusterRecord> newest_record_;
   StoreSnapshot snapshot_;
   TimePoint last_answer_time_;

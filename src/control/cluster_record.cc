@@ -79,7 +79,7 @@ void advance_version(const ClusterRecord& previous, ClusterRecord& next) {
   ClusterConfiguration& after = next.configuration;
   after.version = next.is_detached && next.promotion
                       ? get_detached_version(before.version, next.promotion->id)
-                      : before.version + 1;
+                      : std::max(before.version, after.version) + 1;
   if (after.epoch != before.epoch || after.synchronous_site != before.synchronous_site ||
       after.requires_standby() != before.requires_standby()) {
     after.protection_term = after.version;

@@ -95,7 +95,7 @@ template <typename T>
 [[nodiscard]] bool is_record_valid(const ClusterRecord& record);
 [[nodiscard]] Result<ClusterRecord> decode_cluster_record(ByteSpan sealed);
 
-// Gives `next`, a changed copy of `previous`, its version and protection term.
+// Gives `next`, a changed copy of `previous`, a version above both of theirs, and its protection term.
 void advance_version(const ClusterRecord& previous, ClusterRecord& next);
 // Reduces `cut` to what `limit` also keeps.
 void clamp_cut(EpochCut& cut, const EpochCut& limit);

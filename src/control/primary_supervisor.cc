@@ -93,6 +93,18 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_record_maintenance(const Ro
     opened_time_ = now;
     has_recomputed_cut_ = !record.history.back().opened_time;
   }
+  for (const auto& [site, status] : inputs.statuses) {
+    if (!is_dormant_detached_site(status)) continue;
+    const ClusterConfiguration& other = status.control.newest_record->configuration;
+    if (other.database_id != record.configuration.database_id ||
+        other.version <= record.configuration.version) {
+      continue;
+    }
+    spdlog::warn("superseding the record of a separately promoted site: site={}", site);
+    next = record;
+    next->configuration.version = other.version;
+    return next;
+  }
   if (record.is_detached && context_.is_stored(record) && context_.lease_holder.holds_stored_lease()) {
     spdlog::info("etcd holds the configuration record again");
     next = record;

@@ -320,6 +320,21 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   return plan;
 }
 
+bool is_dormant_detached_site(const SiteStatus& status) {
+  const std::optional<ClusterRecord>& record = status.control.newest_record;
+  return record && record->is_detached && !status.is_verified() &&
+         record->promotion.value_or(record->history.back().promotion).storage_start_id !=
+             status.storage.view.storage_start_id;
+}
+
+bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses) {
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const SiteStatus& status = entry.second;
+    return status.get_role() == SiteRole::kPrimary && status.is_verified() && !is_foreign(record, status) &&
+           !status.is_in_epoch_of(record);
+  });
+}
+
 bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby) {
   const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
   for (ThreadIndex thread = 0; thread < thread_count; ++thread) {

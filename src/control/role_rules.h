@@ -50,6 +50,13 @@ struct FollowPlan {
 [[nodiscard]] Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
                                                 const SiteStatus& status);
 
+// Whether `status` is that of a site that was promoted without the configuration store, and whose storage has
+// restarted and not opened since. It may be a clone, so it does not displace an open primary of another
+// history.
+[[nodiscard]] bool is_dormant_detached_site(const SiteStatus& status);
+// Whether one of `statuses` is an open primary in an epoch other than that of `record`.
+[[nodiscard]] bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses);
+
 // Whether `primary` has recycled redo that `standby` has not received.
 [[nodiscard]] bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby);
 

@@ -207,6 +207,19 @@ TEST_F(RoleRulesTest, SeparatelyPromotedSiteFollowsFromTheLastCommonEpoch) {
   EXPECT_EQ(plan.limit.ends, (std::vector{make_position(8), make_position(10)}));
 }
 
+TEST_F(RoleRulesTest, DetachedPrimaryIsDormantOnlyAfterItsStorageRestarts) {
+  store_record(*plan_failover(record_, "c", {{"c", statuses_["c"]}}, {true, {"a", "b"}}, false));
+  store_record(begin_epoch(record_, sites_, statuses_["c"]));
+  adopt_record("c");
+  statuses_["c"].storage.view.verification = {};
+  EXPECT_FALSE(is_dormant_detached_site(statuses_["c"]));
+  ++statuses_["c"].storage.view.storage_start_id;
+  EXPECT_TRUE(is_dormant_detached_site(statuses_["c"]));
+  EXPECT_TRUE(has_other_open_primary(record_, statuses_));
+  restart_storage("a");
+  EXPECT_FALSE(has_other_open_primary(record_, statuses_));
+}
+
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
   statuses_["c"].storage.view.record.configuration.database_id = {8};
   statuses_["c"].control.epoch_ids = {55};

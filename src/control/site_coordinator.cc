@@ -89,7 +89,7 @@ Task<Result<RoleInputs>> SiteCoordinator::fetch_inputs() {
     co_return make_error(ErrorCode::kUnavailable, "instance {} does not coordinate site {}",
                          context_.identity.instance, site);
   }
-  context_.observer.observe_own_site(status->storage.view.record);
+  context_.observer.observe_own_site(status->storage.view);
   const std::optional<ClusterRecord>& record = context_.observer.get_newest_record();
   if (!record || status->is_empty()) {
     co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
@@ -117,6 +117,13 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
     co_return co_await task;
   }
 
+  if (record.is_detached && is_dormant_detached_site(status)) {
+    if (!context_.observer.are_peers_current()) co_return context_.settings.retry_interval;
+    if (has_other_open_primary(record, inputs.statuses)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "site {} was promoted without etcd, but another primary is open", inputs.site);
+    }
+  }
   if (is_store_behind(record)) co_return co_await restore_stored_record(inputs);
   if (role == SiteRole::kClosed) co_return co_await promotion_driver_.continue_promotion(inputs);
   if (role == SiteRole::kPrimary) co_return co_await primary_supervisor_.execute_step(inputs);
