@@ -20,7 +20,7 @@ class DirectDisk final : public Disk {
       : directory_(std::move(directory)), backend_(backend) {}
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
-    std::unique_ptr<DiskJob> job(new DiskJob{loop, std::move(request), std::move(callback)});
+    auto job = std::make_unique<DiskJob>(loop, std::move(request), std::move(callback));
     const DiskOperation operation = job->request.operation;
     if (operation == DiskOperation::kRead) job->read_buffer = allocate_buffer(job->request.size);
     Ring* ring = operation <= DiskOperation::kSync ? find_ring(loop) : nullptr;

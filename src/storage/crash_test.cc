@@ -10,7 +10,11 @@ constexpr size_t kPageCount = 12;
 // Each step returns false once the storage process has crashed.
 class CrashWorkload {
  public:
-  explicit CrashWorkload(uint64_t seed) : site_(seed) { site_.settings.eviction_timeout = 1h; }
+  explicit CrashWorkload(uint64_t seed) : site_(seed) {
+    site_.settings.eviction_timeout = 1h;
+    // With short intervals, tail records and recycling overlap the other operations.
+    site_.settings.maintenance_interval = site_.scheduler.draw_element({5ms, 50ms});
+  }
 
   // Returns false if the workload has fewer changes than `change_count`.
   bool run_until_crash(uint64_t change_count) {

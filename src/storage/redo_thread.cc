@@ -44,13 +44,6 @@ void RedoThread::set_extent(std::vector<ThreadPosition> boundaries, const Thread
   ++truncation_count_;
 }
 
-void RedoThread::truncate_extent(const ThreadPosition& end) {
-  std::vector<ThreadPosition> boundaries = boundaries_;
-  std::erase_if(boundaries, [&](const ThreadPosition& boundary) { return boundary.offset >= end.offset; });
-  if (boundaries.empty()) boundaries.push_back(end);
-  set_extent(std::move(boundaries), end);
-}
-
 void RedoThread::set_tail(const ThreadPosition& tail) {
   tail_ = tail;
   if (tail.offset.value >= context_.segments.get_segment_end(boundaries_.back().offset)) {

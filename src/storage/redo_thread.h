@@ -25,9 +25,9 @@ class RedoThread {
 
   // Finds the tail at or after `known_tail`, up to which the thread was durable, and erases what follows it.
   Task<> recover_tail(ThreadPosition known_tail);
-  // Each of these requires that no append is in progress. `boundaries` is ascending and begins at the start.
+  // Requires that no append is in progress. `boundaries` is ascending and begins at the start.
   void set_extent(std::vector<ThreadPosition> boundaries, const ThreadPosition& tail);
-  void truncate_extent(const ThreadPosition& end);
+
   // Moves the start to the second boundary.
   void advance_start() { boundaries_.erase(boundaries_.begin()); }
 

@@ -211,6 +211,21 @@ TEST_F(RedoTest, ResetDiscardsRedoAndPages) {
   EXPECT_EQ(read_page({4}), Bytes(kPageSize, '\0'));
 }
 
+TEST_F(RedoTest, InterruptedResetKeepsOldExtent) {
+  const ThreadPosition tail = append_frames(3);
+  const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
+  // The control write never lands, while tail records continue.
+  site.on_disk_request = [&](const DiskRequest& request) {
+    site.disk.set_extra_latency(request.file_name.starts_with("control-") ? Duration(100000h) : Duration());
+  };
+  site.start_request(ResetThreads{revision, {{9}, {{{kMebibyte}, {9}}, {}}}});
+  site.scheduler.run_for(300ms);
+  site.on_disk_request = nullptr;
+  site.disk.set_extra_latency({});
+  ASSERT_TRUE(site.restart_storage());
+  EXPECT_EQ(site.get_status().threads[0].tail, tail);
+}
+
 TEST_F(RedoTest, FullDiskRefusesAppendsAndResumes) {
   const ThreadPosition tail = append_frames(1);
   site.disk.set_capacity(site.disk.get_used_size());

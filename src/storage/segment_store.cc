@@ -91,8 +91,8 @@ void SegmentStore::release_segments(ThreadIndex thread, RedoOffset start) {
   }
 }
 
-Task<> SegmentStore::trim_spares(uint64_t max_spare_size) {
-  while (spares_.size() * segment_size_ > max_spare_size) {
+Task<> SegmentStore::remove_spare(uint64_t max_spare_size) {
+  if (spares_.size() * segment_size_ > max_spare_size) {
     const DiskFile spare = std::move(spares_.back());
     spares_.pop_back();
     co_await disk_.remove_file(spare.name);
@@ -119,7 +119,7 @@ Task<> SegmentStore::erase_from(ThreadIndex thread, RedoOffset end) {
 Task<> SegmentStore::erase_thread(ThreadIndex thread) {
   const RedoOffset thread_start;
   co_await erase_from(thread, thread_start);
-  co_await trim_spares(0);
+  while (!spares_.empty()) co_await remove_spare(0);
 }
 
 }  // namespace redoguard::storage

@@ -31,7 +31,8 @@ class SegmentStore {
 
   // Makes spares of the segments that end at or before `start`, which the control record must hold already.
   void release_segments(ThreadIndex thread, RedoOffset start);
-  Task<> trim_spares(uint64_t max_spare_size);
+  // Removes one spare if all of them together exceed `max_spare_size`.
+  Task<> remove_spare(uint64_t max_spare_size);
   // Destroys every byte of the thread from `end` on.
   Task<> erase_from(ThreadIndex thread, RedoOffset end);
   // Removes the spares too, because the thread may write their offsets again with another history.

@@ -65,10 +65,7 @@ Task<> SiteStore::recover_site() {
   const Checkpoint checkpoint = get_checkpoint();
   for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
     const std::vector<ThreadPosition>& boundaries = control_.boundaries[thread];
-    if (control_.erasure && thread < control_.erasure->ends.size() && control_.erasure->ends[thread]) {
-      threads_[thread].set_extent(boundaries, *control_.erasure->ends[thread]);
-      continue;
-    }
+    if (control_.find_erasure_end(thread)) continue;
     ThreadPosition known_tail =
         std::ranges::max(tails[thread], boundaries.back(), {}, &ThreadPosition::offset);
     if (thread < checkpoint.starts.size() && checkpoint.starts[thread].offset > known_tail.offset) {
@@ -86,7 +83,7 @@ Task<> SiteStore::recover_site() {
 
 Task<> SiteStore::store_control_record(ControlRecord record) {
   for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-    record.boundaries[thread] = threads_[thread].get_boundaries();
+    if (!record.find_erasure_end(thread)) record.boundaries[thread] = threads_[thread].get_boundaries();
   }
   Bytes body = encode_value(record);
   // Boundaries between a thread's first and last only refine recycling, so they are dropped to make room.
@@ -102,20 +99,24 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
 // Also repairs both copies of the tail record and the control record.
 Task<> SiteStore::finish_erasure() {
   ControlRecord record = control_;
-  const Erasure erasure = std::exchange(record.erasure, {}).value_or(Erasure{});
-  for (ThreadIndex thread = 0; thread < erasure.ends.size(); ++thread) {
-    if (!erasure.ends[thread]) continue;
-    const RedoOffset start = threads_[thread].get_start().offset;
-    const RedoOffset end = erasure.ends[thread]->offset;
+  record.erasure.reset();
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    const std::optional<ThreadPosition> end = control_.find_erasure_end(thread);
+    if (!end) continue;
+    threads_[thread].set_extent(control_.boundaries[thread], *end);
     released_offsets_[thread] = {};
-    if (end == start) {
+    redo_context_.damage.clear();
+  }
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    if (!control_.find_erasure_end(thread)) continue;
+    const RedoOffset end = threads_[thread].get_tail().offset;
+    if (end == threads_[thread].get_start().offset) {
       co_await segments_.erase_thread(thread);
     } else {
       co_await segments_.erase_from(thread, end);
     }
-    redo_context_.damage.clear();
   }
-  if (erasure.discards_pages) co_await pages_.discard_pages();
+  if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();
   co_await tail_recorder_.overwrite_tails();
   co_await store_control_record(record);
 }
@@ -279,10 +280,14 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateThreads request) 
     if (!validity) co_return tl::unexpected(validity.error());
     if (!record.erasure) record.erasure.emplace().ends.resize(request.ends.size());
     record.erasure->ends[thread] = end;
+    record.boundaries[thread] = threads_[thread].get_boundaries();
+    std::erase_if(record.boundaries[thread],
+                  [&](const auto& boundary) { return boundary.offset >= end.offset; });
+    if (record.boundaries[thread].empty()) record.boundaries[thread].push_back(end);
     if (record.checkpoint.starts[thread].offset > end.offset) record.checkpoint.starts[thread] = end;
   }
   if (!record.erasure) co_return EmptyResponse{};
-  co_await erase_redo(record);
+  co_await run_erasure(record);
   co_return EmptyResponse{};
 }
 
@@ -295,16 +300,14 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(ResetThreads request) {
   record.erasure.emplace().discards_pages = request.discards_pages;
   request.checkpoint.starts.resize(kMaxThreadCount);
   record.erasure->ends.assign(request.checkpoint.starts.begin(), request.checkpoint.starts.end());
-  co_await erase_redo(record, true);
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    record.boundaries[thread].assign(1, request.checkpoint.starts[thread]);
+  }
+  co_await run_erasure(record);
   co_return EmptyResponse{};
 }
 
-Task<> SiteStore::erase_redo(ControlRecord record, bool discards_all_redo) {
-  for (ThreadIndex thread = 0; thread < record.erasure->ends.size(); ++thread) {
-    const std::optional<ThreadPosition>& end = record.erasure->ends[thread];
-    if (end && discards_all_redo) threads_[thread].set_extent({*end}, *end);
-    if (end && !discards_all_redo) threads_[thread].truncate_extent(*end);
-  }
+Task<> SiteStore::run_erasure(ControlRecord record) {
   co_await store_control_record(record);
   update_page_writer();
   co_await finish_erasure();
@@ -391,8 +394,9 @@ Task<> SiteStore::reclaim_space() {
       segments_.release_segments(thread, control_.boundaries[thread].front().offset);
     }
   }
-  co_await segments_.trim_spares(is_disk_full ? get_thread_count() * control_.segment_size
-                                              : settings_.max_spare_redo_size);
+  // One segment per call, because a role change waits for this task.
+  co_await segments_.remove_spare(is_disk_full ? get_thread_count() * control_.segment_size
+                                               : settings_.max_spare_redo_size);
 }
 
 }  // namespace redoguard::storage

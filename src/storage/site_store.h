@@ -21,6 +21,10 @@ struct ControlRecord {
   Checkpoint checkpoint;
   std::vector<std::vector<ThreadPosition>> boundaries;  // RedoThread::get_boundaries of all 8 threads.
   std::optional<Erasure> erasure;
+
+  [[nodiscard]] std::optional<ThreadPosition> find_erasure_end(ThreadIndex thread) const {
+    return erasure && thread < erasure->ends.size() ? erasure->ends[thread] : std::nullopt;
+  }
 };
 
 // The durable state of a site, and the operations that change its control record.
@@ -58,7 +62,7 @@ class SiteStore {
   Task<> load_control_record();
   Task<> store_control_record(ControlRecord record);
   Task<> wait_for_appends();
-  Task<> erase_redo(ControlRecord record, bool discards_all_redo = false);
+  Task<> run_erasure(ControlRecord record);
   Task<> finish_erasure();
   // Returns whether the start of any thread moved.
   bool advance_starts();
