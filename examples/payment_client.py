@@ -1,0 +1,68 @@
+#!/usr/bin/python3
+"""Makes each payment exactly once, through conflicts, outages and failovers.
+
+Usage: payment_client.py postgresql://HOST:PORT,HOST:PORT/redoguard, with PGUSER and PGPASSWORD.
+Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". The tables are those of workloads/schema.sql.
+"""
+
+import sys
+import time
+from typing import Any
+
+import psycopg
+
+RETRY_TIMEOUT_SECONDS = 120
+RETRY_DELAY_SECONDS = 0.1
+SERIALIZATION_FAILURE = "40001"
+# Outcome unknown, no standby, session closed by a role change, not the primary, and a lost connection.
+RECONNECT_STATES = ("08007", "57P03", "57P01", "25006", None)
+
+
+class PaymentClient:
+    def __init__(self, address: str) -> None:
+        self.address = address
+        self.connection: psycopg.Connection[Any] | None = None
+
+    def make_payment(self, payment_id: int, debtor_id: int, creditor_id: int, amount: int) -> None:
+        """Returns once the payment is committed and protected, by this call or an earlier attempt."""
+        deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.run_transaction(payment_id, debtor_id, creditor_id, amount)
+            except psycopg.DatabaseError as error:
+                if time.monotonic() > deadline or error.sqlstate not in (SERIALIZATION_FAILURE, *RECONNECT_STATES):
+                    raise
+                print(f"retrying payment_id={payment_id} sqlstate={error.sqlstate}", file=sys.stderr)
+                if error.sqlstate != SERIALIZATION_FAILURE:
+                    if self.connection:
+                        self.connection.close()
+                    time.sleep(RETRY_DELAY_SECONDS)
+
+    def run_transaction(self, payment_id: int, debtor_id: int, creditor_id: int, amount: int) -> None:
+        if self.connection is None or self.connection.closed:
+            self.connection = psycopg.connect(
+                self.address, target_session_attrs="read-write", connect_timeout=2, autocommit=True
+            )
+        with self.connection.transaction():
+            # The primary key resolves an unknown outcome: no row is inserted if an earlier attempt committed.
+            inserted = self.connection.execute(
+                "INSERT INTO payments (payment_id, debtor_id, creditor_id, amount, message)"
+                " VALUES (%s, %s, %s, %s, '') ON CONFLICT DO NOTHING",
+                (payment_id, debtor_id, creditor_id, amount),
+            )
+            if inserted.rowcount == 1:
+                update = "UPDATE accounts SET balance = balance + %s WHERE account_id = %s"
+                self.connection.execute(update, (-amount, debtor_id))
+                self.connection.execute(update, (amount, creditor_id))
+
+
+def main() -> None:
+    client = PaymentClient(sys.argv[1])
+    for line in sys.stdin:
+        payment_id, debtor_id, creditor_id, amount = map(int, line.split())
+        client.make_payment(payment_id, debtor_id, creditor_id, amount)
+        print("paid", payment_id, flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,49 @@
+import contextlib
+import resource
+import socket
+import struct
+
+import psycopg
+import pytest
+
+from drivers.wire import WireClient, make_query
+from harness import Cluster
+
+
+def test_4000_connections_are_served(shared_cluster: Cluster) -> None:
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(shared_cluster.connect()) for _ in range(4000)]
+        assert all(
+            connection.execute("SELECT %s::int", [index]).fetchone() == (index,)
+            for index, connection in enumerate(connections)
+        )
+
+
+def test_clients_that_do_not_read_or_finish_block_nobody(shared_cluster: Cluster) -> None:
+    endpoint = shared_cluster.endpoints["a.1"]
+    with shared_cluster.connect() as connection, contextlib.ExitStack() as stack:
+        connection.execute("CREATE TABLE limits_rows (id int PRIMARY KEY)")
+        connection.execute("INSERT INTO limits_rows VALUES " + ", ".join(f"({index})" for index in range(2000)))
+        # More of each kind than the instance has session threads. Each result has 2 GB.
+        for _ in range(4):
+            stack.enter_context(socket.create_connection((endpoint.host, endpoint.port))).sendall(b"\0\0")
+            stack.enter_context(WireClient(shared_cluster.connect())).socket.sendall(b"Q" + struct.pack("!I", 10**8))
+            reader = stack.enter_context(WireClient(shared_cluster.connect()))
+            reader.socket.sendall(make_query(f"SELECT '{'x' * 10**6}' FROM limits_rows"))
+            assert reader.input.read(1) == b"T"
+        assert connection.execute("DELETE FROM limits_rows").rowcount == 2000
+
+
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT " + "(" * 100000 + "1" + ")" * 100000, "SELECT 1" + " + 1" * 200000, "SELECT '" + "x" * 70_000_000 + "'"],
+    ids=["nested", "chained", "oversized"],
+)
+def test_excessive_statement_is_an_error_and_keeps_the_session(shared_cluster: Cluster, query: str) -> None:
+    with shared_cluster.connect() as connection:
+        with pytest.raises(psycopg.Error) as raised:
+            connection.execute(query)
+        assert raised.value.sqlstate in ("42601", "54000", "54001")
+        assert connection.execute("SELECT 1").fetchone() == (1,)

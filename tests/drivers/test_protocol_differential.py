@@ -1,0 +1,106 @@
+"""Sends the same seeded random message sequences to RedoGuard and PostgreSQL, and compares every response."""
+
+import os
+import random
+from typing import Any
+
+import pytest
+
+from drivers.wire import WireClient, make_bind, make_describe, make_execute, make_message, make_parse, make_query
+from harness import Cluster, PostgresServer
+
+SEED_COUNT = int(os.environ.get("REDOGUARD_PROTOCOL_SEED_COUNT", "4"))
+ROUND_TRIP_COUNT = 400
+SETUP = "DROP TABLE IF EXISTS protocol_rows; CREATE TABLE protocol_rows (id int PRIMARY KEY, n int CHECK (n < 30))"
+DATA_STATEMENTS = [
+    "INSERT INTO protocol_rows VALUES ({}, {})",
+    "INSERT INTO protocol_rows VALUES ({}, 1) ON CONFLICT DO NOTHING RETURNING id",
+    "UPDATE protocol_rows SET n = n + {} WHERE id = {}",
+    "UPDATE protocol_rows SET n = 2 WHERE id >= {} RETURNING 1 AS one",
+    "DELETE FROM protocol_rows WHERE id = {}",
+    "SELECT id, n FROM protocol_rows WHERE id >= {} ORDER BY id",
+    "SELECT count(*), sum(n) FROM protocol_rows",
+    "SELECT 1 AS one",
+]
+SESSION_STATEMENTS = [
+    "BEGIN", "BEGIN", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK", "SET application_name = 'first'",
+    "SET application_name = 'second'", "SHOW application_name", "DEALLOCATE ALL", "DEALLOCATE s1",
+    "SELECT * FROM missing_table", "",
+]
+
+
+class RoundTripGenerator:
+    def __init__(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.portal_number = 0
+
+    def choose_template(self) -> str:
+        return self.random.choice(DATA_STATEMENTS if self.random.random() < 0.65 else SESSION_STATEMENTS)
+
+    def choose_values(self, count: int) -> list[str]:
+        return [str(self.random.randrange(12)) for _ in range(count)]
+
+    def make_simple_query(self) -> bytes:
+        templates = [self.choose_template() for _ in range(self.random.randint(1, 4))]
+        return make_query("; ".join(template.format(*self.choose_values(2)) for template in templates))
+
+    def make_execution(self, template: str) -> bytes:
+        """Runs `template` through the extended protocol. Only a data statement stays prepared under its name."""
+        is_data = template in DATA_STATEMENTS
+        name = f"s{DATA_STATEMENTS.index(template)}" if is_data and self.random.random() < 0.15 else ""
+        messages = make_parse(template.format("$1", "$2"), name) if not name or self.random.random() < 0.5 else b""
+        if self.random.random() < 0.2:
+            messages += make_describe(b"S", name)
+        portal = ""
+        if is_data and self.random.random() < 0.3:
+            self.portal_number += 1
+            portal = f"p{self.portal_number}"
+        parameters = self.choose_values(template.count("{}"))
+        if parameters and self.random.random() < 0.02:
+            parameters[0] = "not a number"
+        messages += make_bind(parameters, name, portal, self.random.randrange(2))
+        if self.random.random() < 0.5:
+            messages += make_describe(b"P", portal)
+        return messages + make_execute(portal, self.random.choice([0, 0, 1, 2]) if is_data else 0)
+
+    def make_pipeline(self) -> bytes:
+        steps = []
+        for _ in range(self.random.randint(1, 4)):
+            choice = self.random.random()
+            if choice < 0.08:
+                steps.append(make_execute(f"p{self.portal_number}", self.random.randrange(3)))
+            elif choice < 0.12:
+                steps.append(make_message(b"H"))
+            elif choice < 0.16:
+                steps.append(make_message(b"C", b"Ss%d\0" % self.random.randrange(len(DATA_STATEMENTS))))
+            else:
+                steps.append(self.make_execution(self.choose_template()))
+        if self.random.random() < 0.3:
+            steps = [self.make_execution("BEGIN"), *steps, self.make_execution("COMMIT")]
+        return b"".join(steps) + make_message(b"S")
+
+    def make_round_trip(self) -> bytes:
+        return self.make_simple_query() if self.random.random() < 0.35 else self.make_pipeline()
+
+
+def drop_description_before_error(responses: list[tuple[bytes, Any]]) -> list[tuple[bytes, Any]]:
+    """A failing statement of a Query message may or may not have sent its RowDescription; clients ignore it."""
+    return [
+        response for response, following in zip(responses, [*responses[1:], (b"", b"")])
+        if (response[0], following[0]) != (b"T", b"E")
+    ]
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_responses_equal_those_of_postgresql(shared_cluster: Cluster, postgres: PostgresServer, seed: int) -> None:
+    generator = RoundTripGenerator(seed)
+    with WireClient(postgres.connect()) as expected_server, WireClient(shared_cluster.connect()) as actual_server:
+        for server in (expected_server, actual_server):
+            assert server.exchange_messages(make_query(SETUP))[-2] == (b"C", b"CREATE TABLE\0")
+        is_failed = False
+        for index in range(ROUND_TRIP_COUNT):
+            messages = make_query("ROLLBACK") if is_failed and index % 2 == 0 else generator.make_round_trip()
+            expected = drop_description_before_error(expected_server.exchange_messages(messages))
+            actual = drop_description_before_error(actual_server.exchange_messages(messages))
+            assert actual == expected, f"round trip {index}: {messages!r}"
+            is_failed = expected[-1] == (b"Z", b"E")

@@ -1,0 +1,40 @@
+from pathlib import Path
+from typing import Callable
+
+import psycopg
+import pytest
+
+from harness import Cluster
+
+
+def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
+    password = "auditor password"
+    cluster.run_command("user", "add", "auditor", "--read-only", "--password-stdin", input_text=password + "\n")
+    cluster.connect().execute("CREATE TABLE notes (note text PRIMARY KEY)").connection.close()
+    cluster.run_dev("kill", "a")
+    cluster.run_command("failover", "--to", "b")
+    cluster.wait_for_primary("b")
+    with cluster.connect("b.2") as writer:
+        writer.execute("INSERT INTO notes VALUES ('confidential note')")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            writer.execute("INSERT INTO notes VALUES ('confidential note')")
+    with cluster.connect("b.1", user="auditor", password=password) as auditor:
+        assert auditor.execute("SELECT count(*) FROM notes").fetchone() == (1,)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            auditor.execute("DELETE FROM notes")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        cluster.connect("b.2", user="auditor", password="wrong password")
+    cluster.run_command("user", "remove", "auditor")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        cluster.connect("b.2", user="auditor", password=password)
+    for secret in (password, "wrong password", "confidential note", cluster.environment["PGPASSWORD"]):
+        assert secret not in cluster.read_log("b.2")
+
+
+def test_tls_with_verified_certificate(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(instance_count=1, settings={"client_tls": True})
+    authority_certificate = next(Path(cluster.directory).rglob("ca.crt"))
+    with cluster.connect(sslmode="verify-full", sslrootcert=str(authority_certificate)) as connection:
+        assert connection.pgconn.ssl_in_use
+        text = "清算" * 1000000
+        assert connection.execute("SELECT %s::text", [text]).fetchone() == (text,)
