@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
                                                 {&Self::crash_at_protocol_step, 3},
                                                 {&Self::pause_process, 3},
                                                 {&Self::pause_site, 1},
+                                                {&Self::drain_instance, 2},
                                                 {&Self::lose_power, 2},
                                                 {&Self::lose_power_everywhere, 1},
                                                 {&Self::cut_between_sites, 2},
@@ -47,7 +48,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
                                                 {&Self::request_failover, 2},
                                                 {&Self::request_synchronous_standby, 2}};
   if (allows_disk_loss_) {
-    weights.emplace_back(&Self::lose_disk, 5);
+    weights.insert(weights.end(), {{&Self::lose_disk, 5}, {&Self::damage_disk, 2}});
   } else {
     weights.insert(
         weights.end(),
@@ -80,6 +81,7 @@ void FaultInjector::run_faults(Duration duration) {
   }
   crash_triggers_.clear();
   scheduler_.run_for(10ms);
+  if (damaged_site_) replace_disk(*damaged_site_, false);
   end_all_faults();
 }
 
@@ -145,7 +147,7 @@ std::vector<Host> FaultInjector::list_hosts(const std::string& site) const {
 }
 
 bool FaultInjector::may_lose_disk() const {
-  return allows_disk_loss_ && operator_.is_complete_since(disk_return_time_);
+  return allows_disk_loss_ && !damaged_site_ && operator_.is_complete_since(disk_return_time_);
 }
 
 void FaultInjector::stop_hosts(const std::vector<Host>& hosts) {
@@ -195,9 +197,9 @@ void FaultInjector::cut_power(const std::string& site) {
   cluster_.get_disk(site).lose_unsynced_writes();
 }
 
-void FaultInjector::replace_disk(const std::string& site) {
+void FaultInjector::replace_disk(const std::string& site, bool may_be_old_copy) {
   const std::vector<SimulatedDisk::Image>& images = disk_images_[site];
-  const bool is_wiped = images.empty() || scheduler_.draw_percent(40);
+  const bool is_wiped = !may_be_old_copy || images.empty() || scheduler_.draw_percent(40);
   spdlog::info("fault {}: site={}", is_wiped ? "empty disk" : "old disk", site);
   stop_hosts(scheduler_.draw_percent(50) ? cluster_.list_processes(site) : std::vector{Host{site}});
   cluster_.get_disk(site).restore_image(is_wiped ? SimulatedDisk::Image{} : scheduler_.draw_element(images));
@@ -215,6 +217,12 @@ void FaultInjector::crash_at_protocol_step() {
                                WriteCheckpoint::kType, ReadCheckpoint::kType, ResetThreads::kType});
   crash_triggers_[type] = 1 + scheduler_.draw_below(3);
   if (scheduler_.draw_percent(60)) lose_primary();
+}
+
+void FaultInjector::drain_instance() {
+  const Host host = scheduler_.draw_element(cluster_.list_instances(draw_site()));
+  spdlog::info("fault drain: host={}", host.get_name());
+  cluster_.drain_host(host);
 }
 
 void FaultInjector::pause_process() { pause_hosts({draw_process(draw_site())}); }
@@ -323,6 +331,23 @@ void FaultInjector::lose_disk() {
   if (may_lose_disk()) replace_disk(draw_site());
 }
 
+void FaultInjector::damage_disk() {
+  if (!may_lose_disk()) return;
+  damaged_site_ = draw_site();
+  cluster_.allow_storage_termination(*damaged_site_);
+  const SimulatedDisk::Image image = cluster_.get_disk(*damaged_site_).copy_image();
+  for (uint64_t count = 1 + scheduler_.draw_below(8); count > 0; --count) {
+    const auto [file_name, file] = scheduler_.draw_element(image);
+    const std::vector<uint64_t> block_offsets = file.list_nonzero_blocks();
+    if (block_offsets.empty()) continue;
+    const uint64_t offset =
+        scheduler_.draw_element(block_offsets) + scheduler_.draw_below(scheduler_.draw_element({64, 4096}));
+    spdlog::info("fault flipped bit: site={} file={} offset={}", *damaged_site_, file_name, offset);
+    cluster_.get_disk(*damaged_site_).flip_bit(file_name, offset);
+  }
+  if (scheduler_.draw_percent(60)) stop_hosts({draw_process(*damaged_site_)});
+}
+
 void FaultInjector::disturb_store() {
   if (scheduler_.draw_percent(50)) {
     spdlog::info("fault store outage: duration_ms={}", fault_duration_ / 2ms);
@@ -374,7 +399,8 @@ void FaultInjector::lose_primary_with_unshipped_redo() {
   lose_primary();
 }
 
-// The operator's statement that two sites are off stays true until the promotion has finished.
+// The two sites return only while they can reach the survivor. Otherwise nothing could tell them of the
+// promotion.
 void FaultInjector::lose_city() {
   if (!recoveries_.empty() || !operator_.is_complete_since(scheduler_.get_time() - 500ms)) return;
   const ClusterConfiguration configuration = operator_.get_configuration();
@@ -394,6 +420,9 @@ void FaultInjector::lose_city() {
   }
   scheduler_.run_for(scheduler_.draw_duration(0ms, 1s));
   end_all_faults();
+  if (!scheduler_.run_until([&] { return !operator_.is_record_detached(); }, 30s)) {
+    throw Violation("no progress: restoring the configuration store: {}", operator_.describe_status());
+  }
 }
 
 void FaultInjector::request_switchover() {

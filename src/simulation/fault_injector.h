@@ -39,10 +39,11 @@ class FaultInjector {
   void cut_links(const std::vector<Host>& sources, const std::vector<Host>& destinations, bool is_one_way);
   void isolate_hosts(const std::vector<Host>& hosts);
   void cut_power(const std::string& site);
-  void replace_disk(const std::string& site);
+  void replace_disk(const std::string& site, bool may_be_old_copy = true);
 
   void crash_process();
   void crash_at_protocol_step();
+  void drain_instance();
   void pause_process();
   void pause_site();
   void lose_power();
@@ -58,6 +59,7 @@ class FaultInjector {
   void fail_disk();
   void fill_disk();
   void lose_disk();
+  void damage_disk();
   void disturb_store();
   void shift_wall_clock();
   void lose_primary();
@@ -82,7 +84,8 @@ class FaultInjector {
   Duration fault_duration_{};  // Of the fault that is being injected.
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
   bool has_lost_disk_ = false;
-  Duration disk_return_time_{};  // When the site that last lost its disk runs again.
+  std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.
+  Duration disk_return_time_{};              // When the site that last lost its disk runs again.
   // The message type and the number of its deliveries after which a process crashes.
   std::map<uint16_t, uint64_t> crash_triggers_;
 };

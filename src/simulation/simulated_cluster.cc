@@ -134,6 +134,16 @@ void SimulatedCluster::resume_host(const Host& host) {
   if (--node.pause_count == 0 && node.process != nullptr) node.process->resume_process();
 }
 
+void SimulatedCluster::drain_host(const Host& host) {
+  Node& node = get_node(host);
+  if (!node.instance) return;
+  node.instance->drain_instance([this, &node, process = node.process] {
+    environment_.get_scheduler().schedule_after(1ms, [this, &node, process] {
+      if (node.process == process) restart_host(node.host);
+    });
+  });
+}
+
 void SimulatedCluster::set_link_delays() {
   std::vector<Host> hosts;
   for (const std::string& site : list_sites()) {
@@ -172,6 +182,10 @@ void SimulatedCluster::restart_after_termination(const Host& host, const std::st
     throw Violation("unexpected termination: host={} reason={}", host.get_name(), reason);
   }
   spdlog::info("storage terminated: site={} reason={}", host.site, reason);
+  restart_host(host);
+}
+
+void SimulatedCluster::restart_host(const Host& host) {
   stop_host(host);
   environment_.get_scheduler().schedule_after(environment_.get_scheduler().draw_duration(10ms, 500ms),
                                               [this, host] { start_host(host); });

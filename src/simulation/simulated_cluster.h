@@ -51,12 +51,15 @@ class SimulatedCluster {
   void start_host(const Host& host);
   void pause_host(const Host& host);
   void resume_host(const Host& host);
+  // Like SIGTERM to an instance, followed by a restart.
+  void drain_host(const Host& host);
   // From now on the site's storage process may terminate itself. Any other termination is a Violation.
   void allow_storage_termination(const std::string& site) { sites_with_disk_errors_.insert(site); }
 
  private:
   void set_link_delays();
   void create_process(Node& node);
+  void restart_host(const Host& host);
   void restart_after_termination(const Host& host, const std::string& reason);
 
   Environment& environment_;

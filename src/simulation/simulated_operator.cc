@@ -45,6 +45,7 @@ void SimulatedOperator::start_switchover(const std::string& site) {
 void SimulatedOperator::start_protection_change(ProtectionMode mode, const std::string& synchronous_site) {
   start_command(fmt::format("set-protection {}", get_protection_mode_name(mode)), synchronous_site,
                 [&](OperatorClient& client, OperatorClient::Callback callback) {
+                  has_lowered_protection_ |= mode != ProtectionMode::kMaximumProtection;
                   client.set_protection(mode, synchronous_site, std::move(callback));
                 });
 }
@@ -113,6 +114,9 @@ std::vector<ReportedLoss> SimulatedOperator::list_reported_losses() const {
     }
     losses.push_back({{index}, epoch.complete_scn, !epoch.promotion.keeps_durable_vector});
   }
+  if (has_rewound_site_ && losses.empty() && !has_lowered_protection_) {
+    throw Violation("unprotected page in a data file: a rejoin copied pages after a lossless failover");
+  }
   return losses;
 }
 
@@ -164,7 +168,9 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
   if (!discards_data && is_advised("`redoguard rejoin")) {
     start_command("rejoin", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
-      client.rejoin_site(report.name, {}, std::move(callback));
+      client.rejoin_site(report.name,
+                         {.on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
+                         std::move(callback));
     });
   } else if (discards_data || is_advised("`redoguard seed")) {
     start_command("seed", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {

@@ -29,12 +29,14 @@ class SimulatedOperator {
   [[nodiscard]] const ClusterStatus& get_status() const { return status_; }
   // The newest that was seen. Requires a status with a record.
   [[nodiscard]] const ClusterConfiguration& get_configuration() const { return record_.configuration; }
+  [[nodiscard]] bool is_record_detached() const { return record_.is_detached; }
   [[nodiscard]] bool is_primary_open() const;
   [[nodiscard]] bool is_synchronous_standby_empty() const;
   // A status from after `time` and the last command shows all sites following one primary with all instances.
   [[nodiscard]] bool is_complete_since(Duration time) const;
   [[nodiscard]] std::string describe_status() const;
-  // Throws Violation for a promotion that may have lost data without the operator's consent.
+  // Throws Violation if data may have been lost without the operator's consent, or if a site had to copy
+  // pages although every commit was protected.
   [[nodiscard]] std::vector<ReportedLoss> list_reported_losses() const;
 
  private:
@@ -58,6 +60,8 @@ class SimulatedOperator {
   uint64_t command_id_ = 0;
   Duration command_end_time_{};
   uint64_t repair_percent_ = 100;  // The chance per status that a due repair starts.
+  bool has_lowered_protection_ = false;
+  bool has_rewound_site_ = false;
   std::set<std::string> sites_accepting_loss_;
   std::set<std::string> sites_to_discard_;  // A refusal has advised `seed --discard-data`.
 };

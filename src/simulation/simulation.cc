@@ -100,6 +100,7 @@ class Simulation {
 
   // Returns the SCN, or nothing unless the program committed.
   std::optional<Scn> try_program(const Host& host, const Program& program) {
+    if (!cluster_.get_node(host).instance) return std::nullopt;
     const auto attempt = await_result<CommitAttempt>(
         [&](auto callback) { workload_.submit_program(host, program, callback); });
     return attempt && attempt->outcome == CommitOutcome::kCommitted ? std::optional(attempt->scn)
@@ -119,7 +120,8 @@ class Simulation {
   }
 
   bool has_published(const Host& host, Scn scn) {
-    const auto point = cluster_.get_node(host).instance->get_snapshot_source().get_commit_point();
+    Instance* instance = cluster_.get_node(host).instance.get();
+    const auto point = instance ? instance->get_snapshot_source().get_commit_point() : std::nullopt;
     return point && point->scn >= scn;
   }
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr uint32_t kAccountsPerClient = 14;
 constexpr uint32_t kHotAccountCount = 3;
-constexpr Duration kMaxIdleTime = 300ms;
 
 }  // namespace
 
@@ -23,7 +22,8 @@ Workload::Workload(Scheduler& scheduler, SimulatedCluster& cluster, History& his
       account_count_(clients_.size() * kAccountsPerClient),
       hot_account_percent_(scheduler.draw_element({0, 5, 20, 60})),
       large_message_percent_(scheduler.draw_element({0, 0, 10, 80})),
-      scratch_percent_(scheduler.draw_element({0, 3, 20})) {
+      scratch_percent_(scheduler.draw_element({0, 3, 20})),
+      max_idle_time_(scheduler.draw_element({20ms, 100ms, 300ms, 300ms, 3000ms})) {
   for (size_t index = 0; index < clients_.size(); ++index) clients_[index].index = index;
 }
 
@@ -116,8 +116,8 @@ void Workload::schedule_step(Client& client, Duration delay) {
 void Workload::finish_step(Client& client, uint64_t step) {
   if (step != client.step) return;
   client.is_idle = true;
-  schedule_step(client,
-                scheduler_.draw_duration(50us, scheduler_.get_time() < burst_end_time_ ? 3ms : kMaxIdleTime));
+  schedule_step(
+      client, scheduler_.draw_duration(50us, scheduler_.get_time() < burst_end_time_ ? 3ms : max_idle_time_));
 }
 
 void Workload::run_step(Client& client) {

@@ -50,6 +50,7 @@ class Workload {
   uint64_t hot_account_percent_;
   uint64_t large_message_percent_;
   uint64_t scratch_percent_;
+  Duration max_idle_time_;  // Between two operations of a client, outside bursts.
   bool is_running_ = false;
   Duration burst_end_time_{};
   std::vector<Payment> payments_;

@@ -22,6 +22,14 @@ uint64_t SimulatedFile::get_unreserved_size(uint64_t offset, uint64_t size) cons
   return unreserved_size;
 }
 
+std::vector<uint64_t> SimulatedFile::list_nonzero_blocks() const {
+  std::vector<uint64_t> offsets;
+  for (const auto& [index, block] : blocks_) {
+    if (block) offsets.push_back(index * kDiskBlockSize);
+  }
+  return offsets;
+}
+
 void SimulatedFile::resize_file(uint64_t size) {
   size_ = size;
   reserved_size_ = std::min(reserved_size_, size);

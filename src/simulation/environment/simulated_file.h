@@ -14,6 +14,8 @@ class SimulatedFile {
   [[nodiscard]] uint64_t get_used_size() const;
   // The disk space that a write of this range would take in addition.
   [[nodiscard]] uint64_t get_unreserved_size(uint64_t offset, uint64_t size) const;
+  // Returns their offsets.
+  [[nodiscard]] std::vector<uint64_t> list_nonzero_blocks() const;
   void resize_file(uint64_t size);
   void reserve_space(uint64_t size);
 
