@@ -1,5 +1,6 @@
 # Defines the library redoguard_NAME from the *.cc files of the calling directory, and the test program
-# NAME_test from its *_test.cc files. Files named main.cc, *_main.cc or *_fuzzer.cc belong to neither.
+# NAME_test from its *_test.cc files. Files named main.cc, *_main.cc or *_fuzzer.cc belong to neither. With
+# REDOGUARD_FUZZERS, each *_fuzzer.cc becomes a libFuzzer program of the target `fuzzers`.
 function(redoguard_add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -20,5 +21,16 @@ function(redoguard_add_component name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE redoguard_${name} ${component_TEST_DEPENDS} GTest::gmock_main)
     add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+
+  if(REDOGUARD_FUZZERS)
+    file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+    foreach(source IN LISTS fuzzer_sources)
+      cmake_path(GET source STEM fuzzer)
+      add_executable(${fuzzer} ${source})
+      target_link_libraries(${fuzzer} PRIVATE redoguard_${name} ${component_TEST_DEPENDS})
+      target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+      add_dependencies(fuzzers ${fuzzer})
+    endforeach()
   endif()
 endfunction()

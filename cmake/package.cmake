@@ -1,0 +1,23 @@
+include(GNUInstallDirs)
+install(TARGETS redoguard)
+install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+install(FILES packaging/redoguard.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/redoguard)
+install(DIRECTORY docs/ TYPE DOC)
+install(FILES LICENSE TYPE DOC RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The RedoGuard developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Multi-writer database with synchronous and asynchronous standby sites")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+  "Ships and merges the redo of several writers, and fails over without losing an acknowledged commit.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4), tzdata")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS postgresql-client)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_STRIP_FILES ON)
+# Packaging must not build the tests first.
+set(CMAKE_SKIP_INSTALL_ALL_DEPENDENCY ON)
+include(CPack)

@@ -1,0 +1,67 @@
+# Prometheus alert rules. Scrape /metrics of every instance as job "redoguard". Every instance reports the whole
+# cluster as it sees it, so the rules combine their views.
+groups:
+  - name: redoguard
+    rules:
+      - alert: RedoGuardRefusesCommits
+        expr: max by (job) (redoguard_cluster_accepts_commits) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "No site accepts commits; `redoguard status` gives the reason."}
+      - alert: RedoGuardUnprotected
+        expr: max by (job) (redoguard_cluster_protection{actual="degraded"}) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "Commits are acknowledged without the synchronous standby."}
+      - alert: RedoGuardCannotFailOver
+        expr: max by (job) (redoguard_site_failover_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No standby can be promoted without data loss."}
+      - alert: RedoGuardNoEtcdMajority
+        expr: max by (job) (redoguard_cluster_etcd_majority) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "No instance reaches a majority of etcd."}
+      - alert: RedoGuardDamage
+        expr: max by (job, site) (redoguard_storage_damaged) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Site {{ $labels.site }} has a damaged frame or page."}
+      - alert: RedoGuardApplyStopped
+        expr: redoguard_applier_failed == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "Apply has stopped on {{ $labels.instance }}."}
+      - alert: RedoGuardDiskFillsUp
+        expr: >
+          max by (job, site) (redoguard_storage_full) == 1
+          or min by (job, site) (predict_linear(redoguard_storage_free_bytes[1h], 4 * 3600)) < 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The storage of site {{ $labels.site }} is full, or will be within 4 hours."}
+      - alert: RedoGuardSiteNeedsRepair
+        expr: >
+          max by (job, site) (redoguard_site_role{role=~"unreachable|deposed|empty"}) == 1
+          or max by (job, site) (redoguard_site_needs_seed) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} is unreachable, or needs `rejoin` or `seed`."}
+      - alert: RedoGuardStandbyLags
+        expr: min by (job, site) (redoguard_site_apply_lag_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} is {{ $value | humanizeDuration }} behind."}
+      - alert: RedoGuardLinkIsLate
+        expr: redoguard_link_assisted == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A peer ships the redo of {{ $labels.instance }} to site {{ $labels.standby }}."}
+      - alert: RedoGuardUnknownCommitOutcomes
+        expr: sum by (job) (increase(redoguard_transactions_total{outcome="unknown"}[5m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Clients got SQLSTATE 08007 and must resolve those commits."}
+      - alert: RedoGuardInstanceDown
+        expr: up{job="redoguard"} == 0 or redoguard_instance_primary + redoguard_instance_standby == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} serves no clients."}
