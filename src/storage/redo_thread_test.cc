@@ -215,13 +215,10 @@ TEST_F(RedoTest, InterruptedResetKeepsOldExtent) {
   const ThreadPosition tail = append_frames(3);
   const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
   // The control write never lands, while tail records continue.
-  site.on_disk_request = [&](const DiskRequest& request) {
-    site.disk.set_extra_latency(request.file_name.starts_with("control-") ? Duration(100000h) : Duration());
-  };
+  site.stalled_files = {"control-0", "control-1"};
   site.start_request(ResetThreads{revision, {{9}, {{{kMebibyte}, {9}}, {}}}});
   site.scheduler.run_for(300ms);
-  site.on_disk_request = nullptr;
-  site.disk.set_extra_latency({});
+  site.stalled_files.clear();
   ASSERT_TRUE(site.restart_storage());
   EXPECT_EQ(site.get_status().threads[0].tail, tail);
 }

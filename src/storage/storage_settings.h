@@ -36,10 +36,10 @@ struct StorageSettings {
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
   // Adjacent pages are written together up to this size.
-  uint64_t page_write_quantum_size = 256 * kKibibyte;
+  uint64_t page_write_quantum_size = 512 * kKibibyte;
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
   uint64_t max_page_write_size = 512 * kKibibyte;
-  uint32_t max_page_write_count = 8;
+  uint32_t max_page_write_count = 16;
   // Per thread and for pages: requests that arrive while this much is queued fail with kUnavailable.
   uint64_t max_queued_write_size = 512 * kMebibyte;
 

@@ -126,10 +126,12 @@ class TestSite : private Disk {
   ThreadIndex thread_count = 2;
   SimulatedProcess* process = nullptr;
   std::function<void(const DiskRequest&)> on_disk_request;
+  std::set<std::string> stalled_files;  // Requests for these never run.
 
  private:
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
     if (on_disk_request) on_disk_request(request);
+    if (stalled_files.contains(request.file_name)) return;
     disk.submit_request(loop, std::move(request), std::move(callback));
   }
 
