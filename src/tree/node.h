@@ -22,6 +22,9 @@ struct NodeHeader {
   uint16_t heap_size;
   uint8_t prefix_size;  // All keys start with this many bytes of `prefix`.
   char prefix[27];
+  // Advisory bytes of the transaction layer. The tree never reads them, and zeroes them when it rewrites a
+  // node.
+  char reservation[16];
 };
 
 struct EntryHeader {
@@ -31,7 +34,7 @@ struct EntryHeader {
 
 // The 6 key bytes after the prefix, big-endian and zero-padded, above the 16-bit offset of the entry.
 using Slot = uint64_t;
-static_assert(sizeof(NodeHeader) == 48 && offsetof(NodeHeader, tree_stamp) == kTreeStampOffset);
+static_assert(sizeof(NodeHeader) == 64 && offsetof(NodeHeader, tree_stamp) == kTreeStampOffset);
 
 struct Entry {
   ByteSpan key;
