@@ -33,7 +33,10 @@ Task<> ClusterObserver::poll_peer(std::string site) {
     Peer& peer = peers_[site];
     peer.poll_start_time = start_time;
     peer.is_reachable = status.has_value();
-    if (status) peer.last_status = std::move(*status);
+    if (status) {
+      peer.last_status = std::move(*status);
+      peer.round_trip = std::min(loop_.get_time() - start_time, peer.round_trip + peer.round_trip / 50);
+    }
     offer_peer_records();
     co_await alarm.wait_for(settings_.peer_poll_interval);
   }

@@ -15,6 +15,18 @@ SiteRole get_expected_role(const ClusterRecord& record, const std::string& site)
   return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
 }
 
+// The store's leader should survive the primary and be near it. The synchronous standby is preferred unless
+// another site is clearly nearer. Returns an empty name if no site is reachable.
+std::string select_leader_site(const ClusterObserver& observer, const ClusterConfiguration& configuration) {
+  std::pair<Duration, std::string> best{Duration::max(), {}};
+  for (const auto& [site, peer] : observer.get_peers()) {
+    const Duration cost =
+        site == configuration.synchronous_site ? peer.round_trip : 2 * peer.round_trip + 5ms;
+    if (peer.is_reachable) best = std::min(best, {cost, site});
+  }
+  return best.second;
+}
+
 }  // namespace
 
 SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server)
@@ -74,7 +86,9 @@ Task<> SiteCoordinator::run_coordinator_loop() {
       continue;
     }
     if (inputs) result = co_await execute_step(*inputs);
-    if (!result && result.error().message != failure_) spdlog::warn("{}", result.error().message);
+    if (!result && result.error().message != failure_ && is_coordinator()) {
+      spdlog::warn("{}", result.error().message);
+    }
     failure_ = result ? "" : result.error().message;
     delay = result.value_or(context_.get_idle_delay());
   }
@@ -219,9 +233,9 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
 
   // A leader transfer delays writes to the store, so it waits until a role change has settled.
-  if (record.configuration.synchronous_site == inputs.site && !record.promotion &&
+  if (inputs.get_own_status().is_open_primary_of(record) && !record.promotion &&
       record.configuration.switchover_target.empty() && record.history.back().opened_time) {
-    store_.prefer_leader_site(inputs.site);
+    store_.prefer_leader_site(select_leader_site(context_.observer, record.configuration));
   }
 }
 
