@@ -123,8 +123,10 @@ class Applier::Implementation {
     checkpoint.starts.resize(view_->record.configuration.thread_count);
     session_ = std::make_unique<ApplySession>(
         loop_, workers_, settings_, identity_.site, *view_, checkpoint,
-        ApplySession::Callbacks{std::bind_front(&Implementation::publish_commit_point, this),
-                                [this](const std::string& failure) { fail_waiting_queries(failure); }});
+        ApplySession::Callbacks{
+            std::bind_front(&Implementation::publish_commit_point, this),
+            [this](const std::string& failure) { fail_waiting_queries(failure); },
+            [this] { return !waiting_queries_.empty() || publisher_.is_listing_pages(); }});
     is_serving_ = true;
     session_->offer_frames({.protected_scn = early_protected_scn_});
   }
@@ -201,6 +203,7 @@ class Applier::Implementation {
     if (!is_addressee(request)) return server_.send_response(responder, tl::unexpected(make_role_error()));
     server_.send_response(responder, EmptyResponse{});
     publisher_.add_subscriber(responder.peer, request.lists_pages);
+    if (is_serving_) session_->schedule_merge();
   }
 
   void handle_request(GetApplierStatus /*request*/, Responder<GetApplierStatus> responder) {
@@ -283,8 +286,9 @@ class Applier::Implementation {
       return session_->submit_query(query);
     }
     waiting_queries_.emplace(minimum_scn, query_id);
-    if (is_serving_ && !session_->get_permanent_failure().empty())
-      fail_waiting_queries(session_->get_permanent_failure());
+    if (!is_serving_) return;
+    session_->schedule_merge();
+    if (!session_->get_permanent_failure().empty()) fail_waiting_queries(session_->get_permanent_failure());
   }
 
   std::optional<PendingQuery> remove_query(uint64_t query_id) {

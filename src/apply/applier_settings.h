@@ -17,6 +17,8 @@ struct ApplierSettings {
   // The merge hands the workers at most `max_batch_count` batches of about `batch_size` redo bytes.
   uint64_t batch_size = 2 * kMebibyte;
   uint32_t max_batch_count = 8;
+  // While no reader or page request waits for commit points, records gather for this long before a batch.
+  Duration merge_interval = 2ms;
   // A worker serves page requests after at most this many page changes.
   uint32_t slice_change_count = 256;
   // The most pages in one storage request.

@@ -34,7 +34,8 @@ ApplySession::ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSe
       checkpointer_(loop, settings, site_, token_, checkpoint, [this] { handle_checkpoint_write(); }),
       announced_page_scn_limit_(checkpoint.page_scn_limit),
       merged_{checkpoint.scn, checkpoint.starts},
-      applied_(merged_) {
+      applied_(merged_),
+      merge_timer_(loop.create_timer([this] { merge_records(); })) {
   workers_.create_shards(make_shard_context());
   open_feed();
 }
@@ -134,15 +135,24 @@ void ApplySession::schedule_merge() {
   })();
 }
 
+// A full batch indicates a backlog, so the next follows at once. Otherwise records gather, at least while the
+// workers are busy, because each batch costs a wake-up of every worker.
+bool ApplySession::is_batch_due() {
+  if (was_last_batch_full_) {
+    return batches_.size() < settings_.max_batch_count &&
+           merged_size_ - applied_size_ < settings_.batch_size * settings_.max_batch_count;
+  }
+  if (!batches_.empty()) return false;
+  const Duration delay = last_batch_time_ + settings_.merge_interval - loop_.get_time();
+  if (delay <= 0s || callbacks_.is_commit_point_awaited()) return true;
+  if (!merge_timer_->is_scheduled()) merge_timer_->start_after(delay);
+  return false;
+}
+
 void ApplySession::merge_records() {
   if (!is_open() || !failure_.empty()) return;
   feed_->fill_queues();
-  // Only a full batch is followed at once by another; otherwise records gather while the workers are busy.
-  if (!batches_.empty() &&
-      (batches_.back().size < settings_.batch_size || batches_.size() >= settings_.max_batch_count ||
-       merged_size_ - applied_size_ >= settings_.batch_size * settings_.max_batch_count)) {
-    return;
-  }
+  if (!is_batch_due()) return;
   PendingBatch pending = build_batch();
   const bool is_first_commit_point =
       !has_commit_point_ && batches_.empty() && merged_.scn >= recovery_end_scn_;
@@ -150,7 +160,9 @@ void ApplySession::merge_records() {
     return;
   merged_ = pending.end;
   workers_.submit_batch(pending.batch);
-  if (pending.size >= settings_.batch_size) schedule_merge();
+  last_batch_time_ = loop_.get_time();
+  was_last_batch_full_ = pending.size >= settings_.batch_size;
+  if (was_last_batch_full_) schedule_merge();
   batches_.push_back(std::move(pending));
   finish_batches();
   if (feed_->fill_queues()) schedule_merge();
@@ -263,14 +275,14 @@ ApplierStatus ApplySession::get_status() const {
   for (ThreadIndex thread = 0; is_open() && thread < tails.size(); ++thread)
     tails[thread] = feed_->get_tail(thread);
   const Checkpoint& checkpoint = checkpointer_.get_durable_checkpoint();
-  return {
-      .progress = {token_, get_published_scn(), get_published_time(),
-                   get_redo_distance(applied_.starts, tails), get_redo_distance(checkpoint.starts, tails)},
-      .watermark_scn = std::ranges::min(tails, {}, &ThreadPosition::scn).scn,
-      .checkpoint_scn = checkpoint.scn,
-      .applied_size = applied_size_,
-      .applied_record_count = applied_record_count_,
-      .failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_};
+  return {.progress = {token_, get_published_scn(), get_published_time(),
+                       has_commit_point_ ? get_redo_distance(applied_.starts, tails) : 0,
+                       get_redo_distance(checkpoint.starts, tails)},
+          .watermark_scn = std::ranges::min(tails, {}, &ThreadPosition::scn).scn,
+          .checkpoint_scn = checkpoint.scn,
+          .applied_size = applied_size_,
+          .applied_record_count = applied_record_count_,
+          .failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_};
 }
 
 }  // namespace redoguard

@@ -14,6 +14,8 @@ class ApplySession {
     // The commit point has advanced. `batches` hold all changes since the previous call.
     std::function<void(const std::vector<std::shared_ptr<ApplyBatch>>& batches)> on_published;
     std::function<void(const std::string& failure)> on_failure;
+    // Whether a reader or a page request waits for the next commit point.
+    std::function<bool()> is_commit_point_awaited;
   };
 
   // `checkpoint` has a start for each thread.
@@ -27,6 +29,8 @@ class ApplySession {
   // flight.
   void drain_writes(std::function<void()> on_drained);
   void offer_frames(const OfferFrames& offer);
+  // Call when a commit point becomes awaited.
+  void schedule_merge();
   // Call every `tick_interval`.
   void handle_tick();
   // The SCNs of `query` must be published.
@@ -59,8 +63,8 @@ class ApplySession {
   void close_feed();
   [[nodiscard]] Scn get_merge_limit() const;
   void update_write_limit();
-  void schedule_merge();
   void merge_records();
+  [[nodiscard]] bool is_batch_due();
   [[nodiscard]] PendingBatch build_batch();
   void finish_batches();
   void collect_written_scn();
@@ -91,6 +95,9 @@ class ApplySession {
   PageId page_limit_;
   bool has_commit_point_ = false;
   bool is_merge_scheduled_ = false;
+  bool was_last_batch_full_ = false;
+  TimePoint last_batch_time_;
+  std::unique_ptr<Timer> merge_timer_;
   std::string failure_;
 
   uint64_t tick_count_ = 0;

@@ -35,8 +35,7 @@ void CommitPointPublisher::publish_commit_point(CommitPointPublished point,
                                                 const std::vector<std::shared_ptr<ApplyBatch>>& batches) {
   point.listed_after_scn = point.scn;
   const std::optional<CommitPointPublished> previous = std::exchange(point_, point);
-  if (previous &&
-      std::ranges::any_of(subscribers_, [](const auto& entry) { return entry.second.lists_pages; })) {
+  if (previous && is_listing_pages()) {
     point.listed_after_scn = previous->scn;
     point.changes = list_changed_pages(batches);
   }
@@ -44,6 +43,10 @@ void CommitPointPublisher::publish_commit_point(CommitPointPublished point,
     subscriber.is_outdated = true;
     if (subscriber.lists_pages || !previous) send_commit_point(peer, subscriber, point);
   }
+}
+
+bool CommitPointPublisher::is_listing_pages() const {
+  return std::ranges::any_of(subscribers_, [](const auto& entry) { return entry.second.lists_pages; });
 }
 
 void CommitPointPublisher::update_subscribers() {

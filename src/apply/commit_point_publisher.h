@@ -18,6 +18,8 @@ class CommitPointPublisher {
                             const std::vector<std::shared_ptr<ApplyBatch>>& batches);
   // Sends the newest commit point to the subscribers that lack it.
   void update_subscribers();
+  // Whether any subscriber has active readers.
+  [[nodiscard]] bool is_listing_pages() const;
 
  private:
   struct Subscriber {

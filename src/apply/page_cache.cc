@@ -29,7 +29,12 @@ void PageCache::prefetch_page_bytes(PageId page_id, ByteSpan ranges) const {
 }
 
 CachedPage& PageCache::insert_page(PageId page_id) {
-  CachedPage& slot = slots_.size() < get_capacity() ? slots_.emplace_back() : evict_page();
+  CachedPage* victim = select_victim();
+  if (victim != nullptr) {
+    index_.erase(victim->page_id);
+    history_.store_chain(victim->page_id, victim->metadata.history);
+  }
+  CachedPage& slot = victim != nullptr ? *victim : slots_.emplace_back();
   slot.page = get_slot_page(slot);
   slot.state = PageState::kLoading;
   slot.is_referenced = false;
@@ -44,25 +49,19 @@ void PageCache::mark_probationary(CachedPage& page) {
   if (!std::exchange(page.is_probationary, true)) probationary_slots_.push_back(&page);
 }
 
-CachedPage& PageCache::evict_page() {
-  CachedPage& slot = select_victim();
-  index_.erase(slot.page_id);
-  history_.store_chain(slot.page_id, slot.metadata.history);
-  return slot;
-}
-
-CachedPage& PageCache::select_victim() {
-  while (probationary_slots_.size() > slots_.size() / 16) {
+CachedPage* PageCache::select_victim() {
+  while (probationary_slots_.size() > get_capacity() / 8) {
     CachedPage& slot = *probationary_slots_.front();
     probationary_slots_.pop_front();
     slot.is_probationary = false;
-    if (!slot.is_referenced && is_evictable(slot)) return slot;
+    if (!slot.is_referenced && is_evictable(slot)) return &slot;
   }
+  if (slots_.size() < get_capacity()) return nullptr;
   for (size_t visit_count = 0;; ++visit_count) {
     REDOGUARD_CHECK(visit_count < 2 * slots_.size(), "no evictable page: capacity={}", slots_.size());
     CachedPage& slot = slots_[clock_index_];
     if (++clock_index_ == slots_.size()) clock_index_ = 0;
-    if (!std::exchange(slot.is_referenced, false) && is_evictable(slot)) return slot;
+    if (!std::exchange(slot.is_referenced, false) && is_evictable(slot)) return &slot;
   }
 }
 

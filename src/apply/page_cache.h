@@ -48,8 +48,8 @@ class PageCache {
   // `page_id` must not be cached. The slot is kLoading, has arbitrary content, and continues the page's
   // history.
   CachedPage& insert_page(PageId page_id);
-  // Unless it is referenced again, `page` is evicted before others, so that a stream of appended pages does
-  // not displace the working set.
+  // Unless it is referenced again, `page` is evicted before others, so that a stream of appended pages
+  // neither displaces the working set nor touches all the memory of the cache.
   void mark_probationary(CachedPage& page);
   [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
 
@@ -57,8 +57,8 @@ class PageCache {
   [[nodiscard]] Page* get_slot_page(const CachedPage& slot) const {
     return reinterpret_cast<Page*>(memory_.data()) + (&slot - slots_.data());
   }
-  CachedPage& evict_page();
-  CachedPage& select_victim();
+  // nullptr if a slot that was never used is the better choice.
+  CachedPage* select_victim();
 
   VersionHistory& history_;
   MappedMemory memory_;

@@ -28,7 +28,9 @@ struct ApplyProgress {
   FencingToken applier_token;
   Scn published_scn;
   WallTime published_time{};
-  uint64_t backlog_size = 0;         // Durable redo bytes that are not applied.
+  // Durable redo bytes that are not applied. 0 until the first commit point: redo that a predecessor had
+  // applied must not throttle commits, and checkpoint_age_size bounds it.
+  uint64_t backlog_size = 0;
   uint64_t checkpoint_age_size = 0;  // Durable redo bytes after the checkpoint.
 
   friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
