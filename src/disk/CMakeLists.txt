@@ -7,6 +7,5 @@ if(REDOGUARD_TESTS)
   target_link_libraries(redoguard_faulty PRIVATE ${program_libraries} redoguard_disk)
 
   add_executable(storage_benchmark storage_benchmark_main.cc)
-  target_link_libraries(storage_benchmark PRIVATE $<$<NOT:$<BOOL:${REDOGUARD_SANITIZERS}>>:mimalloc>
-    redoguard_disk redoguard_io)
+  target_link_libraries(storage_benchmark PRIVATE ${program_libraries} redoguard_disk redoguard_io)
 endif()

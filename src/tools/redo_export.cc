@@ -1,6 +1,5 @@
 #include "tools/redo_export.h"
 
-#include <absl/container/btree_set.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -113,17 +112,14 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
 
   TransactionFormatter formatter;
   DroppedTail tail;
-  absl::btree_set<PageId> page_ids;
   const auto export_record = [&](const MergedRecord& merged) -> Result<bool> {
     ByteSpan bytes = merged.bytes;
-    Record record = take_record(bytes);
-    const bool is_dropped =
-        merged.frame->epoch == cut.epoch
-            ? merged.frame->offset >= cut.ends[merged.thread].offset || !cut.is_record_kept(record.header)
-            : merged.frame->epoch > cut.epoch && !merged.is_void;
+    const bool is_outside_cut = merged.frame->offset >= cut.ends[merged.thread].offset ||
+                                !cut.is_record_kept(take_record(bytes).header);
+    // What another cut voided was never committed.
+    const bool is_dropped = is_outside_cut && (!merged.is_void || merged.frame->epoch == cut.epoch);
     if (!is_dropped) return formatter.skip_transaction(merged).map([] { return true; });
     ++tail.transaction_count;
-    while (!record.changes.empty()) page_ids.insert(take_page_change(record.changes).header.page_id);
     return formatter.write_transaction(merged, output).map([&] { return output.good(); });
   };
   Result<> result = read_transactions(client, site, *status, kept_scn, formatter, export_record);
@@ -134,8 +130,7 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
     result = make_file_error();
   }
   unlink(temporary_file.c_str());
-  tail.page_ids.assign(page_ids.begin(), page_ids.end());
-  return result.map([&] { return std::move(tail); });
+  return result.map([&] { return tail; });
 }
 
 }  // namespace redoguard

@@ -23,7 +23,6 @@ struct RedoSelection {
 
 struct DroppedTail {
   uint64_t transaction_count = 0;
-  std::vector<PageId> page_ids;  // The pages that these transactions changed, ascending.
 };
 
 // Writes to `file`, atomically and durably, the transactions of the closed `site` that `cut` voids or that

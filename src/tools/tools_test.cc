@@ -230,7 +230,6 @@ TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
   const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
   const DroppedTail tail = export_dropped_tail(*client, "a", cut, file).value();
   EXPECT_EQ(tail.transaction_count, 2);
-  EXPECT_FALSE(tail.page_ids.empty());
   std::ifstream input(file);
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
 }
