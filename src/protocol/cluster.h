@@ -54,6 +54,9 @@ struct ClusterConfiguration {
   uint64_t protection_term = 0;
   std::string switchover_target;  // Not empty: the primary starts no new commit.
   std::vector<EpochCut> cuts;     // Ascending by epoch. Complete up to `epoch` on a site that is not closed.
+  // Set if the epoch began with a restart of the primary, whose cut keeps records that the synchronous
+  // standby may lack: the SCN up to which earlier epochs are known to be protected.
+  std::optional<Scn> restart_protected_scn;
 
   [[nodiscard]] bool requires_standby() const {
     return protection_mode != ProtectionMode::kMaximumPerformance && !is_degraded;
@@ -66,6 +69,10 @@ struct ClusterConfiguration {
   }
   // The highest SCN that precedes the current epoch.
   [[nodiscard]] Scn get_epoch_base_scn() const { return cuts.empty() ? Scn{} : cuts.back().get_last_scn(); }
+  // Records up to this SCN count as protected without any acknowledgement in the current epoch.
+  [[nodiscard]] Scn get_protected_base_scn() const {
+    return restart_protected_scn.value_or(get_epoch_base_scn());
+  }
 };
 
 }  // namespace redoguard
