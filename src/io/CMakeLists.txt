@@ -1,2 +1,7 @@
 find_package(OpenSSL REQUIRED GLOBAL)
 redoguard_add_component(io DEPENDS redoguard_config OpenSSL::SSL)
+
+if(REDOGUARD_TESTS)
+  add_executable(network_benchmark network_benchmark_main.cc)
+  target_link_libraries(network_benchmark PRIVATE $<$<NOT:$<BOOL:${REDOGUARD_SANITIZERS}>>:mimalloc> redoguard_io)
+endif()

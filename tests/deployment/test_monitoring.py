@@ -1,0 +1,80 @@
+import http.client
+import json
+import re
+import subprocess
+
+from harness import REPOSITORY_DIRECTORY, wait_until
+from harness.bench import BenchRun
+
+PACKAGING_DIRECTORY = REPOSITORY_DIRECTORY / "packaging"
+
+
+def send_request(cluster, instance, path, method="GET"):
+    processes = json.loads(cluster.run_dev("list", "--json").stdout)
+    port = next(entry["http_port"] for entry in processes if entry["name"] == instance)
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=30)
+    connection.request(method, path)
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def get_status_code(cluster, instance, path):
+    return send_request(cluster, instance, path)[0]
+
+
+def test_health_checks_follow_the_role_and_the_lag(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    paths = ("/health", "/primary", "/standby")
+    assert [get_status_code(cluster, "a.1", path) for path in paths] == [200, 200, 503]
+    assert [get_status_code(cluster, "c.1", path) for path in paths] == [200, 503, 200]
+    assert get_status_code(cluster, "c.1", "/standby?max_lag=soon") == 400
+    assert get_status_code(cluster, "c.1", "/standby?maxlag=1s") == 400
+    assert send_request(cluster, "c.1", "/health", "POST")[0] == 405
+
+    cluster.run_dev("link", "a", "c", "--cut")
+    wait_until(lambda: get_status_code(cluster, "c.1", "/standby?max_lag=1s") == 503)
+    assert get_status_code(cluster, "c.1", "/standby") == 200
+    cluster.run_dev("link", "a", "c", "--reset")
+    wait_until(lambda: get_status_code(cluster, "c.1", "/standby?max_lag=1s") == 200)
+
+    cluster.run_dev("destroy", "a.storage")
+    wait_until(lambda: get_status_code(cluster, "b.1", "/primary") == 200)
+    wait_until(lambda: get_status_code(cluster, "a.1", "/health") == 503)
+    metrics = send_request(cluster, "b.1", "/metrics")[1]
+    assert 'redoguard_site_role{site="a",role="unreachable"} 1' in metrics
+    assert 'redoguard_site_apply_lag_seconds{site="a"}' not in metrics
+
+
+def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(shared_cluster):
+    texts = [send_request(shared_cluster, f"a.{number}", "/metrics")[1] for number in range(1, 5)]
+    for text in texts:
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    exported_names = set(re.findall(r"^redoguard_\w+", "".join(texts), re.MULTILINE))
+    assert set(re.findall(r"redoguard_\w+", (PACKAGING_DIRECTORY / "alerts.yml").read_text())) <= exported_names
+    manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
+    assert [name for name in exported_names if f"`{name.removeprefix('redoguard_')}`" not in manual] == []
+
+
+def test_promtool_accepts_the_alert_rules():
+    subprocess.run(["promtool", "check", "rules", PACKAGING_DIRECTORY / "alerts.yml"], check=True)
+    subprocess.run(["promtool", "test", "rules", PACKAGING_DIRECTORY / "alerts_test.yml"], check=True)
+
+
+def test_the_replication_view_lists_every_thread_of_every_site(shared_cluster):
+    with shared_cluster.connect("b.2") as connection:
+        rows = connection.execute("SELECT site, role, thread FROM redoguard_replication").fetchall()
+    roles = {"a": "primary", "b": "synchronous", "c": "asynchronous"}
+    assert sorted(rows) == [(site, role, thread) for site, role in roles.items() for thread in range(1, 5)]
+
+
+def test_sigterm_drains_an_instance_without_a_failed_commit_on_the_others(cluster, output_directory):
+    endpoints = [cluster.endpoints["a.1"], cluster.endpoints["a.2"]]
+    arguments = ["--rate", 200, "--accounts", 100, "--connections", 8]
+    with BenchRun(endpoints, cluster.environment, output_directory, arguments) as bench:
+        for instance in ("a.3", "a.4"):
+            bench.wait_for_progress()
+            cluster.run_dev("stop", instance)
+            assert "instance stopped" in cluster.read_log(instance)
+        bench.wait_for_progress()
+        report = bench.finish_run()
+    assert report["passed"] and report["payments"]["refused"] == report["payments"]["unknown"] == 0
