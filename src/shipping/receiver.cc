@@ -105,7 +105,10 @@ void Receiver::receive_frames(const ShipFrames& message) {
   }
   thread.refusal.clear();
   thread.shipper = message.shipper;
-  thread.appender->append_frames(std::move(frames), *end);
+  if (configuration.synchronous_site == identity_.site)
+    return thread.appender->append_frames(std::move(frames), *end);
+  thread.appender->append_frames_lazily(std::move(frames), *end, settings_.lazy_append_size,
+                                        settings_.lazy_append_delay);
 }
 
 void Receiver::check_barrier() {

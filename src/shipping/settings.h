@@ -18,6 +18,9 @@ struct ShippingSettings {
   uint64_t window_size = 64 * kMebibyte;  // Unacknowledged bytes per thread and standby.
   uint64_t recent_frames_size = 96 * kMebibyte;  // Per thread; older frames are read from storage.
   uint64_t read_size = 4 * kMebibyte;
+  // No commit waits for an asynchronous standby, so it collects this much of a thread for one durable write.
+  uint64_t lazy_append_size = 256 * kKibibyte;
+  Duration lazy_append_delay = 15ms;
 };
 
 }  // namespace redoguard

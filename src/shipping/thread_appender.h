@@ -26,6 +26,9 @@ class ThreadAppender {
 
   // Requires is_open. `frames` continues get_appended_tail and ends at `end`.
   void append_frames(SharedBytes frames, const ThreadPosition& end);
+  // Like append_frames, but waits up to `delay` for `batch_size` bytes, to save durable writes.
+  void append_frames_lazily(SharedBytes frames, const ThreadPosition& end, uint64_t batch_size,
+                            Duration delay);
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] FencingToken get_token() const { return token_; }
@@ -48,7 +51,7 @@ class ThreadAppender {
   };
 
   void open_thread();
-  void send_append(const FrameBatch& batch);
+  void send_appends();
   void complete_appends(RedoOffset durable_offset);
   void schedule_reopen(const Error& error);
 
@@ -59,10 +62,12 @@ class ThreadAppender {
   Callbacks callbacks_;
   std::optional<RpcClient> storage_;
   std::unique_ptr<Timer> reopen_timer_;
+  std::unique_ptr<Timer> send_timer_;
   bool is_open_ = false;
   bool is_connected_ = false;
   ThreadPosition durable_tail_;
   std::deque<PendingAppend> pending_;
+  RedoOffset sent_offset_;
   std::string failure_;
 };
 
