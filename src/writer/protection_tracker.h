@@ -12,7 +12,7 @@ class ProtectionTracker {
   // reads.
   explicit ProtectionTracker(const ClusterConfiguration& configuration)
       : thread_count_(configuration.thread_count),
-        protected_(ScnVector::make_uniform(configuration.get_epoch_base_scn(), thread_count_)) {}
+        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), thread_count_)) {}
 
   void adopt_configuration(const ClusterConfiguration& configuration, Scn clock, TimePoint now) {
     if (std::exchange(term_, configuration.protection_term) == configuration.protection_term) return;
