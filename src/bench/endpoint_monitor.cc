@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 5ms;
 constexpr Duration kProbeInterval = 10ms;
+constexpr Duration kReconnectDelay = 25ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kConnectTimeout = 5s;
 
@@ -110,6 +111,7 @@ void EndpointMonitor::probe_endpoint(const std::stop_token& stop_token) {
     if (const QueryOutcome<> outcome = probe_once(); !outcome && outcome.error().sqlstate.empty()) {
       connection.reset();
       role = EndpointRole::kUnreachable;
+      std::this_thread::sleep_for(kReconnectDelay);
     }
     is_probed_ = true;
     std::this_thread::sleep_until(next_time);

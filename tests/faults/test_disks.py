@@ -41,6 +41,15 @@ def read_marker(scenario, instance):
         return connection.execute("SELECT marker FROM markers").fetchall()
 
 
+def confirm_promotion(scenario, site):
+    """A restarted site without its peer cannot prove that its disk is current, so the operator must accept a
+    loss. The disk is current here, and the checker allows none.
+    """
+    arguments = ["failover", "--to", site, "--accept-data-loss"]
+    wait_until(lambda: scenario.run_command(*arguments, check=False)[0] == 0, "the failover")
+    scenario.run_command("rejoin", "c", "--export", scenario.get_export_file("c"))
+
+
 def get_reasons(status, site):
     return " ".join(status["sites"][site]["reasons"]).lower()
 
@@ -54,18 +63,21 @@ def test_12_site_with_replaced_disk_catches_up_before_it_answers(scenario, site,
     scenario.check_recovery()
 
 
+@pytest.mark.parametrize("primary_fault", ["pause", "kill"])
 @pytest.mark.parametrize("disk", ["empty", "old"])
-def test_12_standby_with_replaced_disk_is_not_promoted(scenario, disk):
+def test_12_standby_with_replaced_disk_is_not_promoted(scenario, disk, primary_fault):
     image = save_old_image(scenario, "b.storage") if disk == "old" else None
     epoch = scenario.cluster.get_status()["epoch"]
     scenario.run_dev("kill", "b.storage")
-    scenario.run_dev("kill", "a")
+    scenario.run_dev(primary_fault, "a")
     replace_disk(scenario, "b.storage", image)
     scenario.keep_fault()
     assert scenario.run_command("failover", "--to", "b", "--timeout", "5s", check=False)[0] == 1
     status = scenario.cluster.get_status()
     assert (status["primary"], status["epoch"], status["sites"]["b"]["failover_ready"]) == ("a", epoch, False)
-    scenario.run_dev("start", "a")
+    scenario.run_dev("resume" if primary_fault == "pause" else "start", "a")
+    if (disk, primary_fault) == ("empty", "kill"):
+        confirm_promotion(scenario, "a")
     scenario.check_recovery()
 
 
@@ -94,11 +106,7 @@ def test_15_power_loss_on_standby_with_destroyed_primary_loses_nothing(start_sce
     scenario.cut_power("b")
     scenario.run_dev("destroy", "a")
     scenario.run_dev("start", "b")
-    # Site b cannot prove that its disk is current, so the operator must confirm; the checker allows no loss.
-    wait_until(
-        lambda: scenario.run_command("failover", "--to", "b", "--accept-data-loss", check=False)[0] == 0,
-        "the failover",
-    )
+    confirm_promotion(scenario, "b")
     scenario.check_promises("b", "c")
 
 
@@ -115,10 +123,7 @@ def test_15_failed_fsync_stops_storage_and_acknowledges_nothing(scenario, site):
         # Only b's disk remains, so every acknowledged commit must be on it.
         scenario.run_dev("destroy", "a")
         scenario.run_dev("start", process)
-        wait_until(
-            lambda: scenario.run_command("failover", "--to", "b", "--accept-data-loss", check=False)[0] == 0,
-            "the failover",
-        )
+        confirm_promotion(scenario, "b")
         scenario.check_promises("b", "c")
     else:
         scenario.run_dev("start", process)
@@ -143,10 +148,15 @@ def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed(start_sce
     assert flip_bit(scenario.cluster.directory / "b.storage", "redo-*", MARKER.encode())
     scenario.run_dev("start", "b")
     status = scenario.wait_for_status(
-        lambda status: "checksum" in get_reasons(status, "b"), "the damage in status"
+        lambda status: "damaged" in get_reasons(status, "b"), "the damage in status"
     )
     assert "thread" in get_reasons(status, "b")
     assert not status["sites"]["b"]["failover_ready"]
+    # Site b cannot apply past the damage, so nothing that it stores now would survive a failover.
+    scenario.wait_for_status(lambda status: status["protection"]["actual"] == "blocked", "blocked commits")
+    blocked_time = time.monotonic()
+    scenario.keep_fault(1)
+    assert not scenario.get_acknowledged("a", since=blocked_time)
     scenario.run_command("seed", "b")
     scenario.wait_for_current_reads("b")
     assert read_marker(scenario, "b.2") == [(MARKER,)]
@@ -165,11 +175,12 @@ def test_15_lost_page_write_is_named_and_never_read(start_scenario):
     with scenario.cluster.connect("a.1") as connection:
         connection.execute("UPDATE markers SET marker = 'second'")
         scenario.wait_for_log("c.storage", "lost page write")
+        # Later page writes replace the copy in the double-write file, and checkpoints pass the redo.
+        scenario.resume_load()
         scenario.keep_fault()
         scenario.run_dev("kill", "c")
         scenario.set_disk_faults("c")
         scenario.run_dev("start", "c")
-        scenario.resume_load()
         scenario.wait_for_commits("a")
         scenario.wait_for_current_reads("c")
         exit_status, output = scenario.run_command("verify", check=False)

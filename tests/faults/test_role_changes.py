@@ -31,8 +31,6 @@ def assert_foreign_site_is_refused(scenario, image):
             connection.execute("SELECT * FROM foreign_rows")
     assert scenario.run_command("switchover", "--to", "c", "--timeout", "5s", check=False)[0] == 1
     assert scenario.run_command("seed", "c", "--timeout", "5s", check=False)[0] == 1
-    scenario.run_command("seed", "c", "--discard-data")
-    scenario.check_promises("a", "bc")
 
 
 def test_17_offline_standby_follows_three_switchovers(scenario):
@@ -53,6 +51,10 @@ def test_17_foreign_database_is_refused(scenario, output_directory):
             scenario.cluster.directory / "c.storage.foreign"
         )
     assert_foreign_site_is_refused(scenario, image)
+    scenario.run_dev("destroy", "c.storage")
+    scenario.run_dev("start", "c.storage")
+    scenario.run_command("seed", "c")
+    scenario.check_promises("a", "bc")
 
 
 def test_17_separately_promoted_clone_is_refused(start_scenario):
@@ -86,6 +88,8 @@ def test_17_separately_promoted_clone_is_refused(start_scenario):
     for site in "ba":
         scenario.run_command("switchover", "--to", site)
     assert_foreign_site_is_refused(scenario, scenario.cluster.directory / "c.storage.clone")
+    scenario.run_command("seed", "c", "--discard-data")
+    scenario.check_promises("a", "bc")
 
 
 def interrupt_until_finished(scenario, site, arguments):
