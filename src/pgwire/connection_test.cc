@@ -1,3 +1,6 @@
+#include <sys/socket.h>
+
+#include "pgwire/client_connection.h"
 #include "pgwire/testing/server_fixture.h"
 #include "session/backend_messages.h"
 
@@ -10,6 +13,8 @@ using testing::HasSubstr;
 using ConnectionTest = ServerFixture;
 
 constexpr Engine::Access kStandbyAccess{.mode = AccessMode::kReadOnly, .thread_count = 4};
+
+Bytes make_startup_packet() { return make_message('x', Bytes("\0\3\0\0user\0writer\0\0", 17)).substr(1); }
 
 Bytes make_header(char type, uint32_t length) {
   Bytes header(1, type);
@@ -52,10 +57,26 @@ TEST_F(ConnectionTest, ReadOnlyUserCannotWrite) {
   EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
 }
 
+TEST_F(ConnectionTest, RemoteClientWithoutTlsIsRefusedBeforeAuthentication) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
+  WireClient client{OwnedDescriptor(descriptors[0])};
+  client.send_bytes(make_startup_packet());
+  ServerState server{settings_, engine_};
+  SessionEnvironment environment{engine_, settings_.session};
+  FiberScheduler scheduler;
+  scheduler.post_fiber([&] {
+    serve_connection(server, environment, OwnedDescriptor(descriptors[1]),
+                     {.host = "remote", .is_loopback = false});
+    scheduler.request_stop();
+  });
+  scheduler.run_loop();
+  EXPECT_EQ(client.read_responses(), "E(28000) EOF");
+}
+
 TEST_F(ConnectionTest, UnavailableInstanceRefusesWith57P03) {
   engine_.set_behavior({.access = {}});
-  const Bytes startup_packet = make_message('x', Bytes("\0\3\0\0user\0writer\0\0", 17)).substr(1);
-  EXPECT_EQ(WireClient(server_->get_port()).exchange_messages(startup_packet), "E(57P03) EOF");
+  EXPECT_EQ(WireClient(server_->get_port()).exchange_messages(make_startup_packet()), "E(57P03) EOF");
 }
 
 TEST_F(ConnectionTest, StandbySessionBecomesWritableAfterPromotion) {

@@ -3,7 +3,9 @@
 // The formats of a transaction program and of its output. Neither is stored on disk.
 //
 // Program: the parameter blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
-// Output:  an OutputHeader, its StatementResults, and for kStatementFailed a StatementFailure.
+// Output:  an OutputHeader, its StatementResults, for kStatementFailed a StatementFailure, and for kConflict
+// the
+//          vector of the leaves that the statement read.
 
 #include <optional>
 #include <span>
@@ -19,10 +21,20 @@ namespace redoguard {
 // A program whose results exceed this ends with kNeedsSession, and the session streams them instead.
 inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 
+// See ReservingPageAccess. The times only order transactions that wait for each other; no result depends on
+// them.
+struct ReservationRequest {
+  WallTime priority{};  // The start of the transaction's first attempt; the earlier one goes first.
+  WallTime submission_time{};
+  std::vector<PageId> leaves;
+  Duration duration{};  // How long to reserve `leaves`; 0 releases them.
+};
+
 struct ProgramHeader {
   WallTime transaction_time{};
   uint8_t origin = 0;
   uint32_t statement_count = 0;
+  ReservationRequest reservation;
 };
 
 enum class StatementAction : uint8_t {
@@ -70,6 +82,7 @@ enum class ProgramStatus : uint8_t {
   kStatementFailed,  // A kReport statement raised an error.
   kConflict,         // A kVerify statement gave another result.
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
+  kReserved,         // An older transaction has reserved a leaf; submit the program again.
   kMalformed,
 };
 

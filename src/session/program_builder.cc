@@ -41,10 +41,12 @@ void ProgramBuilder::clear_program() {
   if (statements_.capacity() > kMaxRetainedStatementCount) statements_.shrink_to_fit();
 }
 
-SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin) {
+SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin,
+                                          ReservationRequest reservation) {
   const auto header_offset = static_cast<uint32_t>(buffer_.size());
   Encoder encoder(buffer_);
-  encoder.write_value(ProgramHeader{transaction_time, origin, static_cast<uint32_t>(statements_.size())});
+  encoder.write_value(ProgramHeader{transaction_time, origin, static_cast<uint32_t>(statements_.size()),
+                                    std::move(reservation)});
   for (const LoggedStatement& logged : statements_) {
     signature_.clear();
     if (logged.plan) append_plan_signature(*logged.plan, signature_);

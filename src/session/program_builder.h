@@ -56,7 +56,8 @@ class ProgramBuilder {
   void clear_program();
 
   // Moves the parameters into the result; the statements stay.
-  [[nodiscard]] SharedBytes build_program(WallTime transaction_time, uint8_t origin);
+  [[nodiscard]] SharedBytes build_program(WallTime transaction_time, uint8_t origin,
+                                          ReservationRequest reservation);
   // Takes the parameters back from the result of build_program.
   void restore_parameters(ByteSpan program);
 

@@ -6,6 +6,7 @@
 #include "session/backend_messages.h"
 #include "session/errors.h"
 #include "session/program.h"
+#include "session/reserving_page_access.h"
 #include "session/result_digest.h"
 #include "sql/executor.h"
 
@@ -94,17 +95,20 @@ class SqlProgramExecutor final : public ProgramExecutor {
   bool execute_program(ByteSpan program, PageAccess& pages, Bytes& output) override {
     results_.clear();
     result_count_ = 0;
-    const ProgramStatus status = run_statements(program, pages);
+    ReservingPageAccess reserving_pages(pages);
+    const ProgramStatus status = run_statements(program, reserving_pages);
     if (pages.is_incomplete()) return false;
     const bool has_results = status == ProgramStatus::kCompleted || status == ProgramStatus::kStatementFailed;
     output.reserve(output.size() + sizeof(OutputHeader) + (has_results ? results_.size() : 0));
     Encoder(output).write_value(OutputHeader{status, has_results ? result_count_ : 0});
     if (has_results) output.append(results_);
+    if (status == ProgramStatus::kConflict)
+      Encoder(output).write_value(reserving_pages.get_recorded_leaves());
     return status == ProgramStatus::kCompleted;
   }
 
  private:
-  ProgramStatus run_statements(ByteSpan program, PageAccess& pages) {
+  ProgramStatus run_statements(ByteSpan program, ReservingPageAccess& pages) {
     if (program.size() < sizeof(uint32_t)) return ProgramStatus::kMalformed;
     program.remove_suffix(sizeof(uint32_t));
     const auto header_offset = load_unaligned<uint32_t>(program.data() + program.size());
@@ -112,6 +116,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
     Decoder decoder(program.substr(header_offset));
     ProgramHeader header;
     decoder.read_value(header);
+    pages.apply_request(header.reservation);
     sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
     for (uint32_t index = 0; index < header.statement_count; ++index) {
       ProgramStatement statement;
@@ -122,13 +127,15 @@ class SqlProgramExecutor final : public ProgramExecutor {
         return ProgramStatus::kMalformed;
       }
       context.time_zone = time_zone_;
+      pages.restart_recording(statement.action == StatementAction::kVerify);
       const ProgramStatus status = run_statement(
           statement, program.substr(statement.parameters.offset, statement.parameters.size), pages, context);
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.
       if (status == ProgramStatus::kCompleted || pages.is_incomplete()) continue;
       return statement.action == StatementAction::kVerify ? ProgramStatus::kConflict : status;
     }
-    return decoder.is_truncated() ? ProgramStatus::kMalformed : ProgramStatus::kCompleted;
+    if (decoder.is_truncated()) return ProgramStatus::kMalformed;
+    return pages.is_blocked() ? ProgramStatus::kReserved : ProgramStatus::kCompleted;
   }
 
   bool select_time_zone(std::string_view name) {

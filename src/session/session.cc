@@ -163,7 +163,6 @@ const std::shared_ptr<PreparedStatement>& Session::get_prepared_statement(std::s
 const std::shared_ptr<Portal>& Session::get_portal(std::string_view name) const {
   const std::shared_ptr<Portal>& portal = coordinator_.portals.find_entry(name);
   if (portal) return portal;
-  transaction_.check_not_failed(nullptr);
   sql::throw_error(sqlstate::kInvalidCursorName, R"(portal "{}" does not exist)", name);
 }
 

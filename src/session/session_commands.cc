@@ -87,7 +87,7 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
         context.append_warning(sqlstate::kActiveTransaction, "there is already a transaction in progress");
       }
       apply_transaction_modes(statement, transaction);
-      transaction.state.block = TransactionBlock::kExplicit;
+      coordinator.begin_block();
       break;
     case StatementKind::kCommit:
     case StatementKind::kRollback:

@@ -11,6 +11,10 @@
 
 namespace redoguard {
 
+[[nodiscard]] inline WallTime get_wall_time() {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
 struct CommitCounters {
   std::atomic<uint64_t> commit_count = 0;
   std::atomic<uint64_t> serialization_failure_count = 0;

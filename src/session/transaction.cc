@@ -15,7 +15,7 @@ void Transaction::ensure_started() {
   state = {.block = TransactionBlock::kImplicit,
            .is_read_only = context_.is_on_standby || context_.variables.get_values().is_read_only_by_default,
            .is_on_standby = context_.is_on_standby,
-           .start_time = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now())};
+           .start_time = get_wall_time()};
 }
 
 void Transaction::check_not_failed(const sql::Statement* statement) const {
@@ -78,12 +78,6 @@ std::string Transaction::get_setting(std::string_view name) const {
   if (lower_name != "transaction_isolation") return context_.variables.get_text(name);
   if (!state.isolation_level.empty()) return std::string(state.isolation_level);
   return context_.variables.get_text("default_transaction_isolation");
-}
-
-CommitResult Transaction::submit_program(const SharedBytes& built_program) {
-  return await_callback<CommitResult>(
-      [&](auto callback) { context_.environment.engine.submit_commit(built_program, std::move(callback)); },
-      [] { return kNoDeadline; });
 }
 
 void Transaction::reset_transaction(TransactionBlock next_block) {

@@ -41,8 +41,6 @@ class Transaction {
   // As SHOW; also knows the variables that describe the transaction.
   [[nodiscard]] std::string get_setting(std::string_view name) const;
 
-  // Waits for the outcome; nothing but the end of the server interrupts that.
-  [[nodiscard]] CommitResult submit_program(const SharedBytes& built_program);
   // Discards the statements, snapshot and private pages.
   void reset_transaction(TransactionBlock next_block);
 

@@ -109,6 +109,13 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
   is_rewind_pending_ = true;
 }
 
+void TransactionCoordinator::begin_block() {
+  if (!transaction.state.is_read_only && !transaction.state.has_statement && submitter_.reserve_leaves()) {
+    transaction.snapshot.release_unpinned_snapshot();
+  }
+  transaction.state.block = TransactionBlock::kExplicit;
+}
+
 bool TransactionCoordinator::commit_transaction() {
   if (!transaction.state.has_write) {
     if (!stop_deferring()) return false;
@@ -116,9 +123,7 @@ bool TransactionCoordinator::commit_transaction() {
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
-  const SharedBytes program =
-      transaction.program.build_program(transaction.state.start_time, context_.environment.settings.origin);
-  const CommitResult result = transaction.submit_program(program);
+  const auto [result, program] = submitter_.submit_program(transaction.program, transaction.state.start_time);
   CommitCounters& counters = context_.environment.counters;
   switch (result.outcome) {
     case CommitOutcome::kCommitted:
@@ -184,6 +189,9 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output, cons
     rewind_round(Mode::kOnSnapshot);
     return false;
   }
+  std::vector<PageId> conflicting_leaves;
+  decoder.read_value(conflicting_leaves);
+  submitter_.record_conflict(transaction.state.start_time, conflicting_leaves);
   if (can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle &&
       ++retry_count_ <= kMaxRetryCount) {
     // The client has seen nothing of this transaction.
@@ -238,6 +246,7 @@ void TransactionCoordinator::roll_back_transaction(TransactionBlock next_block) 
 }
 
 void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
+  submitter_.end_transaction(transaction.state.block == TransactionBlock::kExplicit);
   portals.clear_entries();
   transaction.reset_transaction(next_block);
   end_round();

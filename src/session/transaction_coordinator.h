@@ -3,6 +3,7 @@
 #include "base/serialization.h"
 #include "session/errors.h"
 #include "session/portal.h"
+#include "session/program_submitter.h"
 
 namespace redoguard {
 
@@ -14,7 +15,8 @@ namespace redoguard {
 // asks the caller to repeat its steps, which then run on the snapshot. Methods throw sql::SqlError.
 class TransactionCoordinator {
  public:
-  explicit TransactionCoordinator(SessionContext& context) : transaction(context), context_(context) {}
+  explicit TransactionCoordinator(SessionContext& context)
+      : transaction(context), context_(context), submitter_(context) {}
 
   // A step is one message, or one statement of a Query message; `position` identifies it to the caller.
   void begin_step(uint64_t position);
@@ -34,6 +36,7 @@ class TransactionCoordinator {
   // Like stop_deferring, and ends the round if it returns true.
   [[nodiscard]] bool release_input();
 
+  void begin_block();
   // Returns false if the round was rewound.
   [[nodiscard]] bool commit_transaction();
   void roll_back_transaction(TransactionBlock next_block);
@@ -73,6 +76,7 @@ class TransactionCoordinator {
   void end_transaction(TransactionBlock next_block);
 
   SessionContext& context_;
+  ProgramSubmitter submitter_;
   Mode mode_ = Mode::kBetweenRounds;
   std::optional<RewindPoint> rewind_point_;
   bool is_rewind_pending_ = false;

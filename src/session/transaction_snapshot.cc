@@ -51,7 +51,7 @@ const CommitPoint& TransactionSnapshot::open_snapshot() {
 void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) const {
   const Duration max_lag = context_.variables.get_values().max_standby_lag;
   if (max_lag == 0s || !context_.is_on_standby) return;
-  const Duration lag = std::chrono::system_clock::now() - commit_point.time;
+  const Duration lag = get_wall_time() - commit_point.time;
   if (lag <= max_lag) return;
   sql::throw_error(sqlstate::kObjectNotInPrerequisiteState,
                    "standby lag of {} ms exceeds max_standby_lag={} ms", lag / 1ms, max_lag / 1ms);

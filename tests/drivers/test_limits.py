@@ -15,10 +15,9 @@ def test_4000_connections_are_served(shared_cluster: Cluster) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     with contextlib.ExitStack() as stack:
         connections = [stack.enter_context(shared_cluster.connect()) for _ in range(4000)]
-        assert all(
-            connection.execute("SELECT %s::int", [index]).fetchone() == (index,)
-            for index, connection in enumerate(connections)
-        )
+        for index, connection in enumerate(connections):
+            # Through libpq, because psycopg waits with select(), which stops at descriptor 1023.
+            assert connection.pgconn.exec_(b"SELECT %d" % index).get_value(0, 0) == b"%d" % index
 
 
 def test_clients_that_do_not_read_or_finish_block_nobody(shared_cluster: Cluster) -> None:

@@ -4,7 +4,7 @@ from typing import Callable
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 
 def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
@@ -15,7 +15,10 @@ def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
     cluster.run_command("failover", "--to", "b")
     cluster.wait_for_primary("b")
     with cluster.connect("b.2") as writer:
-        writer.execute("INSERT INTO notes VALUES ('confidential note')")
+        wait_until(
+            lambda: writer.execute("INSERT INTO notes VALUES ('confidential note') ON CONFLICT DO NOTHING"),
+            "a protected commit", ignored=(psycopg.OperationalError,),
+        )
         with pytest.raises(psycopg.errors.UniqueViolation):
             writer.execute("INSERT INTO notes VALUES ('confidential note')")
     with cluster.connect("b.1", user="auditor", password=password) as auditor:

@@ -26,6 +26,7 @@ namespace redoguard {
 // "1 2 T(balance) D(100) C(SELECT 1) E(23505) Z(I)".
 class WireClient {
  public:
+  explicit WireClient(OwnedDescriptor socket) : socket_(std::move(socket)) {}
   // Opens a connection and sends nothing.
   explicit WireClient(uint16_t port);
   // Logs in through libpq, with the keywords of a connection string.
