@@ -12,7 +12,8 @@
 namespace redoguard::sql {
 
 // Maps statement text and parameter types to immutable entries. It keeps two generations: when the young one
-// is full it replaces the old one, so entries in use survive. Not thread-safe.
+// is full it replaces the old one, so entries in use survive. Entry::memory_size estimates the heap memory of
+// an entry. Not thread-safe.
 template <typename Entry>
 class BoundedCache {
  public:
@@ -29,19 +30,20 @@ class BoundedCache {
   }
 
   void store_entry(std::string_view text, std::span<const TypeId> types, EntryPointer entry) {
-    if (text.size() > kGenerationSize) return;
-    if (young_size_ > kGenerationSize) {
+    const size_t total_size =
+        text.size() + types.size() + sizeof(Entry) + entry->memory_size + kEntryOverhead;
+    if (total_size > kGenerationSize) return;
+    if (young_size_ + total_size > kGenerationSize) {
       old_ = std::exchange(young_, {});
       young_size_ = 0;
     }
-    young_size_ += text.size() + kEntryOverhead;
+    young_size_ += total_size;
     Key key{std::string(text), {reinterpret_cast<const char*>(types.data()), types.size()}};
     young_.insert_or_assign(std::move(key), std::move(entry));
   }
 
  private:
-  // In bytes of statement text. A plan is up to about 50 times larger than its text.
-  static constexpr size_t kGenerationSize = 256 * kKibibyte;
+  static constexpr size_t kGenerationSize = 8 * kMebibyte;
   static constexpr size_t kEntryOverhead = 128;
 
   using Key = std::pair<std::string, std::string>;

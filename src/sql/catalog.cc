@@ -1,6 +1,7 @@
 #include "sql/catalog.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 
@@ -9,6 +10,17 @@
 
 namespace redoguard::sql {
 namespace {
+
+// fillfactor is accepted and has no effect.
+void check_storage_parameter(const PgQuery__DefElem& option) {
+  require_only_fields(option.base, {"defname", "arg"});
+  if (std::string_view(option.defname) != "fillfactor")
+    throw_unsupported(fmt::format("the storage parameter {}", option.defname));
+  const std::string text = option.arg == nullptr ? "" : get_option_text(*option.arg);
+  if (int percentage = 0; !absl::SimpleAtoi(text, &percentage) || percentage < 10 || percentage > 100) {
+    throw_error(sqlstate::kInvalidParameterValue, "fillfactor=\"{}\" must be between 10 and 100", text);
+  }
+}
 
 // Interprets the statements of one TableRecord.
 class TableBuilder {
@@ -31,7 +43,10 @@ class TableBuilder {
     }
   }
 
-  Table take_table() { return std::move(table_); }
+  Table take_table() {
+    table_.memory_size += table_.columns.size() * sizeof(Column);
+    return std::move(table_);
+  }
 
  private:
   struct PendingConstraint {
@@ -42,11 +57,8 @@ class TableBuilder {
   void apply_create(const PgQuery__CreateStmt& node) {
     require_only_fields(node.base, {"relation", "table_elts", "options", "if_not_exists"});
     table_.name = get_table_name(*node.relation);
-    for (const Node* option : NodeList(node.options, node.n_options)) {
-      const std::string_view name = option->def_elem->defname;
-      // Storage parameters do not affect results.
-      if (name != "fillfactor") throw_unsupported(fmt::format("the storage parameter {}", name));
-    }
+    for (const Node* option : NodeList(node.options, node.n_options))
+      check_storage_parameter(*option->def_elem);
     std::vector<PendingConstraint> constraints;
     for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
       if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
@@ -179,6 +191,7 @@ class TableBuilder {
     if (contains_kind(expression, ExpressionKind::kSlot))
       throw_error(sqlstate::kUndefinedParameter, "a table definition has no parameters");
     convert_literals(expression);
+    table_.memory_size += measure_expression(expression);
     return expression;
   }
 

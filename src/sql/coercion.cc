@@ -49,6 +49,13 @@ Value call_modifier(const Call& call) {
   return apply_modifier(type, call.arguments[0], kContext, call.arena);
 }
 
+// As PostgreSQL classifies them: the text form of every datetime type depends on settings.
+bool is_stable_cast(TypeId source, TypeId target) {
+  const auto [lower, higher] = std::minmax(source, target);
+  return source != TypeId::kUnknown &&
+         (higher == TypeId::kTimestampTz || (is_datetime_type(higher) && is_string_type(lower)));
+}
+
 bool keeps_representation(TypeId source, TypeId target) {
   if (is_string_type(source)) return is_string_type(target) && source != TypeId::kChar;
   return is_integer_type(target) && source >= TypeId::kBoolean && source < target;
@@ -135,8 +142,9 @@ Expression TypeCoercer::convert_type(Expression expression, TypeId target) {
     parameter_type = target;
     --untyped_reference_count_;
   } else if (expression.kind != ExpressionKind::kNull && !keeps_representation(source, target)) {
-    return make_call(call_cast, {target}, make_list(std::move(expression)), source,
-                     static_cast<int64_t>(target));
+    return mark_stable_if(is_stable_cast(source, target),
+                          make_call(call_cast, {target}, make_list(std::move(expression)), source,
+                                    static_cast<int64_t>(target)));
   }
   expression.type = {target};
   return expression;

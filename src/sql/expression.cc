@@ -95,6 +95,7 @@ Expression make_reference(ExpressionKind kind, Type type, size_t index) {
   return {.kind = kind,
           .type = type,
           .is_invariant = kind == ExpressionKind::kSlot,
+          .is_immutable = kind == ExpressionKind::kSlot,
           .integer = static_cast<int64_t>(index)};
 }
 
@@ -102,7 +103,8 @@ Expression make_operation(ExpressionKind kind, Type type, std::vector<Expression
                           TypeId operand_type, int64_t integer) {
   const bool is_invariant =
       kind != ExpressionKind::kAggregate && std::ranges::all_of(arguments, &Expression::is_invariant);
-  return {kind, type, operand_type, is_invariant, integer, nullptr, {}, std::move(arguments)};
+  const bool is_immutable = is_invariant && std::ranges::all_of(arguments, &Expression::is_immutable);
+  return {kind, type, operand_type, is_invariant, is_immutable, integer, nullptr, {}, std::move(arguments)};
 }
 
 Expression make_call(ScalarFunction function, Type type, std::vector<Expression> arguments,
@@ -110,6 +112,11 @@ Expression make_call(ScalarFunction function, Type type, std::vector<Expression>
   REDOGUARD_CHECK(arguments.size() <= Call::kMaxArgumentCount);
   Expression call = make_operation(ExpressionKind::kCall, type, std::move(arguments), operand_type, integer);
   call.function = function;
+  return call;
+}
+
+Expression mark_stable_if(bool is_stable, Expression call) {
+  call.is_immutable &= !is_stable;
   return call;
 }
 
@@ -123,6 +130,12 @@ bool contains_kind(const Expression& expression, ExpressionKind kind) {
   return expression.kind == kind ||
          std::ranges::any_of(expression.arguments,
                              [kind](const Expression& argument) { return contains_kind(argument, kind); });
+}
+
+size_t measure_expression(const Expression& expression) {
+  size_t size = sizeof(Expression) + expression.bytes.size();
+  for (const Expression& argument : expression.arguments) size += measure_expression(argument);
+  return size;
 }
 
 void mark_used_columns(const Expression& expression, std::vector<bool>& is_used) {

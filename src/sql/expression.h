@@ -58,6 +58,7 @@ struct Expression {
   // The type in which an operator computes or compares, or the source type of a cast.
   TypeId operand_type = TypeId::kUnknown;
   bool is_invariant = true;  // It has one value for all rows of a statement.
+  bool is_immutable = true;  // It is invariant, and independent of the time and the time zone.
   int64_t integer = 0;
   ScalarFunction function = nullptr;
   Bytes bytes;
@@ -71,6 +72,9 @@ struct Expression {
 [[nodiscard]] Expression make_call(ScalarFunction function, Type type, std::vector<Expression> arguments,
                                    TypeId operand_type = TypeId::kUnknown, int64_t integer = 0);
 
+// Marks a call that depends on the time or the time zone if `is_stable`.
+[[nodiscard]] Expression mark_stable_if(bool is_stable, Expression call);
+
 // Moves its arguments into a vector; an initializer list would copy whole trees.
 template <typename... Arguments>
 [[nodiscard]] std::vector<Expression> make_list(Arguments... arguments) {
@@ -83,6 +87,8 @@ template <typename... Arguments>
 // Whether both compute the same values.
 [[nodiscard]] bool are_equivalent(const Expression& left, const Expression& right);
 [[nodiscard]] bool contains_kind(const Expression& expression, ExpressionKind kind);
+// The memory of the tree in bytes.
+[[nodiscard]] size_t measure_expression(const Expression& expression);
 // Sets is_used[index] for each column that `expression` reads.
 void mark_used_columns(const Expression& expression, std::vector<bool>& is_used);
 

@@ -188,7 +188,9 @@ Expression make_function_call(TypeCoercer& coercer, std::string_view name,
       arguments[index] =
           coercer.coerce_expression(std::move(arguments[index]), {signature.parameters[index]});
     }
-    return make_call(signature.function, {signature.result}, std::move(arguments), signature.parameters[0]);
+    return mark_stable_if(
+        signature.function == call_now,
+        make_call(signature.function, {signature.result}, std::move(arguments), signature.parameters[0]));
   }
   std::vector<std::string_view> type_names;
   type_names.reserve(arguments.size());

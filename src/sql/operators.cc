@@ -183,8 +183,9 @@ Expression coerce_for_comparison(TypeCoercer& coercer, Expression operand, TypeI
   if (!is_datetime_type(source) || source == comparison_type) {
     return coercer.coerce_expression(std::move(operand), {comparison_type});
   }
-  return make_call(call_datetime_widening, {comparison_type}, make_list(std::move(operand)), source,
-                   static_cast<int64_t>(comparison_type));
+  return mark_stable_if(comparison_type == TypeId::kTimestampTz,
+                        make_call(call_datetime_widening, {comparison_type}, make_list(std::move(operand)),
+                                  source, static_cast<int64_t>(comparison_type)));
 }
 
 Expression make_negation(Expression operand) {

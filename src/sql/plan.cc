@@ -57,10 +57,9 @@ void plan_schema_change(Planner& planner, const Node& node, std::string_view tex
   planner.finish_binding();
 }
 
-PlanPointer make_plan(std::string_view text, std::span<const TypeId> parameter_types, PageAccess& pages) {
+PlanPointer make_plan(Planner& planner, std::string_view text) {
   const ParseTree tree(text);
   const Node& node = tree.get_root();
-  Planner planner(parameter_types, pages);
   StatementKind& kind = planner.plan.kind;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
@@ -86,6 +85,7 @@ PlanPointer make_plan(std::string_view text, std::span<const TypeId> parameter_t
     default:
       plan_schema_change(planner, node, text);
   }
+  planner.plan.memory_size += sizeof(PlanBody) + text.size();
   planner.plan.body = std::make_shared<const PlanBody>(std::move(planner.body));
   return std::make_shared<const Plan>(std::move(planner.plan));
 }
@@ -98,12 +98,13 @@ bool is_plan_valid(const Plan& plan, PageAccess& pages) {
 
 PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                 PageAccess& pages) {
-  PlanPointer plan = cache_.find_entry(text, parameter_types);
+  PlanPointer plan = plans_.find_entry(text, parameter_types);
   if (plan != nullptr && is_plan_valid(*plan, pages)) return plan;
-  plan = make_plan(text, parameter_types, pages);
+  Planner planner(parameter_types, pages, tables_);
+  plan = make_plan(planner, text);
   // After a missing page, the stamp may not describe the catalog: a schema change may have been partly
   // applied.
-  if (!pages.is_incomplete()) cache_.store_entry(text, parameter_types, plan);
+  if (!pages.is_incomplete()) plans_.store_entry(text, parameter_types, plan);
   return plan;
 }
 

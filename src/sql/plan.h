@@ -19,6 +19,7 @@ struct ResultColumn {
 };
 
 struct PlanBody;
+struct Table;
 
 // Immutable and shareable between threads. It is valid while the catalog has the same stamp.
 struct Plan {
@@ -34,6 +35,7 @@ struct Plan {
   bool uses_session_functions = false;
   bool reads_table = false;  // If false, the execution accesses no page.
   std::shared_ptr<const PlanBody> body;
+  size_t memory_size = 0;
 };
 
 using PlanPointer = std::shared_ptr<const Plan>;
@@ -51,7 +53,8 @@ class PlanCache {
                                      PageAccess& pages);
 
  private:
-  BoundedCache<Plan> cache_;
+  BoundedCache<Plan> plans_;
+  BoundedCache<Table> tables_;  // By name.
 };
 
 }  // namespace redoguard::sql

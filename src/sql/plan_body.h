@@ -95,7 +95,7 @@ struct CopyOptions {
 };
 
 struct PlanBody {
-  std::optional<Table> table;
+  std::shared_ptr<const Table> table;  // nullptr if the statement has none.
   std::variant<SchemaPlan, SelectPlan, InsertPlan, ModifyPlan> operation;
   // Evaluated in order before the first row, into the slots that follow the parameters.
   std::vector<Expression> invariants;

@@ -9,33 +9,55 @@ namespace {
 
 using enum ExpressionKind;
 
-void move_to_slot(Planner& planner, Expression& expression) {
-  const size_t index = planner.plan.parameter_types.size() + planner.body.invariants.size();
-  planner.body.invariants.push_back(std::exchange(expression, make_reference(kSlot, expression.type, index)));
+// Appends `expression` to PlanBody::invariants and returns its slot. It is evaluated only if `guard` is true.
+Expression add_invariant(Planner& planner, Expression expression, const std::optional<Expression>& guard) {
+  const Type type = expression.type;
+  if (guard) expression = make_operation(kCase, type, make_list(*guard, std::move(expression), Expression{}));
+  planner.body.invariants.push_back(std::move(expression));
+  return make_reference(kSlot, type,
+                        planner.plan.parameter_types.size() + planner.body.invariants.size() - 1);
 }
 
 void hoist_literal_conversions(Planner& planner, Expression& expression) {
-  if (is_literal_conversion(expression)) return move_to_slot(planner, expression);
+  if (is_literal_conversion(expression))
+    expression = add_invariant(planner, std::move(expression), std::nullopt);
   for (Expression& argument : expression.arguments) hoist_literal_conversions(planner, argument);
 }
 
-void hoist_operations(Planner& planner, Expression& expression) {
-  if (expression.is_invariant) {
-    if (expression.kind >= kCall) move_to_slot(planner, expression);
+// The condition under which an operation of `kind` goes on after `argument`.
+Expression make_continuation_test(ExpressionKind kind, Expression argument) {
+  constexpr Type kBoolean{TypeId::kBoolean};
+  if (kind == kCoalesce) return make_operation(kIsNull, kBoolean, make_list(std::move(argument)));
+  return make_operation(
+      kIsDistinct, kBoolean,
+      make_list(std::move(argument), make_constant(kBoolean, Value::make_boolean(kind != kAnd))),
+      TypeId::kBoolean, kLess | kGreater);
+}
+
+// Mirrors PostgreSQL's constant folding. An immutable condition can make later arguments unreachable; `guard`
+// is then not true, which suppresses their errors.
+void hoist_operations(Planner& planner, Expression& expression, std::optional<Expression> guard) {
+  const ExpressionKind kind = expression.kind;
+  if (expression.is_immutable) {
+    if (kind >= kCall) expression = add_invariant(planner, std::move(expression), guard);
     return;
   }
   std::vector<Expression>& arguments = expression.arguments;
-  const bool is_junction = expression.kind == kAnd || expression.kind == kOr;
+  const bool is_junction = kind == kAnd || kind == kOr;
   for (size_t index = 0; index < arguments.size(); ++index) {
-    hoist_operations(planner, arguments[index]);
-    // An invariant condition may make the remaining arguments unreachable, and then their errors must not
-    // occur.
-    const bool is_condition =
-        is_junction || expression.kind == kCoalesce || (expression.kind == kCase && index % 2 == 0);
-    if (is_condition && arguments[index].is_invariant) break;
+    Expression& argument = arguments[index];
+    hoist_operations(planner, argument, guard);
+    const bool is_condition = is_junction || kind == kCoalesce || (kind == kCase && index % 2 == 0);
+    if (!is_condition || !argument.is_immutable || index + 1 == arguments.size()) continue;
+    if (kind == kCase) hoist_operations(planner, arguments[++index], add_invariant(planner, argument, guard));
+    guard = add_invariant(planner, make_continuation_test(kind, argument), guard);
   }
-  if (is_junction)
-    std::stable_partition(arguments.begin(), arguments.end(), std::mem_fn(&Expression::is_invariant));
+  if (is_junction) {
+    std::stable_partition(arguments.begin(), arguments.end(), std::mem_fn(&Expression::is_immutable));
+  } else if ((kind == kCall || kind == kComparison) &&
+             std::ranges::count(arguments, kNull, &Expression::kind) > 0) {
+    expression = make_constant(expression.type, {});
+  }
 }
 
 void collect_conjuncts(const Expression& expression, std::vector<const Expression*>& conjuncts) {
@@ -119,7 +141,15 @@ const Table& Planner::open_table(const PgQuery__RangeVar& relation) {
     plan.reads_table = true;
     plan.catalog_stamp = store.get_catalog_stamp().value_or(0);
   }
-  return body.table.emplace(load_table(store, name));
+  body.table = tables.find_entry(name, {});
+  if (body.table == nullptr || body.table->catalog_stamp != plan.catalog_stamp) {
+    Table table = load_table(store, name);
+    table.catalog_stamp = plan.catalog_stamp;
+    body.table = std::make_shared<const Table>(std::move(table));
+    if (!store.get_pages().is_incomplete()) tables.store_entry(name, {}, body.table);
+  }
+  plan.memory_size += body.table->memory_size;
+  return *body.table;
 }
 
 const Table& Planner::open_table_for_write(const PgQuery__RangeVar& relation) {
@@ -149,8 +179,10 @@ void Planner::finish_binding() {
 }
 
 void Planner::hoist_invariants(Expression& expression) {
+  // Hoisting and key conditions add up to one node per node.
+  plan.memory_size += 2 * measure_expression(expression);
   hoist_literal_conversions(*this, expression);
-  hoist_operations(*this, expression);
+  hoist_operations(*this, expression, std::nullopt);
 }
 
 void Planner::plan_row_source(RowSource& source) {

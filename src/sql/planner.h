@@ -9,8 +9,8 @@
 namespace redoguard::sql {
 
 struct Planner {
-  Planner(std::span<const TypeId> parameter_types, PageAccess& pages)
-      : binder(parameter_types), store(pages) {}
+  Planner(std::span<const TypeId> parameter_types, PageAccess& pages, BoundedCache<Table>& table_cache)
+      : binder(parameter_types), store(pages), tables(table_cache) {}
 
   // Loads the statement's table into `body`.
   const Table& open_table(const PgQuery__RangeVar& relation);
@@ -19,7 +19,7 @@ struct Planner {
   std::vector<Expression> set_result_columns(std::vector<NamedExpression> targets);
   // Called once, after the last expression is bound.
   void finish_binding();
-  // Moves the subexpressions that do not depend on a row into PlanBody::invariants. As in PostgreSQL, their
+  // Moves the immutable subexpressions into PlanBody::invariants. As in PostgreSQL, their
   // errors then occur even if no row qualifies. Requires finish_binding.
   void hoist_invariants(Expression& expression);
   // Hoists the invariants of `source.filter` and derives the key conditions from it.
@@ -27,6 +27,8 @@ struct Planner {
 
   Binder binder;
   TreeStore store;
+  BoundedCache<Table>& tables;
+
   Plan plan;
   PlanBody body;
 };

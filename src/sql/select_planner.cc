@@ -185,9 +185,12 @@ class SelectPlanner {
           std::exchange(expression, make_reference(ExpressionKind::kColumn, expression.type, index)));
       return;
     }
-    if (std::ranges::any_of(grouping.keys,
-                            [&](const Expression& key) { return are_equivalent(key, expression); }))
-      return;
+    const auto is_matching_key = [&](const Expression& key) {
+      const bool is_cast_column =
+          key.kind == ExpressionKind::kColumn && key.type.id != table_->columns[key.integer].type.id;
+      return are_equivalent(key, expression) && (!is_cast_column || key.type.id == expression.type.id);
+    };
+    if (std::ranges::any_of(grouping.keys, is_matching_key)) return;
     if (expression.kind == ExpressionKind::kColumn && !is_grouped_by_key_) {
       throw_error(sqlstate::kGroupingError,
                   "column \"{}.{}\" must appear in the GROUP BY clause or be used in an aggregate function",

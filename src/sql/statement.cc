@@ -152,6 +152,7 @@ std::shared_ptr<const Statement> QueryParser::get_statement(std::string_view tex
   }
   statement->text = text;
   statement->literal_types.assign(literal_types.begin(), literal_types.end());
+  statement->memory_size = 2 * text.size();
   cache_.store_entry(text, literal_types, statement);
   return statement;
 }

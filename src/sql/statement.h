@@ -60,6 +60,7 @@ struct Statement {
   // kBegin, kSetTransaction, kSetSessionCharacteristics.
   std::optional<bool> is_read_only;
   std::optional<std::string> isolation_level;  // Such as "read committed".
+  size_t memory_size = 0;
 };
 
 struct ParsedStatement {

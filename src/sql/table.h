@@ -33,11 +33,13 @@ struct Table {
 
   std::string name;
   TreeId tree;
+  uint64_t catalog_stamp = 0;  // Of the catalog that it was read from.
   std::vector<Column> columns;
   std::vector<size_t> key_columns;  // Empty without a primary key.
   std::string key_name;
   std::vector<CheckConstraint> checks;  // Ordered by name.
   bool is_replication_view = false;
+  size_t memory_size = 0;
 };
 
 // The names of PostgreSQL's system columns, which no table may use.

@@ -86,7 +86,7 @@ Value pad_characters(std::string_view text, int32_t modifier, Arena& arena) {
 }
 
 bool match_pattern(std::string_view text, std::string_view pattern) {
-  constexpr size_t kMaxStepCount = 1'000'000'000;
+  constexpr size_t kMaxStepCount = 250'000'000;
   size_t text_offset = 0;
   size_t pattern_offset = 0;
   // Only the last percent sign needs backtracking.
