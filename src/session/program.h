@@ -82,7 +82,8 @@ enum class ProgramStatus : uint8_t {
   kStatementFailed,  // A kReport statement raised an error.
   kConflict,         // A kVerify statement gave another result.
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
-  kReserved,         // An older transaction has reserved a leaf; submit the program again.
+  kReserved,         // Another transaction has reserved a leaf; submit the program again.
+  kQueued,           // Like kReserved for a reservation, but it is the next in line. The program commits.
   kMalformed,
 };
 

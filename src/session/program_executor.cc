@@ -104,7 +104,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
     if (has_results) output.append(results_);
     if (status == ProgramStatus::kConflict)
       Encoder(output).write_value(reserving_pages.get_recorded_leaves());
-    return status == ProgramStatus::kCompleted;
+    return status == ProgramStatus::kCompleted || status == ProgramStatus::kQueued;
   }
 
  private:
@@ -116,7 +116,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
     Decoder decoder(program.substr(header_offset));
     ProgramHeader header;
     decoder.read_value(header);
-    pages.apply_request(header.reservation);
+    if (const ProgramStatus status = pages.start_program(header.reservation);
+        status != ProgramStatus::kCompleted) {
+      return status;
+    }
     sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
     for (uint32_t index = 0; index < header.statement_count; ++index) {
       ProgramStatement statement;
@@ -134,8 +137,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
       if (status == ProgramStatus::kCompleted || pages.is_incomplete()) continue;
       return statement.action == StatementAction::kVerify ? ProgramStatus::kConflict : status;
     }
-    if (decoder.is_truncated()) return ProgramStatus::kMalformed;
-    return pages.is_blocked() ? ProgramStatus::kReserved : ProgramStatus::kCompleted;
+    return decoder.is_truncated() ? ProgramStatus::kMalformed : pages.finish_program(header.reservation);
   }
 
   bool select_time_zone(std::string_view name) {

@@ -15,15 +15,16 @@ constexpr uint32_t kMaxConflictCount = 32;
 // After this wait a commit ignores reservations.
 constexpr Duration kMaxCommitDelay = 5s;
 
-bool is_blocked_by_reservation(const CommitResult& result) {
-  return result.outcome == CommitOutcome::kRolledBack && !result.output.empty() &&
-         static_cast<ProgramStatus>(result.output.front()) == ProgramStatus::kReserved;
+bool has_status(const CommitResult& result, ProgramStatus status) {
+  return (result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack) &&
+         result.output.starts_with(static_cast<char>(status));
 }
 
 // The delay grows with the wait so far, which bounds the load that many waiters put on the writer.
 void wait_before_resubmission(TimePoint first_submission_time) {
   const TimePoint now = TimePoint::clock::now();
-  Fiber::get_current().wait_for_wake(now + std::min<Duration>((now - first_submission_time) / 32, 50ms));
+  Fiber::get_current().wait_for_wake(now +
+                                     std::clamp<Duration>((now - first_submission_time) / 32, 500us, 50ms));
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ ProgramSubmitter::Submission ProgramSubmitter::submit_program(ProgramBuilder& bu
                               {priority, get_wall_time(), is_reserved_ ? leaves_ : std::vector<PageId>()});
     CommitResult result = await_result(program);
     if (result.outcome == CommitOutcome::kCommitted) is_reserved_ = has_new_conflict_ = false;
-    if (!is_blocked_by_reservation(result)) return {std::move(result), std::move(program)};
+    if (!has_status(result, ProgramStatus::kReserved)) return {std::move(result), std::move(program)};
     builder.restore_parameters(program.get_span());
     wait_before_resubmission(start_time);
     if (TimePoint::clock::now() - start_time > kMaxCommitDelay) priority = {};
@@ -62,12 +63,15 @@ bool ProgramSubmitter::reserve_leaves() {
   const TimePoint start_time = TimePoint::clock::now();
   while (true) {
     const CommitResult result = await_result(build_reservation_program(duration));
-    if (!is_blocked_by_reservation(result)) {
+    if (has_status(result, ProgramStatus::kReserved)) {
+      wait_before_resubmission(start_time);
+    } else if (has_status(result, ProgramStatus::kQueued)) {
+      wait_before_resubmission(TimePoint::clock::now());
+    } else {
       reservation_time_ = get_wall_time();
-      is_reserved_ = result.outcome == CommitOutcome::kCommitted;
+      is_reserved_ = has_status(result, ProgramStatus::kCompleted);
       return is_reserved_;
     }
-    wait_before_resubmission(start_time);
     context_.check_for_cancellation();
   }
 }
