@@ -154,7 +154,7 @@ class PageVerifier {
     const std::string names =
         absl::StrJoin(sites_, ", ", [](std::string* text, const Address& applier) { *text += applier.site; });
     if (replaced_page_count_ != 0) {
-      output_ << fmt::format("{} pages were reused during the comparison and skipped\n",
+      output_ << fmt::format("{} pages were allocated during the comparison and skipped\n",
                              replaced_page_count_);
     }
     if (differing_page_count_ != 0) {
