@@ -81,7 +81,13 @@ void FaultInjector::run_faults(Duration duration) {
   }
   crash_triggers_.clear();
   scheduler_.run_for(10ms);
-  if (damaged_site_) replace_disk(*damaged_site_, false);
+  end_all_faults();
+  operator_.set_repair_percent(100);
+  if (!damaged_site_) return;
+  // The runbook for damage is to empty the site and seed it, once another site has a copy.
+  scheduler_.run_for(1s);
+  scheduler_.run_until([&] { return operator_.has_copy_outside(*damaged_site_); }, 10s);
+  replace_disk(*damaged_site_, false);
   end_all_faults();
 }
 

@@ -65,6 +65,12 @@ void SimulatedOperator::interrupt_command() {
   command_end_time_ = scheduler_.get_time();
 }
 
+bool SimulatedOperator::has_copy_outside(const std::string& site) const {
+  return std::ranges::any_of(status_.state.statuses, [&](const auto& entry) {
+    return entry.first != site && check_promotable(record_, entry.first, status_.state.statuses);
+  });
+}
+
 bool SimulatedOperator::is_primary_open() const {
   const SiteStatus* primary = find_site_status(status_.state.statuses, record_.configuration.primary_site);
   return primary != nullptr && primary->is_open_primary_of(record_);

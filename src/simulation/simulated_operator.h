@@ -30,6 +30,8 @@ class SimulatedOperator {
   // The newest that was seen. Requires a status with a record.
   [[nodiscard]] const ClusterConfiguration& get_configuration() const { return record_.configuration; }
   [[nodiscard]] bool is_record_detached() const { return record_.is_detached; }
+  // Whether a site other than `site` could be promoted.
+  [[nodiscard]] bool has_copy_outside(const std::string& site) const;
   [[nodiscard]] bool is_primary_open() const;
   [[nodiscard]] bool is_synchronous_standby_empty() const;
   // A status from after `time` and the last command shows all sites following one primary with all instances.

@@ -39,7 +39,6 @@ class Simulation {
     workload_.start_clients();
     operator_.set_repair_percent(scheduler_.draw_element({0, 30, 100, 100}));
     faults_.run_faults(scheduler_.draw_duration(1s, 8s));
-    operator_.set_repair_percent(100);
     wait_for_complete_cluster();
     workload_.stop_clients();
 
