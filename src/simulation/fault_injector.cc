@@ -27,6 +27,9 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
                                                 {&Self::crash_at_protocol_step, 3},
                                                 {&Self::pause_process, 3},
                                                 {&Self::pause_site, 1},
+                                                {&Self::stall_thread, 4},
+                                                {&Self::stall_connections, 4},
+                                                {&Self::stall_disk_requests, 2},
                                                 {&Self::drain_instance, 2},
                                                 {&Self::lose_power, 2},
                                                 {&Self::lose_power_everywhere, 1},
@@ -67,6 +70,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
 }
 
 void FaultInjector::run_faults(Duration duration) {
+  operator_.set_repair_percent(scheduler_.draw_element({0, 30, 100, 100}));
   const Duration end_time = scheduler_.get_time() + duration;
   while (scheduler_.get_time() < end_time) {
     if (allows_disk_loss_) {
@@ -99,6 +103,7 @@ void FaultInjector::restart_all_sites() {
 void FaultInjector::end_all_faults() {
   spdlog::info("ending all faults");
   while (!recoveries_.empty()) end_fault(recoveries_.begin()->first);
+  if (expiry_time_ > scheduler_.get_time()) scheduler_.run_for(expiry_time_ - scheduler_.get_time());
 }
 
 void FaultInjector::inject_fault(Fault fault) {
@@ -146,12 +151,6 @@ Host FaultInjector::draw_process(const std::string& site) {
   return scheduler_.draw_element(cluster_.list_processes(site));
 }
 
-std::vector<Host> FaultInjector::list_hosts(const std::string& site) const {
-  std::vector<Host> hosts = cluster_.list_processes(site);
-  hosts.push_back(MemoryStore::get_member_host(site));
-  return hosts;
-}
-
 bool FaultInjector::may_lose_disk() const {
   return allows_disk_loss_ && !damaged_site_ && operator_.is_complete_since(disk_return_time_);
 }
@@ -191,14 +190,14 @@ void FaultInjector::cut_links(const std::vector<Host>& sources, const std::vecto
 
 void FaultInjector::isolate_hosts(const std::vector<Host>& hosts) {
   for (const std::string& site : cluster_.list_sites()) {
-    if (site != hosts.front().site) cut_links(hosts, list_hosts(site), false);
+    if (site != hosts.front().site) cut_links(hosts, cluster_.list_hosts(site), false);
   }
 }
 
 // The peers see no connection close until the power is back.
 void FaultInjector::cut_power(const std::string& site) {
   spdlog::info("fault power loss: site={}", site);
-  isolate_hosts(list_hosts(site));
+  isolate_hosts(cluster_.list_hosts(site));
   stop_hosts(cluster_.list_processes(site));
   cluster_.get_disk(site).lose_unsynced_writes();
 }
@@ -235,6 +234,31 @@ void FaultInjector::pause_process() { pause_hosts({draw_process(draw_site())}); 
 
 void FaultInjector::pause_site() { pause_hosts(cluster_.list_processes(draw_site())); }
 
+void FaultInjector::stall_thread() {
+  SimulatedProcess* process = cluster_.get_node(draw_process(draw_site())).process;
+  if (process == nullptr) return;
+  SimulatedLoop& loop =
+      *std::next(process->get_loops().begin(), scheduler_.draw_below(process->get_loops().size()));
+  spdlog::info("fault stalled thread: host={} thread={} duration_ms={}", process->get_host().get_name(),
+               loop.get_name(), fault_duration_ / 1ms);
+  loop.stall_thread(fault_duration_);
+  schedule_expiry();
+}
+
+void FaultInjector::stall_connections() {
+  const Host host = draw_process(draw_site());
+  spdlog::info("fault stalled connections: host={} duration_ms={}", host.get_name(), fault_duration_ / 1ms);
+  network_.stall_connections(host, scheduler_.draw_element({10, 40, 100}), fault_duration_);
+  schedule_expiry();
+}
+
+void FaultInjector::stall_disk_requests() {
+  const std::string site = draw_site();
+  spdlog::info("fault stalled disk requests: site={} duration_ms={}", site, fault_duration_ / 1ms);
+  cluster_.get_disk(site).delay_requests(1 + scheduler_.draw_below(6), fault_duration_);
+  schedule_expiry();
+}
+
 void FaultInjector::lose_power() { cut_power(draw_site()); }
 
 void FaultInjector::lose_power_everywhere() {
@@ -250,7 +274,7 @@ void FaultInjector::cut_between_sites() {
   const bool is_one_way = scheduler_.draw_percent(40);
   spdlog::info("fault cut between sites: source={} destination={} is_one_way={} duration_ms={}", source,
                destination, is_one_way, fault_duration_ / 1ms);
-  cut_links(list_hosts(source), list_hosts(destination), is_one_way);
+  cut_links(cluster_.list_hosts(source), cluster_.list_hosts(destination), is_one_way);
 }
 
 void FaultInjector::cut_instance_from_site() {
@@ -259,7 +283,7 @@ void FaultInjector::cut_instance_from_site() {
   const bool is_one_way = scheduler_.draw_percent(40);
   spdlog::info("fault cut from a site: source={} destination={} is_one_way={} duration_ms={}",
                host.get_name(), site, is_one_way, fault_duration_ / 1ms);
-  cut_links({host}, list_hosts(site), is_one_way);
+  cut_links({host}, cluster_.list_hosts(site), is_one_way);
 }
 
 void FaultInjector::cut_inside_site() {
@@ -275,7 +299,7 @@ void FaultInjector::cut_inside_site() {
 void FaultInjector::isolate_site() {
   const std::string site = draw_site();
   spdlog::info("fault isolation: site={} duration_ms={}", site, fault_duration_ / 1ms);
-  isolate_hosts(list_hosts(site));
+  isolate_hosts(cluster_.list_hosts(site));
 }
 
 void FaultInjector::delay_link() {
@@ -284,7 +308,7 @@ void FaultInjector::delay_link() {
   const Duration delay = scheduler_.draw_duration(1ms, site == source.site ? 20ms : 300ms);
   spdlog::info("fault late link: source={} destination={} delay_ms={} duration_ms={}", source.get_name(),
                site, delay / 1ms, fault_duration_ / 1ms);
-  for (const Host& destination : list_hosts(site)) {
+  for (const Host& destination : cluster_.list_hosts(site)) {
     if (destination == source) continue;
     Link& link = network_.get_link(source, destination);
     link.extra_delay += delay;
@@ -408,7 +432,9 @@ void FaultInjector::lose_primary_with_unshipped_redo() {
 // The two sites return only while they can reach the survivor. Otherwise nothing could tell them of the
 // promotion.
 void FaultInjector::lose_city() {
-  if (!recoveries_.empty() || !operator_.is_complete_since(scheduler_.get_time() - 500ms)) return;
+  if (!recoveries_.empty() ||
+      !operator_.is_complete_since(std::max<Duration>(expiry_time_, scheduler_.get_time() - 500ms)))
+    return;
   const ClusterConfiguration configuration = operator_.get_configuration();
   const std::vector sites_off{configuration.primary_site, configuration.synchronous_site};
   std::string survivor = draw_site();

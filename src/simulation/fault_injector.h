@@ -24,6 +24,8 @@ class FaultInjector {
 
   void inject_fault(Fault fault);
   void schedule_recovery(std::function<void()> recover);
+  // For a fault that ends by itself and cannot be ended early.
+  void schedule_expiry() { expiry_time_ = std::max(expiry_time_, scheduler_.get_time() + fault_duration_); }
   void end_fault(uint64_t fault_id);
   void end_all_faults();
   void observe_message(const Host& source, const Host& destination, const Message& message);
@@ -31,7 +33,6 @@ class FaultInjector {
   std::string draw_site();
   std::string draw_other_site(const std::string& site);
   Host draw_process(const std::string& site);
-  [[nodiscard]] std::vector<Host> list_hosts(const std::string& site) const;
   [[nodiscard]] bool may_lose_disk() const;
 
   void stop_hosts(const std::vector<Host>& hosts);
@@ -46,6 +47,9 @@ class FaultInjector {
   void drain_instance();
   void pause_process();
   void pause_site();
+  void stall_thread();
+  void stall_connections();
+  void stall_disk_requests();
   void lose_power();
   void lose_power_everywhere();
   void cut_between_sites();
@@ -82,6 +86,7 @@ class FaultInjector {
   uint64_t last_fault_id_ = 0;
   std::map<uint64_t, std::function<void()>> recoveries_;
   Duration fault_duration_{};  // Of the fault that is being injected.
+  Duration expiry_time_{};
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
   bool has_lost_disk_ = false;
   std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.

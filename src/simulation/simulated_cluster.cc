@@ -109,6 +109,12 @@ std::vector<Host> SimulatedCluster::list_processes(const std::string& site) cons
   return hosts;
 }
 
+std::vector<Host> SimulatedCluster::list_hosts(const std::string& site) const {
+  std::vector<Host> hosts = list_processes(site);
+  hosts.push_back(MemoryStore::get_member_host(site));
+  return hosts;
+}
+
 void SimulatedCluster::stop_host(const Host& host) {
   Node& node = get_node(host);
   if (node.stop_count++ != 0) return;
@@ -146,10 +152,7 @@ void SimulatedCluster::drain_host(const Host& host) {
 
 void SimulatedCluster::set_link_delays() {
   std::vector<Host> hosts;
-  for (const std::string& site : list_sites()) {
-    std::ranges::copy(list_processes(site), std::back_inserter(hosts));
-    hosts.push_back(MemoryStore::get_member_host(site));
-  }
+  for (const std::string& site : list_sites()) std::ranges::copy(list_hosts(site), std::back_inserter(hosts));
   const std::string& distant_site = settings_.sites.back().name;
   for (const Host& source : hosts) {
     for (const Host& destination : hosts) {

@@ -42,6 +42,8 @@ class SimulatedCluster {
   [[nodiscard]] std::vector<Host> list_instances() const;
   // The instances and the storage process.
   [[nodiscard]] std::vector<Host> list_processes(const std::string& site) const;
+  // The processes and the member of the configuration store.
+  [[nodiscard]] std::vector<Host> list_hosts(const std::string& site) const;
   [[nodiscard]] Node& get_node(const Host& host) { return nodes_.at(host); }
   [[nodiscard]] SimulatedDisk& get_disk(const std::string& site) { return disks_.at(site); }
   [[nodiscard]] MemoryStore& get_store() { return store_; }

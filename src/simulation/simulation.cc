@@ -31,14 +31,17 @@ class Simulation {
                                    scheduler_.draw_element({1ms, 20ms}));
   }
 
-  void run_phases() {
+  void run_phases(const SimulationOptions& options) {
     operator_.start_initialization();
     wait_for_complete_cluster();
     create_schema();
 
     workload_.start_clients();
-    operator_.set_repair_percent(scheduler_.draw_element({0, 30, 100, 100}));
-    faults_.run_faults(scheduler_.draw_duration(1s, 8s));
+    if (options.run_scenario) {
+      options.run_scenario({environment_, cluster_, operator_, workload_});
+    } else {
+      faults_.run_faults(scheduler_.draw_duration(1s, 8s));
+    }
     wait_for_complete_cluster();
     workload_.stop_clients();
 
@@ -212,7 +215,7 @@ SimulationResult run_simulation(const SimulationOptions& options) {
   SimulationResult result{options.seed};
   Simulation simulation(options);
   try {
-    simulation.run_phases();
+    simulation.run_phases(options);
   } catch (const Violation& violation) {
     result.failure = violation.what();
   }

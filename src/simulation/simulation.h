@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,10 +12,26 @@ namespace redoguard {
 
 enum class TraceLevel : uint8_t { kNone, kEvents, kOperations, kMessages };
 
+class Environment;
+class SimulatedCluster;
+class SimulatedOperator;
+class Workload;
+
+// A complete cluster under load, with a as the primary, b as the synchronous standby and c as the
+// asynchronous one.
+struct ScenarioContext {
+  Environment& environment;
+  SimulatedCluster& cluster;
+  SimulatedOperator& cluster_operator;
+  Workload& workload;
+};
+
 struct SimulationOptions {
   uint64_t seed = 0;
   Mutation mutation = Mutation::kNone;
   TraceLevel trace_level = TraceLevel::kNone;  // The trace goes to standard output.
+  // Replaces the random faults. It ends its own faults, and may throw Violation.
+  std::function<void(const ScenarioContext&)> run_scenario;
 };
 
 struct BranchCount {

@@ -96,7 +96,8 @@ Program Workload::draw_payment(uint64_t client_index) {
     payment.destination = draw_account(client_index);
   } while (payment.destination == payment.source);
   if (scheduler_.draw_percent(large_message_percent_)) {
-    payment.message_size = scheduler_.draw_element({1500, 4000, 4000, 20'000});
+    payment.message_size =
+        scheduler_.draw_below(300) == 0 ? 800'000 : scheduler_.draw_element({1500, 4000, 4000, 20'000});
   }
   payments_.push_back(payment);
   return {Program::Kind::kPay, payment};

@@ -36,6 +36,7 @@ struct Network::Endpoint {
   std::deque<Packet> packets_in_flight;
   size_t undelivered_size = 0;
   bool is_delivery_pending = false;
+  Duration stall_end_time{};
 };
 
 struct Network::Stream {
@@ -118,6 +119,14 @@ void Network::reset_connections(const Host& first, const Host& second) {
   }
 }
 
+void Network::stall_connections(const Host& host, uint64_t percent, Duration duration) {
+  for (const StreamPointer& stream : list_streams()) {
+    const auto& [client, server] = stream->endpoints;
+    if ((client.host == host) == (server.host == host) || !scheduler_.draw_percent(percent)) continue;
+    stream->endpoints[scheduler_.draw_below(2)].stall_end_time = scheduler_.get_time() + duration;
+  }
+}
+
 std::unique_ptr<Connection> Network::open_connection(SimulatedLoop& loop, const Address& address) {
   const Host& client = loop.get_process().get_host();
   const Host server{address.site, address.instance};
@@ -158,6 +167,7 @@ void Network::transmit_packet(const StreamPointer& stream, int side, Packet pack
   const Duration delay = sender.link->delay + sender.link->extra_delay;
   packet.arrival_time =
       scheduler_.get_time() + delay + scheduler_.draw_duration(0us, 50us + sender.link->delay / 10);
+  packet.arrival_time = std::max(packet.arrival_time, sender.stall_end_time);
   sender.packets_in_flight.push_back(std::move(packet));
   if (!sender.is_delivery_pending) schedule_delivery(stream, side);
 }

@@ -41,6 +41,9 @@ class Network {
   void heal_link(const Host& source, const Host& destination);
   // Closes the connections between two hosts at both ends, and loses their undelivered messages.
   void reset_connections(const Host& first, const Host& second);
+  // Delays what some existing connections of `host` carry during the next `duration` until its end. New
+  // connections are not affected, so a request can arrive after its own retry.
+  void stall_connections(const Host& host, uint64_t percent, Duration duration);
 
   // `observer` sees each message just before its receiver does. It must not end a process.
   using Observer = std::function<void(const Host& source, const Host& destination, const Message&)>;

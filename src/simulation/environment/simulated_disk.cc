@@ -24,7 +24,11 @@ void SimulatedDisk::submit_request(EventLoop& loop, DiskRequest request, DiskCal
   if (operation->request.operation == DiskOperation::kSync)
     operation->concurrent_ids = pending_operation_ids_;
   pending_operation_ids_.insert(operation->id);
-  const Duration delay = scheduler_.draw_duration(10us, scheduler_.draw_percent(2) ? 3ms : 150us);
+  Duration delay = scheduler_.draw_duration(10us, scheduler_.draw_percent(2) ? 3ms : 150us);
+  if (delayed_request_count_ != 0) {
+    --delayed_request_count_;
+    if (scheduler_.draw_percent(50)) delay += request_delay_;
+  }
   scheduler_.schedule_after(delay, [this, operation] { start_operation(operation); });
 }
 

@@ -24,6 +24,11 @@ class SimulatedDisk final : public Disk {
   // The share of requests that fail with kIoError. A failed write may have been applied.
   void set_failure_percent(uint64_t percent) { failure_percent_ = percent; }
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
+  // Each of the next `count` requests has an even chance to start `delay` late, so that later ones pass it.
+  void delay_requests(uint64_t count, Duration delay) {
+    delayed_request_count_ = count;
+    request_delay_ = delay;
+  }
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
   [[nodiscard]] uint64_t get_used_size() const;
 
@@ -53,6 +58,8 @@ class SimulatedDisk final : public Disk {
   std::vector<OperationPointer> hanging_operations_;
   uint64_t failure_percent_ = 0;
   Duration extra_latency_{};
+  uint64_t delayed_request_count_ = 0;
+  Duration request_delay_{};
   uint64_t capacity_ = kDefaultCapacity;
 };
 

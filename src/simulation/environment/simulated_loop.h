@@ -22,6 +22,10 @@ class SimulatedLoop final : public EventLoop {
   // Schedules an iteration if there is work.
   void wake_up();
   void discard_tasks();
+  // No iteration starts for this long, while the other threads of the process go on.
+  void stall_thread(Duration duration) {
+    busy_until_ = std::max(busy_until_, scheduler_.get_time() + duration);
+  }
 
   void post_task(std::function<void()> task) override;
   [[nodiscard]] TimePoint get_time() const override;

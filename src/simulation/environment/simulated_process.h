@@ -34,6 +34,7 @@ class SimulatedProcess final : public Runtime {
     termination_handler_ = std::move(handler);
   }
 
+  [[nodiscard]] std::list<SimulatedLoop>& get_loops() { return loops_; }
   [[nodiscard]] bool is_alive() const { return is_alive_; }
   [[nodiscard]] bool is_running() const { return is_alive_ && !is_paused_; }
   // The argument of terminate_process; empty if it was not called.

@@ -1,0 +1,161 @@
+// Scripted scenarios: failures that random seeds found, and expectations about roles that hold only for one
+// fault at a time. Each runs with several seeds, and is followed by the checks of every simulation.
+
+#include <gtest/gtest.h>
+
+#include "simulation/seed_runner.h"
+#include "simulation/simulated_operator.h"
+#include "simulation/workload.h"
+
+namespace redoguard {
+namespace {
+
+class Scenario : public ScenarioContext {
+ public:
+  explicit Scenario(const ScenarioContext& context) : ScenarioContext(context) {}
+
+  void run_for(Duration duration) { environment.get_scheduler().run_for(duration); }
+
+  void run_load(Duration duration) {
+    workload.start_burst(duration);
+    run_for(duration);
+  }
+
+  void stop_site(const std::string& site) {
+    for (const Host& host : cluster.list_processes(site)) cluster.stop_host(host);
+  }
+
+  void start_site(const std::string& site) {
+    for (const Host& host : cluster.list_processes(site)) cluster.start_host(host);
+  }
+
+  // Both directions.
+  void set_cut(const std::string& first_site, const std::string& second_site, bool is_cut) {
+    const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
+    for (const Host& first : cluster.list_hosts(first_site)) {
+      for (const Host& second : cluster.list_hosts(second_site)) {
+        (environment.get_network().*change_link)(first, second);
+        (environment.get_network().*change_link)(second, first);
+      }
+    }
+  }
+
+  void expect_primary(const std::string& site, bool accepts_commits) {
+    if (cluster_operator.get_configuration().primary_site == site &&
+        cluster_operator.get_status().accepts_commits == accepts_commits) {
+      return;
+    }
+    throw Violation("expected primary_site={} accepts_commits={}: {}", site, accepts_commits,
+                    cluster_operator.describe_status());
+  }
+
+  // Restarts site a with `image`.
+  void roll_back_primary(const SimulatedDisk::Image& image) {
+    stop_site("a");
+    cluster.get_disk("a").restore_image(image);
+    start_site("a");
+  }
+};
+
+void check_scenario(const std::function<void(Scenario&)>& script) {
+  const auto run_scenario = [&](const ScenarioContext& context) {
+    Scenario scenario(context);
+    scenario.run_load(50ms);
+    script(scenario);
+  };
+  run_seeds({.run_scenario = run_scenario}, 8, 2, [](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    return true;
+  });
+}
+
+TEST(ScenarioTest, SynchronousStandbyTakesOverFromADestroyedPrimaryUnaided) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.stop_host({"a"});
+    scenario.cluster.get_disk("a").restore_image({});
+    scenario.run_for(4s);
+    scenario.expect_primary("b", true);
+    scenario.cluster.start_host({"a"});
+  });
+}
+
+TEST(ScenarioTest, SynchronousStandbyTakesOverFromAHangingDisk) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_disk("a").set_hanging(true);
+    scenario.run_for(5s);
+    scenario.expect_primary("b", true);
+    scenario.cluster.get_disk("a").set_hanging(false);
+  });
+}
+
+TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
+  check_scenario([](Scenario& scenario) {
+    scenario.set_cut("a", "b", true);
+    scenario.run_for(8s);
+    scenario.expect_primary("a", false);
+    scenario.set_cut("a", "b", false);
+    scenario.run_for(4s);
+    scenario.expect_primary("a", true);
+  });
+}
+
+TEST(ScenarioTest, AsynchronousStandbyNeverPromotesItself) {
+  check_scenario([](Scenario& scenario) {
+    scenario.stop_site("a");
+    scenario.stop_site("b");
+    scenario.run_for(10s);
+    scenario.expect_primary("a", false);
+    scenario.start_site("a");
+    scenario.start_site("b");
+  });
+}
+
+TEST(ScenarioTest, DegradedStandbyIsNotPromoted) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "");
+    scenario.run_for(1s);
+    scenario.set_cut("a", "b", true);
+    scenario.run_for(5s);
+    scenario.expect_primary("a", true);
+    scenario.run_load(50ms);
+    scenario.stop_site("a");
+    scenario.set_cut("a", "b", false);
+    scenario.run_for(8s);
+    scenario.expect_primary("a", false);
+    scenario.start_site("a");
+  });
+}
+
+// The old disk equals the standby's durable redo, and newer frames become durable there after the restart.
+TEST(RegressionTest, OldPrimaryDiskWithFramesPendingOnTheSynchronousStandby) {
+  check_scenario([](Scenario& scenario) {
+    scenario.set_cut("a", "c", true);
+    scenario.cluster.get_disk("b").set_hanging(true);
+    const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
+    scenario.run_load(50ms);
+    scenario.roll_back_primary(image);
+    scenario.run_load(1500ms);
+    scenario.cluster.get_disk("b").set_hanging(false);
+    scenario.run_for(1s);
+    scenario.set_cut("a", "c", false);
+  });
+}
+
+// The asynchronous standby holds redo that the old disk lacks, and is down during the comparison.
+TEST(RegressionTest, OldPrimaryDiskWithNewerRedoOnTheAbsentAsynchronousStandby) {
+  check_scenario([](Scenario& scenario) {
+    scenario.stop_site("b");
+    const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
+    scenario.run_load(100ms);
+    scenario.stop_site("c");
+    scenario.roll_back_primary(image);
+    scenario.start_site("b");
+    scenario.run_for(2s);
+    scenario.run_load(200ms);
+    scenario.start_site("c");
+    scenario.run_load(500ms);
+  });
+}
+
+}  // namespace
+}  // namespace redoguard
