@@ -87,6 +87,8 @@ class Simulation {
           !operator_.is_primary_open() && scheduler_.get_time() > start_time + kForcedRecoveryDelay) {
         operator_.start_forced_recovery();
       }
+      // With a tiny retention limit, a seed cannot outrun a heavy load.
+      if (scheduler_.get_time() > start_time + kProgressTimeout / 2) workload_.stop_clients();
       return operator_.is_complete_since(start_time);
     });
   }
