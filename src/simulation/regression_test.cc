@@ -40,6 +40,16 @@ class Scenario : public ScenarioContext {
     }
   }
 
+  // From the instances of site a to all other instances.
+  void set_shipping_cut(bool is_cut) {
+    const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
+    for (const Host& source : cluster.list_instances("a")) {
+      for (const Host& destination : cluster.list_instances()) {
+        if (destination.site != "a") (environment.get_network().*change_link)(source, destination);
+      }
+    }
+  }
+
   void expect_primary(const std::string& site, bool accepts_commits) {
     if (cluster_operator.get_configuration().primary_site == site &&
         cluster_operator.get_status().accepts_commits == accepts_commits) {
@@ -126,18 +136,16 @@ TEST(ScenarioTest, DegradedStandbyIsNotPromoted) {
   });
 }
 
-// The old disk equals the standby's durable redo, and newer frames become durable there after the restart.
-TEST(RegressionTest, OldPrimaryDiskWithFramesPendingOnTheSynchronousStandby) {
+// The old disk equals the standbys' durable redo, and newer frames reach them after the comparison.
+TEST(RegressionTest, OldPrimaryDiskWithFramesOnTheirWayToTheStandbys) {
   check_scenario([](Scenario& scenario) {
-    scenario.set_cut("a", "c", true);
-    scenario.cluster.get_disk("b").set_hanging(true);
+    scenario.set_shipping_cut(true);
     const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
     scenario.run_load(50ms);
     scenario.roll_back_primary(image);
     scenario.run_load(1500ms);
-    scenario.cluster.get_disk("b").set_hanging(false);
-    scenario.run_for(1s);
-    scenario.set_cut("a", "c", false);
+    scenario.set_shipping_cut(false);
+    scenario.run_load(500ms);
   });
 }
 
