@@ -7,8 +7,8 @@ import math
 from pathlib import Path
 from typing import Any
 
-from matplotlib.figure import Figure  # type: ignore[import]
-from matplotlib.ticker import StrMethodFormatter  # type: ignore[import]
+from matplotlib.figure import Figure
+from matplotlib.ticker import StrMethodFormatter
 
 Report = dict[str, Any]
 SERIES_INTERVAL = 0.1

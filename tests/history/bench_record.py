@@ -49,7 +49,7 @@ def read_bench_record(run: BenchRun, recorder: Recorder) -> BenchRecord:
     payment_ids = numpy.sort(payments["payment_id"])
     stored_ids = [payment_ids[:0]]
     for offset in range(0, len(payment_ids), QUERY_ROW_COUNT):
-        first_id, last_id = payment_ids[offset : offset + QUERY_ROW_COUNT][[0, -1]]
+        first_id, last_id = payment_ids[offset:][:QUERY_ROW_COUNT][[0, -1]]
         query = f"SELECT payment_id FROM payments WHERE payment_id BETWEEN {first_id} AND {last_id}"
         rows = recorder.run_on_primary(lambda session: session.execute_query(query, timeout=120)[0])
         stored_ids.append(numpy.array([int(str(row[0])) for row in rows], dtype=numpy.uint64))

@@ -79,7 +79,7 @@ def check_snapshots_are_atomic(analysis: Analysis) -> Iterator[str]:
         expected_balances += deltas.cumsum(axis=0)[analysis.positions[:, writer]]
     for index, read in enumerate(analysis.reads):
         expected_sequences = [
-            [payment.sequence for payment in reversed(chain[max(position - READ_DEPTH, 0) : position])]
+            [chain[offset].sequence for offset in reversed(range(position)[-READ_DEPTH:])]
             for chain, position in zip(analysis.chains, analysis.positions[index].tolist())
         ]
         if read.sequences != expected_sequences:
