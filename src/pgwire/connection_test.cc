@@ -14,8 +14,6 @@ using ConnectionTest = ServerFixture;
 
 constexpr Engine::Access kStandbyAccess{.mode = AccessMode::kReadOnly, .thread_count = 4};
 
-Bytes make_startup_packet() { return make_message('x', Bytes("\0\3\0\0user\0writer\0\0", 17)).substr(1); }
-
 Bytes make_header(char type, uint32_t length) {
   Bytes header(1, type);
   append_int32(length, header);

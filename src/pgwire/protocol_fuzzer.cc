@@ -1,5 +1,4 @@
-// The first input byte selects the phase. An even one feeds the rest to a new connection, an odd one to an
-// authenticated session, in pieces whose size the byte also gives.
+// The first input byte selects a Phase, and the size of the pieces in which a session receives its input.
 
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -76,20 +75,65 @@ std::filesystem::path create_users_file() {
   return fmt::format("/proc/self/fd/{}", fileno(file));
 }
 
+// Expands each byte of `input` into well-formed messages, except that 0xff and a size precede literal bytes.
+Bytes expand_messages(ByteSpan input) {
+  static const std::vector<Bytes> kMessages = [] {
+    std::vector<Bytes> messages{make_sync(), make_message('H'), make_message('d', "5\tz\n"),
+                                make_message('c'), make_message('f', Bytes(1, '\0'))};
+    for (const char* name : {"", "n"}) {
+      messages.insert(messages.end(), {make_bind({}, name), make_bind({"3"}, name), make_bind({}, name, "n"),
+                                       make_bind({"1"}, name, "n"), make_describe('S', name),
+                                       make_describe('P', name), make_execute(name), make_execute(name, 1),
+                                       make_message('C', fmt::format("S{}{}", name, '\0')),
+                                       make_message('C', fmt::format("P{}{}", name, '\0'))});
+    }
+    for (const char* query :
+         {"BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK", "SELECT * FROM t",
+          "SELECT current_scn(), 1 / (a - 2) FROM t", "INSERT INTO t VALUES ($1)",
+          "UPDATE t SET b = 'y' RETURNING *", "DELETE FROM t; COMMIT; SELECT * FROM t", "COPY t FROM STDIN",
+          "COPY t TO STDOUT", "DROP TABLE t", "CREATE TABLE t (a text, b int)", "SET TimeZone = 8",
+          "SHOW TimeZone", "DEALLOCATE ALL", "DISCARD ALL", "SELECT wait_for_scn(2)", ""}) {
+      messages.insert(messages.end(),
+                      {make_query(query), make_parse(query), make_parse(query, "n"), make_statement(query)});
+    }
+    return messages;
+  }();
+  Bytes expanded;
+  while (!input.empty()) {
+    const auto code = static_cast<uint8_t>(input.front());
+    input.remove_prefix(1);
+    if (code != 0xff || input.empty()) {
+      expanded += kMessages[code % kMessages.size()];
+      continue;
+    }
+    const ByteSpan literal = input.substr(1, static_cast<uint8_t>(input.front()));
+    expanded += literal;
+    input.remove_prefix(1 + literal.size());
+  }
+  return expanded;
+}
+
+enum class Phase : uint8_t { kStartup, kAuthentication, kRawMessages, kExpandedMessages };
+
+void run_phase(uint8_t selector, ByteSpan input, ServerState& server, SessionEnvironment& environment) {
+  const auto phase = static_cast<Phase>(selector % 4);
+  if (phase == Phase::kStartup || phase == Phase::kAuthentication) {
+    return run_new_connection(server, environment,
+                              (phase == Phase::kStartup ? "" : make_startup_packet()) + Bytes(input));
+  }
+  const Bytes script =
+      make_query("CREATE TABLE t (a int PRIMARY KEY, b text); INSERT INTO t VALUES (1, 'x'), (2, NULL)") +
+      (phase == Phase::kRawMessages ? Bytes(input) : expand_messages(input));
+  ScriptedClient(server, environment, script, selector).run_script();
+}
+
 void run_input(uint8_t selector, ByteSpan input) {
   MemoryEngine engine;
   ServerState server{{.users_file = create_users_file()}, engine};
   SessionEnvironment environment{engine, server.settings.session};
   FiberScheduler scheduler;
   scheduler.post_fiber([&] {
-    if (selector % 2 == 0) {
-      run_new_connection(server, environment, input);
-    } else {
-      const Bytes script =
-          make_query("CREATE TABLE t (a int PRIMARY KEY, b text); INSERT INTO t VALUES (1, 'x'), (2, NULL)") +
-          Bytes(input);
-      ScriptedClient(server, environment, script, selector).run_script();
-    }
+    run_phase(selector, input, server, environment);
     scheduler.request_stop();
   });
   scheduler.run_loop();

@@ -69,8 +69,8 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   }
   has_deferred_statement_ = true;
   if (has_result) {
-    gaps_.push_back(
-        {index, context_.output.size(), prepared_statements.get_change_count(), transaction.state.block});
+    gaps_.push_back({index, context_.output.size(), prepared_statements.get_change_count(),
+                     portals.get_change_count(), transaction.state.block});
   }
 }
 
@@ -176,6 +176,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output, cons
     context_.output.resize(gap.output_offset);
     fill_gaps(decoder, header.result_count);
     prepared_statements.undo_changes(gap.prepared_change_count);
+    portals.undo_changes(gap.portal_change_count);
     roll_back_transaction(gap.block == TransactionBlock::kExplicit ? TransactionBlock::kFailed
                                                                    : TransactionBlock::kIdle);
     StatementFailure failure;
@@ -247,7 +248,13 @@ void TransactionCoordinator::roll_back_transaction(TransactionBlock next_block) 
 
 void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
   submitter_.end_transaction(transaction.state.block == TransactionBlock::kExplicit);
-  portals.clear_entries();
+  if (next_block == TransactionBlock::kFailed) {
+    // As in PostgreSQL, the portals of a failed block exist until it ends, but cannot run.
+    portals.forget_changes();
+    portals.visit_entries([](Portal& portal) { portal.suspended_execution.reset(); });
+  } else {
+    portals.clear_entries();
+  }
   transaction.reset_transaction(next_block);
   end_round();
 }

@@ -65,6 +65,7 @@ class TransactionCoordinator {
     size_t statement_index = 0;
     size_t output_offset = 0;
     size_t prepared_change_count = 0;
+    size_t portal_change_count = 0;
     TransactionBlock block = TransactionBlock::kIdle;
   };
 

@@ -25,6 +25,12 @@ class UndoableMap {
   [[nodiscard]] bool is_empty() const { return !unnamed_ && named_.empty(); }
   [[nodiscard]] size_t get_named_count() const { return named_.size(); }
 
+  template <typename Visitor>
+  void visit_entries(Visitor visitor) {
+    if (unnamed_) visitor(*unnamed_);
+    for (auto& [name, entry] : named_) visitor(*entry);
+  }
+
   // nullptr removes the entry.
   void set_entry(std::string_view name, Pointer entry) {
     if (entry || find_entry(name)) changes_.emplace_back(name, exchange_entry(name, std::move(entry)));

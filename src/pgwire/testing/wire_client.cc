@@ -49,6 +49,8 @@ Bytes make_message(char type, ByteSpan body) {
   return message;
 }
 
+Bytes make_startup_packet() { return make_message('x', Bytes("\0\3\0\0user\0writer\0\0", 17)).substr(1); }
+
 Bytes make_query(std::string_view query) { return make_message('Q', Bytes(query) + '\0'); }
 
 Bytes make_parse(std::string_view query, std::string_view statement_name) {

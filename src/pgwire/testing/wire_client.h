@@ -12,6 +12,7 @@ namespace redoguard {
 
 // Frontend messages. Parameters are text.
 [[nodiscard]] Bytes make_message(char type, ByteSpan body = {});
+[[nodiscard]] Bytes make_startup_packet();  // For the user "writer".
 [[nodiscard]] Bytes make_query(std::string_view query);
 [[nodiscard]] Bytes make_parse(std::string_view query, std::string_view statement_name = "");
 [[nodiscard]] Bytes make_bind(const std::vector<std::string>& parameters = {},
