@@ -86,6 +86,12 @@ void advance_version(const ClusterRecord& previous, ClusterRecord& next) {
   }
 }
 
+ClusterRecord cancel_role_change(ClusterRecord record) {
+  record.promotion.reset();
+  record.configuration.switchover_target.clear();
+  return record;
+}
+
 void clamp_cut(EpochCut& cut, const EpochCut& limit) {
   for (ThreadIndex thread = 0; thread < cut.ends.size(); ++thread) {
     cut.kept[thread] = std::min(cut.kept[thread], limit.kept[thread]);
@@ -121,6 +127,8 @@ std::string_view get_promotion_reason_name(PromotionReason reason) {
       return "manual-failover";
     case PromotionReason::kSwitchover:
       return "switchover";
+    case PromotionReason::kRestart:
+      return "restart";
   }
   return "unknown";
 }

@@ -6,7 +6,13 @@
 
 namespace redoguard {
 
-enum class PromotionReason : uint8_t { kInitialization, kAutomaticFailover, kManualFailover, kSwitchover };
+enum class PromotionReason : uint8_t {
+  kInitialization,
+  kAutomaticFailover,
+  kManualFailover,
+  kSwitchover,
+  kRestart,  // The primary succeeds itself after its storage has restarted, possibly with an old disk.
+};
 
 struct Promotion {
   uint64_t id = 0;  // Random. It identifies the resulting epoch, whose number another history may reuse.
@@ -18,6 +24,8 @@ struct Promotion {
   ProtectionMode protection_mode = ProtectionMode::kMaximumProtection;
   std::vector<std::string> sites_off;
   WallTime requested_time{};
+  // The target cannot follow the current epoch, so the new one continues the target's history instead.
+  bool abandons_epochs = false;
 };
 
 struct EpochRecord {
@@ -46,6 +54,9 @@ struct ClusterRecord {
 
   [[nodiscard]] uint64_t get_epoch_id() const { return history.back().promotion.id; }
   [[nodiscard]] std::vector<uint64_t> get_epoch_ids() const;
+  [[nodiscard]] bool is_restart_pending() const {
+    return promotion && promotion->reason == PromotionReason::kRestart;
+  }
 };
 
 // Each primary instance renews its own key.
@@ -97,6 +108,7 @@ template <typename T>
 
 // Gives `next`, a changed copy of `previous`, a version above both of theirs, and its protection term.
 void advance_version(const ClusterRecord& previous, ClusterRecord& next);
+[[nodiscard]] ClusterRecord cancel_role_change(ClusterRecord record);
 // Reduces `cut` to what `limit` also keeps.
 void clamp_cut(EpochCut& cut, const EpochCut& limit);
 

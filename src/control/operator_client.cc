@@ -124,6 +124,9 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
           site, status, role, record->configuration, control, context_.get_request_timeout());
       if (!updated) co_return make_error(updated.error().code, "site {}: {}", site, updated.error().message);
     }
+    // Storage that keeps running opens the first epoch without a comparison.
+    record->history.front().promotion.storage_start_id =
+        state.statuses.at(record->configuration.primary_site).storage.view.storage_start_id;
     record->is_initialized = true;
     ++record->configuration.version;
   }
@@ -202,7 +205,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
     const Result<ClusterRecord> next =
         plan_failover(*state->record, site, state->statuses, options, state->has_store_majority);
     if (!next) co_return tl::unexpected(next.error());
-    const EpochRecord epoch = begin_epoch(*next, context_.sites, state->statuses.at(site)).history.back();
+    const EpochRecord epoch = begin_epoch(*next, context_.sites, state->statuses).history.back();
     co_return fmt::format("site {} would become the primary; {}", site, epoch.describe_loss());
   }
 

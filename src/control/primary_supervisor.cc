@@ -9,8 +9,8 @@
 namespace redoguard {
 
 Task<StepResult> PrimarySupervisor::execute_step(const RoleInputs& inputs) {
+  if (!inputs.get_own_status().is_verified()) co_return co_await open_site(inputs);
   std::optional<ClusterRecord> next = plan_record_maintenance(inputs);
-  if (!next && !inputs.get_own_status().is_verified()) co_return co_await verify_site(inputs);
 
   const ClusterConfiguration& configuration = inputs.record.configuration;
   if (!next && !inputs.record.promotion &&
@@ -41,24 +41,9 @@ Task<StepResult> PrimarySupervisor::change_protection(const RoleInputs& inputs, 
   co_return co_await task;
 }
 
-Task<StepResult> PrimarySupervisor::verify_site(const RoleInputs& inputs) {
+Task<StepResult> PrimarySupervisor::open_site(const RoleInputs& inputs) {
   const SiteStatus& status = inputs.get_own_status();
   const SiteMember& member = context_.member;
-  if (!inputs.record.is_initialized) {
-    co_return make_error(ErrorCode::kUnavailable, "`redoguard init` has not finished");
-  }
-  // Storage that has run since it made the cut is the origin of the epoch and needs no comparison.
-  if (inputs.record.history.back().promotion.storage_start_id != status.storage.view.storage_start_id) {
-    // Instances may have shipped and acknowledged until their leases from before the restart ended.
-    if (!context_.observer.are_peers_polled_since(
-            std::max(member.get_join_time(), member.get_evicted_lease_deadline()))) {
-      co_return context_.settings.retry_interval;
-    }
-    SiteStatuses statuses = context_.observer.get_reachable_peers();
-    statuses.emplace(inputs.site, status);
-    const Result<> comparison = check_primary_verification(inputs.record, statuses);
-    if (!comparison) co_return tl::unexpected(comparison.error());
-  }
   if (member.get_last_view().storage_start_id != status.storage.view.storage_start_id ||
       context_.observer.get_newest_record()->configuration.version != inputs.record.configuration.version) {
     co_return context_.settings.retry_interval;
@@ -76,16 +61,7 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_record_maintenance(const Ro
   const ClusterRecord& record = inputs.record;
   const TimePoint now = context_.loop.get_time();
   std::optional<ClusterRecord> next;
-  if (record.promotion || !record.configuration.switchover_target.empty()) {
-    if (!record.is_detached && context_.is_stored(record) &&
-        now - context_.observer.get_snapshot().record_change_time >= context_.settings.switchover_timeout) {
-      spdlog::warn("cancelling a role change that makes no progress");
-      next = record;
-      next->promotion.reset();
-      next->configuration.switchover_target.clear();
-    }
-    return next;
-  }
+  if (record.promotion || !record.configuration.switchover_target.empty()) return next;
   if (now >= context_.lease_holder.get_deadline()) return next;
 
   if (std::exchange(opened_epoch_id_, record.get_epoch_id()) != record.get_epoch_id()) {

@@ -4,7 +4,7 @@
 
 namespace redoguard {
 
-// The coordinator's steps on the primary site.
+// The coordinator's steps on a primary site whose storage has run since its epoch began.
 class PrimarySupervisor {
  public:
   explicit PrimarySupervisor(RoleContext& context) : context_(context) {}
@@ -14,7 +14,7 @@ class PrimarySupervisor {
                                      const std::string& synchronous_site);
 
  private:
-  Task<StepResult> verify_site(const RoleInputs& inputs);
+  Task<StepResult> open_site(const RoleInputs& inputs);
   // Returns the change of the record that is due, if any.
   [[nodiscard]] std::optional<ClusterRecord> plan_record_maintenance(const RoleInputs& inputs);
   // Whether maximum availability should start or stop waiting for the synchronous standby.

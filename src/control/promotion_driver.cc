@@ -18,7 +18,8 @@ Task<StepResult> PromotionDriver::start_manual_failover(const RoleInputs& inputs
   const SiteStatus& status = inputs.get_own_status();
   const bool is_opening =
       record.history.back().promotion.storage_start_id == status.storage.view.storage_start_id;
-  const bool is_promoted = record.promotion ? record.promotion->target == inputs.site
+  const bool is_promoted = record.promotion ? record.promotion->target == inputs.site &&
+                                                  !(record.is_restart_pending() && options.accepts_data_loss)
                                             : record.configuration.primary_site == inputs.site &&
                                                   (status.is_verified() || is_opening);
   // A promotion that lost the store halfway can only be finished without it.
@@ -64,6 +65,56 @@ ClusterRecord PromotionDriver::plan_lossless_promotion(const RoleInputs& inputs,
   return next;
 }
 
+// The old process may have shipped frames that this disk lacks and that have not arrived yet. Writing other
+// frames at their offsets would give one epoch two histories, so a restarted primary never continues its
+// epoch.
+Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
+  if (!context_.observer.are_peers_polled_since(context_.member.get_join_time())) {
+    co_return context_.settings.retry_interval;
+  }
+  SiteStatuses statuses = context_.observer.get_reachable_peers();
+  statuses.emplace(inputs.site, inputs.get_own_status());
+  const Result<> comparison = check_primary_verification(inputs.record, statuses);
+  if (!comparison) co_return tl::unexpected(comparison.error());
+  spdlog::info("starting a new epoch after a storage restart");
+  auto task = context_.commit_record(inputs, plan_lossless_promotion(inputs, PromotionReason::kRestart));
+  co_return co_await task;
+}
+
+// The sites' own coordinators make the same change, but a site may have no running instance.
+Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& inputs) {
+  const ClusterRecord& record = inputs.record;
+  const Duration timeout = context_.settings.peer_timeout;
+  SiteStatuses statuses;
+  statuses.emplace(inputs.site, inputs.get_own_status());
+  for (const auto& entry : inputs.statuses) {
+    const std::string& site = entry.first;
+    if (site == inputs.site) continue;
+    Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
+    if (!status || status->is_empty() ||
+        status->get_configuration().database_id != record.configuration.database_id) {
+      continue;
+    }
+    const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
+    const uint64_t version = status->control.newest_record->configuration.version;
+    if (version > record.configuration.version && !is_dormant_detached_site(*status)) {
+      co_return make_error(ErrorCode::kUnavailable, "site {} has a newer configuration record", site);
+    }
+    if (version < record.configuration.version || is_open) {
+      SiteControlState control = status->control;
+      control.newest_record = record;
+      status = co_await context_.clients.update_site_record(site, *status,
+                                                            is_open ? SiteRole::kClosed : status->get_role(),
+                                                            status->get_configuration(), control, timeout);
+      if (!status)
+        co_return make_error(ErrorCode::kUnavailable, "cannot close site {}: {}", site,
+                             status.error().message);
+    }
+    statuses.emplace(site, std::move(*status));
+  }
+  co_return statuses;
+}
+
 Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   const TimePoint now = context_.loop.get_time();
   if (!context_.settings.is_automatic_failover_enabled || inputs.record.is_detached ||
@@ -96,7 +147,8 @@ bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eli
   const Duration lease_duration = context_.settings.write_lease_duration;
   const TimePoint now = context_.loop.get_time();
   if (!observer.are_peers_current()) return false;
-  if (inputs.record.promotion && now - snapshot.record_change_time < context_.settings.switchover_timeout) {
+  if (inputs.record.promotion && !inputs.record.is_restart_pending() &&
+      now - snapshot.record_change_time < context_.settings.switchover_timeout) {
     return false;
   }
 
@@ -174,21 +226,6 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
   if (std::exchange(fenced_promotion_id_, record.promotion->id) != record.promotion->id) {
     fenced_time_ = context_.loop.get_wall_time();
   }
-  Result<> validity = check_promotable(record, inputs.site, inputs.statuses);
-  if (record.promotion->is_lossless &&
-      record.promotion->storage_start_id != status.storage.view.storage_start_id) {
-    validity = make_error(ErrorCode::kConflict, "the storage of site {} restarted", inputs.site);
-  }
-  if (!validity) {
-    if (record.is_detached) co_return tl::unexpected(validity.error());
-    spdlog::warn("cancelling the promotion: {}", validity.error().message);
-    ClusterRecord next = record;
-    next.promotion.reset();
-    next.configuration.switchover_target.clear();
-    auto task = context_.commit_record(inputs, std::move(next));
-    co_return co_await task;
-  }
-
   // Closing this site stops the acknowledgements that need it. Reads on the old primary stop only with its
   // leases, and must stop before the new primary acknowledges a write.
   if (!record.is_detached) {
@@ -196,7 +233,28 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     const Duration remaining_time = context_.observer.get_remaining_lease_time();
     if (remaining_time > Duration::zero()) co_return std::min(remaining_time, context_.get_idle_delay());
   }
-  ClusterRecord next = begin_epoch(record, context_.identity.sites, status);
+
+  Result<SiteStatuses> statuses = inputs.statuses;
+  Result<> validity;
+  if (record.is_restart_pending()) {
+    statuses = co_await fence_other_sites(inputs);
+    if (!statuses) co_return tl::unexpected(statuses.error());
+    validity = check_primary_verification(record, *statuses);
+  } else if (record.promotion->is_lossless &&
+             record.promotion->storage_start_id != status.storage.view.storage_start_id) {
+    validity = make_error(ErrorCode::kConflict, "the storage of site {} restarted", inputs.site);
+  } else if (!record.promotion->abandons_epochs || !is_deposed(record, inputs.site, *statuses)) {
+    validity = check_promotable(record, inputs.site, *statuses);
+  }
+  if (!validity) {
+    if (record.is_detached && record.configuration.primary_site != inputs.site) {
+      co_return tl::unexpected(validity.error());
+    }
+    spdlog::warn("cancelling the promotion: {}", validity.error().message);
+    auto task = context_.commit_record(inputs, cancel_role_change(record));
+    co_return co_await task;
+  }
+  ClusterRecord next = begin_epoch(record, context_.identity.sites, *statuses);
   next.history.back().fenced_time = fenced_time_;
   next.history.back().cut_time = context_.loop.get_wall_time();
   auto task = context_.commit_record(inputs, std::move(next));

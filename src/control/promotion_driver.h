@@ -12,6 +12,8 @@ class PromotionDriver {
 
   Task<StepResult> start_manual_failover(const RoleInputs& inputs, const FailoverOptions& options);
   Task<StepResult> start_switchover(const RoleInputs& inputs);
+  // On a primary whose storage has restarted: starts a new epoch, unless a comparison shows an old disk.
+  Task<StepResult> start_restart(const RoleInputs& inputs);
   // On a standby: starts a failover if the primary has abandoned its write lease.
   Task<StepResult> monitor_primary(const RoleInputs& inputs);
   // On a switchover's target: starts the promotion once this site holds all redo of the idle primary.
@@ -22,6 +24,8 @@ class PromotionDriver {
  private:
   [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
   [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
+  // Returns the statuses of this site and of the reachable others, whose tails are then final.
+  Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
   Task<Result<SiteStatus>> fetch_idle_primary(const RoleInputs& inputs);
 
   RoleContext& context_;

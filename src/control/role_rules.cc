@@ -21,6 +21,11 @@ bool is_foreign(const ClusterRecord& record, const SiteStatus& status) {
          status.get_configuration().database_id != record.configuration.database_id;
 }
 
+size_t count_common_epochs(const ClusterRecord& record, const SiteStatus& status) {
+  const std::vector<uint64_t> epoch_ids = record.get_epoch_ids();
+  return std::ranges::mismatch(epoch_ids, status.control.epoch_ids).in1 - epoch_ids.begin();
+}
+
 // Returns the first thread in which `positions` has redo that `status` lacks.
 std::optional<ThreadIndex> find_missing_thread(const SiteStatus& status,
                                                const std::vector<ThreadPosition>& positions) {
@@ -77,10 +82,8 @@ std::string select_synchronous_site(const ClusterConfiguration& previous,
   return best ? std::get<std::string>(*best) : std::string();
 }
 
-}  // namespace
-
-Result<> check_promotable(const ClusterRecord& record, const std::string& site,
-                          const SiteStatuses& statuses) {
+Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
+                             const SiteStatuses& statuses) {
   const SiteStatus* status = find_site_status(statuses, site);
   if (status == nullptr) return make_refusal("the storage of site {} is unreachable", site);
   if (is_foreign(record, *status)) {
@@ -92,15 +95,43 @@ Result<> check_promotable(const ClusterRecord& record, const std::string& site,
     return make_refusal("site {0} has no complete copy of the database; run `redoguard {1} {0}`", site,
                         is_rewind ? "rejoin" : "seed");
   }
-  if (!status->is_in_epoch_of(record)) {
-    return make_refusal("site {} has not followed epoch {}", site, record.configuration.epoch);
-  }
+
   if (status->get_watermark() < status->storage.checkpoint.page_scn_limit) {
     return make_refusal("the copy on site {} is not consistent yet: watermark_scn={} required_scn={}", site,
                         status->get_watermark(), status->storage.checkpoint.page_scn_limit);
   }
   if (status->storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
   return {};
+}
+
+// Makes the target's history that of `record`. The epochs that the target missed stay in the history for the
+// operator, but empty and under new identifiers, so that a site that was in one of them counts as diverged.
+void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const EpochCut& cut,
+                    uint64_t promotion_id) {
+  const std::vector<uint64_t>& target_ids = target.control.epoch_ids;
+  ClusterConfiguration& configuration = record.configuration;
+  record.history.resize(std::max(record.history.size(), target_ids.size()));
+  configuration.epoch = {record.history.size()};
+  configuration.cuts = target.get_configuration().cuts;
+  for (size_t index = 0; index < record.history.size(); ++index) {
+    record.history[index].promotion.id = index < target_ids.size() ? target_ids[index] : promotion_id + index;
+    if (index >= target_ids.size()) configuration.cuts.push_back({{index}, cut.ends, cut.kept});
+  }
+}
+
+}  // namespace
+
+Result<> check_promotable(const ClusterRecord& record, const std::string& site,
+                          const SiteStatuses& statuses) {
+  if (Result<> copy = check_complete_copy(record, site, statuses); !copy) return copy;
+  if (statuses.at(site).is_in_epoch_of(record)) return {};
+  return make_refusal("site {} has not followed epoch {}", site, record.configuration.epoch);
+}
+
+bool is_deposed(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses) {
+  if (!check_complete_copy(record, site, statuses) || statuses.at(site).is_in_epoch_of(record)) return false;
+  const Result<FollowPlan> plan = plan_following(record, site, statuses.at(site));
+  return !plan || plan->needs_export || plan->needs_rewind;
 }
 
 Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
@@ -170,8 +201,15 @@ Result<> check_primary_verification(const ClusterRecord& record, const SiteStatu
 Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
                                     const SiteStatuses& statuses, const FailoverOptions& options,
                                     bool has_store_majority) {
-  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) {
+  const bool abandons_epochs = is_deposed(record, site, statuses);
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable && !abandons_epochs) {
     return tl::unexpected(promotable.error());
+  }
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  if (abandons_epochs && primary != nullptr && primary->is_open_primary_of(record)) {
+    return make_refusal(
+        "site {0} lacks all commits of the open primary, site {1}; run `redoguard rejoin {0}`", site,
+        record.configuration.primary_site);
   }
   for (const std::string& other : options.sites_off) {
     const SiteStatus* status = find_site_status(statuses, other);
@@ -191,6 +229,12 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
   const Result<> eligibility = site == configuration.primary_site
                                    ? make_refusal("site {} is not verified to hold every commit", site)
                                    : check_eligibility(record, site, statuses);
+  if (abandons_epochs && !options.accepts_data_loss) {
+    return make_refusal(
+        "site {} has not followed epoch {}; all commits after its own epoch {} would be lost, so the "
+        "promotion needs --accept-data-loss",
+        site, configuration.epoch, status.get_configuration().epoch);
+  }
   if (!eligibility && !options.accepts_data_loss) {
     return make_refusal("{}; commits after SCN {} may be lost, so the promotion needs --accept-data-loss",
                         eligibility.error().message, status.get_watermark());
@@ -199,11 +243,12 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
       Promotion{.target = site,
                 .reason = PromotionReason::kManualFailover,
                 .is_lossless = eligibility && !next.is_detached,
-                .keeps_durable_vector =
-                    site == configuration.primary_site || has_passed_barrier(configuration, site, status),
+                .keeps_durable_vector = abandons_epochs || site == configuration.primary_site ||
+                                        has_passed_barrier(configuration, site, status),
                 .storage_start_id = status.storage.view.storage_start_id,
                 .protection_mode = options.protection_mode.value_or(configuration.protection_mode),
-                .sites_off = options.sites_off};
+                .sites_off = options.sites_off,
+                .abandons_epochs = abandons_epochs};
   return next;
 }
 
@@ -260,41 +305,57 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
 }
 
 ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                          const SiteStatus& target) {
+                          const SiteStatuses& statuses) {
   ClusterRecord next = record;
   ClusterConfiguration& configuration = next.configuration;
-  Promotion promotion = *std::exchange(next.promotion, {});
-  promotion.storage_start_id = target.storage.view.storage_start_id;
+  const SiteStatus& target = statuses.at(record.promotion->target);
   const ThreadPosition& limiting_tail = target.storage.threads[target.get_limiting_thread()].tail;
+  EpochRecord epoch{*std::exchange(next.promotion, {}), limiting_tail.scn, limiting_tail.time};
+  Promotion& promotion = epoch.promotion;
+  promotion.storage_start_id = target.storage.view.storage_start_id;
 
-  EpochCut cut{configuration.epoch, target.get_tails(), target.get_durable_vector()};
+  EpochCut cut{{}, target.get_tails(), target.get_durable_vector()};
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
     cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.thread_count);
   }
+  if (promotion.abandons_epochs) {
+    for (size_t index = count_common_epochs(record, target); index < record.history.size(); ++index) {
+      epoch.complete_scn = std::min(epoch.complete_scn, record.history[index].complete_scn);
+      epoch.complete_time = std::min(epoch.complete_time, record.history[index].complete_time);
+    }
+    abandon_epochs(next, target, cut, promotion.id);
+  }
   // A target that had not received all redo of earlier epochs shortens those too.
   for (EpochCut& earlier_cut : configuration.cuts) clamp_cut(earlier_cut, cut);
+  cut.epoch = {configuration.epoch.value++};
   configuration.cuts.push_back(std::move(cut));
-  ++configuration.epoch.value;
+
+  configuration.restart_protected_scn.reset();
+  if (!record.is_restart_pending()) {
+    configuration.is_degraded = false;
+  } else if (configuration.requires_standby()) {
+    const SiteStatus& standby = statuses.at(configuration.synchronous_site);
+    configuration.restart_protected_scn =
+        std::max(record.configuration.get_protected_base_scn(),
+                 standby.is_in_epoch_of(record) ? standby.get_watermark() : Scn{});
+  }
   configuration.synchronous_site = select_synchronous_site(record.configuration, sites, promotion);
   configuration.primary_site = promotion.target;
   configuration.protection_mode = promotion.protection_mode;
-  configuration.is_degraded = false;
   configuration.switchover_target.clear();
-  next.history.push_back({std::move(promotion), limiting_tail.scn, limiting_tail.time});
+  next.history.push_back(std::move(epoch));
   return next;
 }
 
 Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
                                   const SiteStatus& status) {
   const ClusterConfiguration& own = status.get_configuration();
-  const std::vector<uint64_t> epoch_ids = record.get_epoch_ids();
-  const size_t common_count =
-      std::ranges::mismatch(epoch_ids, status.control.epoch_ids).in1 - epoch_ids.begin();
+  const size_t common_count = count_common_epochs(record, status);
   if (is_foreign(record, status) || common_count == 0) {
     return make_refusal("site {} holds another database: database_id={} expected_database_id={}", site,
                         own.database_id, record.configuration.database_id);
   }
-  if (common_count == epoch_ids.size() || own.epoch > record.configuration.epoch) {
+  if (common_count == record.history.size() || own.epoch > record.configuration.epoch) {
     return make_refusal(
         "site {0} was promoted separately to epoch {1} and cannot follow epoch {2}; save its redo with "
         "`redoguard redo dump`, empty its data directory and run `redoguard seed {0}`",
@@ -308,8 +369,11 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   const Promotion& first_missed = missed_epochs.front().promotion;
   if (!has_diverged && first_missed.target == site && missed_epochs.size() == 1) return plan;
 
-  const bool is_lossless = std::ranges::all_of(
-      missed_epochs, [](const EpochRecord& epoch) { return epoch.promotion.is_lossless; });
+  // A site is ahead of a restart's cut only if the primary had an old disk that the comparison did not
+  // reveal.
+  const bool is_lossless = std::ranges::all_of(missed_epochs, [](const EpochRecord& epoch) {
+    return epoch.promotion.is_lossless && epoch.promotion.reason != PromotionReason::kRestart;
+  });
   const bool drops_records = !status.get_durable_vector().is_covered_by(plan.limit.kept);
   // A standby applies only what the synchronous standby holds, so a lossless cut drops none of that.
   plan.restarts_applier = has_diverged || (drops_records && (!is_lossless || own.primary_site == site));

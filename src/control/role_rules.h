@@ -16,6 +16,9 @@ struct FailoverOptions {
 // Whether `site` holds a complete copy of the current epoch's database, as every promotion requires.
 [[nodiscard]] Result<> check_promotable(const ClusterRecord& record, const std::string& site,
                                         const SiteStatuses& statuses);
+// Whether `site` holds a complete copy of another epoch that it cannot leave without a running primary.
+[[nodiscard]] bool is_deposed(const ClusterRecord& record, const std::string& site,
+                              const SiteStatuses& statuses);
 // Whether `site` is promotable and known to hold every acknowledged commit.
 [[nodiscard]] Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
                                          const SiteStatuses& statuses);
@@ -35,9 +38,9 @@ struct FailoverOptions {
                                                            const std::vector<SiteTopology>& sites,
                                                            ProtectionMode mode,
                                                            const std::string& synchronous_site);
-// Returns `record` with its pending promotion turned into a new epoch. The tails of `target` are final.
+// Returns `record` with its pending promotion turned into a new epoch. The target's tails are final.
 [[nodiscard]] ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                                        const SiteStatus& target);
+                                        const SiteStatuses& statuses);
 
 // What a site of an earlier epoch or another history must do before it adopts the current epoch.
 struct FollowPlan {

@@ -56,7 +56,7 @@ class RoleRulesTest : public testing::Test {
     ClusterRecord next = plan_failover(record_, site, statuses_, options, true).value();
     next.promotion->id = ++last_promotion_id_;
     store_record(next);
-    store_record(begin_epoch(record_, sites_, statuses_[site]));
+    store_record(begin_epoch(record_, sites_, statuses_));
     adopt_record(site);
   }
 
@@ -209,7 +209,7 @@ TEST_F(RoleRulesTest, SeparatelyPromotedSiteFollowsFromTheLastCommonEpoch) {
 
 TEST_F(RoleRulesTest, DetachedPrimaryIsDormantOnlyAfterItsStorageRestarts) {
   store_record(*plan_failover(record_, "c", {{"c", statuses_["c"]}}, {true, {"a", "b"}}, false));
-  store_record(begin_epoch(record_, sites_, statuses_["c"]));
+  store_record(begin_epoch(record_, sites_, statuses_));
   adopt_record("c");
   statuses_["c"].storage.view.verification = {};
   EXPECT_FALSE(is_dormant_detached_site(statuses_["c"]));
@@ -218,6 +218,36 @@ TEST_F(RoleRulesTest, DetachedPrimaryIsDormantOnlyAfterItsStorageRestarts) {
   EXPECT_TRUE(has_other_open_primary(record_, statuses_));
   restart_storage("a");
   EXPECT_FALSE(has_other_open_primary(record_, statuses_));
+}
+
+TEST_F(RoleRulesTest, RestartKeepsThePrimarysRedoAndProtectsOnlyWhatTheStandbyHolds) {
+  set_tails("a", 14, 15);
+  set_tails("b", 12, 13);
+  record_.promotion = Promotion{200, "a", PromotionReason::kRestart, true, true};
+  store_record(begin_epoch(record_, sites_, statuses_));
+  EXPECT_EQ(record_.configuration.get_epoch_base_scn(), Scn{15});
+  EXPECT_EQ(record_.configuration.get_protected_base_scn(), Scn{12});
+  EXPECT_EQ(record_.configuration.synchronous_site, "b");
+  EXPECT_FALSE(get_follow_plan("b").needs_export);
+  set_tails("c", 16, 16);
+  EXPECT_TRUE(get_follow_plan("c").needs_export);
+}
+
+TEST_F(RoleRulesTest, DeposedSiteIsPromotedOnlyWhenThePrimaryIsGone) {
+  set_tails("c", 5, 6);
+  statuses_["a"].storage.checkpoint.page_scn_limit = {9};
+  promote_site("c", {true});
+  EXPECT_THAT(get_refusal(plan_failover(record_, "a", statuses_, {true}, true)), HasSubstr("rejoin a"));
+  restart_storage("c");
+  EXPECT_THAT(get_refusal(plan_failover(record_, "a", statuses_, {}, true)), HasSubstr("--accept-data-loss"));
+  promote_site("a", {true});
+  ASSERT_TRUE(is_record_valid(record_));
+  EXPECT_EQ(record_.configuration.epoch, Epoch{3});
+  EXPECT_EQ(record_.configuration.cuts.front().ends, statuses_["a"].get_tails());
+  EXPECT_EQ(record_.history.back().complete_scn, Scn{5});
+  EXPECT_FALSE(get_follow_plan("b").needs_export);
+  EXPECT_TRUE(get_follow_plan("c").needs_export);
+  EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({5}, kThreadCount));
 }
 
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {

@@ -11,8 +11,19 @@ namespace {
 constexpr size_t kMaxQueuedRequestCount = 16;
 
 SiteRole get_expected_role(const ClusterRecord& record, const std::string& site) {
-  if (record.promotion && record.promotion->target == site) return SiteRole::kClosed;
+  if (record.is_restart_pending() || (record.promotion && record.promotion->target == site)) {
+    return SiteRole::kClosed;
+  }
   return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
+}
+
+bool is_closed(const SiteStatus& status) {
+  return status.get_role() == SiteRole::kClosed || status.get_role() == SiteRole::kEmpty;
+}
+
+// Whether the primary's storage is not the process that made the cut of the current epoch.
+bool has_restarted(const ClusterRecord& record, const SiteStatus& primary) {
+  return record.history.back().promotion.storage_start_id != primary.storage.view.storage_start_id;
 }
 
 // The store's leader should survive the primary and be near it. The synchronous standby is preferred unless
@@ -118,7 +129,13 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
   const ClusterConfiguration& configuration = record.configuration;
   const SiteStatus& status = inputs.get_own_status();
   perform_maintenance(inputs);
-  if (!status.is_in_epoch_of(record)) co_return co_await follow_epoch(inputs);
+  const bool is_target = record.promotion && record.promotion->target == inputs.site;
+  if (!status.is_in_epoch_of(record)) {
+    if (is_target && record.promotion->abandons_epochs && is_closed(status)) {
+      co_return co_await promotion_driver_.continue_promotion(inputs);
+    }
+    co_return co_await follow_epoch(inputs);
+  }
 
   const SiteRole role = get_expected_role(record, inputs.site);
   SiteControlState control = status.control;
@@ -139,8 +156,19 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
     }
   }
   if (is_store_behind(record)) co_return co_await restore_stored_record(inputs);
-  if (role == SiteRole::kClosed) co_return co_await promotion_driver_.continue_promotion(inputs);
-  if (role == SiteRole::kPrimary) co_return co_await primary_supervisor_.execute_step(inputs);
+  if (is_target) co_return co_await promotion_driver_.continue_promotion(inputs);
+  if ((role == SiteRole::kPrimary || record.is_restart_pending()) && is_role_change_stalled(record)) {
+    spdlog::warn("cancelling a role change that makes no progress");
+    auto task = context_.commit_record(inputs, cancel_role_change(record));
+    co_return co_await task;
+  }
+  if (role == SiteRole::kPrimary) {
+    if (!record.is_initialized)
+      co_return make_error(ErrorCode::kUnavailable, "`redoguard init` has not finished");
+    if (!has_restarted(record, status)) co_return co_await primary_supervisor_.execute_step(inputs);
+    if (record.promotion) co_return context_.get_idle_delay();
+    co_return co_await promotion_driver_.start_restart(inputs);
+  }
   const StepResult result = co_await promotion_driver_.monitor_primary(inputs);
   if (result == Duration::zero() || configuration.switchover_target != inputs.site || record.promotion) {
     co_return result;
@@ -157,8 +185,7 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   // kEmpty ends the applier's role and clears the verification. A site that is named primary must not keep
   // one that an old disk obtained as a standby of an earlier epoch.
   const bool is_restarted_primary =
-      record.configuration.primary_site == inputs.site &&
-      record.history.back().promotion.storage_start_id != status.storage.view.storage_start_id;
+      record.configuration.primary_site == inputs.site && has_restarted(record, status);
   const bool needs_empty_role = !is_blocked && (plan->restarts_applier || is_restarted_primary);
   const SiteRole closed_role =
       needs_empty_role || status.get_role() == SiteRole::kEmpty ? SiteRole::kEmpty : SiteRole::kClosed;
@@ -180,6 +207,10 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
     const TruncateThreads request{status.storage.view.record.revision, plan->limit.ends};
     const auto response = co_await context_.clients.send_storage_request(inputs.site, request,
                                                                          context_.settings.storage_timeout);
+    if (!response && response.error().message.find("another history") != std::string::npos) {
+      co_return make_error(ErrorCode::kConflict, "{}; run `redoguard seed {} --discard-data`",
+                           response.error().message, inputs.site);
+    }
     if (!response) co_return tl::unexpected(response.error());
   }
   const SiteRole role = get_expected_role(record, inputs.site);
@@ -188,6 +219,13 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   auto task =
       context_.update_site_record(inputs, role, record.configuration, {.epoch_ids = record.get_epoch_ids()});
   co_return co_await task;
+}
+
+bool SiteCoordinator::is_role_change_stalled(const ClusterRecord& record) const {
+  return (record.promotion || !record.configuration.switchover_target.empty()) && !record.is_detached &&
+         context_.is_stored(record) &&
+         context_.loop.get_time() - context_.observer.get_snapshot().record_change_time >=
+             context_.settings.switchover_timeout;
 }
 
 // The store is behind after a promotion without it, and after it has lost its own data.

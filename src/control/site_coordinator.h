@@ -31,6 +31,7 @@ class SiteCoordinator {
   Task<StepResult> execute_step(const RoleInputs& inputs);
   Task<StepResult> follow_epoch(const RoleInputs& inputs);
   Task<StepResult> restore_stored_record(const RoleInputs& inputs);
+  [[nodiscard]] bool is_role_change_stalled(const ClusterRecord& record) const;
   [[nodiscard]] bool is_store_behind(const ClusterRecord& record) const;
   void perform_maintenance(const RoleInputs& inputs);
 

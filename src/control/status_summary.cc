@@ -18,7 +18,7 @@ std::string get_role_name(const ClusterRecord& record, const std::string& site, 
   if (site == record.configuration.primary_site) {
     return status.is_in_epoch_of(record) ? "primary" : "promoting";
   }
-  if (status.get_role() != SiteRole::kStandby) return "deposed";
+  if (status.get_role() != SiteRole::kStandby && !status.is_in_epoch_of(record)) return "deposed";
   return site == record.configuration.synchronous_site ? "synchronous" : "asynchronous";
 }
 
