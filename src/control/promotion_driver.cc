@@ -27,7 +27,13 @@ Task<StepResult> PromotionDriver::start_manual_failover(const RoleInputs& inputs
       context_.observer.get_store_downtime() < 3 * context_.settings.write_lease_duration;
   if (is_promoted && (has_store_majority || record.is_detached || options.sites_off.empty()))
     co_return Duration::zero();
-  if (!context_.observer.are_peers_current()) {
+  // An answer from before the operator switched a site off must not contradict the operator.
+  const TimePoint now = context_.loop.get_time();
+  if (!last_request_time_ || now - *last_request_time_ > context_.settings.peer_timeout)
+    first_request_time_ = now;
+  last_request_time_ = now;
+  if (!context_.observer.are_peers_current() ||
+      (!options.sites_off.empty() && !context_.observer.are_peers_polled_since(first_request_time_))) {
     co_return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
   }
   Result<ClusterRecord> next =

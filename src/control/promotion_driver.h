@@ -30,6 +30,8 @@ class PromotionDriver {
 
   RoleContext& context_;
   std::optional<TimePoint> eligible_time_;
+  TimePoint first_request_time_;  // Of the current series of failover requests, which a command repeats.
+  std::optional<TimePoint> last_request_time_;
   uint64_t fenced_promotion_id_ = 0;
   WallTime fenced_time_{};
 };

@@ -109,12 +109,15 @@ Result<> check_complete_copy(const ClusterRecord& record, const std::string& sit
 void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const EpochCut& cut,
                     uint64_t promotion_id) {
   const std::vector<uint64_t>& target_ids = target.control.epoch_ids;
+  const size_t common_count = count_common_epochs(record, target);
   ClusterConfiguration& configuration = record.configuration;
   record.history.resize(std::max(record.history.size(), target_ids.size()));
   configuration.epoch = {record.history.size()};
   configuration.cuts = target.get_configuration().cuts;
   for (size_t index = 0; index < record.history.size(); ++index) {
     record.history[index].promotion.id = index < target_ids.size() ? target_ids[index] : promotion_id + index;
+    // The target brings back what these epochs dropped, so their loss reports are no longer exact.
+    if (index >= common_count) record.history[index].promotion.keeps_durable_vector = true;
     if (index >= target_ids.size()) configuration.cuts.push_back({{index}, cut.ends, cut.kept});
   }
 }

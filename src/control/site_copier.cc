@@ -242,6 +242,12 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
       source->storage.view.storage_start_id != progress.source_start_id) {
     co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
   }
+  if (!is_redo_retained(*source, progress.checkpoint.starts)) {
+    co_return make_error(ErrorCode::kLimitExceeded,
+                         "the primary recycled redo that site {} needs during the copy; raise redo_retention "
+                         "or repeat the command under less load",
+                         copy.site);
+  }
   progress.checkpoint.page_scn_limit =
       std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
   progress.are_pages_copied = true;
