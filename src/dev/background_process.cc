@@ -103,28 +103,4 @@ std::string BackgroundProcess::read_log_tail() const {
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
-std::string find_socket_name(uint16_t client_port, uint16_t server_port) {
-  const std::string local_suffix = fmt::format("7F:{:04X}", client_port);
-  const std::string remote_suffix = fmt::format("7F:{:04X}", server_port);
-  std::ifstream file("/proc/net/tcp");
-  for (std::string line; std::getline(file, line);) {
-    if (line.find(local_suffix) == std::string::npos) continue;
-    const std::vector<std::string> fields = split_fields(line);
-    if (fields.size() > 9 && fields[1].ends_with(local_suffix) && fields[2].ends_with(remote_suffix) &&
-        fields[9] != "0") {
-      return fmt::format("socket:[{}]", fields[9]);
-    }
-  }
-  return {};
-}
-
-bool has_open_file(pid_t pid, const std::string& name) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
-       entry.increment(error)) {
-    if (std::filesystem::read_symlink(entry->path(), error) == name) return true;
-  }
-  return false;
-}
-
 }  // namespace redoguard

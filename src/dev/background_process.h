@@ -34,9 +34,4 @@ class BackgroundProcess {
   std::filesystem::path log_file_;
 };
 
-// The name under /proc/PID/fd of the loopback IPv4 socket that connects `client_port` to `server_port`, such
-// as "socket:[1234]"; empty if there is none.
-[[nodiscard]] std::string find_socket_name(uint16_t client_port, uint16_t server_port);
-[[nodiscard]] bool has_open_file(pid_t pid, const std::string& name);
-
 }  // namespace redoguard

@@ -4,6 +4,7 @@
 
 #include "dev/cluster_layout.h"
 #include "dev/link_proxy.h"
+#include "dev/socket_owner.h"
 #include "server/signal_waiter.h"
 
 namespace redoguard {
@@ -12,11 +13,17 @@ namespace {
 uint32_t choose_thread_count() { return std::clamp(measure_machine().core_count / 6, 1U, 6U); }
 
 // All members dial the same peer URL, so only the owner of the socket tells them apart.
-std::string identify_etcd_member(const DevCluster& cluster, uint16_t client_port, uint16_t server_port) {
-  const std::string socket_name = find_socket_name(client_port, server_port);
+std::string identify_etcd_member(const DevCluster& cluster, const asio::ip::tcp::endpoint& client,
+                                 const asio::ip::tcp::endpoint& server) {
+  const auto socket_name = find_socket_name(client, server);
+  if (!socket_name) {
+    spdlog::warn("refusing an etcd peer: its socket with port={} is closed, or the kernel lacks tcp_diag",
+                 client.port());
+    return {};
+  }
   for (const ClusterProcess* entry : cluster.list_processes()) {
     if (!entry->name.ends_with(".etcd")) continue;
-    if (const auto pid = entry->process.find_pid(); pid && has_open_file(*pid, socket_name))
+    if (const auto pid = entry->process.find_pid(); pid && has_open_file(*pid, *socket_name))
       return entry->name;
   }
   return {};
@@ -42,12 +49,12 @@ std::vector<ProxyRoute> list_routes(const DevCluster& cluster) {
     }
   }
   for (const EtcdMemberConfig& member : config.etcd_members) {
-    routes.push_back({{member.peer_host, member.peer_port},
-                      {member.host, member.peer_port},
-                      member.name + ".etcd",
-                      [&cluster, port = member.peer_port](const asio::ip::tcp::endpoint& client) {
-                        return identify_etcd_member(cluster, client.port(), port);
-                      }});
+    const asio::ip::tcp::endpoint server(asio::ip::make_address(member.peer_host), member.peer_port);
+    routes.push_back(
+        {{member.peer_host, member.peer_port},
+         {member.host, member.peer_port},
+         member.name + ".etcd",
+         [&cluster, server](const auto& client) { return identify_etcd_member(cluster, client, server); }});
   }
   return routes;
 }

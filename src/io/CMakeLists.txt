@@ -3,5 +3,5 @@ redoguard_add_component(io DEPENDS redoguard_config OpenSSL::SSL)
 
 if(REDOGUARD_TESTS)
   add_executable(network_benchmark network_benchmark_main.cc)
-  target_link_libraries(network_benchmark PRIVATE $<$<NOT:$<BOOL:${REDOGUARD_SANITIZERS}>>:mimalloc> redoguard_io)
+  target_link_libraries(network_benchmark PRIVATE redoguard_io)
 endif()

@@ -38,8 +38,10 @@ class GatewayClient {
     client_.set_tcp_nodelay(true);
   }
 
-  Result<json> send_request(const std::string& path, const json& request) {
-    const httplib::Result response = client_.Post(path, request.dump(), "application/json");
+  // A null `request` makes it a GET.
+  Result<json> send_request(const std::string& path, const json& request = {}) {
+    const httplib::Result response =
+        request.is_null() ? client_.Get(path) : client_.Post(path, request.dump(), "application/json");
     if (!response)
       return make_error(ErrorCode::kUnavailable, "{}: {}", path, httplib::to_string(response.error()));
     json body = json::parse(response->body, nullptr, false);
@@ -68,6 +70,11 @@ bool has_peer_url(const json& entry, const EtcdMemberConfig& member) {
 // Replaces the membership of `self` by a new one. Returns the value of --initial-cluster.
 Result<std::string> rejoin_cluster(GatewayClient& client, const Config& config,
                                    const EtcdMemberConfig& self) {
+  // A member that joins before a new cluster has agreed on its version exits.
+  const auto version = client.send_request("/version");
+  if (!version || version->value("etcdcluster", "") == "not_decided") {
+    return make_error(ErrorCode::kUnavailable, "the cluster has not decided its version");
+  }
   const auto list = client.send_request("/v3/cluster/member/list", json::object());
   if (!list) return tl::unexpected(list.error());
   for (const json& entry : list->value("members", json::array())) {
