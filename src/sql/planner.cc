@@ -35,20 +35,25 @@ Expression make_continuation_test(ExpressionKind kind, Expression argument) {
 }
 
 // Mirrors PostgreSQL's constant folding. An immutable condition can make later arguments unreachable; `guard`
-// is then not true, which suppresses their errors.
-void hoist_operations(Planner& planner, Expression& expression, std::optional<Expression> guard) {
+// is then not true, which suppresses their errors. Returns whether `expression` contains such a condition.
+bool hoist_operations(Planner& planner, Expression& expression, std::optional<Expression> guard) {
   const ExpressionKind kind = expression.kind;
   if (expression.is_immutable) {
     if (kind >= kCall) expression = add_invariant(planner, std::move(expression), guard);
-    return;
+    return false;
   }
   std::vector<Expression>& arguments = expression.arguments;
   const bool is_junction = kind == kAnd || kind == kOr;
+  bool has_immutable_condition = false;
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression& argument = arguments[index];
-    hoist_operations(planner, argument, guard);
-    const bool is_condition = is_junction || kind == kCoalesce || (kind == kCase && index % 2 == 0);
-    if (!is_condition || !argument.is_immutable || index + 1 == arguments.size()) continue;
+    const bool may_fold = hoist_operations(planner, argument, guard);
+    const bool is_condition =
+        is_junction || kind == kCoalesce || (kind == kCase && index % 2 == 0 && index + 1 < arguments.size());
+    has_immutable_condition |= may_fold || (is_condition && argument.is_immutable);
+    // Whether PostgreSQL folds the remaining arguments depends on values, so they are evaluated on demand.
+    if (is_condition && may_fold) break;
+    if (!is_condition || !argument.is_immutable) continue;
     if (kind == kCase) hoist_operations(planner, arguments[++index], add_invariant(planner, argument, guard));
     guard = add_invariant(planner, make_continuation_test(kind, argument), guard);
   }
@@ -58,6 +63,7 @@ void hoist_operations(Planner& planner, Expression& expression, std::optional<Ex
              std::ranges::count(arguments, kNull, &Expression::kind) > 0) {
     expression = make_constant(expression.type, {});
   }
+  return has_immutable_condition;
 }
 
 void collect_conjuncts(const Expression& expression, std::vector<const Expression*>& conjuncts) {

@@ -48,6 +48,11 @@ class SelectPlanner {
   }
   [[nodiscard]] size_t get_column_count() const { return table_ == nullptr ? 0 : table_->columns.size(); }
 
+  [[nodiscard]] bool is_cast_column(const Expression& expression) const {
+    return expression.kind == ExpressionKind::kColumn &&
+           expression.type.id != table_->columns[expression.integer].type.id;
+  }
+
   // Visits all but the filter.
   template <typename Function>
   void visit_row_expressions(Function function) {
@@ -162,8 +167,9 @@ class SelectPlanner {
     // Grouping by the primary key determines all other columns.
     is_grouped_by_key_ = table_ != nullptr && !table_->key_columns.empty();
     for (size_t position = 0; is_grouped_by_key_ && position < table_->key_columns.size(); ++position) {
-      is_grouped_by_key_ = std::ranges::any_of(
-          grouping.keys, [&](const Expression& key) { return is_key_column(*table_, position, key); });
+      is_grouped_by_key_ = std::ranges::any_of(grouping.keys, [&](const Expression& key) {
+        return is_key_column(*table_, position, key) && !is_cast_column(key);
+      });
     }
     std::vector<bool> is_retained(get_column_count());
     const auto plan_expression = [&](Expression& expression) {
@@ -186,9 +192,7 @@ class SelectPlanner {
       return;
     }
     const auto is_matching_key = [&](const Expression& key) {
-      const bool is_cast_column =
-          key.kind == ExpressionKind::kColumn && key.type.id != table_->columns[key.integer].type.id;
-      return are_equivalent(key, expression) && (!is_cast_column || key.type.id == expression.type.id);
+      return are_equivalent(key, expression) && (!is_cast_column(key) || key.type.id == expression.type.id);
     };
     if (std::ranges::any_of(grouping.keys, is_matching_key)) return;
     if (expression.kind == ExpressionKind::kColumn && !is_grouped_by_key_) {
