@@ -50,6 +50,13 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
     const Result<SiteStatus> status = co_await clients.fetch_site_status(site, settings.status_timeout);
     if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
     if (status->is_empty()) co_return make_error(ErrorCode::kConflict, "site {} is empty", site);
+    SiteStatuses statuses;
+    statuses.emplace(site, *status);
+    if (status->control.exported_epoch_id != record.get_epoch_id() &&
+        status->get_configuration().version < record.configuration.version &&
+        is_deposed(record, site, statuses)) {
+      co_return make_error(ErrorCode::kConflict, "site {0} is deposed; run `redoguard rejoin {0}`", site);
+    }
     if (status->storage.view.verification.protection_term >= record.configuration.protection_term) {
       co_return Result<>();
     }

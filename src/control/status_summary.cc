@@ -86,6 +86,10 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
     add_reason(report, fmt::format("the storage of site {} is damaged: {}", site, status->storage.damage));
   }
   report.needs_seed = status->is_empty();
+  if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
+    report.needs_seed = true;
+    add_reason(report, fmt::format("run `redoguard seed {}` to replace the damaged copy", site));
+  }
   if (status->is_empty()) return report;
   for (const auto& [instance, agent] : answers.at(site).agents) add_reason(report, agent.failure);
   describe_redo(report, *status, answers.at(site));

@@ -1,0 +1,76 @@
+"""Refusals, dry runs and output of the role commands."""
+
+import json
+
+import pytest
+
+from harness import wait_until
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_status, expected_text",
+    [
+        (["failover"], 2, "--to"),
+        (["set-protection", "maximum"], 2, "maximum-protection"),
+        (["switchover", "--to", "b", "--timeout", "soon"], 2, "--timeout"),
+        (["failover", "--to", "x"], 1, "no site named 'x'"),
+        (["failover", "--to", "c"], 1, "--accept-data-loss"),
+        (["failover", "--to", "c", "--accept-data-loss", "--sites-off", "a,b"], 1, "site a, which is running"),
+        (["set-protection", "maximum-protection", "--sync-standby", "a"], 1, "not a standby site"),
+        (["seed", "a", "--discard-data"], 1, "is the primary"),
+        (["rejoin", "a"], 1, "is the primary"),
+        (["failover", "--to", "a"], 0, "site a is the primary in epoch 1"),
+        (["rejoin", "b"], 0, "site b is a standby"),
+        (["seed", "c"], 0, "site c is a standby"),
+        (["failover", "--to", "b", "--dry-run"], 0, "no acknowledged commit is lost"),
+        (["failover", "--to", "c", "--accept-data-loss", "--dry-run"], 0, "commits after SCN"),
+        (["switchover", "--to", "b", "--dry-run"], 0, "site b would become the primary"),
+        (["set-protection", "maximum-performance", "--dry-run"], 0, "would be maximum-performance"),
+        (["seed", "c", "--discard-data", "--dry-run"], 0, "pages would be copied"),
+    ],
+    ids=lambda value: "_".join(value) if isinstance(value, list) else "",
+)
+def test_command_changes_nothing(shared_cluster, arguments, expected_status, expected_text):
+    result = shared_cluster.run_command(*arguments, check=False)
+    assert result.returncode == expected_status
+    assert expected_text in result.stdout + result.stderr
+    status = shared_cluster.get_status()
+    assert (status["epoch"], status["protection"]["configured"]) == (1, "maximum-protection")
+    assert [site["role"] for site in status["sites"].values()] == ["primary", "synchronous", "asynchronous"]
+
+
+def test_status_reports_unknown_figures_as_null(start_cluster):
+    cluster = start_cluster(instance_count=2)
+    cluster.run_dev("pause", "c")
+    sites = cluster.get_status()["sites"]
+    assert sites["c"]["role"] == "unreachable"
+    for field in ("receiver", "watermark_scn", "published_scn", "apply_lag_ms"):
+        assert sites["c"][field] is None
+        assert sites["b"][field] is not None
+    assert sites["c"]["threads"][1] == {"thread": 2, "shipper": None, "durable_scn": None, "transport_lag_ms": None}
+    cluster.run_dev("resume", "c")
+
+
+def test_restart_of_all_sites_keeps_the_roles(start_cluster):
+    cluster = start_cluster(instance_count=2)
+    for site in "cba":
+        cluster.run_dev("kill", site)
+    cluster.run_dev("up")
+    wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
+    epochs = json.loads(cluster.run_command("history", "--json").stdout)["epochs"]
+    assert [(epoch["primary"], epoch["reason"], epoch["loss"]) for epoch in epochs] == [
+        ("a", "initialization", None),
+        ("a", "restart", None),
+    ]
+
+
+def test_maximum_availability_degrades_and_recovers(start_cluster):
+    cluster = start_cluster(instance_count=2)
+    cluster.run_command("set-protection", "maximum-availability")
+    cluster.run_dev("pause", "b")
+    wait_until(lambda: cluster.get_status()["protection"]["actual"] == "degraded", "the downgrade")
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
+    cluster.run_dev("resume", "b")
+    wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
+    assert cluster.get_status()["protection"]["actual"] == "maximum-availability"

@@ -1,0 +1,181 @@
+"""Runs the commands of each runbook in docs/operations.md on a cluster with that failure."""
+
+import json
+import re
+import shlex
+
+import psycopg
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, get_binary_path, wait_until
+
+ORIGINAL_ROLES = {"a": "primary", "b": "synchronous", "c": "asynchronous"}
+
+
+def read_runbooks():
+    """Maps each heading to its `sh` blocks."""
+    text = (REPOSITORY_DIRECTORY / "docs" / "operations.md").read_text()
+    sections = re.split(r"^#+ (.*)$", text, flags=re.MULTILINE)[1:]
+    blocks = {
+        heading: re.findall(r"^```sh\n(.*?)^```", body, flags=re.MULTILINE | re.DOTALL)
+        for heading, body in zip(sections[::2], sections[1::2])
+    }
+    return {heading: section_blocks for heading, section_blocks in blocks.items() if section_blocks}
+
+
+def get_test_name(heading):
+    return "test_" + re.sub(r"\W+", "_", heading.lower())
+
+
+class Runbook:
+    """Runs one runbook block by block, and keeps the rows that clients have seen acknowledged."""
+
+    def __init__(self, cluster, blocks):
+        self.cluster = cluster
+        self.remaining_blocks = list(blocks)
+        self.expected_ids = set()
+        self.last_id = 0
+        with cluster.connect("a.1") as connection:
+            connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
+        self.insert_row("a")
+
+    def run_next_block(self):
+        """Returns the standard output of the block's commands."""
+        output = ""
+        for line in self.remaining_blocks.pop(0).splitlines():
+            program, *arguments = shlex.split(line)
+            assert program == "redoguard"
+            arguments = [self.cluster.directory / word if word.endswith(".jsonl") else word for word in arguments]
+            output += self.cluster.run_command(*arguments).stdout
+        return output
+
+    def insert_row(self, site):
+        self.last_id += 1
+
+        def try_insert():
+            with self.cluster.connect(f"{site}.1") as connection:
+                return connection.execute("INSERT INTO receipts VALUES (%s) ON CONFLICT DO NOTHING", [self.last_id])
+
+        wait_until(try_insert, f"a commit on site {site}", ignored=(psycopg.Error,))
+        self.expected_ids.add(self.last_id)
+        return self.last_id
+
+    def wait_for_rows(self, site):
+        def read_ids():
+            with self.cluster.connect(f"{site}.1") as connection:
+                return {row[0] for row in connection.execute("SELECT receipt_id FROM receipts")}
+
+        wait_until(
+            lambda: read_ids() == self.expected_ids, f"{self.expected_ids} on site {site}", ignored=(psycopg.Error,)
+        )
+
+    def wait_for_status(self, condition, description):
+        wait_until(lambda: condition(self.cluster.get_status()), description)
+
+    def assert_recovered(self, expected_roles):
+        """Every listed site has its role and all acknowledged rows, and commits are protected."""
+        assert not self.remaining_blocks
+        primary = next(site for site, role in expected_roles.items() if role == "primary")
+        self.insert_row(primary)
+        for site in expected_roles:
+            self.wait_for_rows(site)
+        status = self.cluster.get_status()
+        assert {site: status["sites"][site]["role"] for site in expected_roles} == expected_roles
+        assert status["protection"]["configured"] == "maximum-protection"
+
+
+@pytest.fixture
+def start_runbook(request, start_cluster):
+    blocks = {get_test_name(heading): blocks for heading, blocks in read_runbooks().items()}[request.node.name]
+    return lambda **options: Runbook(start_cluster(instance_count=2, **options), blocks)
+
+
+@pytest.fixture
+def runbook(start_runbook):
+    return start_runbook()
+
+
+def test_every_runbook_has_a_test():
+    assert [heading for heading in read_runbooks() if get_test_name(heading) not in globals()] == []
+
+
+def test_lost_primary_storage(start_runbook):
+    runbook = start_runbook(settings={"automatic_failover": False})
+    runbook.cluster.run_dev("destroy", "a.storage")
+    assert "no acknowledged commit is lost" in runbook.run_next_block()
+    runbook.insert_row("b")
+    runbook.cluster.run_dev("start", "a.storage")
+    runbook.run_next_block()
+    runbook.assert_recovered({"a": "synchronous", "b": "primary", "c": "asynchronous"})
+
+
+def test_lost_standby(runbook):
+    runbook.cluster.run_dev("destroy", "b")
+    runbook.wait_for_status(lambda status: status["protection"]["actual"] == "blocked", "refused commits")
+    assert "not ready: the storage of site b is unreachable" in runbook.run_next_block()
+    runbook.insert_row("a")
+    runbook.cluster.run_dev("start", "b")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_lost_city(runbook):
+    cluster = runbook.cluster
+    runbook.wait_for_rows("c")
+    cluster.run_dev("link", "a", "c", "--cut")
+    lost_id = runbook.insert_row("a")
+    cluster.run_dev("kill", "b")
+    cluster.run_dev("kill", "a")
+    cluster.run_dev("link", "a", "c", "--reset")
+    assert re.search(r"commits after SCN \d+ \(.*\) are lost", runbook.run_next_block())
+    runbook.expected_ids.remove(lost_id)
+    runbook.insert_row("c")
+
+    cluster.run_dev("start", "a")
+    cluster.run_dev("start", "b")
+    runbook.wait_for_status(lambda status: status["etcd_majority"], "an etcd majority")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+    for site in "ab":
+        transactions = map(json.loads, (cluster.directory / f"lost-{site}.jsonl").read_text().splitlines())
+        exported_ids = [int(change["key"]["receipt_id"]) for entry in transactions for change in entry["changes"]]
+        assert exported_ids == [lost_id]
+
+
+def test_rejoin_and_failback(runbook):
+    runbook.cluster.run_dev("kill", "a")
+    runbook.insert_row("b")
+    runbook.cluster.run_dev("start", "a")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_restarted_primary_without_its_standby(runbook):
+    runbook.cluster.run_dev("destroy", "b")
+    runbook.cluster.run_dev("kill", "a.storage")
+    runbook.cluster.run_dev("start", "a.storage")
+    runbook.wait_for_status(
+        lambda status: any("cannot be compared" in reason for reason in status["sites"]["a"]["reasons"]),
+        "the primary to ask for its standby",
+    )
+    runbook.run_next_block()
+    runbook.assert_recovered({"a": "primary", "c": "synchronous"})
+
+
+def test_full_disk(start_runbook):
+    runbook = start_runbook(environment={"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))})
+    fault_file = runbook.cluster.directory / "a.storage.faults"
+    fault_file.write_text("full\n")
+    runbook.wait_for_status(lambda status: not status["accepts_commits"], "refused commits")
+    assert "the disk of site a is full" in runbook.run_next_block()
+    fault_file.write_text("")
+    runbook.insert_row("a")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_disaster_recovery_drill(runbook):
+    output = runbook.run_next_block()
+    assert "Primary     site c, epoch 2" in output
+    assert "epoch 3: primary a, switchover" in output
+    runbook.assert_recovered(ORIGINAL_ROLES)
