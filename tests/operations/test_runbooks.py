@@ -126,11 +126,11 @@ def test_lost_city(runbook):
     lost_id = runbook.insert_row("a")
     cluster.run_dev("kill", "b")
     cluster.run_dev("kill", "a")
-    cluster.run_dev("link", "a", "c", "--reset")
     assert re.search(r"commits after SCN \d+ \(.*\) are lost", runbook.run_next_block())
     runbook.expected_ids.remove(lost_id)
     runbook.insert_row("c")
 
+    cluster.run_dev("link", "a", "c", "--reset")
     cluster.run_dev("start", "a")
     cluster.run_dev("start", "b")
     runbook.wait_for_status(lambda status: status["etcd_majority"], "an etcd majority")
