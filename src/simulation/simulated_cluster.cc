@@ -73,9 +73,9 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSettings set
     : environment_(environment), settings_(std::move(settings)), store_(environment, list_sites()) {
   set_link_delays();
   environment_.get_network().add_observer([this](const Host& source, const Host&, const Message& message) {
-    const auto node = nodes_.find(source);
-    if (message.type != AppendFrames::kType || node == nodes_.end() || message.payload.empty()) return;
-    node->second.appended_epoch = load_unaligned<FrameHeader>(message.payload.data()).epoch;
+    if (message.type != AppendFrames::kType || message.payload.empty()) return;
+    Epoch& epoch = appended_epochs_[source.site];
+    epoch = std::max(epoch, load_unaligned<FrameHeader>(message.payload.data()).epoch);
   });
   for (const std::string& site : list_sites()) {
     disks_.emplace(site, environment_.get_scheduler());

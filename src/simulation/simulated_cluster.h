@@ -30,7 +30,6 @@ class SimulatedCluster {
     std::unique_ptr<StorageService> storage;
     int stop_count = 0;
     int pause_count = 0;
-    Epoch appended_epoch;  // Of the last frames that the host sent to its storage.
   };
 
   SimulatedCluster(Environment& environment, ClusterSettings settings);
@@ -47,6 +46,8 @@ class SimulatedCluster {
   [[nodiscard]] Node& get_node(const Host& host) { return nodes_.at(host); }
   [[nodiscard]] SimulatedDisk& get_disk(const std::string& site) { return disks_.at(site); }
   [[nodiscard]] MemoryStore& get_store() { return store_; }
+  // The highest in any frame that was sent to the storage of `site`.
+  [[nodiscard]] Epoch get_appended_epoch(const std::string& site) { return appended_epochs_[site]; }
 
   // Stops and pauses nest: each needs one start or resume.
   void stop_host(const Host& host);
@@ -69,6 +70,7 @@ class SimulatedCluster {
   MemoryStore store_;
   std::map<std::string, SimulatedDisk> disks_;
   std::map<Host, Node> nodes_;
+  std::map<std::string, Epoch> appended_epochs_;
   std::set<std::string> sites_with_disk_errors_;
 };
 

@@ -49,7 +49,7 @@ void Workload::submit_program(const Host& host, Program program,
                               callback = std::move(callback)](const CommitResult& result) {
     attempt.end_time = scheduler_.get_time();
     attempt.outcome = result.outcome;
-    attempt.epoch = node.appended_epoch;
+    attempt.epoch = cluster_.get_appended_epoch(node.host.site);
     attempt.scn = result.scn;
     const bool has_output = result.outcome <= CommitOutcome::kRolledBack;
     if (has_output) attempt.output = decode_value<ProgramOutput>(result.output).value();
