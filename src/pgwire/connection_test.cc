@@ -170,7 +170,7 @@ TEST_F(ConnectionTest, LargeMessagesShareOneMemoryLimit) {
   };
   WireClient client = connect_client();
   for (int repetition = 0; repetition < 4; ++repetition) {
-    EXPECT_EQ(client.exchange_messages(make_length_query(100000)), "1 2 D(100000) C(SELECT 1) Z(I)");
+    EXPECT_EQ(client.exchange_messages(make_length_query(200000)), "1 2 D(200000) C(SELECT 1) Z(I)");
   }
   EXPECT_EQ(client.exchange_messages(make_length_query(300000).substr(0, 256 * kKibibyte)), "E(53200) EOF");
 }

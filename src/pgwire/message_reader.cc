@@ -10,11 +10,13 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kNormalCapacity = 16 * kKibibyte;
+// Up to this size, a connection does not depend on what the others have left of the budget.
+constexpr size_t kMaxUnbudgetedCapacity = 128 * kKibibyte;
 constexpr size_t kLengthSize = sizeof(uint32_t);
 // Query, Parse, Bind, CopyData, CopyFail and FunctionCall.
 constexpr std::string_view kLargeMessageTypes = "QPBdfF";
 
-size_t get_budgeted_size(size_t capacity) { return capacity > kNormalCapacity ? capacity : 0; }
+size_t get_budgeted_size(size_t capacity) { return capacity > kMaxUnbudgetedCapacity ? capacity : 0; }
 
 }  // namespace
 
@@ -77,7 +79,7 @@ void MessageReader::move_to_buffer(size_t capacity) {
     std::memmove(buffer_.get(), buffer_.get() + retained_offset_, retained_size);
   } else {
     const uint64_t growth = get_budgeted_size(capacity) - get_budgeted_size(capacity_);
-    if ((budget_.used_size += growth) > budget_.limit && capacity > kNormalCapacity) {
+    if ((budget_.used_size += growth) > budget_.limit && capacity > kMaxUnbudgetedCapacity) {
       budget_.used_size -= growth;
       terminate_session(sqlstate::kOutOfMemory, "the large messages of all connections exceed {} bytes",
                         budget_.limit);

@@ -8,7 +8,7 @@
 
 namespace redoguard {
 
-// The bytes that the input buffers of all connections may use beyond their normal size.
+// The total size of the large input buffers of all connections.
 struct InputMemoryBudget {
   uint64_t limit = 0;
   std::atomic<uint64_t> used_size = 0;

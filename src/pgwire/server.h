@@ -24,7 +24,7 @@ struct PgwireSettings {
   Duration startup_timeout = 10s;
   // How long a client may stall inside one message, or leave its responses unread.
   Duration transfer_timeout = 60s;
-  // The total of the input buffers that have grown past their normal size, over all connections.
+  // The total of the input buffers that have grown past 128 KiB, over all connections.
   uint64_t large_input_memory_limit = 512 * kMebibyte;
   SessionSettings session;
 };

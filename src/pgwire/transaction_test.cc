@@ -136,6 +136,20 @@ TEST_F(TransactionTest, CachedPlanNeverHidesSchemaChange) {
   EXPECT_EQ(insert_row("1"), "E(42P01) Z(I)");
 }
 
+TEST_F(TransactionTest, FailedParseRemovesTheUnnamedStatement) {
+  WireClient client = connect_client();
+  client.exchange_messages(make_parse("DELETE FROM accounts") + make_sync());
+  EXPECT_EQ(client.exchange_messages(make_parse("SELEC") + make_sync()), "E(42601) Z(I)");
+  EXPECT_EQ(client.exchange_messages(make_bind() + make_execute() + make_sync()), "E(26000) Z(I)");
+}
+
+TEST_F(TransactionTest, ProgramReportsNoticesUnlessDisabled) {
+  WireClient client = connect_client();
+  EXPECT_EQ(client.run_query("DROP TABLE IF EXISTS notes"), "N(00000) C(DROP TABLE) Z(I)");
+  EXPECT_EQ(client.run_query("SET client_min_messages = warning; DROP TABLE IF EXISTS notes"),
+            "C(SET) C(DROP TABLE) Z(I)");
+}
+
 TEST_F(TransactionTest, PipelineMayUseTableThatItCreates) {
   EXPECT_EQ(connect_client().exchange_messages(make_statement("CREATE TABLE notes (note text)") +
                                                make_statement("INSERT INTO notes VALUES ($1)", {"a"}) +

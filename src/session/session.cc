@@ -126,6 +126,8 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
 
 void Session::parse_statement(std::string_view name, std::string_view query,
                               std::span<const uint32_t> type_oids) {
+  // After a failed Parse, a Bind must not find the previous unnamed statement.
+  if (name.empty()) coordinator_.prepared_statements.set_entry(name, nullptr);
   auto prepared = std::make_shared<PreparedStatement>();
   prepared->statement = context_.environment.parser.parse_prepared_statement(query);
   if (prepared->statement) transaction_.check_not_failed(prepared->statement.get());

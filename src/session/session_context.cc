@@ -54,9 +54,13 @@ void SessionContext::flush_output() {
   ++flush_count;
 }
 
-void SessionContext::append_notice(std::string_view code, std::string_view message) {
+bool SessionContext::are_notices_enabled() const {
   const std::string& level = variables.get_text("client_min_messages");
-  if (level == "warning" || level == "error") return;
+  return level != "warning" && level != "error";
+}
+
+void SessionContext::append_notice(std::string_view code, std::string_view message) {
+  if (!are_notices_enabled()) return;
   append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), output);
 }
 

@@ -75,6 +75,7 @@ class SessionContext {
   void yield_to_other_sessions();
   // All of `output` must be confirmed.
   void flush_output();
+  [[nodiscard]] bool are_notices_enabled() const;
   void append_notice(std::string_view code, std::string_view message);
   void append_warning(std::string_view code, std::string_view message);
 

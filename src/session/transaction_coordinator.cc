@@ -218,8 +218,10 @@ void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count) 
     copied_size = gap.output_offset - base_offset;
     StatementResult result;
     results.read_value(result);
-    output.append(result.messages);
     const LoggedStatement& logged = transaction.program.get_statement(gap.statement_index);
+    // The messages of a schema change are notices.
+    if (logged.statement->kind < sql::StatementKind::kCreateTable || context_.are_notices_enabled())
+      output.append(result.messages);
     if (logged.row_limit != 0 && result.row_count == logged.row_limit) {
       append_message(BackendMessage::kPortalSuspended, {}, output);
     } else {
@@ -233,7 +235,9 @@ void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::Sq
   ++counter;
   if (has_deferred_statement_ && is_deferring()) {
     // The deferred statements have no results, so the error answers the first step of the round.
+    const bool has_prepared = prepared_statements.get_change_count() > 0;
     prepared_statements.undo_changes(0);
+    if (has_prepared) prepared_statements.remove_unnamed_entry();
     context_.completed_output_size = rewind_point_->output_size;
   }
   context_.output.resize(context_.completed_output_size);

@@ -2,6 +2,7 @@ import contextlib
 import resource
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -13,8 +14,8 @@ from harness import Cluster
 def test_4000_connections_are_served(shared_cluster: Cluster) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(shared_cluster.connect()) for _ in range(4000)]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as pool:
+        connections = list(pool.map(lambda _: stack.enter_context(shared_cluster.connect()), range(4000)))
         for index, connection in enumerate(connections):
             # Through libpq, because psycopg waits with select(), which stops at descriptor 1023.
             assert connection.pgconn.exec_(b"SELECT %d" % index).get_value(0, 0) == b"%d" % index
