@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from matplotlib.figure import Figure
-from matplotlib.ticker import StrMethodFormatter
+from matplotlib.ticker import NullFormatter, StrMethodFormatter
 
 Report = dict[str, Any]
 SERIES_INTERVAL = 0.1
@@ -53,9 +53,10 @@ def plot_timeline(series: list[tuple[str, list[Report]]]) -> Figure:
         longest_gap = max(report["longest_gap_ms"] for report in reports)
         throughput_axes.set_title(f"{label}: longest gap {longest_gap:,.0f} ms", loc="left")
         throughput_axes.set(ylabel="payments/s", ylim=(0, None))
-        latency_axes.set(ylabel="p99 per 100 ms (ms)", yscale="log")
+        latency_axes.set(ylabel="p99 per 100 ms (ms)", yscale="log", ylim=(1, None))
         for axes in (throughput_axes, latency_axes):
             axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
+            axes.yaxis.set_minor_formatter(NullFormatter())
             axes.grid(alpha=0.3)
     for axes in rows[-1]:
         axes.set_xlabel("seconds")

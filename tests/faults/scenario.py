@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import itertools
 import json
 import signal
 import statistics
@@ -226,7 +227,9 @@ class Scenario:
         self.wait_for_current_reads(primary, *standbys)
         status = self.cluster.get_status()
         assert status["primary"] == primary
-        self.expectations.promotion_count = status["epoch"] - self.initial_epoch
+        # A restarted primary begins a new epoch too, which permits no other site to acknowledge.
+        primaries = [epoch["primary"] for epoch in self.get_epochs() if epoch["epoch"] >= self.initial_epoch]
+        self.expectations.promotion_count = sum(old != new for old, new in itertools.pairwise(primaries))
         output_directory = self.bench.log_file.parent
         self.recorder.finish_history().save_history(output_directory / "history.json")
         report = self.bench.finish_run()
