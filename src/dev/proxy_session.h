@@ -58,7 +58,8 @@ class ProxySession : public std::enable_shared_from_this<ProxySession> {
   };
 
   void read_chunk(Direction& direction);
-  void handle_read(Direction& direction, size_t size);
+  void receive_chunk(Direction& direction);
+  void append_chunk(Direction& direction, size_t size, TimePoint arrival_time);
   void forward_chunks(Direction& direction);
   void write_chunks(Direction& direction, TimePoint now);
   void connect_target();

@@ -48,7 +48,11 @@ void SocketChannel::start_setup_timeout() {
 void SocketChannel::start_transfer() {
   if (has_failed_) return;
   setup_timer_.reset();
-  if (!stream_.tls) plain_descriptor_ = stream_.socket.native_handle();
+  if (stream_.tls) {
+    encryptor_.emplace(stream_.tls->native_handle());
+  } else {
+    plain_descriptor_ = stream_.socket.native_handle();
+  }
   is_writable_ = true;
   write_queued();
   read_next();
@@ -129,12 +133,7 @@ void SocketChannel::write_queued() {
   const int error_number = write_chunks(stream_.socket.native_handle(), output_);
   if (error_number == 0) return;
   is_writable_ = false;
-  // After any other error the read side reports the failure, once it has delivered what the peer sent.
-  if (error_number != EAGAIN) {
-    std::error_code error;
-    stream_.socket.shutdown(TcpSocket::shutdown_both, error);
-    return;
-  }
+  if (error_number != EAGAIN) return stop_writing();
   stream_.socket.async_wait(TcpSocket::wait_write, [self = shared_from_this()](std::error_code error) {
     if (error) return self->fail_channel();
     self->is_writable_ = true;
@@ -143,17 +142,24 @@ void SocketChannel::write_queued() {
 }
 
 void SocketChannel::write_queued_tls() {
-  std::vector<asio::const_buffer> buffers;
-  for (size_t index = 0; index < std::min(output_.size(), kMaxChunksPerWrite); ++index) {
-    buffers.emplace_back(output_[index].data(), output_[index].size());
-  }
+  size_t plaintext_size = 0;
+  const ByteSpan ciphertext = encryptor_->encrypt_chunks(output_, plaintext_size);
+  if (ciphertext.empty()) return fail_channel();
   is_writable_ = false;
-  asio::async_write(*stream_.tls, buffers, [self = shared_from_this()](std::error_code error, size_t size) {
-    if (error) return self->fail_channel();
-    self->consume_chunks(self->output_, size);
-    self->is_writable_ = true;
-    self->write_queued();
-  });
+  const auto continue_until_done = [](std::error_code error, size_t) { return error ? 0 : SIZE_MAX; };
+  asio::async_write(stream_.socket, asio::buffer(ciphertext), continue_until_done,
+                    [self = shared_from_this(), plaintext_size](std::error_code error, size_t) {
+                      if (error) return self->stop_writing();
+                      self->consume_chunks(self->output_, plaintext_size);
+                      self->is_writable_ = true;
+                      self->write_queued();
+                    });
+}
+
+// The read side then reports the failure, once it has delivered what the peer sent.
+void SocketChannel::stop_writing() {
+  std::error_code error;
+  stream_.socket.shutdown(TcpSocket::shutdown_both, error);
 }
 
 int SocketChannel::write_chunks(int descriptor, std::deque<SharedBytes>& chunks) {

@@ -4,6 +4,7 @@
 
 #include "io/batched_connection.h"
 #include "io/socket_stream.h"
+#include "io/tls_encryptor.h"
 
 namespace redoguard {
 
@@ -33,6 +34,7 @@ class SocketChannel final : public Transport, public std::enable_shared_from_thi
   void deliver_batch(MessageBatch batch);
   void write_queued();
   void write_queued_tls();
+  void stop_writing();
   // Returns the errno value that stopped the write, or 0 if `chunks` is now empty.
   int write_chunks(int descriptor, std::deque<SharedBytes>& chunks);
   void consume_chunks(std::deque<SharedBytes>& chunks, size_t size);
@@ -47,6 +49,7 @@ class SocketChannel final : public Transport, public std::enable_shared_from_thi
   std::atomic<size_t> undelivered_size_ = 0;
 
   SocketStream stream_;
+  std::optional<TlsEncryptor> encryptor_;
   MessageParser parser_;
   std::deque<SharedBytes> output_;
   std::unique_ptr<Timer> setup_timer_;
