@@ -92,7 +92,9 @@ class Comparison:
     ) -> Outcome:
         """Uses the simple protocol if `parameters` is None. Parameters of type bytes are sent as binary."""
         if parameters is None:
-            outcomes = [run_simple_query(connection, query.encode(), copy_data) for connection in self.connections]
+            outcomes = [
+                run_simple_query(connection, query.encode(), copy_data) for connection in self.connections
+            ]
         else:
             is_binary = any(isinstance(parameter, bytes) for parameter in parameters)
             values = [value.encode() if isinstance(value, str) else value for value in parameters]
@@ -121,5 +123,7 @@ class Comparison:
             assert outcome.sqlstate is None, f"{query}: {outcome.message}"
 
     def assert_no_difference(self, minimum_success_count: int) -> None:
-        assert not self.differences, f"{len(self.differences)} differences:\n" + "\n".join(self.differences[:25])
+        assert not self.differences, f"{len(self.differences)} differences:\n" + "\n".join(
+            self.differences[:25]
+        )
         assert self.success_count >= minimum_success_count

@@ -3,35 +3,113 @@
 import random
 from typing import Mapping
 
-TIME_ZONES = ["UTC", "Asia/Shanghai", "America/New_York", "Australia/Lord_Howe", "Asia/Kathmandu", "-3.5", "GMT-08:00"]
+TIME_ZONES = [
+    "UTC",
+    "Asia/Shanghai",
+    "America/New_York",
+    "Australia/Lord_Howe",
+    "Asia/Kathmandu",
+    "-3.5",
+    "GMT-08:00",
+]
 
 # Valid input of each type, with its boundaries.
 VALUES = {
     "boolean": ["t", "f", "yes", " OFF "],
     "smallint": ["0", "1", "-1", "2", "7", "-13", "181", "32767", "-32768"],
     "integer": ["0", "1", "-1", "3", "-100", "46341", "32768", "2147483647", "-2147483648"],
-    "bigint": ["0", "1", "-1", "5", "2147483648", "3037000500", "9223372036854775807", "-9223372036854775808"],
-    "numeric": [
-        "0", "0.00", "1", "-1", "0.5", "-0.5", "1.5", "2.5", "0.005", "-0.005", "2.675", "9999.995", "10000", "0.0001",
-        "1e3", "1.20e-5", "32767.5", "9223372036854775807.5", "9" * 38, "-0." + "0" * 36 + "1",
+    "bigint": [
+        "0",
+        "1",
+        "-1",
+        "5",
+        "2147483648",
+        "3037000500",
+        "9223372036854775807",
+        "-9223372036854775808",
     ],
-    "text": ["", " ", "a", "a ", "A", "ab", "abc  ", "b%", "a_c", "it's", "中文", "支付 结算", "é", "😀", 'q"x,y', "a\\b\t\r\n"],
+    "numeric": [
+        "0",
+        "0.00",
+        "1",
+        "-1",
+        "0.5",
+        "-0.5",
+        "1.5",
+        "2.5",
+        "0.005",
+        "-0.005",
+        "2.675",
+        "9999.995",
+        "10000",
+        "0.0001",
+        "1e3",
+        "1.20e-5",
+        "32767.5",
+        "9223372036854775807.5",
+        "9" * 38,
+        "-0." + "0" * 36 + "1",
+    ],
+    "text": [
+        "",
+        " ",
+        "a",
+        "a ",
+        "A",
+        "ab",
+        "abc  ",
+        "b%",
+        "a_c",
+        "it's",
+        "中文",
+        "支付 结算",
+        "é",
+        "😀",
+        'q"x,y',
+        "a\\b\t\r\n",
+    ],
     "bytea": ["", "\\x00", "\\x0000", "\\x0001", "\\xFF", "\\xff 00", "abc", "\\001\\\\"],
     "uuid": [
-        "00000000-0000-0000-0000-000000000000", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
-        "{A0EEBC999C0B4EF8BB6D6BB9BD380A12}", "ffff-ffff-ffff-ffff-ffff-ffff-ffff-ffff",
+        "00000000-0000-0000-0000-000000000000",
+        "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+        "{A0EEBC999C0B4EF8BB6D6BB9BD380A12}",
+        "ffff-ffff-ffff-ffff-ffff-ffff-ffff-ffff",
     ],
     "date": [
-        "2000-01-01", "1999-12-31", "2024-02-29", "2024-03-10", "2024-11-03", "0001-01-01", "0044-03-15 BC",
-        "9999-12-31", "20240131", "infinity", "-infinity", "epoch",
+        "2000-01-01",
+        "1999-12-31",
+        "2024-02-29",
+        "2024-03-10",
+        "2024-11-03",
+        "0001-01-01",
+        "0044-03-15 BC",
+        "9999-12-31",
+        "20240131",
+        "infinity",
+        "-infinity",
+        "epoch",
     ],
     "timestamp": [
-        "2000-01-01", "1999-12-31 23:59:59.5", "2024-03-10 02:30:00", "2024-11-03 01:30:00", "2024-02-29T12:34:56.789",
-        "1900-01-01 00:00:00.000001", "2024-12-31 24:00:00", "2100-07-01 12:00", "0044-03-15 12:00:00 BC", "infinity",
+        "2000-01-01",
+        "1999-12-31 23:59:59.5",
+        "2024-03-10 02:30:00",
+        "2024-11-03 01:30:00",
+        "2024-02-29T12:34:56.789",
+        "1900-01-01 00:00:00.000001",
+        "2024-12-31 24:00:00",
+        "2100-07-01 12:00",
+        "0044-03-15 12:00:00 BC",
+        "infinity",
     ],
     "timestamptz": [
-        "2000-01-01 00:00:00Z", "2024-03-10 02:30:00", "2024-11-03 01:30:00", "2024-11-03 05:30:00.123456+00",
-        "1988-06-01 08:00:00+08", "2024-01-31 23:59:59.9999995-03:30", "2024-07-01 12:00 Europe/Berlin", "-infinity",
+        "2000-01-01 00:00:00Z",
+        "2024-03-10 02:30:00",
+        "2024-11-03 01:30:00",
+        "2024-11-03 05:30:00.123456+00",
+        "1988-06-01 08:00:00+08",
+        "2024-01-31 23:59:59.9999995-03:30",
+        "2024-07-01 12:00 Europe/Berlin",
+        "-infinity",
         "1850-01-01 00:00:00+0545",
     ],
 }
@@ -57,7 +135,9 @@ def quote_literal(text: str) -> str:
 
 
 def get_category(type_name: str) -> list[str]:
-    return next((types for types in (NUMBER_TYPES, STRING_TYPES, DATETIME_TYPES) if type_name in types), [type_name])
+    return next(
+        (types for types in (NUMBER_TYPES, STRING_TYPES, DATETIME_TYPES) if type_name in types), [type_name]
+    )
 
 
 class Generator:
@@ -99,37 +179,74 @@ class Generator:
         operand_types |= {"boolean": "boolean", "text": self.random.choice(STRING_TYPES), "date": "date"}
         operands = {
             name: self.make_expression(operand_type, depth - 1)
-            for name, operand_type in operand_types.items() if f"{{{name}}}" in template
+            for name, operand_type in operand_types.items()
+            if f"{{{name}}}" in template
         }
-        return "(" + template.format(
-            **operands, type=self.make_declared_type(type_name), small=self.random.randint(-3, 6),
-            comparison=self.random.choice(COMPARISONS),
-        ) + ")"
+        return (
+            "("
+            + template.format(
+                **operands,
+                type=self.make_declared_type(type_name),
+                small=self.random.randint(-3, 6),
+                comparison=self.random.choice(COMPARISONS),
+            )
+            + ")"
+        )
 
     @staticmethod
     def get_templates(type_name: str) -> list[str]:
         templates = [
-            "CASE WHEN {boolean} THEN {a} ELSE {b} END", "CASE {x} WHEN {y} THEN {a} END", "coalesce({a}, NULL, {b})",
-            "nullif({a}, {b})", "greatest({a}, {b}, {c})", "least({a}, {b})", "CAST({a} AS {type})", "{a}::{type}",
+            "CASE WHEN {boolean} THEN {a} ELSE {b} END",
+            "CASE {x} WHEN {y} THEN {a} END",
+            "coalesce({a}, NULL, {b})",
+            "nullif({a}, {b})",
+            "greatest({a}, {b}, {c})",
+            "least({a}, {b})",
+            "CAST({a} AS {type})",
+            "{a}::{type}",
         ]
         if type_name in NUMBER_TYPES:
             templates += 2 * ["{a} + {b}", "{a} - {b}", "{a} * {b}", "{a} / {b}", "{a} % {b}"] + [
-                "- {a}", "abs({a})", "round({a}, {small})", "trunc({a}, {small})", "round({a}::numeric)",
-                "floor({a}::numeric)", "ceil({a}::numeric)", "length({text})", "octet_length({text})",
+                "- {a}",
+                "abs({a})",
+                "round({a}, {small})",
+                "trunc({a}, {small})",
+                "round({a}::numeric)",
+                "floor({a}::numeric)",
+                "ceil({a}::numeric)",
+                "length({text})",
+                "octet_length({text})",
                 "{date}::date - '2000-01-01'",
             ]
         elif type_name in STRING_TYPES:
             templates += [
-                "{a} || {b}", "{a} || {x}", "{x}::text", "upper({a})", "lower({a})", "repeat({a}, {small})",
-                "substr({a}, {small})", "substring({a} FROM {small} FOR 2)",
+                "{a} || {b}",
+                "{a} || {x}",
+                "{x}::text",
+                "upper({a})",
+                "lower({a})",
+                "repeat({a}, {small})",
+                "substr({a}, {small})",
+                "substring({a} FROM {small} FOR 2)",
             ]
         elif type_name in DATETIME_TYPES:
             templates += ["{a}::date + {small}", "{a}::date - {small}", "{a}::text::{type}"]
         elif type_name == "boolean":
             templates += 4 * ["{x} {comparison} {y}"] + [
-                "{a} AND {b}", "{a} OR {b}", "NOT {a}", "{x} IS NULL", "{x} IS NOT NULL", "{a} IS NOT TRUE",
-                "{a} IS UNKNOWN", "{x} IS DISTINCT FROM {y}", "{x} IN ({y}, {z})", "{x} NOT IN ({y}, NULL)",
-                "{x} BETWEEN {y} AND {z}", "{x} NOT BETWEEN {y} AND {z}", "{text} LIKE 'a%'", "{text} NOT ILIKE '%_B%'",
+                "{a} AND {b}",
+                "{a} OR {b}",
+                "NOT {a}",
+                "{x} IS NULL",
+                "{x} IS NOT NULL",
+                "{a} IS NOT TRUE",
+                "{a} IS UNKNOWN",
+                "{x} IS DISTINCT FROM {y}",
+                "{x} IN ({y}, {z})",
+                "{x} NOT IN ({y}, NULL)",
+                "{x} BETWEEN {y} AND {z}",
+                "{x} NOT BETWEEN {y} AND {z}",
+                "{text} LIKE 'a%'",
+                "{text} NOT ILIKE '%_B%'",
             ]
         return templates
 
@@ -144,9 +261,14 @@ class Generator:
         operand_types = [type_name] * 3 + get_category(type_name)
         first, second, third = (self.make_literal(self.random.choice(operand_types)) for _ in range(3))
         comparison = self.random.choice(COMPARISONS)
-        return self.random.choice([
-            f"{name} = {first}", f"{name} {comparison} {first}", f"{first} {comparison} {name}",
-            f"{name} {comparison} {quote_literal(self.make_input(type_name))}",
-            f"{name} IN ({first}, {second}, NULL, {third})", f"{name} BETWEEN {first} AND {second}",
-            f"{name} IS NOT NULL",
-        ])
+        return self.random.choice(
+            [
+                f"{name} = {first}",
+                f"{name} {comparison} {first}",
+                f"{first} {comparison} {name}",
+                f"{name} {comparison} {quote_literal(self.make_input(type_name))}",
+                f"{name} IN ({first}, {second}, NULL, {third})",
+                f"{name} BETWEEN {first} AND {second}",
+                f"{name} IS NOT NULL",
+            ]
+        )

@@ -26,15 +26,20 @@ def test_column_expressions(comparison, seed):
     set_time_zone(comparison, seed)
     definitions = ", ".join(f"{name} {generator.make_declared_type(columns[name])}" for name in columns)
     comparison.run_setup(f"CREATE TABLE sample (id int PRIMARY KEY, {definitions})", "BEGIN")
-    comparison.run_setup("INSERT INTO sample (id) VALUES " + ", ".join(f"({key})" for key in range(8)), "COMMIT")
+    comparison.run_setup(
+        "INSERT INTO sample (id) VALUES " + ", ".join(f"({key})" for key in range(8)), "COMMIT"
+    )
     for key in range(7):
         for name, type_name in columns.items():
             comparison.compare_statement(
-                f"UPDATE sample SET {name} = $1 WHERE id = $2 RETURNING {name}", [generator.make_input(type_name), str(key)]
+                f"UPDATE sample SET {name} = $1 WHERE id = $2 RETURNING {name}",
+                [generator.make_input(type_name), str(key)],
             )
     for index in range(2000):
         expression = generator.make_expression(generator.random.choice(TYPES), 1 + index % 2)
-        comparison.compare_statement(f"SELECT {expression} FROM sample WHERE id = {index % 8}", [] if index % 3 else None)
+        comparison.compare_statement(
+            f"SELECT {expression} FROM sample WHERE id = {index % 8}", [] if index % 3 else None
+        )
     comparison.assert_no_difference(1000)
 
 
@@ -45,15 +50,22 @@ class TableWorkload:
         self.comparison = comparison
         self.generator = generator
         self.random = generator.random
-        generator.columns = {f"c{index}": self.random.choice(TYPES) for index in range(4)} | {"amount": "numeric"}
+        generator.columns = {f"c{index}": self.random.choice(TYPES) for index in range(4)} | {
+            "amount": "numeric"
+        }
         self.names = list(generator.columns)
         self.key = ", ".join(self.names[:key_size])
 
     def create_table(self) -> None:
-        definitions = [f"{name} {EXACT_TYPES.get(type_name, type_name)}" for name, type_name in self.generator.columns.items()]
+        definitions = [
+            f"{name} {EXACT_TYPES.get(type_name, type_name)}"
+            for name, type_name in self.generator.columns.items()
+        ]
         definitions[-1] = "amount numeric(30,2) DEFAULT 0.125 CHECK (amount <> 1)"
         definitions += [f"PRIMARY KEY ({self.key})"] if self.key else []
-        self.comparison.run_setup("DROP TABLE IF EXISTS sample", f"CREATE TABLE sample ({', '.join(definitions)})")
+        self.comparison.run_setup(
+            "DROP TABLE IF EXISTS sample", f"CREATE TABLE sample ({', '.join(definitions)})"
+        )
 
     def make_value(self, name: str) -> str:
         literal = quote_literal(self.generator.make_input(self.generator.columns[name]))
@@ -63,7 +75,9 @@ class TableWorkload:
         return "WHERE " + self.generator.make_predicate(self.random.choice([0, 0, 1, 1, 2]))
 
     def make_insert(self) -> str:
-        rows = ", ".join(f"({', '.join(map(self.make_value, self.names))})" for _ in range(self.random.randint(1, 3)))
+        rows = ", ".join(
+            f"({', '.join(map(self.make_value, self.names))})" for _ in range(self.random.randint(1, 3))
+        )
         update = f"ON CONFLICT ({self.key}) DO UPDATE SET amount = sample.amount + excluded.amount, c3 = excluded.c3"
         updates = [update, update + " WHERE sample.amount < excluded.amount"] if self.key else []
         conflict = self.random.choice(["", "ON CONFLICT DO NOTHING", *updates])
@@ -71,19 +85,27 @@ class TableWorkload:
 
     def make_write(self) -> str:
         name = self.random.choice(self.names)
-        return self.random.choice([self.make_insert()] * 6 + [
-            f"UPDATE sample SET {name} = {self.make_value(name)} {self.make_filter()} RETURNING *",
-            f"UPDATE sample s SET amount = s.amount / 3 + 0.005 {self.make_filter()} RETURNING amount * 2 AS doubled",
-            f"DELETE FROM sample {self.make_filter()} AND {self.generator.make_predicate(0)} RETURNING c0, amount",
-        ])
+        return self.random.choice(
+            [self.make_insert()] * 6
+            + [
+                f"UPDATE sample SET {name} = {self.make_value(name)} {self.make_filter()} RETURNING *",
+                f"UPDATE sample s SET amount = s.amount / 3 + 0.005 {self.make_filter()} RETURNING amount * 2 AS doubled",
+                f"DELETE FROM sample {self.make_filter()} AND {self.generator.make_predicate(0)} RETURNING c0, amount",
+            ]
+        )
 
     def make_ordered_read(self) -> str:
         """Returns only the sorted columns, so that ties are invisible."""
         count = self.random.randint(1, 3)
-        names = self.random.choice([self.names[:count], self.names[1:count + 1], self.random.sample(self.names, count)])
+        names = self.random.choice(
+            [self.names[:count], self.names[1 : count + 1], self.random.sample(self.names, count)]
+        )
         directions = ["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]
         directions = self.random.choice([directions, [self.random.choice(directions)]])
-        order = ", ".join(f"{self.random.choice([name, index])} {self.random.choice(directions)}" for index, name in enumerate(names, 1))
+        order = ", ".join(
+            f"{self.random.choice([name, index])} {self.random.choice(directions)}"
+            for index, name in enumerate(names, 1)
+        )
         window = self.random.choice(["", "LIMIT 3", "LIMIT 2 OFFSET 2", "OFFSET 5", "LIMIT 0", "FOR UPDATE"])
         return f"SELECT {', '.join(names)} FROM sample {self.make_filter()} ORDER BY {order} {window}"
 
@@ -92,12 +114,14 @@ class TableWorkload:
         is_number = "numeric" in get_category(self.generator.columns[name])
         aggregate = f"{self.random.choice(['count', 'min', 'max'] + ['sum', 'avg'] * is_number)}({name})"
         group = self.random.choice(self.names)
-        return self.random.choice([
-            f"SELECT * FROM sample {self.make_filter()}",
-            f"SELECT {aggregate} FROM sample {self.make_filter()}",
-            f"SELECT {group}, {aggregate}, count(*), sum(amount) FROM sample {self.make_filter()} GROUP BY 1",
-            f"SELECT {name} IS NULL, {aggregate} FROM sample GROUP BY {group}, c0 HAVING count(*) < 3",
-        ])
+        return self.random.choice(
+            [
+                f"SELECT * FROM sample {self.make_filter()}",
+                f"SELECT {aggregate} FROM sample {self.make_filter()}",
+                f"SELECT {group}, {aggregate}, count(*), sum(amount) FROM sample {self.make_filter()} GROUP BY 1",
+                f"SELECT {name} IS NULL, {aggregate} FROM sample GROUP BY {group}, c0 HAVING count(*) < 3",
+            ]
+        )
 
     def run_step(self) -> None:
         parameters = self.random.choice([None, []])
@@ -125,20 +149,51 @@ def test_table_statements(comparison, seed):
 def test_copy_data(comparison, seed):
     random = Generator(seed).random
     comparison.run_setup("CREATE TABLE sample (a text, b char(6))")
-    fragments = ["a", "b", " ", "中", '"', '""', '"x,y"', '"\r\n"', "'", "\\", "\\\\", "\\N", "\\t", "\\101", "\\x4", "\\.", "N", ""]
+    fragments = [
+        "a",
+        "b",
+        " ",
+        "中",
+        '"',
+        '""',
+        '"x,y"',
+        '"\r\n"',
+        "'",
+        "\\",
+        "\\\\",
+        "\\N",
+        "\\t",
+        "\\101",
+        "\\x4",
+        "\\.",
+        "N",
+        "",
+    ]
     for _ in range(300):
-        options, delimiter = random.choice([
-            ("FORMAT text", "\t"), ("DELIMITER '|', NULL 'N', HEADER", "|"), ("FORMAT csv", ","), ("FORMAT csv, HEADER", ","),
-            ("FORMAT csv, DELIMITER ';', QUOTE '''', ESCAPE '\\', NULL 'N'", ";"),
-        ])
+        options, delimiter = random.choice(
+            [
+                ("FORMAT text", "\t"),
+                ("DELIMITER '|', NULL 'N', HEADER", "|"),
+                ("FORMAT csv", ","),
+                ("FORMAT csv, HEADER", ","),
+                ("FORMAT csv, DELIMITER ';', QUOTE '''', ESCAPE '\\', NULL 'N'", ";"),
+            ]
+        )
         terminator = random.choice(["\n", "\r\n", "\r"])
         data = "".join(
             delimiter.join("".join(random.choices(fragments, k=random.randint(0, 2))) for _ in range(2))
-            + random.choices([terminator, "\n", "\r\n", "", f"{terminator}\\.{terminator}"], [20, 1, 1, 1, 1])[0]
+            + random.choices(
+                [terminator, "\n", "\r\n", "", f"{terminator}\\.{terminator}"], [20, 1, 1, 1, 1]
+            )[0]
             for _ in range(random.randint(1, 3))
         )
         force = random.choice(["", ", FORCE_NULL (a)", ", FORCE_NOT_NULL (a)"]) if "csv" in options else ""
-        if comparison.compare_statement(f"COPY sample FROM STDIN ({options}{force})", copy_data=data.encode()).sqlstate is None:
+        if (
+            comparison.compare_statement(
+                f"COPY sample FROM STDIN ({options}{force})", copy_data=data.encode()
+            ).sqlstate
+            is None
+        ):
             comparison.compare_statement(f"COPY sample TO STDOUT ({options})")
             comparison.compare_statement("DELETE FROM sample RETURNING *")
     comparison.assert_no_difference(300)
