@@ -15,7 +15,11 @@ from harness import wait_until
         (["switchover", "--to", "b", "--timeout", "soon"], 2, "--timeout"),
         (["failover", "--to", "x"], 1, "no site named 'x'"),
         (["failover", "--to", "c"], 1, "--accept-data-loss"),
-        (["failover", "--to", "c", "--accept-data-loss", "--sites-off", "a,b"], 1, "site a, which is running"),
+        (
+            ["failover", "--to", "c", "--accept-data-loss", "--sites-off", "a,b"],
+            1,
+            "site a, which is running",
+        ),
         (["set-protection", "maximum-protection", "--sync-standby", "a"], 1, "not a standby site"),
         (["seed", "a", "--discard-data"], 1, "is the primary"),
         (["rejoin", "a"], 1, "is the primary"),
@@ -47,7 +51,12 @@ def test_status_reports_unknown_figures_as_null(start_cluster):
     for field in ("receiver", "watermark_scn", "published_scn", "apply_lag_ms"):
         assert sites["c"][field] is None
         assert sites["b"][field] is not None
-    assert sites["c"]["threads"][1] == {"thread": 2, "shipper": None, "durable_scn": None, "transport_lag_ms": None}
+    assert sites["c"]["threads"][1] == {
+        "thread": 2,
+        "shipper": None,
+        "durable_scn": None,
+        "transport_lag_ms": None,
+    }
     cluster.run_dev("resume", "c")
 
 

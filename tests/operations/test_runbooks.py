@@ -45,7 +45,9 @@ class Runbook:
         for line in self.remaining_blocks.pop(0).splitlines():
             program, *arguments = shlex.split(line)
             assert program == "redoguard"
-            arguments = [self.cluster.directory / word if word.endswith(".jsonl") else word for word in arguments]
+            arguments = [
+                self.cluster.directory / word if word.endswith(".jsonl") else word for word in arguments
+            ]
             output += self.cluster.run_command(*arguments).stdout
         return output
 
@@ -54,7 +56,9 @@ class Runbook:
 
         def try_insert():
             with self.cluster.connect(f"{site}.1") as connection:
-                return connection.execute("INSERT INTO receipts VALUES (%s) ON CONFLICT DO NOTHING", [self.last_id])
+                return connection.execute(
+                    "INSERT INTO receipts VALUES (%s) ON CONFLICT DO NOTHING", [self.last_id]
+                )
 
         wait_until(try_insert, f"a commit on site {site}", ignored=(psycopg.Error,))
         self.expected_ids.add(self.last_id)
@@ -66,7 +70,9 @@ class Runbook:
                 return {row[0] for row in connection.execute("SELECT receipt_id FROM receipts")}
 
         wait_until(
-            lambda: read_ids() == self.expected_ids, f"{self.expected_ids} on site {site}", ignored=(psycopg.Error,)
+            lambda: read_ids() == self.expected_ids,
+            f"{self.expected_ids} on site {site}",
+            ignored=(psycopg.Error,),
         )
 
     def wait_for_status(self, condition, description):
@@ -86,7 +92,9 @@ class Runbook:
 
 @pytest.fixture
 def start_runbook(request, start_cluster):
-    blocks = {get_test_name(heading): blocks for heading, blocks in read_runbooks().items()}[request.node.name]
+    blocks = {get_test_name(heading): blocks for heading, blocks in read_runbooks().items()}[
+        request.node.name
+    ]
     return lambda **options: Runbook(start_cluster(instance_count=2, **options), blocks)
 
 
@@ -138,7 +146,9 @@ def test_lost_city(runbook):
     runbook.assert_recovered(ORIGINAL_ROLES)
     for site in "ab":
         transactions = map(json.loads, (cluster.directory / f"lost-{site}.jsonl").read_text().splitlines())
-        exported_ids = [int(change["key"]["receipt_id"]) for entry in transactions for change in entry["changes"]]
+        exported_ids = [
+            int(change["key"]["receipt_id"]) for entry in transactions for change in entry["changes"]
+        ]
         assert exported_ids == [lost_id]
 
 
@@ -163,7 +173,9 @@ def test_restarted_primary_without_its_standby(runbook):
 
 
 def test_full_disk(start_runbook):
-    runbook = start_runbook(environment={"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))})
+    runbook = start_runbook(
+        environment={"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
+    )
     fault_file = runbook.cluster.directory / "a.storage.faults"
     fault_file.write_text("full\n")
     runbook.wait_for_status(lambda status: not status["accepts_commits"], "refused commits")
