@@ -14,8 +14,8 @@ struct AgentSettings {
 
   // The write lease. All sites must use the same duration.
   Duration write_lease_duration = 1000ms;
-  Duration write_lease_renewal_interval = 100ms;
-  Duration store_poll_interval = 50ms;  // On the synchronous standby; other standbys poll a quarter as often.
+  Duration write_lease_renewal_interval = 150ms;
+  Duration store_poll_interval = 50ms;  // On the synchronous standby's coordinator; others poll less often.
   Duration store_timeout = 600ms;
 
   Duration peer_poll_interval = 100ms;

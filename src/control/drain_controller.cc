@@ -8,6 +8,9 @@ namespace {
 // An instance drains after this many slow samples with gaps below kMaxSampleGap.
 constexpr int kSlowSampleCount = 3;
 constexpr Duration kMaxSampleGap = 1s;
+// A large transaction takes long on a healthy disk, so bytes beyond an ordinary append get extra time.
+constexpr uint64_t kOrdinaryAppendSize = 8 * kMebibyte;
+constexpr Duration kDurationPerMebibyte = 50ms;
 // The absence doubles while the slowness recurs within kMaxAbsence of rejoining.
 constexpr Duration kMinAbsence = 2s;
 constexpr Duration kMaxAbsence = 16s;
@@ -72,7 +75,11 @@ Task<bool> DrainController::is_only_slow_writer() {
     co_return false;
   }
   const auto is_slow = [this](const Result<WriterStatus>& writer) {
-    return writer && writer->oldest_append_age >= settings_.slow_append_threshold;
+    if (!writer) return false;
+    const uint64_t excess_size =
+        writer->pending_append_size - std::min(writer->pending_append_size, kOrdinaryAppendSize);
+    return writer->oldest_append_age >=
+           settings_.slow_append_threshold + excess_size / kMebibyte * kDurationPerMebibyte;
   };
   const Result<WriterStatus> before = co_await request_writer_status(identity_.instance);
   if (!is_slow(before)) co_return false;

@@ -45,10 +45,9 @@ TimePoint LeaseHolder::get_deadline() const {
 void LeaseHolder::update_role() {
   const std::optional<ClusterRecord>& record = observer_.get_newest_record();
   const uint64_t version = record ? record->configuration.version : 0;
-  const bool is_needed = is_lease_needed();
-  if (is_needed != was_lease_needed_ || version != record_version_) alarm_.notify_waiter();
-  was_lease_needed_ = is_needed;
-  record_version_ = version;
+
+  const std::tuple role(is_lease_needed(), member_.is_coordinator(), version);
+  if (std::exchange(role_, role) != role) alarm_.notify_waiter();
 }
 
 const ClusterObserver::ObservedLease& LeaseHolder::get_own_lease() const {
@@ -57,7 +56,9 @@ const ClusterObserver::ObservedLease& LeaseHolder::get_own_lease() const {
 
 Duration LeaseHolder::get_poll_interval() const {
   const std::optional<ClusterRecord>& record = observer_.get_newest_record();
-  if (is_lease_needed()) return settings_.retry_interval;
+  if (is_lease_needed()) return can_renew_lease() ? Duration::zero() : settings_.store_poll_interval;
+  // These agents only keep their view of the leases from being far out of date.
+  if (!member_.is_coordinator()) return settings_.write_lease_duration;
   if (record && record->promotion && record->promotion->target == identity_.site) {
     return settings_.retry_interval / 4;
   }
@@ -74,13 +75,15 @@ Task<> LeaseHolder::run_lease_loop() {
     if (can_renew_lease()) {
       const Result<bool> is_renewed = co_await renew_lease();
       if (is_renewed.value_or(false)) interval = settings_.write_lease_renewal_interval;
+      if (is_renewed == false) interval = {};
     } else if (!is_lease_needed() && own_lease.holder_id == holder_id_ && !own_lease.is_released) {
       co_await release_lease();
     } else {
       StoreTransaction poll;
       auto task = observer_.execute_transaction(std::move(poll));
-      co_await task;
+      const Result<bool> outcome = co_await task;
       interval = get_poll_interval();
+      if (!outcome) interval = std::max(interval, settings_.retry_interval);
     }
     co_await alarm_.wait_for(std::max(start_time + interval - loop_.get_time(), Duration::zero()));
   }

@@ -37,8 +37,7 @@ class LeaseHolder {
   uint64_t holder_id_;
   uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
   TimePoint deadline_;
-  bool was_lease_needed_ = false;
-  uint64_t record_version_ = 0;
+  std::tuple<bool, bool, uint64_t> role_;  // What update_role last saw.
   RpcPool clients_;
   Alarm alarm_;
   TaskScope tasks_;

@@ -72,16 +72,11 @@ void SiteCoordinator::handle_operator_request(RpcServer& server, Action action) 
   });
 }
 
-bool SiteCoordinator::is_coordinator() const {
-  return context_.member.is_member() &&
-         context_.member.get_last_view().members.front().instance == context_.identity.instance;
-}
-
 Task<> SiteCoordinator::run_coordinator_loop() {
   Duration delay{};
   while (true) {
     co_await alarm_.wait_for(delay);
-    if (!is_coordinator() && requests_.empty()) {
+    if (!context_.member.is_coordinator() && requests_.empty()) {
       failure_.clear();
       delay = 1h;
       continue;
@@ -97,7 +92,7 @@ Task<> SiteCoordinator::run_coordinator_loop() {
       continue;
     }
     if (inputs) result = co_await execute_step(*inputs);
-    if (!result && result.error().message != failure_ && is_coordinator()) {
+    if (!result && result.error().message != failure_ && context_.member.is_coordinator()) {
       spdlog::warn("{}", result.error().message);
     }
     failure_ = result ? "" : result.error().message;
@@ -110,7 +105,7 @@ Task<Result<RoleInputs>> SiteCoordinator::fetch_inputs() {
   Result<SiteStatus> status =
       co_await context_.clients.fetch_site_status(site, context_.settings.storage_timeout);
   if (!status) co_return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
-  if (!is_coordinator()) {
+  if (!context_.member.is_coordinator()) {
     co_return make_error(ErrorCode::kUnavailable, "instance {} does not coordinate site {}",
                          context_.identity.instance, site);
   }

@@ -25,7 +25,7 @@ class SiteCoordinator {
 
   template <typename Request, typename Action>
   void handle_operator_request(RpcServer& server, Action action);
-  [[nodiscard]] bool is_coordinator() const;
+
   Task<> run_coordinator_loop();
   Task<Result<RoleInputs>> fetch_inputs();
   Task<StepResult> execute_step(const RoleInputs& inputs);

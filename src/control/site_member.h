@@ -16,6 +16,9 @@ class SiteMember {
   void leave_site(TimePoint rejoin_time, std::function<void()> on_left);
 
   [[nodiscard]] bool is_member() const { return incarnation_ != FencingToken{}; }
+  [[nodiscard]] bool is_coordinator() const {
+    return is_member() && view_.members.front().instance == identity_.instance;
+  }
   // Outlives the membership.
   [[nodiscard]] const SiteView& get_last_view() const { return view_; }
   [[nodiscard]] FencingToken get_incarnation() const { return incarnation_; }

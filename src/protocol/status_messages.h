@@ -34,6 +34,7 @@ struct WriterStatus {
   uint64_t page_transfer_count = 0;
   uint64_t cached_page_count = 0;
   uint64_t redo_size = 0;
+  uint64_t pending_append_size = 0;  // Bytes in the unfinished writes that oldest_append_age describes.
 };
 
 struct GetWriterStatus {
