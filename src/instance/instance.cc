@@ -47,8 +47,10 @@ Engine::Access Instance::get_access() const {
   const TimePoint now = writer_.get_time();
   const uint64_t reset_count = snapshot_reader_.get_reset_count();
   const std::lock_guard lock(access_mutex_);
-  return {now < access_deadline_ ? access_.mode : AccessMode::kUnavailable, access_.generation + reset_count,
-          access_.thread_count};
+  // Until the writer has adopted a promotion, snapshots would lack the commits of the old primary.
+  const bool is_promotion_pending = access_.mode == AccessMode::kReadWrite && writer_.is_standby();
+  return {now < access_deadline_ && !is_promotion_pending ? access_.mode : AccessMode::kUnavailable,
+          access_.generation + reset_count, access_.thread_count};
 }
 
 void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {

@@ -7,7 +7,8 @@
 namespace redoguard {
 namespace {
 
-constexpr Duration kVerificationTimeout = 2s;
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kApplierCheckInterval = 100ms;
 constexpr size_t kMaxSubscriberQueueSize = kMebibyte;
 
 }  // namespace
@@ -58,6 +59,7 @@ void Receiver::start_role(const SiteView& view) {
   Role& role = *role_;
   role.token = view.thread_writers[0].token;
   role.storage.emplace(loop_, Address{identity_.site, {}, Service::kStorage});
+  role.applier.emplace(loop_, Address{identity_.site, identity_.instance, Service::kApplier});
   role.feed.emplace(loop_, identity_.site, view.applier, view.record.configuration.epoch, [] {});
   role.threads.resize(view.thread_writers.size());
   for (ThreadIndex thread = 0; thread < role.threads.size(); ++thread) {
@@ -120,8 +122,19 @@ void Receiver::check_barrier() {
     return;
   }
   role_->is_verifying = true;
-  role_->storage->send_request(SetSiteVerification{role_->token, verification}, kVerificationTimeout,
+  role_->storage->send_request(SetSiteVerification{role_->token, verification}, kRequestTimeout,
                                [this](const Result<EmptyResponse>&) { role_->is_verifying = false; });
+}
+
+// Redo that this site cannot apply would not survive a failover, so storing it protects nothing.
+void Receiver::check_applier() {
+  if (loop_.get_time() < role_->next_applier_check_time) return;
+  role_->next_applier_check_time = TimePoint::max();
+  role_->applier->send_request(GetApplierStatus{}, kRequestTimeout,
+                               [this](const Result<ApplierStatus>& status) {
+                                 role_->next_applier_check_time = loop_.get_time() + kApplierCheckInterval;
+                                 if (status) role_->apply_failure = status->failure;
+                               });
 }
 
 void Receiver::send_acknowledgement() {
@@ -130,14 +143,16 @@ void Receiver::send_acknowledgement() {
   // Without its lease this instance may have been replaced, and shippers follow the newest acknowledgement.
   if (loop_.get_time() >= state_.membership_deadline) return;
   check_barrier();
+  check_applier();
 
   const SiteView& view = *state_.view;
-  Acknowledgement acknowledgement{view.record.configuration.database_id,
-                                  view.record.configuration.epoch,
-                                  role_->token,
-                                  view.is_disk_full ? 0 : view.verification.protection_term,
-                                  role_->feed->get_progress().backlog_size,
-                                  role_->feed->get_progress().checkpoint_age_size};
+  Acknowledgement acknowledgement{
+      view.record.configuration.database_id,
+      view.record.configuration.epoch,
+      role_->token,
+      view.is_disk_full || !role_->apply_failure.empty() ? 0 : view.verification.protection_term,
+      role_->feed->get_progress().backlog_size,
+      role_->feed->get_progress().checkpoint_age_size};
   for (const ReceivedThread& thread : role_->threads) {
     const ThreadPosition& tail = thread.appender->get_durable_tail();
     acknowledgement.threads.push_back({tail.offset, std::max(tail.scn, thread.partial_frame_scn),

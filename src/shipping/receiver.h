@@ -38,6 +38,9 @@ class Receiver {
     std::optional<RpcClient> storage;
     std::optional<Barrier> barrier;
     bool is_verifying = false;
+    std::optional<RpcClient> applier;
+    TimePoint next_applier_check_time;
+    std::string apply_failure;
     Scn apply_limit;
   };
 
@@ -45,6 +48,7 @@ class Receiver {
   void start_role(const SiteView& view);
   void receive_frames(const ShipFrames& message);
   void check_barrier();
+  void check_applier();
   void send_acknowledgement();
   void schedule_acknowledgement() { acknowledgement_timer_->start_after(0s); }
   [[nodiscard]] bool is_open() const;

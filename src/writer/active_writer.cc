@@ -285,6 +285,7 @@ WriterStatus ActiveWriter::get_status() const {
       !scheduler_.has_unanswered_commits() && (obstacle != nullptr || !scheduler_.has_waiting_transactions());
   status.last_commit_scn = clock_.get_scn();
   status.oldest_append_age = get_own_thread_writer().get_appender().get_oldest_pending_age();
+  status.pending_append_size = get_own_thread_writer().get_appender().get_pending_size();
   for (const auto& shipper : shippers_) status.links.push_back(shipper->get_status());
   status.page_transfer_count += ownership_->get_transfer_count();
   status.cached_page_count = ownership_->get_page_count();

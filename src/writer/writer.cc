@@ -48,6 +48,9 @@ void Writer::apply_state(const InstanceState& state) {
     active_.reset();
     clock_.set_scn({});
   }
+  const bool is_standby =
+      view && view->record.role == SiteRole::kStandby && view->verification.protection_term != 0;
+  if (is_standby) is_standby_ = true;
   if (view) read_gate_.update_configuration(view->record.configuration);
   if (active_) {
     active_->update_state(state_);
@@ -57,12 +60,11 @@ void Writer::apply_state(const InstanceState& state) {
                                    read_gate_, statistics_},
         state_);
   } else {
-    const bool is_standby =
-        view && view->record.role == SiteRole::kStandby && view->verification.protection_term != 0;
     // A standby applies only what may be revealed.
     read_gate_.update_limits(ScnVector::make_uniform(kMaxScn, kMaxThreadCount),
                              {{}, is_standby ? state_.membership_deadline : TimePoint{}});
   }
+  is_standby_ = is_standby;
 }
 
 CommitResult Writer::get_refusal() const {

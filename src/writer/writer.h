@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "protocol/engine.h"
@@ -24,6 +25,8 @@ class Writer {
   void update_state(const InstanceState& state);
   void submit_commit(SharedBytes program, CommitCallback callback);
   [[nodiscard]] ReadGate& get_read_gate() { return read_gate_; }
+  // The read gate still follows the rules of a standby, whatever newer state is on its way.
+  [[nodiscard]] bool is_standby() const { return is_standby_; }
   [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }
 
  private:
@@ -48,6 +51,7 @@ class Writer {
   InstanceState state_;
   ScnClock clock_;
   ReadGate read_gate_;
+  std::atomic<bool> is_standby_ = false;
   WriterStatus statistics_;
   std::unique_ptr<ActiveWriter> active_;
 
