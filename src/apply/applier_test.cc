@@ -272,6 +272,18 @@ TEST(ApplierTest, PromotedStandbyKeepsItsStateAndSkipsVoidRecords) {
   EXPECT_EQ(site.compare_pages(10, site.commit_random_records(20, 10)), 0);
 }
 
+TEST(ApplierTest, RestartedPrimaryWritesNothingUnprotectedThatItsCutKeeps) {
+  TestSite site(SiteRole::kPrimary);
+  const Scn protected_scn = site.commit_random_records(20, 10);
+  site.protects_commits = false;
+  ASSERT_TRUE(site.wait_until_published(site.commit_random_records(20, 10)));
+  site.view.record.configuration.restart_protected_scn = protected_scn;
+  site.change_epoch(SiteRole::kPrimary, site.storage.tails);
+  site.append_heartbeats();
+  site.scheduler.run_for(10s);
+  EXPECT_LE(site.storage.checkpoint.page_scn_limit, protected_scn);
+}
+
 TEST(ApplierTest, FollowerContinuesAfterAppliedHeartbeatsAreTruncated) {
   TestSite site(SiteRole::kStandby);
   site.commit_random_records(20, 10);

@@ -121,9 +121,10 @@ Scn ApplySession::get_merge_limit() const {
 void ApplySession::update_write_limit() {
   const bool is_limited =
       record_.role == SiteRole::kPrimary && !is_mutation_enabled(Mutation::kWriteUnprotectedPage);
-  checkpointer_.set_write_limit(
-      record_.configuration.epoch,
-      is_limited ? std::max(protected_scn_, record_.configuration.get_epoch_base_scn()) : get_merge_limit());
+  checkpointer_.set_write_limit(record_.configuration.epoch,
+                                is_limited
+                                    ? std::max(protected_scn_, record_.configuration.get_protected_base_scn())
+                                    : get_merge_limit());
 }
 
 // A posted task lets page requests and further offers run between batches.
