@@ -151,7 +151,8 @@ class Generator:
         if self.random.random() < 0.5:
             if type_name == "numeric":
                 digit_count = self.random.choice([2, 4, 5, 9, 20])
-                return f"{self.random.randint(-10 ** digit_count, 10 ** digit_count)}e-{self.random.randint(0, 8)}"
+                unscaled = self.random.randint(-(10**digit_count), 10**digit_count)
+                return f"{unscaled}e-{self.random.randint(0, 8)}"
             if type_name in NUMBER_TYPES:
                 return str(self.random.randint(-20, 20))
         return self.random.choice(VALUES[type_name])
@@ -254,7 +255,8 @@ class Generator:
         """A condition on the columns that cannot fail, so that the order of evaluation does not matter."""
         if depth > 0:
             operator = self.random.choice(["AND", "AND", "AND", "OR", "AND NOT"])
-            return f"({self.make_predicate(depth - 1)} {operator} {self.make_predicate(self.random.randrange(depth))})"
+            left = self.make_predicate(depth - 1)
+            return f"({left} {operator} {self.make_predicate(self.random.randrange(depth))})"
         names = list(self.columns)
         name = self.random.choice(names[:2] * 3 + names)
         type_name = self.columns[name]

@@ -78,7 +78,8 @@ class TableWorkload:
         rows = ", ".join(
             f"({', '.join(map(self.make_value, self.names))})" for _ in range(self.random.randint(1, 3))
         )
-        update = f"ON CONFLICT ({self.key}) DO UPDATE SET amount = sample.amount + excluded.amount, c3 = excluded.c3"
+        assignments = "amount = sample.amount + excluded.amount, c3 = excluded.c3"
+        update = f"ON CONFLICT ({self.key}) DO UPDATE SET {assignments}"
         updates = [update, update + " WHERE sample.amount < excluded.amount"] if self.key else []
         conflict = self.random.choice(["", "ON CONFLICT DO NOTHING", *updates])
         return f"INSERT INTO sample VALUES {rows} {conflict} RETURNING *"
@@ -89,8 +90,10 @@ class TableWorkload:
             [self.make_insert()] * 6
             + [
                 f"UPDATE sample SET {name} = {self.make_value(name)} {self.make_filter()} RETURNING *",
-                f"UPDATE sample s SET amount = s.amount / 3 + 0.005 {self.make_filter()} RETURNING amount * 2 AS doubled",
-                f"DELETE FROM sample {self.make_filter()} AND {self.generator.make_predicate(0)} RETURNING c0, amount",
+                f"UPDATE sample s SET amount = s.amount / 3 + 0.005 {self.make_filter()} "
+                "RETURNING amount * 2 AS doubled",
+                f"DELETE FROM sample {self.make_filter()} AND {self.generator.make_predicate(0)} "
+                "RETURNING c0, amount",
             ]
         )
 
@@ -98,7 +101,7 @@ class TableWorkload:
         """Returns only the sorted columns, so that ties are invisible."""
         count = self.random.randint(1, 3)
         names = self.random.choice(
-            [self.names[:count], self.names[1 : count + 1], self.random.sample(self.names, count)]
+            [self.names[:count], self.names[1:][:count], self.random.sample(self.names, count)]
         )
         directions = ["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]
         directions = self.random.choice([directions, [self.random.choice(directions)]])
@@ -118,7 +121,8 @@ class TableWorkload:
             [
                 f"SELECT * FROM sample {self.make_filter()}",
                 f"SELECT {aggregate} FROM sample {self.make_filter()}",
-                f"SELECT {group}, {aggregate}, count(*), sum(amount) FROM sample {self.make_filter()} GROUP BY 1",
+                f"SELECT {group}, {aggregate}, count(*), sum(amount) FROM sample {self.make_filter()} "
+                "GROUP BY 1",
                 f"SELECT {name} IS NULL, {aggregate} FROM sample GROUP BY {group}, c0 HAVING count(*) < 3",
             ]
         )
