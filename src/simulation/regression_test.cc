@@ -1,5 +1,6 @@
 // Scripted scenarios: failures that random seeds found, and expectations about roles that hold only for one
-// fault at a time. Each runs with several seeds, and is followed by the checks of every simulation.
+// fault at a time. Each runs with several seeds, and is followed by the checks of every simulation. Set
+// REDOGUARD_TRACE to print their events.
 
 #include <gtest/gtest.h>
 
@@ -59,6 +60,12 @@ class Scenario : public ScenarioContext {
                     cluster_operator.describe_status());
   }
 
+  void run_until_primary(const std::string& site) {
+    const auto is_primary = [&] { return workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite; };
+    if (!environment.get_scheduler().run_until(is_primary, 10s))
+      throw Violation("site {} was not promoted", site);
+  }
+
   // Restarts site a with `image`.
   void roll_back_primary(const SimulatedDisk::Image& image) {
     stop_site("a");
@@ -73,10 +80,13 @@ void check_scenario(const std::function<void(Scenario&)>& script) {
     scenario.run_load(50ms);
     script(scenario);
   };
-  run_seeds({.run_scenario = run_scenario}, 8, 2, [](const SimulationResult& result) {
-    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
-    return true;
-  });
+  const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
+  run_seeds(
+      {.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone, .run_scenario = run_scenario}, 8,
+      is_traced ? 1 : 2, [](const SimulationResult& result) {
+        EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+        return true;
+      });
 }
 
 TEST(ScenarioTest, SynchronousStandbyTakesOverFromADestroyedPrimaryUnaided) {
@@ -162,6 +172,46 @@ TEST(RegressionTest, OldPrimaryDiskWithNewerRedoOnTheAbsentAsynchronousStandby) 
     scenario.run_load(200ms);
     scenario.start_site("c");
     scenario.run_load(500ms);
+  });
+}
+
+// Site a returns with a tail that is longer than all that c has applied since, so only the identity of the
+// history shows that the cached pages of c are invalid.
+TEST(RegressionTest, ForcedReturnToADeposedPrimaryInvalidatesSnapshotCaches) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster_operator.set_repair_percent(0);
+    scenario.set_shipping_cut(true);
+    scenario.run_load(1s);
+    scenario.stop_site("a");
+    scenario.run_until_primary("b");
+    scenario.run_load(60ms);
+    const Instance& follower = *scenario.cluster.get_node({"c", {1}}).instance;
+    const uint64_t generation = follower.get_access().generation;
+    scenario.stop_site("b");
+    scenario.set_shipping_cut(false);
+    scenario.start_site("a");
+    scenario.run_for(500ms);
+    scenario.cluster_operator.start_failover("a", {.accepts_data_loss = true});
+    scenario.run_for(2s);
+    scenario.cluster_operator.set_repair_percent(100);
+    scenario.run_for(2s);
+    if (follower.get_access().generation == generation) throw Violation("site c kept its commit point");
+    scenario.run_load(100ms);
+    scenario.start_site("b");
+  });
+}
+
+TEST(RegressionTest, ReadOnAPromotedInstanceWhoseWriterThreadIsLate) {
+  check_scenario([](Scenario& scenario) {
+    const Host host = scenario.cluster.list_instances("b").back();
+    scenario.workload.start_burst(300ms);
+    scenario.cluster.stop_host({"a"});
+    // The standby's commit point stays behind the last acknowledged commits.
+    for (SimulatedLoop& loop : scenario.cluster.get_node(host).process->get_loops()) {
+      if (loop.get_name() == "writer") loop.stall_thread(500ms);
+    }
+    scenario.run_for(1s);
+    scenario.cluster.start_host({"a"});
   });
 }
 

@@ -51,12 +51,13 @@ void SimulatedOperator::start_protection_change(ProtectionMode mode, const std::
 }
 
 void SimulatedOperator::start_forced_recovery() {
-  std::optional<std::pair<Scn, std::string>> best;
+  std::optional<std::tuple<bool, Scn, std::string>> best;
   for (const auto& [site, status] : status_.state.statuses) {
-    if (!check_promotable(record_, site, status_.state.statuses)) continue;
-    best = std::max(best, std::optional(std::pair(status.get_watermark(), site)));
+    const bool is_promotable = check_promotable(record_, site, status_.state.statuses).has_value();
+    if (!is_promotable && !is_deposed(record_, site, status_.state.statuses)) continue;
+    best = std::max(best, std::optional(std::tuple(is_promotable, status.get_watermark(), site)));
   }
-  if (best) start_failover(best->second, {.accepts_data_loss = true});
+  if (best) start_failover(std::get<std::string>(*best), {.accepts_data_loss = true});
 }
 
 void SimulatedOperator::interrupt_command() {

@@ -54,8 +54,8 @@ class Simulation {
     wait_for("every instance to serve clients",
              [&] { return (final_state = read_final_state()).has_value(); });
     history_.losses = operator_.list_reported_losses();
-    check_history(history_, *final_state);
     compare_pages();
+    check_history(history_, *final_state);
   }
 
   void describe_run(SimulationResult& result) const {
