@@ -157,7 +157,6 @@ def test_11_standby_that_missed_commits_is_not_promoted(scenario, order):
     scenario.wait_for_status(lambda status: status["protection"]["actual"] == "degraded", "the downgrade")
     scenario.wait_for_commits("a")
     scenario.run_dev("kill", "a")
-    scenario.run_dev("link", "a", "b", "--reset")
 
     def assert_promotion_is_refused():
         scenario.keep_fault()
@@ -170,6 +169,8 @@ def test_11_standby_that_missed_commits_is_not_promoted(scenario, order):
     assert_promotion_is_refused()
     scenario.run_dev("kill", "b")
     scenario.run_dev("kill", "c")
+    # Not earlier: the proxy would deliver the redo that it held during the cut.
+    scenario.run_dev("link", "a", "b", "--reset")
     for site in order:
         scenario.run_dev("start", site)
         if order.endswith("a") and site == order[1]:

@@ -130,8 +130,9 @@ def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
     scenario.run_dev("link", "a", "b", "--cut")
     scenario.keep_fault(0.5)
     scenario.run_dev("kill", "a")
-    scenario.run_dev("link", "a", "b", "--reset")
     scenario.wait_for_commits("b")
+    # Not earlier: the proxy delivers what it held during the cut.
+    scenario.run_dev("link", "a", "b", "--reset")
     scenario.run_dev("start", "a")
     scenario.wait_for_status(lambda status: status["sites"]["a"]["role"] == "deposed", "role=deposed on a")
     export_file = output_directory / "dropped.jsonl"
