@@ -174,9 +174,20 @@ class CopyParser::Implementation {
         lines_(options_),
         fields_(plan_->columns.size()) {}
 
-  LineReader& get_line_reader() { return lines_; }
+  void parse_data(ByteSpan data, Bytes& batch) {
+    lines_.append_data(data);
+    parse_lines(batch);
+  }
+
+  void finish_data(Bytes& batch) {
+    lines_.finish_data();
+    parse_lines(batch);
+    if (line_number_ == 1 && options_.header == CopyHeader::kMatch) check_header({});
+  }
+
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
+ private:
   void parse_lines(Bytes& batch) {
     try {
       for (; const std::optional<std::string_view> line = lines_.read_line(); ++line_number_) {
@@ -194,7 +205,6 @@ class CopyParser::Implementation {
     }
   }
 
- private:
   std::span<const Field> split_line(std::string_view line) {
     size_t field_count = 0;
     for (size_t offset = 0; offset <= line.size(); ++offset) {
@@ -254,15 +264,9 @@ CopyParser::CopyParser(PlanPointer plan, TimeZone time_zone)
     : implementation_(std::make_unique<Implementation>(std::move(plan), time_zone)) {}
 CopyParser::~CopyParser() = default;
 
-void CopyParser::parse_data(ByteSpan data, Bytes& batch) {
-  implementation_->get_line_reader().append_data(data);
-  implementation_->parse_lines(batch);
-}
+void CopyParser::parse_data(ByteSpan data, Bytes& batch) { implementation_->parse_data(data, batch); }
 
-void CopyParser::finish_data(Bytes& batch) {
-  implementation_->get_line_reader().finish_data();
-  implementation_->parse_lines(batch);
-}
+void CopyParser::finish_data(Bytes& batch) { implementation_->finish_data(batch); }
 
 uint64_t CopyParser::get_row_count() const { return implementation_->get_row_count(); }
 

@@ -29,8 +29,7 @@ struct Execution {
     if (++started_row_count % 1024 == 0 && context.session != nullptr) context.session->check_for_interrupt();
   }
   [[nodiscard]] Value evaluate_expression(const Expression& expression) const {
-    return Evaluator{context, buffers.row_arena, buffers.slots.data(), buffers.row.data()}
-        .evaluate_expression(expression);
+    return Evaluator{context, buffers.row_arena, buffers.slots, buffers.row}.evaluate_expression(expression);
   }
   [[nodiscard]] bool satisfies_condition(const std::optional<Expression>& condition) const {
     return !condition || evaluate_expression(*condition).is_true();

@@ -18,7 +18,7 @@ void load_slots(Execution& execution, ByteSpan parameters) {
       throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", index + 1);
     slots[index++] = take_encoded_value(type, parameters);
   }
-  const Evaluator evaluator{execution.context, execution.buffers.statement_arena, slots.data()};
+  const Evaluator evaluator{execution.context, execution.buffers.statement_arena, slots};
   for (const Expression& invariant : execution.body.invariants)
     slots[index++] = evaluator.evaluate_expression(invariant);
 }

@@ -181,8 +181,7 @@ std::vector<std::string> run_mixed_workload(TestDatabase& database) {
     for (const char* query :
          {"UPDATE items SET body = repeat('x', 20000) WHERE id % 100 = 0 RETURNING id",
           "ALTER TABLE items ADD PRIMARY KEY (id); SELECT count(*) FROM items",
-          "INSERT INTO items VALUES (100, 1), (9999, 2) ON CONFLICT (id) DO UPDATE SET amount = 7 RETURNING "
-          "length(body)",
+          "INSERT INTO items VALUES (100), (9999) ON CONFLICT (id) DO UPDATE SET amount = 7 RETURNING *",
           "UPDATE items SET id = -id WHERE id > 1400; DELETE FROM items WHERE id % 3 = 0 RETURNING id",
           "SELECT amount, count(*), sum(length(body)) FROM items GROUP BY 1",
           "TRUNCATE items; INSERT INTO items VALUES (1); SELECT * FROM items"}) {

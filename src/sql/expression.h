@@ -104,8 +104,8 @@ struct Evaluator {
 
   const ExecutionContext& context;
   Arena& arena;
-  const Value* slots = nullptr;
-  const Value* row = nullptr;
+  std::span<const Value> slots;
+  std::span<const Value> row;
 };
 
 }  // namespace redoguard::sql

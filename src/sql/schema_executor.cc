@@ -4,6 +4,7 @@
 #include "sql/catalog.h"
 #include "sql/execution.h"
 #include "sql/row_codec.h"
+#include "sql/value_codec.h"
 #include "tree/tree_cursor.h"
 
 namespace redoguard::sql {
@@ -30,11 +31,25 @@ void create_table(Execution& execution, const SchemaPlan& change) {
   store.bump_catalog_stamp();
 }
 
+// `batch` holds pairs of an encoded key and value.
+void insert_batch(Execution& execution, const Table& table, ByteSpan batch) {
+  while (!batch.empty()) {
+    const ByteSpan key = take_encoded_value(TypeId::kBytea, batch).get_bytes();
+    if (!execution.buffers.store.insert_row(table.tree, key,
+                                            take_encoded_value(TypeId::kBytea, batch).get_bytes())) {
+      throw make_duplicate_key_error(table, key, execution.context.time_zone);
+    }
+  }
+}
+
 // As in PostgreSQL, a duplicate key is reported in preference to a NULL.
 void copy_rows_under_key(Execution& execution, const Table& source, const Table& target) {
   ExecutionBuffers& buffers = execution.buffers;
   buffers.row.resize(std::max(buffers.row.size(), source.columns.size()));
   const Column* null_column = nullptr;
+  // Alternating between the two trees for each row would cost a descent of each.
+  constexpr size_t kBatchSize = 64 * kKibibyte;
+  Bytes batch;
   TreeCursor cursor(buffers.store, source.tree);
   while (cursor.advance_row()) {
     execution.start_row();
@@ -49,10 +64,11 @@ void copy_rows_under_key(Execution& execution, const Table& source, const Table&
     }
     encode_row_key(target, buffers.row.data(), buffers.new_key);
     encode_row_value(target, buffers.row.data(), buffers.new_value);
-    if (!buffers.store.insert_row(target.tree, buffers.new_key, buffers.new_value)) {
-      throw make_duplicate_key_error(target, buffers.new_key, execution.context.time_zone);
-    }
+    append_encoded_value(TypeId::kBytea, Value::make_bytes(buffers.new_key), batch);
+    append_encoded_value(TypeId::kBytea, Value::make_bytes(buffers.new_value), batch);
+    if (batch.size() >= kBatchSize) insert_batch(execution, target, std::exchange(batch, {}));
   }
+  insert_batch(execution, target, batch);
   if (null_column != nullptr) {
     throw_error(sqlstate::kNotNullViolation, R"(column "{}" of relation "{}" contains null values)",
                 null_column->name, target.name);

@@ -73,7 +73,7 @@ class RowWriter {
                   table_.columns[index].name, table_.name);
     }
     for (const CheckConstraint& check : table_.checks) {
-      if (!Evaluator{execution_.context, buffers_.row_arena, nullptr, row}
+      if (!Evaluator{execution_.context, buffers_.row_arena, {}, {row, table_.columns.size()}}
                .evaluate_expression(check.condition)
                .is_false())
         continue;

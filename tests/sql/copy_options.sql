@@ -4,6 +4,8 @@ INSERT INTO sample VALUES (1, 'none', 'a'), (2, 'x;"y', NULL)
 COPY sample (b, a) TO STDOUT (FORMAT csv, HEADER, FORCE_QUOTE *)
 COPY sample TO STDOUT WITH CSV DELIMITER ';' NULL 'none' FORCE QUOTE d
 COPY (SELECT '\.' AS "a,b" ORDER BY 1) TO STDOUT (FORMAT csv, HEADER true)
+COPY sample FROM STDIN (FORMAT csv, HEADER true)
+COPY sample FROM STDIN (FORMAT csv, HEADER match)
 COPY sample (z) TO STDOUT
 COPY sample (a, a) TO STDOUT
 COPY sample TO STDOUT (FORMAT json)
