@@ -64,7 +64,7 @@ Result<> BackgroundProcess::start_process(std::vector<std::string> arguments) co
                       std::generic_category().message(error_number));
   }
   std::ofstream file(pid_file_);
-  file << pid << ' ' << read_process_status(pid).value_or(ProcessStatus{}).start_time << std::endl;
+  file << pid << ' ' << read_process_status(pid).value_or(ProcessStatus{}).start_time << '\n' << std::flush;
   if (file) return {};
   ::kill(pid, SIGKILL);
   return make_error(ErrorCode::kIoError, "cannot write {}", pid_file_.string());

@@ -1,5 +1,6 @@
 find_package(OpenSSL REQUIRED GLOBAL)
 redoguard_add_component(io DEPENDS redoguard_config OpenSSL::SSL)
+target_compile_definitions(redoguard_io PUBLIC ASIO_NO_DEPRECATED)
 
 if(REDOGUARD_TESTS)
   add_executable(network_benchmark network_benchmark_main.cc)

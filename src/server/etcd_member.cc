@@ -106,6 +106,7 @@ Result<std::string> rejoin_cluster(GatewayClient& client, const Config& config,
 std::vector<std::string> prepare_membership(const Config& config, const EtcdMemberConfig& self) {
   const std::filesystem::path marker = self.data_directory / kBootstrapMarker;
   std::vector<std::string> entries;
+  entries.reserve(config.etcd_members.size());
   for (const EtcdMemberConfig& member : config.etcd_members)
     entries.push_back(member.name + "=" + member.get_peer_url());
   const std::string all_members = fmt::format("--initial-cluster={}", fmt::join(entries, ","));
@@ -171,7 +172,7 @@ Result<std::filesystem::path> find_etcd_program() {
   const std::vector<std::string> directories =
       absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':');
   for (const std::string& directory : directories) {
-    const std::filesystem::path program = std::filesystem::path(directory) / "etcd";
+    std::filesystem::path program = std::filesystem::path(directory) / "etcd";
     if (::access(program.c_str(), X_OK) == 0 && !std::filesystem::is_directory(program)) return program;
   }
   return make_error(ErrorCode::kNotFound, "etcd is not in PATH; install the package etcd-server");

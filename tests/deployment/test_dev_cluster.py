@@ -50,7 +50,8 @@ def test_up_names_a_port_in_use_and_leaves_nothing_running(output_directory):
     directory = output_directory / "cluster"
     with reserve_ports() as base_port, socket.create_server(("127.0.0.1", base_port)):
         result = run_redoguard("dev", "up", "--directory", directory, "--base-port", base_port, check=False)
-    assert result.returncode == 1 and "a.1 is not running" in result.stderr and str(base_port) in result.stderr
+    assert result.returncode == 1
+    assert "a.1 is not running" in result.stderr and str(base_port) in result.stderr
     processes = json.loads(run_redoguard("dev", "list", "--json", "--directory", directory).stdout)
     assert {entry["state"] for entry in processes} == {"stopped"}
 

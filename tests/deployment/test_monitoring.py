@@ -50,7 +50,8 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(shared_c
     for text in texts:
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     exported_names = set(re.findall(r"^redoguard_\w+", "".join(texts), re.MULTILINE))
-    assert set(re.findall(r"redoguard_\w+", (PACKAGING_DIRECTORY / "alerts.yml").read_text())) <= exported_names
+    rules = (PACKAGING_DIRECTORY / "alerts.yml").read_text()
+    assert set(re.findall(r"redoguard_\w+", rules)) <= exported_names
     manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
     assert [name for name in exported_names if f"`{name.removeprefix('redoguard_')}`" not in manual] == []
 
