@@ -72,16 +72,14 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
 void FaultInjector::run_faults(Duration duration) {
   operator_.set_repair_percent(scheduler_.draw_element({0, 30, 100, 100}));
   const Duration end_time = scheduler_.get_time() + duration;
+  wait_for_next_fault();
   while (scheduler_.get_time() < end_time) {
     if (allows_disk_loss_) {
       const std::string site = draw_site();
       disk_images_[site].push_back(cluster_.get_disk(site).copy_image());
     }
-    const Duration load_time = scheduler_.draw_duration(2ms, 40ms);
-    workload_.start_burst(load_time + scheduler_.draw_duration(0ms, 30ms));
-    scheduler_.run_for(load_time);
     inject_fault(scheduler_.draw_element(enabled_faults_));
-    scheduler_.run_for(scheduler_.draw_duration(0ms, scheduler_.draw_element({20ms, 300ms, 1500ms, 3000ms})));
+    wait_for_next_fault();
   }
   crash_triggers_.clear();
   scheduler_.run_for(10ms);
@@ -93,6 +91,18 @@ void FaultInjector::run_faults(Duration duration) {
   scheduler_.run_until([&] { return operator_.has_copy_outside(*damaged_site_); }, 10s);
   replace_disk(*damaged_site_, false);
   end_all_faults();
+}
+
+// Faults matter most under load and in the middle of a role change.
+void FaultInjector::wait_for_next_fault() {
+  const Duration gap = scheduler_.draw_duration(0ms, scheduler_.draw_element({20ms, 300ms, 1500ms, 3000ms}));
+  const uint64_t awaited_count =
+      scheduler_.draw_percent(50) ? role_step_count_ + 1 + scheduler_.draw_below(6) : UINT64_MAX;
+  const bool is_in_role_change = scheduler_.run_until([&] { return role_step_count_ >= awaited_count; }, gap);
+  const Duration load_time =
+      is_in_role_change ? scheduler_.draw_duration(0ms, 3ms) : scheduler_.draw_duration(2ms, 40ms);
+  workload_.start_burst(load_time + scheduler_.draw_duration(0ms, 40ms));
+  scheduler_.run_for(load_time);
 }
 
 void FaultInjector::restart_all_sites() {
@@ -121,6 +131,9 @@ void FaultInjector::end_fault(uint64_t fault_id) {
 }
 
 void FaultInjector::observe_message(const Host& source, const Host& destination, const Message& message) {
+  if (message.type == UpdateSiteRecord::kType || message.type == SetSiteVerification::kType)
+    ++role_step_count_;
+  if (message.type == TruncateThreads::kType) workload_.start_burst(30ms);
   const auto trigger = crash_triggers_.find(message.type);
   if (trigger == crash_triggers_.end() || --trigger->second != 0) return;
   crash_triggers_.erase(trigger);
@@ -159,6 +172,10 @@ void FaultInjector::stop_hosts(const std::vector<Host>& hosts) {
   for (const Host& host : hosts) {
     spdlog::info("fault crash: host={} duration_ms={}", host.get_name(), fault_duration_ / 1ms);
     cluster_.stop_host(host);
+    // The last messages of the process reach only some of its peers.
+    for (const Host& peer : cluster_.list_instances()) {
+      if (scheduler_.draw_percent(20)) network_.reset_connections(host, peer);
+    }
     schedule_recovery([this, host] { cluster_.start_host(host); });
   }
 }

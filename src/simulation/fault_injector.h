@@ -22,6 +22,7 @@ class FaultInjector {
  private:
   using Fault = void (FaultInjector::*)();
 
+  void wait_for_next_fault();
   void inject_fault(Fault fault);
   void schedule_recovery(std::function<void()> recover);
   // For a fault that ends by itself and cannot be ended early.
@@ -85,7 +86,8 @@ class FaultInjector {
   bool allows_disk_loss_;  // Otherwise the operator may lower the protection or accept data loss.
   uint64_t last_fault_id_ = 0;
   std::map<uint64_t, std::function<void()>> recoveries_;
-  Duration fault_duration_{};  // Of the fault that is being injected.
+  Duration fault_duration_{};     // Of the fault that is being injected.
+  uint64_t role_step_count_ = 0;  // Changes of any site's record or verification.
   Duration expiry_time_{};
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
   bool has_lost_disk_ = false;
