@@ -31,6 +31,7 @@ class FaultInjector {
   void end_all_faults();
   void observe_message(const Host& source, const Host& destination, const Message& message);
 
+  Duration draw_fault_duration();
   std::string draw_site();
   std::string draw_other_site(const std::string& site);
   Host draw_process(const std::string& site);
