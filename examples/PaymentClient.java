@@ -6,15 +6,15 @@ import java.util.*;
  * Makes each payment exactly once, through conflicts, outages and failovers.
  *
  * <p>Usage: java -cp postgresql.jar PaymentClient.java jdbc:postgresql://HOST:PORT,HOST:PORT/redoguard, with
- * PGUSER and PGPASSWORD. Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". The tables are those of
- * workloads/schema.sql.
+ * PGUSER and PGPASSWORD. Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". The tables are
+ * those of workloads/schema.sql.
  */
 public class PaymentClient {
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(120);
   static final Duration RETRY_DELAY = Duration.ofMillis(100);
   static final String SERIALIZATION_FAILURE = "40001";
-  // Class 08 is an unknown outcome or a lost connection. The others are no standby, a session closed by a role
-  // change, and not the primary.
+  // Class 08 is an unknown outcome or a lost connection. The others are no standby, a session closed by a
+  // role change, and not the primary.
   static final String RECONNECT_STATES = "08...|57P03|57P01|25006";
 
   record Payment(long paymentId, long debtorId, long creditorId, long amount) {}
@@ -66,7 +66,8 @@ public class PaymentClient {
   void openConnection() throws SQLException {
     Properties properties = new Properties();
     properties.putAll(Map.of("user", System.getenv("PGUSER"), "password", System.getenv("PGPASSWORD"),
-        "targetServerType", "primary", "hostRecheckSeconds", "0", "connectTimeout", "2", "socketTimeout", "30"));
+        "targetServerType", "primary", "hostRecheckSeconds", "0", "connectTimeout", "2",
+        "socketTimeout", "30"));
     connection = DriverManager.getConnection(url, properties);
     connection.setAutoCommit(false);
   }

@@ -30,10 +30,11 @@ class PaymentClient:
             try:
                 return self.run_transaction(payment_id, debtor_id, creditor_id, amount)
             except psycopg.DatabaseError as error:
-                if time.monotonic() > deadline or error.sqlstate not in (SERIALIZATION_FAILURE, *RECONNECT_STATES):
+                is_conflict = error.sqlstate == SERIALIZATION_FAILURE
+                if time.monotonic() > deadline or not (is_conflict or error.sqlstate in RECONNECT_STATES):
                     raise
                 print(f"retrying payment_id={payment_id} sqlstate={error.sqlstate}", file=sys.stderr)
-                if error.sqlstate != SERIALIZATION_FAILURE:
+                if not is_conflict:
                     if self.connection:
                         self.connection.close()
                     time.sleep(RETRY_DELAY_SECONDS)

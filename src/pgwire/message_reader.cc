@@ -79,7 +79,8 @@ void MessageReader::move_to_buffer(size_t capacity) {
     std::memmove(buffer_.get(), buffer_.get() + retained_offset_, retained_size);
   } else {
     const uint64_t growth = get_budgeted_size(capacity) - get_budgeted_size(capacity_);
-    if ((budget_.used_size += growth) > budget_.limit && capacity > kMaxUnbudgetedCapacity) {
+    const uint64_t used_size = budget_.used_size += growth;
+    if (used_size > budget_.limit && capacity > kMaxUnbudgetedCapacity) {
       budget_.used_size -= growth;
       terminate_session(sqlstate::kOutOfMemory, "the large messages of all connections exceed {} bytes",
                         budget_.limit);

@@ -241,9 +241,9 @@ TEST_F(TransactionTest, RepeatedConflictsMakeYoungerWritersWaitUntilCommit) {
 }
 
 TEST_F(TransactionTest, ConcurrentReadModifyWriteLosesNoUpdate) {
-  std::vector<std::jthread> threads;
-  for (int thread_index = 0; thread_index < 4; ++thread_index) {
-    threads.emplace_back([this] {
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([this] {
       WireClient client = connect_client();
       for (int commit_count = 0; commit_count < 50;) {
         const std::string responses = client.run_query("BEGIN; SELECT balance FROM accounts WHERE id = 1");

@@ -186,11 +186,12 @@ class SqlProgramExecutor final : public ProgramExecutor {
                               kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize),
                               messages_);
     context.session = &collector;
-    uint64_t row_count = statement.row_limit;
+    uint64_t row_count = 0;
     try {
       row_count = executor_.execute_plan(plan, parameters, pages, context, collector);
     } catch (const StatementStopped& stop) {
       if (stop.status != ProgramStatus::kCompleted) return stop.status;
+      row_count = statement.row_limit;
     }
     if (statement.row_limit != 0) row_count = std::min(row_count, statement.row_limit);
     if (statement.action == StatementAction::kVerify) {

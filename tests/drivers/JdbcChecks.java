@@ -57,7 +57,8 @@ public class JdbcChecks {
         + "j timestamp, k timestamptz)");
     Object[] values = {(short) -3, Integer.MIN_VALUE, Long.MAX_VALUE, new BigDecimal("-12345678.0050"), true,
         "\u6e05\u7b97", new byte[] {0, -1}, new UUID(1, 2), LocalDate.of(1999, 12, 31),
-        LocalDateTime.of(2024, 2, 29, 1, 2, 3, 456000), OffsetDateTime.of(2024, 1, 1, 0, 0, 0, 0, ZoneOffset.UTC)};
+        LocalDateTime.of(2024, 2, 29, 1, 2, 3, 456000),
+        OffsetDateTime.of(2024, 1, 1, 0, 0, 0, 0, ZoneOffset.UTC)};
     PreparedStatement insert = connection.prepareStatement(
         "INSERT INTO jdbc_types VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *");
     for (int execution = 0; execution < EXECUTION_COUNT; execution++) {

@@ -15,7 +15,8 @@ JAVA_COMMAND = ("java", "-cp", JDBC_DRIVER)
 
 def get_client_environment(cluster: Cluster, instance: str) -> dict[str, str]:
     endpoint = cluster.endpoints[instance]
-    return get_clean_environment() | cluster.environment | {"PGHOST": endpoint.host, "PGPORT": str(endpoint.port)}
+    address = {"PGHOST": endpoint.host, "PGPORT": str(endpoint.port)}
+    return get_clean_environment() | cluster.environment | address
 
 
 def run_client(
@@ -53,7 +54,8 @@ def check_balances_match_payments(cluster: Cluster, instance: str) -> list[int]:
     """Returns the identifiers of all payments."""
     with cluster.connect(instance) as connection, connection.transaction():
         actual_balances = dict(connection.execute("SELECT account_id, balance FROM accounts").fetchall())
-        payments = connection.execute("SELECT payment_id, debtor_id, creditor_id, amount FROM payments").fetchall()
+        query = "SELECT payment_id, debtor_id, creditor_id, amount FROM payments ORDER BY payment_id"
+        payments = connection.execute(query).fetchall()
     expected_balances = dict.fromkeys(actual_balances, 0)
     for _, debtor_id, creditor_id, amount in payments:
         expected_balances[debtor_id] -= amount

@@ -4,7 +4,9 @@ import contextlib
 import subprocess
 import sys
 
-from drivers.clients import JAVA_COMMAND, check_balances_match_payments, create_payment_schema, get_client_environment
+from drivers.clients import (
+    JAVA_COMMAND, check_balances_match_payments, create_payment_schema, get_client_environment,
+)
 from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
 
 EXAMPLES_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
@@ -32,11 +34,12 @@ def test_examples_survive_failover_with_unknown_outcomes(cluster: Cluster) -> No
         def send_payments(numbers: range) -> None:
             for index, client in enumerate(clients):
                 assert client.stdin
-                client.stdin.writelines(f"{2 * number + index} {1 + index} 3 {1 + number}\n" for number in numbers)
+                for number in numbers:
+                    client.stdin.write(f"{2 * number + index} {1 + index} 3 {1 + number}\n")
                 client.stdin.flush()
 
         send_payments(range(PAYMENT_COUNT // 2))
-        wait_until(lambda: len(check_balances_match_payments(cluster, "a.2")) == PAYMENT_COUNT, "the first half")
+        wait_until(lambda: len(check_balances_match_payments(cluster, "a.2")) == PAYMENT_COUNT)
         # The next commits end with an unknown outcome or are refused.
         cluster.run_dev("link", "a", "b", "--cut")
         send_payments(range(PAYMENT_COUNT // 2, PAYMENT_COUNT))

@@ -25,11 +25,13 @@ def test_clients_that_do_not_read_or_finish_block_nobody(shared_cluster: Cluster
     endpoint = shared_cluster.endpoints["a.1"]
     with shared_cluster.connect() as connection, contextlib.ExitStack() as stack:
         connection.execute("CREATE TABLE limits_rows (id int PRIMARY KEY)")
-        connection.execute("INSERT INTO limits_rows VALUES " + ", ".join(f"({index})" for index in range(2000)))
+        rows = ", ".join(f"({index})" for index in range(2000))
+        connection.execute(f"INSERT INTO limits_rows VALUES {rows}")
         # More of each kind than the instance has session threads. Each result has 2 GB.
         for _ in range(4):
             stack.enter_context(socket.create_connection((endpoint.host, endpoint.port))).sendall(b"\0\0")
-            stack.enter_context(WireClient(shared_cluster.connect())).socket.sendall(b"Q" + struct.pack("!I", 10**8))
+            writer = stack.enter_context(WireClient(shared_cluster.connect()))
+            writer.socket.sendall(b"Q" + struct.pack("!I", 10**8))
             reader = stack.enter_context(WireClient(shared_cluster.connect()))
             reader.socket.sendall(make_query(f"SELECT '{'x' * 10**6}' FROM limits_rows"))
             assert reader.input.read(1) == b"T"
@@ -38,7 +40,11 @@ def test_clients_that_do_not_read_or_finish_block_nobody(shared_cluster: Cluster
 
 @pytest.mark.parametrize(
     "query",
-    ["SELECT " + "(" * 100000 + "1" + ")" * 100000, "SELECT 1" + " + 1" * 200000, "SELECT '" + "x" * 70_000_000 + "'"],
+    [
+        "SELECT " + "(" * 100000 + "1" + ")" * 100000,
+        "SELECT 1" + " + 1" * 200000,
+        "SELECT '" + "x" * 70_000_000 + "'",
+    ],
     ids=["nested", "chained", "oversized"],
 )
 def test_excessive_statement_is_an_error_and_keeps_the_session(shared_cluster: Cluster, query: str) -> None:

@@ -1,5 +1,6 @@
 import re
 
+import psycopg
 import pytest
 
 from drivers.clients import check_balances_match_payments, create_payment_schema, run_client
@@ -22,8 +23,9 @@ def initialized_cluster(shared_cluster: Cluster) -> Cluster:
 
 def test_initialization_loads_tables_with_primary_keys(initialized_cluster: Cluster) -> None:
     with initialized_cluster.connect("a.3") as connection:
-        assert connection.execute("SELECT count(*), max(aid) FROM pgbench_accounts").fetchone() == (100000, 100000)
-        assert connection.execute("INSERT INTO pgbench_accounts (aid) VALUES (7) ON CONFLICT DO NOTHING").rowcount == 0
+        assert connection.execute("SELECT count(*) FROM pgbench_accounts").fetchone() == (100000,)
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO pgbench_accounts (aid) VALUES (7)")
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
@@ -41,7 +43,8 @@ def test_builtin_script(initialized_cluster: Cluster, script: str, protocol: str
         assert get_processed_count(result.stdout) == CLIENT_COUNT * TRANSACTION_COUNT
         # pgbench truncates the history before each run.
         delta_sum = fetch_sum("delta", "history")
-        assert fetch_sum("1", "history") == (0 if script == "select-only" else CLIENT_COUNT * TRANSACTION_COUNT)
+        expected_history_count = 0 if script == "select-only" else CLIENT_COUNT * TRANSACTION_COUNT
+        assert fetch_sum("1", "history") == expected_history_count
         assert fetch_sum("abalance", "accounts") - account_sum == delta_sum
         assert fetch_sum("bbalance", "branches") - branch_sum == (delta_sum if script == "tpcb-like" else 0)
 
@@ -52,8 +55,9 @@ def test_payment_script_on_every_primary_instance(shared_cluster: Cluster) -> No
     for run_id, endpoint in enumerate(endpoints):
         result = run_client(
             shared_cluster, "pgbench", "--no-vacuum", "--protocol=prepared", *SIZE_ARGUMENTS,
-            "--file", REPOSITORY_DIRECTORY / "workloads" / "payment.pgbench", "-Daccount_count=100", "-Dskewed=1",
-            f"-Drun_id={run_id}", "-Dsequence=0", "-Dmessage=" + "m" * 4000, instance=endpoint.name,
+            "--file", REPOSITORY_DIRECTORY / "workloads" / "payment.pgbench", "-Daccount_count=100",
+            "-Dskewed=1", f"-Drun_id={run_id}", "-Dsequence=0", "-Dmessage=" + "m" * 4000,
+            instance=endpoint.name,
         )
         assert get_processed_count(result.stdout) == CLIENT_COUNT * TRANSACTION_COUNT
     payment_ids = check_balances_match_payments(shared_cluster, "a.1")

@@ -6,12 +6,17 @@ from typing import Any
 
 import pytest
 
-from drivers.wire import WireClient, make_bind, make_describe, make_execute, make_message, make_parse, make_query
+from drivers.wire import (
+    WireClient, make_bind, make_describe, make_execute, make_message, make_parse, make_query,
+)
 from harness import Cluster, PostgresServer
 
 SEED_COUNT = int(os.environ.get("REDOGUARD_PROTOCOL_SEED_COUNT", "4"))
 ROUND_TRIP_COUNT = 400
-SETUP = "DROP TABLE IF EXISTS protocol_rows; CREATE TABLE protocol_rows (id int PRIMARY KEY, n int CHECK (n < 30))"
+SETUP = """
+    DROP TABLE IF EXISTS protocol_rows;
+    CREATE TABLE protocol_rows (id int PRIMARY KEY, n int CHECK (n < 30))
+"""
 DATA_STATEMENTS = [
     "INSERT INTO protocol_rows VALUES ({}, {})",
     "INSERT INTO protocol_rows VALUES ({}, 1) ON CONFLICT DO NOTHING RETURNING id",
@@ -45,10 +50,11 @@ class RoundTripGenerator:
         return make_query("; ".join(template.format(*self.choose_values(2)) for template in templates))
 
     def make_execution(self, template: str) -> bytes:
-        """Runs `template` through the extended protocol. Only a data statement stays prepared under its name."""
+        """Runs `template` through the extended protocol. Only a data statement can get a name."""
         is_data = template in DATA_STATEMENTS
         name = f"s{DATA_STATEMENTS.index(template)}" if is_data and self.random.random() < 0.15 else ""
-        messages = make_parse(template.format("$1", "$2"), name) if not name or self.random.random() < 0.5 else b""
+        needs_parse = not name or self.random.random() < 0.5
+        messages = make_parse(template.format("$1", "$2"), name) if needs_parse else b""
         if self.random.random() < 0.2:
             messages += make_describe(b"S", name)
         portal = ""
@@ -61,7 +67,9 @@ class RoundTripGenerator:
         messages += make_bind(parameters, name, portal, self.random.randrange(2))
         if self.random.random() < 0.5:
             messages += make_describe(b"P", portal)
-        return messages + make_execute(portal, self.random.choice([0, 0, 1, 2]) if is_data else 0)
+        messages += make_execute(portal, self.random.choice([0, 0, 1, 2]) if is_data else 0)
+        # After a suspended write, PostgreSQL hides the changed rows from later writes until the next Parse.
+        return messages + (make_parse("") if "RETURNING" in template else b"")
 
     def make_pipeline(self) -> bytes:
         steps = []
@@ -84,7 +92,7 @@ class RoundTripGenerator:
 
 
 def drop_description_before_error(responses: list[tuple[bytes, Any]]) -> list[tuple[bytes, Any]]:
-    """A failing statement of a Query message may or may not have sent its RowDescription; clients ignore it."""
+    """A failing statement of a Query message may have sent its RowDescription; clients ignore it."""
     return [
         response for response, following in zip(responses, [*responses[1:], (b"", b"")])
         if (response[0], following[0]) != (b"T", b"E")
@@ -92,9 +100,12 @@ def drop_description_before_error(responses: list[tuple[bytes, Any]]) -> list[tu
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_responses_equal_those_of_postgresql(shared_cluster: Cluster, postgres: PostgresServer, seed: int) -> None:
+def test_responses_equal_postgresql(shared_cluster: Cluster, postgres: PostgresServer, seed: int) -> None:
     generator = RoundTripGenerator(seed)
-    with WireClient(postgres.connect()) as expected_server, WireClient(shared_cluster.connect()) as actual_server:
+    with (
+        WireClient(postgres.connect()) as expected_server,
+        WireClient(shared_cluster.connect()) as actual_server,
+    ):
         for server in (expected_server, actual_server):
             assert server.exchange_messages(make_query(SETUP))[-2] == (b"C", b"CREATE TABLE\0")
         is_failed = False

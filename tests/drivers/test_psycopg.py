@@ -41,7 +41,7 @@ def connection(shared_cluster: Cluster) -> Iterator[Connection]:
 
 @pytest.mark.parametrize("placeholder", ["%t", "%b"])
 @pytest.mark.parametrize("has_binary_results", [False, True])
-def test_values_of_every_type_survive(connection: Connection, placeholder: str, has_binary_results: bool) -> None:
+def test_every_type_round_trips(connection: Connection, placeholder: str, has_binary_results: bool) -> None:
     columns = ", ".join(f"c{index} {type_name}" for index, type_name in enumerate(VALUES))
     connection.execute(f"DROP TABLE IF EXISTS psycopg_types; CREATE TABLE psycopg_types ({columns})")
     insert = f"INSERT INTO psycopg_types VALUES ({', '.join([placeholder] * len(VALUES))}) RETURNING *"
@@ -52,7 +52,7 @@ def test_values_of_every_type_survive(connection: Connection, placeholder: str, 
     assert cursor.execute("SELECT * FROM psycopg_types").fetchall() == expected_rows
 
 
-def test_largest_value_survives_and_a_larger_one_is_refused(connection: Connection) -> None:
+def test_largest_value_round_trips_and_a_larger_one_is_refused(connection: Connection) -> None:
     connection.execute("DROP TABLE IF EXISTS psycopg_large; CREATE TABLE psycopg_large (content bytea)")
     content = bytes(range(256)) * 65536
     connection.execute("INSERT INTO psycopg_large VALUES (%s)", [content])
@@ -75,7 +75,8 @@ def test_failed_batch_inserts_nothing(connection: Connection) -> None:
     with pytest.raises(psycopg.errors.UniqueViolation), connection.transaction():
         connection.cursor().executemany(insert, [(2,), (3,), (1,), (4,)])
     connection.cursor().executemany(insert, [(identifier,) for identifier in range(5, 2005)])
-    assert connection.execute("SELECT count(*), min(id) FROM psycopg_rows WHERE id > 1").fetchone() == (2000, 5)
+    query = "SELECT count(*), min(id) FROM psycopg_rows WHERE id > 1"
+    assert connection.execute(query).fetchone() == (2000, 5)
 
 
 def test_conflict_raises_at_commit(shared_cluster: Cluster, connection: Connection) -> None:

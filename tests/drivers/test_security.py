@@ -1,4 +1,3 @@
-from pathlib import Path
 from typing import Callable
 
 import psycopg
@@ -9,7 +8,7 @@ from harness import Cluster, wait_until
 
 def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
     password = "auditor password"
-    cluster.run_command("user", "add", "auditor", "--read-only", "--password-stdin", input_text=password + "\n")
+    cluster.run_command("user", "add", "auditor", "--read-only", "--password-stdin", input_text=password)
     cluster.connect().execute("CREATE TABLE notes (note text PRIMARY KEY)").connection.close()
     cluster.run_dev("kill", "a")
     cluster.run_command("failover", "--to", "b")
@@ -36,7 +35,7 @@ def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
 
 def test_tls_with_verified_certificate(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(instance_count=1, settings={"client_tls": True})
-    authority_certificate = next(Path(cluster.directory).rglob("ca.crt"))
+    authority_certificate = next(cluster.directory.rglob("ca.crt"))
     with cluster.connect(sslmode="verify-full", sslrootcert=str(authority_certificate)) as connection:
         assert connection.pgconn.ssl_in_use
         text = "清算" * 1000000

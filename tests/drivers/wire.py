@@ -26,7 +26,7 @@ def make_parse(query: str, name: str = "") -> bytes:
     return make_message(b"P", encode_string(name) + encode_string(query) + b"\0\0")
 
 
-def make_bind(parameters: Sequence[str], statement: str = "", portal: str = "", result_format: int = 0) -> bytes:
+def make_bind(parameters: Sequence[str], statement: str, portal: str, result_format: int) -> bytes:
     values = b"".join(struct.pack("!I", len(value.encode())) + value.encode() for value in parameters)
     return make_message(
         b"B",
@@ -83,5 +83,6 @@ class WireClient:
             header = self.input.read(5)
             if not header:
                 break
-            responses.append(summarize_response(header[:1], self.input.read(int.from_bytes(header[1:], "big") - 4)))
+            body = self.input.read(int.from_bytes(header[1:], "big") - 4)
+            responses.append(summarize_response(header[:1], body))
         return responses
