@@ -4,6 +4,8 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace redoguard::bench {
@@ -65,12 +67,24 @@ void ConnectionPool::activate_connections(TimePoint now) {
   }
 }
 
+void ConnectionPool::select_endpoints(TimePoint now) {
+  for (const bool accepts_suspects : {false, true}) {
+    for (size_t index = 0; index < endpoints_.size(); ++index) {
+      const bool is_suspect = now - state_.probe_answer_times[index].load() > kSuspicionDelay ||
+                              now - endpoints_[index].refusal_time < kSuspicionDelay;
+      endpoints_[index].is_selected =
+          state_.roles[index] == EndpointRole::kPrimary && (accepts_suspects || !is_suspect);
+    }
+    if (std::ranges::any_of(endpoints_, &EndpointSessions::is_selected)) return;
+  }
+}
+
 SessionSlot* ConnectionPool::acquire_session() {
   for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
     const size_t endpoint_index = next_endpoint_index_;
     if (++next_endpoint_index_ == endpoints_.size()) next_endpoint_index_ = 0;
     std::vector<SessionSlot*>& idle = endpoints_[endpoint_index].idle;
-    if (idle.empty() || state_.roles[endpoint_index] != EndpointRole::kPrimary) continue;
+    if (idle.empty() || !endpoints_[endpoint_index].is_selected) continue;
     SessionSlot* slot = idle.back();
     idle.pop_back();
     return slot;

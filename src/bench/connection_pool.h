@@ -44,7 +44,11 @@ class ConnectionPool {
 
   // Adopts added connections and prepares the statements on those whose endpoint is a primary.
   void activate_connections(TimePoint now);
-  // An idle session on the next primary endpoint in rotation that has one, or nullptr.
+  // While some primary endpoint answers its probes and has not just refused a transaction, only such
+  // endpoints get transactions. Otherwise a paused or deposed primary would take its share from the new one.
+  void select_endpoints(TimePoint now);
+  void report_refusal(size_t endpoint_index, TimePoint now) { endpoints_[endpoint_index].refusal_time = now; }
+  // An idle session on the next selected endpoint in rotation that has one, or nullptr.
   [[nodiscard]] SessionSlot* acquire_session();
   // Makes the session idle, or closes it if it is broken.
   void release_session(SessionSlot& slot);
@@ -58,6 +62,8 @@ class ConnectionPool {
  private:
   struct EndpointSessions {
     std::atomic<uint32_t> connection_count = 0;
+    bool is_selected = false;
+    TimePoint refusal_time;
     std::vector<SessionSlot*> unprepared;
     std::vector<SessionSlot*> idle;
   };

@@ -95,6 +95,7 @@ std::vector<LagSample> EndpointMonitor::take_lag_samples() {
 void EndpointMonitor::probe_endpoint(const std::stop_token& stop_token) {
   std::atomic<EndpointRole>& role = state_.roles[endpoint_index_];
   Connection connection;
+  bool was_standby = false;
   const auto probe_once = [&]() -> QueryOutcome<> {
     if (!connection) {
       auto opened = open_connection(state_.settings.endpoints[endpoint_index_], kProbeTimeout, stop_token);
@@ -103,7 +104,9 @@ void EndpointMonitor::probe_endpoint(const std::stop_token& stop_token) {
     }
     const QueryOutcome<bool> is_primary = query_is_primary(connection.get(), kProbeTimeout);
     if (!is_primary) return tl::unexpected(is_primary.error());
+    state_.probe_answer_times[endpoint_index_] = Clock::now();
     role = *is_primary ? EndpointRole::kPrimary : EndpointRole::kStandby;
+    if (std::exchange(was_standby, !*is_primary) && *is_primary) state_.promotion_time = Clock::now();
     return *is_primary ? QueryOutcome<>() : sample_lag(connection.get());
   };
   while (!stop_token.stop_requested()) {

@@ -51,6 +51,7 @@ LoadResult LoadWorker::run_load() {
     if (now >= maintenance_time) {
       maintenance_time = now + kMaintenanceInterval;
       pool_.activate_connections(now);
+      pool_.select_endpoints(now);
       expire_requests(now);
     }
     start_retries(now);
@@ -161,6 +162,8 @@ void LoadWorker::handle_reply(SessionSlot& slot, const PaymentSession::Reply& re
     if (summary.count++ == 0) summary.first_message = reply.error->message;
     if (error_class == ErrorClass::kUnexpected) ++result_.unexpected_error_count;
     if (error_class == ErrorClass::kReadOnly) state_.roles[slot.endpoint_index] = EndpointRole::kStandby;
+    if (error_class == ErrorClass::kRefusal) pool_.report_refusal(slot.endpoint_index, Clock::now());
+    if (error_class != ErrorClass::kConflict) pool_.select_endpoints(Clock::now());
   }
   if (!transaction) return;
 
@@ -217,10 +220,14 @@ void LoadWorker::expire_requests(TimePoint now) {
   const auto include_generation = [&](const Transaction& transaction) {
     oldest_generation = std::min<uint32_t>(oldest_generation, transaction.payment.generation);
   };
+  // The old primary may never answer, and its transactions would use up the limit of unfinished ones.
+  const TimePoint stale_deadline =
+      std::min(state_.promotion_time.load(), now - kSuspicionDelay) + settings_.transaction_timeout;
   for (SessionSlot& slot : pool_.get_slots()) {
-    if (slot.deadline <= now) {
-      const char* message =
-          slot.session->is_broken() ? "the connection was lost" : "--transaction-timeout expired";
+    if (slot.deadline <= now || slot.deadline < stale_deadline) {
+      const char* message = slot.session->is_broken() ? "the connection was lost"
+                            : slot.deadline <= now    ? "--transaction-timeout expired"
+                                                      : "no answer before another endpoint was promoted";
       handle_reply(slot, {.error = QueryError{"", message}});
       pool_.close_session(slot);
     }

@@ -10,13 +10,17 @@ namespace redoguard::bench {
 
 enum class EndpointRole : uint8_t { kUnreachable, kStandby, kPrimary };
 
+// A request that has been unanswered for this long makes its endpoint suspect.
+inline constexpr Duration kSuspicionDelay = 200ms;
+
 // The state that the threads of one run share.
 struct RunState {
   RunState(const BenchSettings& run_settings, uint64_t new_run_id)
       : settings(run_settings),
         run_id(new_run_id),
         tables(run_settings),
-        roles(run_settings.endpoints.size()) {}
+        roles(run_settings.endpoints.size()),
+        probe_answer_times(roles.size()) {}
 
   [[nodiscard]] uint32_t count_primaries() const {
     uint32_t primary_count = 0;
@@ -28,6 +32,8 @@ struct RunState {
   const uint64_t run_id;
   const PaymentTables tables;
   std::vector<std::atomic<EndpointRole>> roles;  // Indexed as settings.endpoints.
+  std::vector<std::atomic<TimePoint>> probe_answer_times;
+  std::atomic<TimePoint> promotion_time;  // When an endpoint last changed from standby to primary.
 
   // Transactions are scheduled in [start_time, end_time). An interrupt moves end_time forward.
   std::atomic<TimePoint> start_time = TimePoint::max();
