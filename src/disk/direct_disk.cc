@@ -20,9 +20,11 @@ class DirectDisk final : public Disk {
       : directory_(std::move(directory)), backend_(backend) {}
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
-    auto job = std::make_unique<DiskJob>(loop, std::move(request), std::move(callback));
-    const DiskOperation operation = job->request.operation;
-    if (operation == DiskOperation::kRead) job->read_buffer = allocate_buffer(job->request.size);
+    const DiskOperation operation = request.operation;
+    auto read_buffer = operation == DiskOperation::kRead ? allocate_buffer(request.size) : nullptr;
+    auto job =
+        std::make_unique<DiskJob>(loop, std::move(request), std::move(callback), std::move(read_buffer));
+
     Ring* ring = operation <= DiskOperation::kSync ? find_ring(loop) : nullptr;
     if (ring != nullptr) return ring->submit_job(std::move(job));
     run_blocking(std::move(job));
