@@ -374,9 +374,10 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
 
   // A site is ahead of a restart's cut only if the primary had an old disk that the comparison did not
   // reveal.
-  const bool is_lossless = std::ranges::all_of(missed_epochs, [](const EpochRecord& epoch) {
-    return epoch.promotion.is_lossless && epoch.promotion.reason != PromotionReason::kRestart;
-  });
+  const bool is_lossless = first_missed.reason != PromotionReason::kRestart &&
+                           std::ranges::all_of(missed_epochs, [](const EpochRecord& epoch) {
+                             return epoch.promotion.is_lossless;
+                           });
   const bool drops_records = !status.get_durable_vector().is_covered_by(plan.limit.kept);
   // A standby applies only what the synchronous standby holds, so a lossless cut drops none of that.
   plan.restarts_applier = has_diverged || (drops_records && (!is_lossless || own.primary_site == site));

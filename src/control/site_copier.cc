@@ -217,7 +217,7 @@ Task<Result<>> SiteCopier::copy_pages(const Copy& copy, const std::vector<PageId
       if (!validity && read.attempt_count == kPageReadAttemptCount) co_return validity;
       if (!validity) {
         invalid_pages.page_ids.push_back(page_id);
-      } else if (!skips_unused_pages || load_unaligned<PageHeader>(page.data()).format_version != 0) {
+      } else if (!skips_unused_pages || page.find_first_not_of('\0') != ByteSpan::npos) {
         request.page_ids.push_back(page_id);
         pages.append(page);
       }

@@ -34,7 +34,7 @@ Task<ClusterState> StatusCollector::fetch_timed_state(AnswersPointer answers) {
     if (record) state.record = std::move(*record);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
-    const auto request = site_requests[index];
+    const auto& request = site_requests[index];
     Result<SiteStatus> status = co_await request;
     if (!status) continue;
     const std::optional<ClusterRecord>& record = status->control.newest_record;

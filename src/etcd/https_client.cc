@@ -1,6 +1,5 @@
 #include "etcd/https_client.h"
 
-#include <curl/curl.h>
 #include <pthread.h>
 
 #include <utility>

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <curl/curl.h>
+
 #include <functional>
 #include <map>
 #include <mutex>
@@ -7,8 +9,6 @@
 #include <vector>
 
 #include "config/config.h"
-
-struct curl_slist;
 
 namespace redoguard {
 
@@ -40,9 +40,9 @@ class HttpsClient {
   void finish_transfers();
 
   const CredentialFiles credentials_;
-  void* multi_handle_ = nullptr;
+  CURLM* multi_handle_ = nullptr;
   curl_slist* headers_ = nullptr;
-  std::map<void*, Transfer> transfers_;  // By libcurl handle; used only by `thread_`.
+  std::map<CURL*, Transfer> transfers_;  // Used only by `thread_`.
 
   std::mutex mutex_;
   std::vector<Transfer> submissions_;
