@@ -161,7 +161,7 @@ void ActiveWriter::process_batch() {
     schedule_batch();
   }
   ownership_->send_page_loads();
-  ownership_->evict_pages(feed_->get_progress().published_scn);
+  if (!scheduler_.has_large_transaction()) ownership_->evict_pages(feed_->get_progress().published_scn);
 
   const bool had_records = get_own_thread_writer().has_records();
   TimePoint heartbeat_time = TimePoint::max();

@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kBatchTransactionCount = 32;
 // After this many runs a transaction keeps the pages of earlier runs too, so that its page set converges.
 constexpr uint32_t kAccumulatingRunCount = 3;
+constexpr size_t kLargePageCount = 64;
+// Up to this many runs of a large transaction extend its deadline.
+constexpr uint32_t kMaxExtendedRunCount = 16;
 // A result that a departed instance sent before it left can arrive after the membership change.
 constexpr Duration kDepartedExecutorTimeout = 50ms;
 
@@ -131,6 +134,7 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
     }
     unpin_pages(transaction, ownership);
     if (transaction.is_abandoned) {
+      large_transaction_count_ -= transaction.is_large ? 1 : 0;
       transactions_.erase(transaction.position);
     } else {
       request_needed_pages(transaction, ownership);
@@ -182,7 +186,7 @@ void CommitScheduler::finish_run(Transaction& transaction, bool should_commit, T
     dependencies = {};
     dependencies[execution_.get_thread()] = result.scn;
   }
-  const TimePoint deadline = batch_time_ + settings_.commit_timeout + get_size_allowance(record_size);
+  const TimePoint deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(record_size);
   replies_.add_reply(
       dependencies, deadline,
       {{std::move(transaction.callback), transaction.origin, transaction.forward_id}, std::move(result)});
@@ -209,6 +213,13 @@ bool CommitScheduler::forward_if_contended(Transaction& transaction) {
 
 void CommitScheduler::request_needed_pages(Transaction& transaction, PageOwnership& ownership) {
   auto& needed = transaction.needed_pages;
+  const size_t page_count = execution_.get_used_pages().size() + execution_.get_missing_pages().size();
+  if (page_count >= kLargePageCount) {
+    if (!std::exchange(transaction.is_large, true)) ++large_transaction_count_;
+    if (transaction.run_count < kMaxExtendedRunCount) {
+      transaction.deadline += loop_.get_time() - batch_time_ + get_size_allowance(page_count * kPageSize);
+    }
+  }
   if (transaction.run_count < kAccumulatingRunCount) needed.clear();
   for (const CachedPage* page : execution_.get_used_pages()) {
     // A page without content was claimed for a format, and can be claimed again.
@@ -284,6 +295,7 @@ void CommitScheduler::drop_abandoned_transactions(PageOwnership& ownership) {
   for (auto next = transactions_.begin(); next != transactions_.end();) {
     const auto transaction = next++;
     if (!transaction->is_abandoned) continue;
+    large_transaction_count_ -= transaction->is_large ? 1 : 0;
     abandoned.splice(abandoned.end(), transactions_, transaction);
     if (transaction->pinned_count == transaction->needed_pages.size()) continue;
     if (CachedPage* page = ownership.find_page(transaction->needed_pages[transaction->pinned_count])) {

@@ -45,6 +45,8 @@ class CommitScheduler {
   void drop_abandoned_transactions(PageOwnership& ownership);
 
   [[nodiscard]] bool has_unanswered_commits() const { return !replies_.is_empty() || !forwarded_.empty(); }
+  // Evicting now could drop hints and pages that such a transaction has fetched and cannot pin yet.
+  [[nodiscard]] bool has_large_transaction() const { return large_transaction_count_ > 0; }
   [[nodiscard]] bool has_waiting_transactions() const { return !transactions_.empty(); }
 
  private:
@@ -87,6 +89,7 @@ class CommitScheduler {
   std::list<Transaction> transactions_;
   std::deque<Transaction*> ready_queue_;
   bool has_abandoned_transactions_ = false;
+  size_t large_transaction_count_ = 0;
   absl::btree_map<uint64_t, ForwardedProgram> forwarded_;
   uint64_t last_forward_id_;
   ReplyQueue<Reply> replies_;

@@ -16,6 +16,7 @@ struct Transaction {
   uint64_t forward_id = 0;  // Not 0 if another instance forwarded it.
   bool may_forward = true;
   bool is_abandoned = false;  // Answered, forwarded or returned; only its pins remain.
+  bool is_large = false;
   TimePoint deadline;
   uint32_t run_count = 0;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
