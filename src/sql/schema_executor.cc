@@ -31,6 +31,16 @@ void create_table(Execution& execution, const SchemaPlan& change) {
   store.bump_catalog_stamp();
 }
 
+// A writer repeats the statement until no page is missing. A scan finds those pages much faster than a copy.
+bool has_all_pages(Execution& execution, const TreeId& tree) {
+  TreeCursor cursor(execution.buffers.store, tree);
+  while (cursor.advance_row()) {
+    execution.start_row();
+    std::ignore = cursor.read_value();
+  }
+  return !execution.buffers.store.get_pages().is_incomplete();
+}
+
 // `batch` holds pairs of an encoded key and value.
 void insert_batch(Execution& execution, const Table& table, ByteSpan batch) {
   while (!batch.empty()) {
@@ -87,7 +97,8 @@ void replace_table(Execution& execution, const SchemaPlan& change, const std::st
     if (adds_key) record.statements.push_back(change.text);
     record.tree = store.create_tree();
     store_table_record(store, name, record);
-    if (adds_key) copy_rows_under_key(execution, build_table(old_record), build_table(record));
+    if (adds_key && has_all_pages(execution, old_record.tree))
+      copy_rows_under_key(execution, build_table(old_record), build_table(record));
   }
   store.drop_tree(old_record.tree);
   store.bump_catalog_stamp();
