@@ -100,6 +100,16 @@ TEST(ApplierTest, CheckpointAdvancesPastPageThatIsNeverProtected) {
   EXPECT_LE(site.storage.checkpoint.page_scn_limit, site.protected_scn);
 }
 
+TEST(ApplierTest, CheckpointWaitsForFailingPageWrite) {
+  TestSite site(SiteRole::kStandby);
+  site.storage.fails_page_writes = true;
+  ASSERT_TRUE(site.wait_until_published(site.commit_random_records(1, 1)));
+  site.scheduler.run_for(10s);
+  EXPECT_EQ(site.storage.checkpoint.scn, Scn{});
+  site.storage.fails_page_writes = false;
+  EXPECT_TRUE(site.wait_until_checkpointed(site.last_scn));
+}
+
 TEST(ApplierTest, WritesAppendedPagesOnceAndHotPagesOncePerCheckpoint) {
   ApplierSettings settings = make_large_cache_settings();
   settings.checkpoint_interval = settings.idle_checkpoint_interval = 60s;

@@ -48,11 +48,12 @@ class MemoryStorage {
   // If set, pages from this one on are not stored, and page requests share no state with the others.
   std::optional<PageId> first_discarded_page_id;
   bool fails_requests = false;
+  bool fails_page_writes = false;
   uint64_t frame_read_count = 0;
   uint64_t checkpoint_read_count = 0;
   uint64_t page_read_count = 0;
   uint64_t page_read_request_count = 0;
-  uint64_t page_write_count = 0;
+
   std::map<PageId, uint64_t> write_counts;
   // Pages whose last write had may_tear, with the checkpoint SCN at that time.
   std::map<PageId, Scn> tearable_writes;
@@ -118,7 +119,7 @@ class MemoryStorage {
 
   Result<EmptyResponse> execute_request(const WritePages& request) {
     if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
-    page_write_count += request.page_ids.size();
+    if (fails_page_writes) return make_error(ErrorCode::kDiskFull, "injected failure");
     for (size_t index = 0; index < request.page_ids.size(); ++index) {
       const PageId page_id = request.page_ids[index];
       if (first_discarded_page_id && page_id >= *first_discarded_page_id) continue;
