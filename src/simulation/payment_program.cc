@@ -91,23 +91,6 @@ bool make_payment(TreeStore& store, const Schema& schema, const Program& program
   return false;
 }
 
-bool run_program(TreeStore& store, std::optional<Schema> schema, const Program& program, PaymentRow& row) {
-  if (program.kind == Program::Kind::kCreateSchema) {
-    if (!schema) create_schema(store, program.argument);
-    return true;
-  }
-  if (!schema) throw TreeError(ErrorCode::kCorruption, "the schema does not exist");
-  if (program.kind == Program::Kind::kPay) return make_payment(store, *schema, program, row);
-  if (program.kind == Program::Kind::kReplaceScratch) {
-    store.drop_tree(schema->scratch);
-    schema->scratch = store.create_tree();
-    store_schema(store, *schema);
-  } else if (!store.erase_row(schema->scratch, make_key(program.argument))) {
-    store.put_row(schema->scratch, make_key(program.argument), make_scratch_value(program.argument));
-  }
-  return true;
-}
-
 void scan_tree(TreeStore& store, const TreeId& tree,
                const std::function<void(uint64_t, ByteSpan)>& visit_row) {
   for (TreeCursor cursor(store, tree); cursor.advance_row();) {
@@ -136,6 +119,40 @@ void run_query(TreeStore& store, const Schema& schema, const Query& query, Query
   }
   for (const uint32_t account : query.accounts)
     result.accounts[account] = read_account(store, schema, account);
+}
+
+void audit_accounts(TreeStore& store, const Schema& schema, bool scans_payments) {
+  QueryResult result;
+  run_query(store, schema, {.scans_accounts = true, .scans_payments = scans_payments}, result);
+  int64_t total_balance = 0;
+  uint64_t change_count = 0;
+  for (const auto& [account, row] : result.accounts) {
+    total_balance += row.balance;
+    change_count += row.version;
+  }
+  if (total_balance == 0 && (!scans_payments || change_count == 2 * result.payments.size())) return;
+  throw TreeError(ErrorCode::kCorruption,
+                  fmt::format("failed audit: total_balance={} change_count={} payment_count={}",
+                              total_balance, change_count, result.payments.size()));
+}
+
+bool run_program(TreeStore& store, std::optional<Schema> schema, const Program& program, PaymentRow& row) {
+  if (program.kind == Program::Kind::kCreateSchema) {
+    if (!schema) create_schema(store, program.argument);
+    return true;
+  }
+  if (!schema) throw TreeError(ErrorCode::kCorruption, "the schema does not exist");
+  if (program.kind == Program::Kind::kPay) return make_payment(store, *schema, program, row);
+  if (program.kind == Program::Kind::kAudit) {
+    audit_accounts(store, *schema, program.argument != 0);
+  } else if (program.kind == Program::Kind::kReplaceScratch) {
+    store.drop_tree(schema->scratch);
+    schema->scratch = store.create_tree();
+    store_schema(store, *schema);
+  } else if (!store.erase_row(schema->scratch, make_key(program.argument))) {
+    store.put_row(schema->scratch, make_key(program.argument), make_scratch_value(program.argument));
+  }
+  return true;
 }
 
 }  // namespace

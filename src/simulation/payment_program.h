@@ -42,7 +42,8 @@ struct AccountRow {
 };
 
 struct Program {
-  enum class Kind : uint8_t { kCreateSchema, kPay, kChangeScratch, kReplaceScratch };
+  // kAudit reads all accounts and, if `argument` is not 0, all payments, and checks them against each other.
+  enum class Kind : uint8_t { kCreateSchema, kPay, kChangeScratch, kReplaceScratch, kAudit };
 
   Kind kind = Kind::kPay;
   Payment payment;

@@ -107,6 +107,8 @@ class Simulation {
     if (!cluster_.get_node(host).instance) return std::nullopt;
     const auto attempt = await_result<CommitAttempt>(
         [&](auto callback) { workload_.submit_program(host, program, callback); });
+    if (attempt && !attempt->output.error.empty())
+      throw Violation("inconsistent pages: {}", attempt->output.error);
     return attempt && attempt->outcome == CommitOutcome::kCommitted ? std::optional(attempt->scn)
                                                                     : std::nullopt;
   }
@@ -141,6 +143,8 @@ class Simulation {
       if (!scn) return std::nullopt;
       final_scn_ = *scn;
     }
+    const Host auditor{operator_.get_configuration().primary_site, {1}};
+    if (!try_program(auditor, {.kind = Program::Kind::kAudit, .argument = 1})) return std::nullopt;
     QueryResult state;
     for (const Host& host : cluster_.list_instances()) {
       wait_for(fmt::format("a read on {}", host.get_name()), [&] {

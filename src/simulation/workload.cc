@@ -133,7 +133,9 @@ void Workload::start_write(Client& client) {
   const std::optional<Host> host = draw_host(client.index, true);
   if (!host) return;
   Program program;
-  if (scheduler_.draw_percent(scratch_percent_)) {
+  if (scratch_percent_ != 0 && scheduler_.draw_percent(2)) {
+    program = {.kind = Program::Kind::kAudit, .argument = scheduler_.draw_percent(10) ? 1U : 0U};
+  } else if (scheduler_.draw_percent(scratch_percent_)) {
     program.kind =
         scheduler_.draw_percent(10) ? Program::Kind::kReplaceScratch : Program::Kind::kChangeScratch;
     program.argument = scheduler_.draw_below(20);
