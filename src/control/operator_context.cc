@@ -47,9 +47,14 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
   const TimePoint deadline = loop.get_time() + max_duration;
   Scn watermark_scn;
   while (true) {
-    const Result<SiteStatus> status = co_await clients.fetch_site_status(site, settings.status_timeout);
+    Result<SiteStatus> status = co_await clients.fetch_site_status(site, settings.status_timeout);
     if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
     if (status->is_empty()) co_return make_error(ErrorCode::kConflict, "site {} is empty", site);
+    co_await clients.fetch_apply_failure(site, *status, settings.status_timeout);
+    if (!status->storage.damage.empty()) {
+      co_return make_error(ErrorCode::kConflict, "site {0} is damaged: {1}; run `redoguard seed {0}`", site,
+                           status->storage.damage);
+    }
     SiteStatuses statuses;
     statuses.emplace(site, *status);
     if (status->control.exported_epoch_id != record.get_epoch_id() &&

@@ -1,10 +1,20 @@
 #include "control/requests.h"
 
+#include "protocol/applier_messages.h"
+
 namespace redoguard {
 
 Task<Result<SiteStatus>> RpcPool::fetch_site_status(std::string site, Duration timeout) {
   Result<StorageStatus> storage = co_await send_storage_request(site, GetStorageStatus{}, timeout);
   co_return decode_site_status(std::move(storage));
+}
+
+Task<> RpcPool::fetch_apply_failure(std::string site, SiteStatus& status, Duration timeout) {
+  const InstanceId instance = status.storage.view.applier.instance;
+  if (instance == InstanceId{}) co_return;
+  const Result<ApplierStatus> applier =
+      co_await send_request(site, instance, Service::kApplier, GetApplierStatus{}, timeout);
+  if (applier) status.add_apply_failure(applier->failure);
 }
 
 Task<Result<SiteStatus>> RpcPool::update_site_record(std::string site, const SiteStatus& status,

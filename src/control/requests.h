@@ -31,6 +31,8 @@ class RpcPool {
   }
 
   Task<Result<SiteStatus>> fetch_site_status(std::string site, Duration timeout);
+  // Asks the applier that `status` names, if there is one, and adds its failure to `status`.
+  Task<> fetch_apply_failure(std::string site, SiteStatus& status, Duration timeout);
   // Replaces the role, configuration and control state, unless the site record has changed since `status`.
   Task<Result<SiteStatus>> update_site_record(std::string site, const SiteStatus& status, SiteRole role,
                                               const ClusterConfiguration& configuration,

@@ -4,6 +4,7 @@
 
 #include "base/mutation.h"
 #include "control/messages.h"
+#include "protocol/applier_messages.h"
 
 namespace redoguard {
 namespace {
@@ -114,6 +115,7 @@ Task<Result<RoleInputs>> SiteCoordinator::fetch_inputs() {
   if (!record || status->is_empty()) {
     co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
   }
+  if (status->storage.view.applier.token == polled_applier_token_) status->add_apply_failure(apply_failure_);
   RoleInputs inputs{*record, site, context_.observer.get_reachable_peers()};
   inputs.statuses.emplace(site, std::move(*status));
   co_return inputs;
@@ -251,6 +253,18 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   if (now < maintenance_time_) return;
   maintenance_time_ = now + 2 * context_.settings.peer_poll_interval;
   const ClusterRecord& record = inputs.record;
+
+  // No step waits for this answer, so a paused applier delays no promotion.
+  const Assignment applier = inputs.get_own_status().storage.view.applier;
+  if (applier.instance != InstanceId{}) {
+    context_.clients.get_client({inputs.site, applier.instance, Service::kApplier})
+        .send_request(GetApplierStatus{}, context_.settings.peer_timeout,
+                      [this, applier](const Result<ApplierStatus>& status) {
+                        if (!status) return;
+                        polled_applier_token_ = applier.token;
+                        apply_failure_ = status->failure;
+                      });
+  }
 
   // Any site can become the primary, so each keeps what every other one may still need. A site of unknown
   // state or of an earlier epoch holds back all redo, up to storage's retention limit.

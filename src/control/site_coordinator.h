@@ -42,6 +42,8 @@ class SiteCoordinator {
   std::deque<OperatorRequest> requests_;
   std::string failure_;
   TimePoint maintenance_time_;
+  FencingToken polled_applier_token_;
+  std::string apply_failure_;  // Of that applier.
   Alarm alarm_;
   TaskScope tasks_;
 };

@@ -93,6 +93,7 @@ Task<Result<>> SiteCopier::fetch_sites(Copy& copy) {
   }
   copy.source = *source;
   copy.target = *target;
+  co_await context_.clients.fetch_apply_failure(copy.site, copy.target, context_.settings.status_timeout);
   co_return Result<>();
 }
 

@@ -24,6 +24,10 @@ struct SiteStatus {
   [[nodiscard]] bool is_open_primary_of(const ClusterRecord& record) const {
     return get_role() == SiteRole::kPrimary && is_verified() && is_in_epoch_of(record);
   }
+  // Only the applier detects a lost page write, so its failure counts as damage of the site's storage.
+  void add_apply_failure(const std::string& failure) {
+    if (storage.damage.empty()) storage.damage = failure;
+  }
   [[nodiscard]] std::vector<ThreadPosition> get_tails() const;
   [[nodiscard]] ScnVector get_durable_vector() const;
   [[nodiscard]] uint64_t get_retained_redo_size() const;

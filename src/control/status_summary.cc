@@ -59,7 +59,7 @@ void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceA
   }
   const auto applier = answers.appliers.find(view.applier.instance);
   if (applier == answers.appliers.end()) return;
-  add_reason(report, applier->second.failure);
+
   report.apply_lag = get_age(applier->second.progress.published_time, answers.applier_time);
   if (report.apply_lag) report.published_scn = applier->second.progress.published_scn;
 }
@@ -146,6 +146,11 @@ void describe_protection(ClusterStatus& cluster, const std::map<std::string, Ins
 
 ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterState state,
                                 const std::map<std::string, InstanceAnswers>& answers) {
+  for (auto& [site, status] : state.statuses) {
+    const auto& appliers = answers.at(site).appliers;
+    const auto applier = appliers.find(status.storage.view.applier.instance);
+    if (applier != appliers.end()) status.add_apply_failure(applier->second.failure);
+  }
   ClusterStatus cluster{std::move(state), "unavailable", false, "there is no configuration record"};
   for (const SiteTopology& site : sites) {
     cluster.sites.push_back(describe_site(cluster.state, site.name, answers));

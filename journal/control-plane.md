@@ -1,0 +1,95 @@
+# Control plane: leases, promotion and restart
+
+## Problem
+
+At most one site may accept writes, no acknowledged commit may be lost by an automatic action, and a standby must take over
+within 1 s of a storage crash and 2 s of a hang, pause or cut. Any process can die or pause at any step.
+
+## One write lease per instance
+
+| Option | Verdict |
+|---|---|
+| etcd lease objects | Not built. The design notes that a leader renews them without a quorum and an election extends them |
+| One key per site, renewed by the coordinator and passed on | Not built. A paused coordinator is evicted only after 700 ms, which uses up most of a 1 s lease. Giving the lease up would also need an answer from every instance |
+| One key per instance | Chosen. Each instance releases its own key as soon as its storage connection is refused, so a storage crash needs no expiry |
+
+Closing the synchronous standby stops the old primary's commits, but not its reads. So every promotion also waits for the
+leases. When they expire instead of being released, this wait is most of the takeover time.
+
+An expired lease is safe to act on but a weak sign of failure: leases also expire during an etcd election. The standby
+therefore also requires a store that has answered for 500 ms, and no running instance in the primary's storage view.
+
+The first version polled etcd from every instance, about 120 transactions a second on an idle cluster. Now only the
+synchronous standby's coordinator polls often, and renewals come every 150 ms instead of 100 ms.
+
+## The epoch and its cut are one write
+
+The design raises the epoch first and stores the cut later. That leaves an epoch without a cut if the target dies in
+between, which a second promotion would have to repair. Here the first write only marks a promotion as pending, which stops
+the renewals, and the second creates the epoch with its cut. A pending promotion can simply be replaced or cancelled. The
+number of writes is the same.
+
+## A restarted primary begins a new epoch
+
+**Wrong guess.** The first version compared the restarted primary's tails with the standby's and reopened the same epoch. I
+saw that frames might still be in flight, and judged the case too narrow. The simulator found it (seed 175 at the time): the
+primary came back with an old disk equal to the standby's durable tails and wrote new frames, and then the old frames arrived.
+The standby served rows that never survived.
+
+| Repair | Verdict |
+|---|---|
+| Fence the standby, compare, keep the epoch | An unreachable third site could still hold the old frames and apply them |
+| Cut at the standby's tails | Loses acknowledged commits if the standby has the old disk |
+| Always fail over | A planned restart of all sites would move the primary |
+| Fence, compare, new epoch cut at the primary's tails | Chosen |
+
+That cut keeps records which the standby may lack, while writers treated everything before an epoch as protected. Hence
+`restart_protected_scn`. The cost is one history entry per restart, and a standby that is ineligible until it passes the new
+barrier.
+
+## Promotion without etcd
+
+Forcing a new etcd cluster on the survivor would leave two clusters when the lost members return. Instead the survivor
+keeps the record in its own storage with a much higher version, and writes it to etcd when a majority is back. The first
+version let that record win unconditionally, so the disk of a promoted clone would have deposed a running primary. Now a
+detached site whose storage has restarted yields to an open primary.
+
+## etcd access
+
+A member that is cut off from the leader does not fail requests, it holds them. Trying members in turn, with a timeout for
+each, would outlast the lease during a cut between the primary and its synchronous standby, and cause the failover that such
+a cut must not cause. So a request goes to all members after 120 ms.
+
+The leader first followed the synchronous standby. After a failover that is the site 30 ms away, and two failbacks took 365 and
+643 ms from request to open. With the leader on the nearest other site, five took 66 to 98 ms. The slower of the first two also had an etcd
+member that had just been resumed.
+
+## Measurements
+
+Longest gap between acknowledged payments, from `redoguard bench` at 5,000 payments/s with 4 + 4 + 1 instances on the
+32-core machine. Three runs each. Other builds and tests were running (load average 49 to 73), so these are not quiet
+timings. The disk was the fault-injecting build's.
+
+| Event | Gap (ms) | Target (ms) |
+|---|---|---|
+| Switchover, both directions | 175 to 272 | 500 |
+| Failback after a rejoin | 148, 163, 188 | 500 |
+| Primary storage killed | 265, 269, 345 | 1,000 |
+| Primary storage paused | 900, 907, 959 | 2,000 |
+| Primary disk hangs | 1,646, 1,689, 1,710 | 2,000 |
+| Site paused | 1,233, 1,244, 1,306 | 2,000 |
+| Site cut off | 1,155, 1,237, 1,243 | 2,000 |
+| Site killed | 1,230, 1,272, 1,326 | 2,000 |
+
+The hang has the least slack: storage needs 700 ms to notice it, and the instances 650 ms more. Shorter timeouts were not
+tried, because they would turn a stalled disk into a failover.
+
+Killing or pausing the synchronous standby's etcd member, twice each at 2,000 payments/s, caused no failover and gaps of 9 to
+18 ms. Neither did a closed-loop overload with 2,000 connections.
+
+## Other failures on the way
+
+- An instance drained itself during one 400 MB transaction, because a long append looked like a slow disk. Large appends now
+  get 50 ms per MiB.
+- `seed` reported success on a site whose applier had stopped at a lost page write, because only storage's own damage counted.
+- With the new primary destroyed before the others had rejoined, no site could be promoted. A deposed site now can.
