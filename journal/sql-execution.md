@@ -44,8 +44,10 @@ transaction's pins filled the writer's cache, which evicted the inner nodes, so 
 - An out-of-range `fillfactor` was accepted, and so was `SELECT a ... GROUP BY a::bigint`.
 - PostgreSQL folds constants while planning, so `CASE WHEN a < 0 THEN 1 / 0 END` fails on any table, but not behind a
   constant false condition. A condition that depends on the time zone does not count as constant. My first version evaluated all
-  row-independent subexpressions once and differed on about 1 in 3,000 generated expressions. The planner now separates
-  immutable from stable calls and guards each hoisted value with the conditions before it.
+  row-independent subexpressions once and failed on 6 of 14 seeds of 2,000 expressions. Guarding each hoisted value with the
+  immutable conditions before it failed on 1 of 20 seeds, and not hoisting after a nested condition on 7 of 24. What works is to
+  stop predicting at plan time: `fold_constants` repeats PostgreSQL's walk when the statement starts, for the few
+  expressions that have an immutable condition.
 - Wrong guess: that libpg_query has exactly PostgreSQL's grammar. It accepts `DATE $1`, so the binder rejects that itself, and
   it does not continue a string literal across a comment.
 - Variants of a CSV file (line ends, headers, quoting, number and date forms) showed that empty input passed `HEADER MATCH`.

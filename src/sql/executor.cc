@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/constant_folding.h"
 #include "sql/execution.h"
 #include "sql/row_codec.h"
 #include "sql/value_codec.h"
@@ -20,7 +21,7 @@ void load_slots(Execution& execution, ByteSpan parameters) {
   }
   const Evaluator evaluator{execution.context, execution.buffers.statement_arena, slots};
   for (const Expression& invariant : execution.body.invariants)
-    slots[index++] = evaluator.evaluate_expression(invariant);
+    slots[index++] = fold_constants(evaluator, invariant).value_or(Value());
 }
 
 // An idle session keeps only small buffers.

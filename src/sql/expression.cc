@@ -35,14 +35,15 @@ Value evaluate_comparison(const Evaluator& evaluator, const Expression& expressi
 
 Value evaluate_in(const Evaluator& evaluator, const Expression& expression) {
   const Value left = evaluator.evaluate_expression(expression.arguments[0]);
-  if (left.is_null()) return {};
+  // As in PostgreSQL, an element can fail although the result is known without it.
   Value result = Value::make_boolean(false);
   for (const Expression& element : std::span(expression.arguments).subspan(1)) {
     const Value right = evaluator.evaluate_expression(element);
-    if (right.is_null()) {
+    if (result.is_true()) continue;
+    if (left.is_null() || right.is_null()) {
       result = {};
     } else if (compare_values(expression.operand_type, left, right) == 0) {
-      return Value::make_boolean(true);
+      result = Value::make_boolean(true);
     }
   }
   return result;
@@ -104,7 +105,8 @@ Expression make_operation(ExpressionKind kind, Type type, std::vector<Expression
   const bool is_invariant =
       kind != ExpressionKind::kAggregate && std::ranges::all_of(arguments, &Expression::is_invariant);
   const bool is_immutable = is_invariant && std::ranges::all_of(arguments, &Expression::is_immutable);
-  return {kind, type, operand_type, is_invariant, is_immutable, integer, nullptr, {}, std::move(arguments)};
+  return {kind,  type,    operand_type, is_invariant, is_immutable,
+          false, integer, nullptr,      {},           std::move(arguments)};
 }
 
 Expression make_call(ScalarFunction function, Type type, std::vector<Expression> arguments,
@@ -116,6 +118,7 @@ Expression make_call(ScalarFunction function, Type type, std::vector<Expression>
 }
 
 Expression mark_stable_if(bool is_stable, Expression call) {
+  call.is_stable = is_stable;
   call.is_immutable &= !is_stable;
   return call;
 }

@@ -58,7 +58,8 @@ struct Expression {
   // The type in which an operator computes or compares, or the source type of a cast.
   TypeId operand_type = TypeId::kUnknown;
   bool is_invariant = true;  // It has one value for all rows of a statement.
-  bool is_immutable = true;  // It is invariant, and independent of the time and the time zone.
+  bool is_immutable = true;  // It is invariant and has no stable node.
+  bool is_stable = false;    // This node itself depends on the time or the time zone.
   int64_t integer = 0;
   ScalarFunction function = nullptr;
   Bytes bytes;
@@ -72,7 +73,6 @@ struct Expression {
 [[nodiscard]] Expression make_call(ScalarFunction function, Type type, std::vector<Expression> arguments,
                                    TypeId operand_type = TypeId::kUnknown, int64_t integer = 0);
 
-// Marks a call that depends on the time or the time zone if `is_stable`.
 [[nodiscard]] Expression mark_stable_if(bool is_stable, Expression call);
 
 // Moves its arguments into a vector; an initializer list would copy whole trees.

@@ -97,7 +97,8 @@ struct CopyOptions {
 struct PlanBody {
   std::shared_ptr<const Table> table;  // nullptr if the statement has none.
   std::variant<SchemaPlan, SelectPlan, InsertPlan, ModifyPlan> operation;
-  // Evaluated in order before the first row, into the slots that follow the parameters.
+  // Folded in order before the first row, into the slots that follow the parameters. One that is not
+  // immutable is here only for the errors of its constants.
   std::vector<Expression> invariants;
   std::vector<Expression> returning;
   CopyOptions copy;

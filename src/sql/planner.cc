@@ -3,67 +3,25 @@
 #include <algorithm>
 
 #include "sql/catalog.h"
+#include "sql/constant_folding.h"
 
 namespace redoguard::sql {
 namespace {
 
 using enum ExpressionKind;
 
-// Appends `expression` to PlanBody::invariants and returns its slot. It is evaluated only if `guard` is true.
-Expression add_invariant(Planner& planner, Expression expression, const std::optional<Expression>& guard) {
-  const Type type = expression.type;
-  if (guard) expression = make_operation(kCase, type, make_list(*guard, std::move(expression), Expression{}));
-  planner.body.invariants.push_back(std::move(expression));
-  return make_reference(kSlot, type,
-                        planner.plan.parameter_types.size() + planner.body.invariants.size() - 1);
+// Moves the largest subexpressions that satisfy `predicate` into slots.
+void hoist_subexpressions(Planner& planner, Expression& expression, bool (*predicate)(const Expression&)) {
+  if (predicate(expression)) {
+    const size_t index = planner.plan.parameter_types.size() + planner.body.invariants.size();
+    planner.body.invariants.push_back(
+        std::exchange(expression, make_reference(kSlot, expression.type, index)));
+  }
+  for (Expression& argument : expression.arguments) hoist_subexpressions(planner, argument, predicate);
 }
 
-void hoist_literal_conversions(Planner& planner, Expression& expression) {
-  if (is_literal_conversion(expression))
-    expression = add_invariant(planner, std::move(expression), std::nullopt);
-  for (Expression& argument : expression.arguments) hoist_literal_conversions(planner, argument);
-}
-
-// The condition under which an operation of `kind` goes on after `argument`.
-Expression make_continuation_test(ExpressionKind kind, Expression argument) {
-  constexpr Type kBoolean{TypeId::kBoolean};
-  if (kind == kCoalesce) return make_operation(kIsNull, kBoolean, make_list(std::move(argument)));
-  return make_operation(
-      kIsDistinct, kBoolean,
-      make_list(std::move(argument), make_constant(kBoolean, Value::make_boolean(kind != kAnd))),
-      TypeId::kBoolean, kLess | kGreater);
-}
-
-// Mirrors PostgreSQL's constant folding. An immutable condition can make later arguments unreachable; `guard`
-// is then not true, which suppresses their errors. Returns whether `expression` contains such a condition.
-bool hoist_operations(Planner& planner, Expression& expression, std::optional<Expression> guard) {
-  const ExpressionKind kind = expression.kind;
-  if (expression.is_immutable) {
-    if (kind >= kCall) expression = add_invariant(planner, std::move(expression), guard);
-    return false;
-  }
-  std::vector<Expression>& arguments = expression.arguments;
-  const bool is_junction = kind == kAnd || kind == kOr;
-  bool has_immutable_condition = false;
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    Expression& argument = arguments[index];
-    const bool may_fold = hoist_operations(planner, argument, guard);
-    const bool is_condition =
-        is_junction || kind == kCoalesce || (kind == kCase && index % 2 == 0 && index + 1 < arguments.size());
-    has_immutable_condition |= may_fold || (is_condition && argument.is_immutable);
-    // Whether PostgreSQL folds the remaining arguments depends on values, so they are evaluated on demand.
-    if (is_condition && may_fold) break;
-    if (!is_condition || !argument.is_immutable) continue;
-    if (kind == kCase) hoist_operations(planner, arguments[++index], add_invariant(planner, argument, guard));
-    guard = add_invariant(planner, make_continuation_test(kind, argument), guard);
-  }
-  if (is_junction) {
-    std::stable_partition(arguments.begin(), arguments.end(), std::mem_fn(&Expression::is_immutable));
-  } else if ((kind == kCall || kind == kComparison) &&
-             std::ranges::count(arguments, kNull, &Expression::kind) > 0) {
-    expression = make_constant(expression.type, {});
-  }
-  return has_immutable_condition;
+bool is_immutable_operation(const Expression& expression) {
+  return expression.is_immutable && expression.kind >= kCall;
 }
 
 void collect_conjuncts(const Expression& expression, std::vector<const Expression*>& conjuncts) {
@@ -187,8 +145,13 @@ void Planner::finish_binding() {
 void Planner::hoist_invariants(Expression& expression) {
   // Hoisting and key conditions add up to one node per node.
   plan.memory_size += 2 * measure_expression(expression);
-  hoist_literal_conversions(*this, expression);
-  hoist_operations(*this, expression, std::nullopt);
+  hoist_subexpressions(*this, expression, is_literal_conversion);
+  if (has_immutable_condition(expression)) {
+    body.invariants.push_back(expression);
+  } else {
+    hoist_subexpressions(*this, expression, is_immutable_operation);
+  }
+  simplify_expression(expression);
 }
 
 void Planner::plan_row_source(RowSource& source) {
