@@ -1,6 +1,7 @@
 #include "sql/constant_folding.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace redoguard::sql {
 namespace {

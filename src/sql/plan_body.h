@@ -15,7 +15,8 @@ struct KeyBound {
   Expression value;
 };
 
-// Which rows of the table a statement reads. The key conditions only narrow the scan; `filter` decides.
+// Which rows of the table a statement reads. `key_values` replace their conditions in `filter`; `bounds` only
+// narrow the scan.
 struct RowSource {
   std::optional<Expression> filter;
   std::vector<std::vector<Expression>> key_values;  // For each leading key column, its possible values.

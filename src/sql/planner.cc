@@ -24,9 +24,9 @@ bool is_immutable_operation(const Expression& expression) {
   return expression.is_immutable && expression.kind >= kCall;
 }
 
-void collect_conjuncts(const Expression& expression, std::vector<const Expression*>& conjuncts) {
+void collect_conjuncts(Expression& expression, std::vector<Expression*>& conjuncts) {
   if (expression.kind != kAnd) return conjuncts.push_back(&expression);
-  for (const Expression& argument : expression.arguments) collect_conjuncts(argument, conjuncts);
+  for (Expression& argument : expression.arguments) collect_conjuncts(argument, conjuncts);
 }
 
 std::optional<KeyBound> match_key_comparison(const Table& table, size_t key_position,
@@ -42,7 +42,7 @@ std::optional<KeyBound> match_key_comparison(const Table& table, size_t key_posi
                   left};
 }
 
-// Returns whether `condition` can hold only for the values of the key column that it appends to `values`.
+// Returns whether `condition` holds exactly for the values of the key column that it appends to `values`.
 bool match_key_values(const Table& table, size_t key_position, const Expression& condition,
                       std::vector<Expression>& values) {
   if (condition.kind == kOr) {
@@ -62,20 +62,22 @@ bool match_key_values(const Table& table, size_t key_position, const Expression&
 
 void derive_key_conditions(const Table& table, RowSource& source) {
   constexpr size_t kMaxCombinationCount = 250'000;
-  std::vector<const Expression*> conjuncts;
+  std::vector<Expression*> conjuncts;
   collect_conjuncts(*source.filter, conjuncts);
   size_t combination_count = 1;
   for (size_t position = 0; position < table.key_columns.size(); ++position) {
     std::vector<Expression> fewest_values;
-    for (const Expression* conjunct : conjuncts) {
+    Expression* chosen_conjunct = nullptr;
+    for (Expression* conjunct : conjuncts) {
       std::vector<Expression> values;
       if (match_key_values(table, position, *conjunct, values) &&
           (fewest_values.empty() || values.size() < fewest_values.size())) {
         fewest_values = std::move(values);
+        chosen_conjunct = conjunct;
       }
     }
     combination_count *= fewest_values.size();
-    if (combination_count == 0 || combination_count > kMaxCombinationCount) {
+    if (chosen_conjunct == nullptr || combination_count > kMaxCombinationCount) {
       for (const Expression* conjunct : conjuncts) {
         std::optional<KeyBound> bound = match_key_comparison(table, position, *conjunct);
         if (bound && bound->comparison != (kLess | kGreater)) source.bounds.push_back(std::move(*bound));
@@ -83,6 +85,8 @@ void derive_key_conditions(const Table& table, RowSource& source) {
       return;
     }
     source.key_values.push_back(std::move(fewest_values));
+    // Checking each row against a long IN list again would take quadratic time.
+    *chosen_conjunct = make_constant({TypeId::kBoolean}, Value::make_boolean(true));
   }
   source.is_single_key = combination_count == 1 && !table.key_columns.empty();
 }
