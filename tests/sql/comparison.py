@@ -126,4 +126,4 @@ class Comparison:
         assert not self.differences, f"{len(self.differences)} differences:\n" + "\n".join(
             self.differences[:25]
         )
-        assert self.success_count >= minimum_success_count
+        assert self.success_count >= minimum_success_count, f"success_count={self.success_count}"

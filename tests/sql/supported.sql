@@ -165,3 +165,24 @@ SELECT date '5874897-12-31' > timestamp '2000-01-01', date '5874897-12-31' < tim
 SELECT date '5874897-12-31'::timestamp
 SELECT date '5874897-12-31' + 1
 SELECT 1.0 / 3, 10000.0 / 3, 1 / 30000.0, 2 / 3::numeric(38,30), 1e-20 / 1e20, 0 / 7.0, 5.5 % -2, round(1234.5, -2)
+
+SELECT a / 0 FROM sample WHERE false AND a = 1
+SELECT coalesce(coalesce('a', b), (1 / 0)::text) FROM sample
+SELECT CASE WHEN now() IS NULL THEN 1 / 0 END
+SELECT 1 IN (1, 1 / 0)
+CREATE TABLE sample2 (a varchar(4), b numeric, c bpchar, d smallint, PRIMARY KEY (a, b, c, d))
+INSERT INTO sample2 VALUES ('x', 1.50, 'p ', 1), ('x ', 1.5, 'p', 1), ('x', -2, '', 2), ('', 0.0, 'q', -1)
+INSERT INTO sample2 VALUES ('x', 1.5, 'p', 1)
+SELECT * FROM sample2 WHERE a = 'x' AND b = 1.500 AND c = 'p   ' AND d = 1
+SELECT * FROM sample2 WHERE a = 'x'::char(3)
+SELECT * FROM sample2 WHERE a = 'x' AND b = 1.5 AND c = 'p '::text
+SELECT * FROM sample2 WHERE a = 'x' AND b = 1.5 AND c = 'p' AND d = 65537
+SELECT * FROM sample2 WHERE a IN ('x', 'x ', 'longer than four') AND b IN (1.5, -2, 1.50) ORDER BY a DESC, b DESC
+SELECT * FROM sample2 WHERE a IN ('x', '') AND a IN ('x', 'x ', 'y') AND b >= -2 ORDER BY b
+SELECT * FROM sample2 WHERE (a = 'x' OR a = '') AND (b = 0 OR d = 2)
+SELECT * FROM sample2 WHERE a = 'x' ORDER BY b DESC LIMIT 1
+SELECT min(b) FROM sample2 WHERE a = 'x' AND d = 1
+SELECT max(b) FROM sample2 WHERE a IN ('', 'x') AND b < 1
+UPDATE sample2 SET b = 1.500, c = 'p  ' WHERE a = 'x ' RETURNING *
+DELETE FROM sample2 WHERE a IN ('x', 'x') RETURNING *
+SELECT * FROM sample2
