@@ -47,3 +47,5 @@ The predecessor is instead read on demand, while the data file still has it.
 - Redo that a successor applies again counted as backlog and would have throttled commits after every handoff.
 - The first test suite passed with three of five safeguards removed (the checkpoint waiting for writes in flight, and two
   limits on the range of a fetched version). Each now has a test that fails without it.
+- The simulator found wrong rows on a standby: a forced promotion of a deposed site replaces earlier cuts, and the snapshot
+  reader, which examined only later cuts, kept its cache. It now resets when an earlier cut changes.

@@ -137,8 +137,16 @@ class SnapshotReader::Implementation {
 
   void adopt_configuration(const ClusterConfiguration& configuration) {
     const DatabaseId previous_database_id = std::exchange(database_id_, configuration.database_id);
+    const std::vector<EpochCut> previous_cuts = std::exchange(cuts_, configuration.cuts);
     if (!point_) return;
     if (database_id_ != previous_database_id) return reset_history(Epoch{});
+    // A forced promotion can replace earlier cuts, so that equal SCNs name other records.
+    for (const EpochCut& previous : previous_cuts) {
+      const EpochCut* cut = configuration.find_cut(previous.epoch);
+      if (previous.epoch < point_->epoch && (cut == nullptr || cut->kept != previous.kept)) {
+        return reset_history(configuration.epoch);
+      }
+    }
     for (const EpochCut& cut : configuration.cuts) {
       if (cut.epoch >= point_->epoch && point_->scn > cut.kept.get_minimum(configuration.thread_count)) {
         return reset_history(Epoch{cut.epoch.value + 1});
@@ -207,6 +215,8 @@ class SnapshotReader::Implementation {
       fetcher_.record_change(change.page_id, change.scn);
     }
     cache_.set_listed_scn(published.scn);
+    // Seeding over a separately promoted copy can lower the epoch.
+    first_valid_epoch_ = std::min(first_valid_epoch_.load(), published.epoch);
     point_ = {published.scn, published.time, published.epoch};
     is_point_unprotected_ = is_primary_;
     expose_commit_point();
@@ -230,6 +240,7 @@ class SnapshotReader::Implementation {
   PageFetcher fetcher_;
   std::optional<Assignment> membership_;
   DatabaseId database_id_;
+  std::vector<EpochCut> cuts_;
   bool is_primary_ = false;
   std::optional<Subscription> subscription_;
   std::unique_ptr<RpcClient> client_;

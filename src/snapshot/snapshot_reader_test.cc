@@ -149,6 +149,18 @@ TEST(SnapshotReaderTest, CutBelowCommitPointResetsReader) {
   EXPECT_EQ(site.reader.get_reset_count(), 1);
 }
 
+TEST(SnapshotReaderTest, ReplacedEarlierCutResetsReader) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  site.change_epoch(SiteRole::kStandby, site.storage.tails);
+  site.commit_and_wait({1});
+  site.view.record.configuration.cuts[0].kept = ScnVector::make_uniform({9}, TestSite::kThreadCount);
+  site.view.record.role = SiteRole::kClosed;
+  site.distribute_view();
+  EXPECT_FALSE(site.reader.get_commit_point());
+  EXPECT_EQ(site.reader.get_reset_count(), 1);
+}
+
 TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {
   for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
     ReaderSite site(role);
