@@ -78,7 +78,7 @@ Result<> execute_sql(const DevCluster& cluster, const InstanceConfig& instance, 
   const auto password = read_small_file(cluster.get_directory().password_file);
   if (!password) return tl::unexpected(password.error());
   const std::string parameters = fmt::format(
-      "host={} port={} user={} password={} dbname={} connect_timeout=2 sslmode=prefer "
+      "hostaddr={} port={} user={} password={} dbname={} connect_timeout=2 sslmode=prefer "
       "target_session_attrs=any",
       instance.host, instance.postgres_port, kInitialUserName, *password, cluster.get_config().database_name);
   const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(PQconnectdb(parameters.c_str()), PQfinish);

@@ -1,6 +1,9 @@
+import contextlib
 import http.client
 import json
 import re
+import resource
+import socket
 import subprocess
 
 from harness import REPOSITORY_DIRECTORY, wait_until
@@ -43,6 +46,17 @@ def test_health_checks_follow_the_role_and_the_lag(start_cluster):
     metrics = send_request(cluster, "b.1", "/metrics")[1]
     assert 'redoguard_site_role{site="a",role="unreachable"} 1' in metrics
     assert 'redoguard_site_apply_lag_seconds{site="a"}' not in metrics
+
+
+def test_http_answers_while_descriptors_exceed_the_limit_of_select(shared_cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    endpoint = shared_cluster.endpoints["b.3"]
+    with contextlib.ExitStack() as stack:
+        for _ in range(1100):
+            stack.enter_context(socket.create_connection((endpoint.host, endpoint.port)))
+        stack.enter_context(shared_cluster.connect("b.3"))
+        assert get_status_code(shared_cluster, "b.3", "/standby") == 200
+        assert "redoguard_instance_standby 1" in send_request(shared_cluster, "b.3", "/metrics")[1]
 
 
 def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(shared_cluster):
