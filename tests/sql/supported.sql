@@ -186,3 +186,6 @@ SELECT max(b) FROM sample2 WHERE a IN ('', 'x') AND b < 1
 UPDATE sample2 SET b = 1.500, c = 'p  ' WHERE a = 'x ' RETURNING *
 DELETE FROM sample2 WHERE a IN ('x', 'x') RETURNING *
 SELECT * FROM sample2
+SELECT a FROM sample2 FOR SHARE
+SELECT char_length(a), ceiling(b), trunc(b), substr(c, 1, 1) FROM sample2
+SELECT d FROM sample2 WHERE b NOT IN (1, 2) AND c IS NOT DISTINCT FROM 'p'

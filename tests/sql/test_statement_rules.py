@@ -70,3 +70,9 @@ def test_unsupported_statements_name_the_construct(shared_cluster):
             statement, construct = line.split(" -- ")
             with pytest.raises(psycopg.errors.FeatureNotSupported, match=construct):
                 connection.execute(statement)
+
+
+def test_replication_view_supports_queries(shared_cluster):
+    query = "SELECT role, count(*) FROM redoguard_replication WHERE site = 'b' GROUP BY role"
+    with shared_cluster.connect("a.1") as connection:
+        assert connection.execute(query).fetchall() == [("synchronous", 4)]
