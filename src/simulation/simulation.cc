@@ -40,7 +40,7 @@ class Simulation {
     if (options.run_scenario) {
       options.run_scenario({environment_, cluster_, operator_, workload_});
     } else {
-      faults_.run_faults(scheduler_.draw_duration(1s, 8s));
+      faults_.run_faults(scheduler_.draw_duration(1s, scheduler_.draw_percent(10) ? 30s : 8s));
     }
     wait_for_complete_cluster();
     workload_.stop_clients();
