@@ -59,6 +59,7 @@ def test_07_promotion_is_finished_by_another_instance(start_scenario, delay):
     scenario.keep_fault(delay)
     scenario.run_dev("kill", promoter)
     scenario.wait_for_commits(*set(scenario.get_instances("b")) - {promoter}, count=1)
+    scenario.cluster.log_event(f"promotion steps: {scenario.get_epochs()[-1]['steps']}")
     scenario.run_dev("link", "b", "b.storage", "--reset")
     # Crash recovery now reads across the end of the old epoch.
     scenario.run_dev("kill", "c")
