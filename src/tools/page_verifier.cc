@@ -21,7 +21,7 @@ class PageVerifier {
       : client_(client), timeout_(timeout), output_(output) {}
 
   Result<> select_sites(const std::vector<SiteTopology>& sites) {
-    const std::vector<SiteStatus> statuses = get_site_statuses(client_, sites);
+    const std::vector<SiteExtent> statuses = get_site_statuses(client_, sites);
     Epoch newest_epoch;
     for (const auto& [site, status] : statuses) {
       if (status) newest_epoch = std::max(newest_epoch, status->view.record.configuration.epoch);

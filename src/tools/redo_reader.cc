@@ -8,13 +8,13 @@ constexpr uint64_t kReadSize = kMebibyte;
 
 }  // namespace
 
-std::vector<SiteStatus> get_site_statuses(BlockingClient& client, const std::vector<SiteTopology>& sites) {
+std::vector<SiteExtent> get_site_statuses(BlockingClient& client, const std::vector<SiteTopology>& sites) {
   std::vector<std::future<Result<StorageStatus>>> responses;
   responses.reserve(sites.size());
   for (const SiteTopology& site : sites) {
     responses.push_back(client.start_request({site.name}, GetStorageStatus{}, kStatusTimeout));
   }
-  std::vector<SiteStatus> statuses;
+  std::vector<SiteExtent> statuses;
   statuses.reserve(sites.size());
   for (size_t index = 0; index < sites.size(); ++index) {
     statuses.push_back({sites[index].name, responses[index].get()});

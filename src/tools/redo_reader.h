@@ -8,13 +8,13 @@ namespace redoguard {
 
 inline constexpr Duration kToolRequestTimeout = 60s;
 
-struct SiteStatus {
+struct SiteExtent {
   std::string site;
   Result<StorageStatus> storage;
 };
 
 // Asks the storage services of all sites at the same time.
-[[nodiscard]] std::vector<SiteStatus> get_site_statuses(BlockingClient& client,
+[[nodiscard]] std::vector<SiteExtent> get_site_statuses(BlockingClient& client,
                                                         const std::vector<SiteTopology>& sites);
 
 // Returns false to stop reading.

@@ -58,7 +58,7 @@ void ActiveWriter::change_membership() {
                   [this] { schedule_batch(); });
   }
   if (ownership_) shared_.statistics.page_transfer_count += ownership_->get_transfer_count();
-  ownership_.emplace(loop_, shared_.identity.site, view, settings_, peers_, [this](CachedPage& page) {
+  ownership_.emplace(loop_, shared_.identity.site, view, settings_, peers_, [this](WriterPage& page) {
     scheduler_.pin_for_waiters(page);
     schedule_batch();
   });

@@ -8,10 +8,10 @@
 
 namespace redoguard {
 
-struct Transaction;
+struct WriterTransaction;
 
 // What one writer knows about one page.
-struct CachedPage {
+struct WriterPage {
   enum class State : uint8_t {
     kNotOwned,
     kRequested,
@@ -36,7 +36,7 @@ struct CachedPage {
   ScnVector dependencies;
   TimePoint contention_horizon;
   TimePoint next_announcement_time;
-  absl::InlinedVector<Transaction*, 1> waiters;
+  absl::InlinedVector<WriterTransaction*, 1> waiters;
 
   // Once another instance has asked for the page, only existing pins keep it in use.
   [[nodiscard]] bool is_held() const {

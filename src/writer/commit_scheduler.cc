@@ -33,9 +33,9 @@ CommitScheduler::CommitScheduler(EventLoop& loop, const WriterSettings& settings
       // Random, so that a result for an earlier incarnation matches no program of this one.
       last_forward_id_(loop.generate_random() / 2) {}
 
-Transaction& CommitScheduler::add_transaction(SharedBytes program, CommitCallback callback,
-                                              InstanceId origin) {
-  Transaction& transaction = transactions_.emplace_back();
+WriterTransaction& CommitScheduler::add_transaction(SharedBytes program, CommitCallback callback,
+                                                    InstanceId origin) {
+  WriterTransaction& transaction = transactions_.emplace_back();
   transaction.position = std::prev(transactions_.end());
   transaction.deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(program.size());
   transaction.may_forward = program.size() <= settings_.max_forwarded_size;
@@ -51,7 +51,7 @@ void CommitScheduler::submit_program(SharedBytes program, CommitCallback callbac
 }
 
 void CommitScheduler::process_message(ForwardProgram message) {
-  Transaction& transaction = add_transaction(std::move(message.program), {}, message.origin);
+  WriterTransaction& transaction = add_transaction(std::move(message.program), {}, message.origin);
   transaction.forward_id = message.forward_id;
   transaction.may_forward = false;
   if (message.executor_incarnation != peers_.get_incarnation(peers_.get_instance())) {
@@ -83,7 +83,7 @@ void CommitScheduler::process_message(const AnnounceContention& message) {
 
 void CommitScheduler::change_membership() {
   ready_queue_.clear();
-  for (Transaction& transaction : transactions_) {
+  for (WriterTransaction& transaction : transactions_) {
     transaction.needed_pages.clear();
     transaction.pinned_count = 0;
     ready_queue_.push_back(&transaction);
@@ -95,8 +95,8 @@ void CommitScheduler::change_membership() {
   }
 }
 
-void CommitScheduler::pin_for_waiters(CachedPage& page) {
-  for (Transaction* transaction : page.waiters) {
+void CommitScheduler::pin_for_waiters(WriterPage& page) {
+  for (WriterTransaction* transaction : page.waiters) {
     ++page.pin_count;
     ++transaction->pinned_count;
     // Ahead of new transactions, because its pins can hold up other instances.
@@ -105,9 +105,9 @@ void CommitScheduler::pin_for_waiters(CachedPage& page) {
   page.waiters.clear();
 }
 
-bool CommitScheduler::pin_needed_pages(Transaction& transaction, PageOwnership& ownership) {
+bool CommitScheduler::pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
   for (; transaction.pinned_count < transaction.needed_pages.size(); ++transaction.pinned_count) {
-    CachedPage& page = ownership.request_page(transaction.needed_pages[transaction.pinned_count]);
+    WriterPage& page = ownership.request_page(transaction.needed_pages[transaction.pinned_count]);
     if (!page.is_readable() || page.successor != InstanceId{}) {
       page.waiters.push_back(&transaction);
       return false;
@@ -117,7 +117,7 @@ bool CommitScheduler::pin_needed_pages(Transaction& transaction, PageOwnership& 
   return true;
 }
 
-void CommitScheduler::unpin_pages(Transaction& transaction, PageOwnership& ownership) {
+void CommitScheduler::unpin_pages(WriterTransaction& transaction, PageOwnership& ownership) {
   for (; transaction.pinned_count > 0; --transaction.pinned_count) {
     ownership.unpin_page(*ownership.find_page(transaction.needed_pages[transaction.pinned_count - 1]));
   }
@@ -126,7 +126,7 @@ void CommitScheduler::unpin_pages(Transaction& transaction, PageOwnership& owner
 bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
   batch_time_ = loop_.get_time();
   for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
-    Transaction& transaction = *ready_queue_.front();
+    WriterTransaction& transaction = *ready_queue_.front();
     ready_queue_.pop_front();
     if (!transaction.is_abandoned) {
       if (!pin_needed_pages(transaction, ownership)) continue;
@@ -143,7 +143,7 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
   return !ready_queue_.empty();
 }
 
-void CommitScheduler::run_transaction(Transaction& transaction, PageOwnership& ownership,
+void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwnership& ownership,
                                       ThreadWriter& thread) {
   ++transaction.run_count;
   output_.clear();
@@ -156,11 +156,11 @@ void CommitScheduler::run_transaction(Transaction& transaction, PageOwnership& o
   }
   finish_run(transaction, should_commit, thread);
   transaction.is_abandoned = true;
-  for (CachedPage* page : execution_.get_used_pages())
+  for (WriterPage* page : execution_.get_used_pages())
     contention_.record_use(*page, transaction.origin, batch_time_);
 }
 
-void CommitScheduler::finish_run(Transaction& transaction, bool should_commit, ThreadWriter& thread) {
+void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread) {
   CommitResult result{
       should_commit ? CommitOutcome::kCommitted : CommitOutcome::kRolledBack, {}, std::move(output_)};
   const uint64_t record_size = should_commit && execution_.has_changes() ? execution_.prepare_record() : 0;
@@ -192,12 +192,12 @@ void CommitScheduler::finish_run(Transaction& transaction, bool should_commit, T
       {{std::move(transaction.callback), transaction.origin, transaction.forward_id}, std::move(result)});
 }
 
-bool CommitScheduler::forward_if_contended(Transaction& transaction) {
+bool CommitScheduler::forward_if_contended(WriterTransaction& transaction) {
   const InstanceId target = peers_.get_forwarding_target();
   if (!transaction.may_forward || target == peers_.get_instance()) return false;
   const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
   if (std::ranges::none_of(execution_.get_missing_pages(), is_contended) &&
-      std::ranges::none_of(execution_.get_used_pages(), is_contended, &CachedPage::page_id)) {
+      std::ranges::none_of(execution_.get_used_pages(), is_contended, &WriterPage::page_id)) {
     return false;
   }
   const Assignment executor{target, peers_.get_incarnation(target)};
@@ -211,7 +211,7 @@ bool CommitScheduler::forward_if_contended(Transaction& transaction) {
   return true;
 }
 
-void CommitScheduler::request_needed_pages(Transaction& transaction, PageOwnership& ownership) {
+void CommitScheduler::request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
   auto& needed = transaction.needed_pages;
   const size_t page_count = execution_.get_used_pages().size() + execution_.get_missing_pages().size();
   if (page_count >= kLargePageCount) {
@@ -221,9 +221,9 @@ void CommitScheduler::request_needed_pages(Transaction& transaction, PageOwnersh
     }
   }
   if (transaction.run_count < kAccumulatingRunCount) needed.clear();
-  for (const CachedPage* page : execution_.get_used_pages()) {
+  for (const WriterPage* page : execution_.get_used_pages()) {
     // A page without content was claimed for a format, and can be claimed again.
-    if (page->content || page->state != CachedPage::State::kOwned) needed.push_back(page->page_id);
+    if (page->content || page->state != WriterPage::State::kOwned) needed.push_back(page->page_id);
   }
   for (const PageId page_id : execution_.get_missing_pages()) {
     needed.push_back(page_id);
@@ -248,7 +248,8 @@ void CommitScheduler::send_result(Recipient& recipient, std::optional<CommitResu
   }
 }
 
-void CommitScheduler::abandon_transaction(Transaction& transaction, std::optional<CommitResult> result) {
+void CommitScheduler::abandon_transaction(WriterTransaction& transaction,
+                                          std::optional<CommitResult> result) {
   if (std::exchange(transaction.is_abandoned, true)) return;
   has_abandoned_transactions_ = true;
   if (result) ++statistics_.refused_count;
@@ -258,7 +259,7 @@ void CommitScheduler::abandon_transaction(Transaction& transaction, std::optiona
 }
 
 void CommitScheduler::return_forwarded_programs() {
-  for (Transaction& transaction : transactions_) {
+  for (WriterTransaction& transaction : transactions_) {
     if (transaction.forward_id != 0) abandon_transaction(transaction, std::nullopt);
   }
 }
@@ -267,7 +268,7 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
                                           const std::string& reason) {
   const TimePoint now = loop_.get_time();
   contention_.expire_pages(now);
-  for (Transaction& transaction : transactions_) {
+  for (WriterTransaction& transaction : transactions_) {
     if (transaction.deadline <= time) abandon_transaction(transaction, CommitResult{refusal, {}, reason});
   }
   replies_.release_expired(time, [&](Reply& reply) {
@@ -289,21 +290,21 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
 
 void CommitScheduler::drop_abandoned_transactions(PageOwnership& ownership) {
   if (!std::exchange(has_abandoned_transactions_, false)) return;
-  const auto is_abandoned = [](const Transaction* transaction) { return transaction->is_abandoned; };
+  const auto is_abandoned = [](const WriterTransaction* transaction) { return transaction->is_abandoned; };
   std::erase_if(ready_queue_, is_abandoned);
-  std::list<Transaction> abandoned;
+  std::list<WriterTransaction> abandoned;
   for (auto next = transactions_.begin(); next != transactions_.end();) {
     const auto transaction = next++;
     if (!transaction->is_abandoned) continue;
     large_transaction_count_ -= transaction->is_large ? 1 : 0;
     abandoned.splice(abandoned.end(), transactions_, transaction);
     if (transaction->pinned_count == transaction->needed_pages.size()) continue;
-    if (CachedPage* page = ownership.find_page(transaction->needed_pages[transaction->pinned_count])) {
+    if (WriterPage* page = ownership.find_page(transaction->needed_pages[transaction->pinned_count])) {
       page->waiters.erase(std::remove(page->waiters.begin(), page->waiters.end(), &*transaction),
                           page->waiters.end());
     }
   }
-  for (Transaction& transaction : abandoned) unpin_pages(transaction, ownership);
+  for (WriterTransaction& transaction : abandoned) unpin_pages(transaction, ownership);
 }
 
 }  // namespace redoguard

@@ -30,7 +30,7 @@ class CommitScheduler {
 
   // Forgets all pins and waits, because the ownership of every page starts anew.
   void change_membership();
-  void pin_for_waiters(CachedPage& page);
+  void pin_for_waiters(WriterPage& page);
   // Runs a bounded number of transactions. Returns true if more are ready.
   bool run_transactions(PageOwnership& ownership, ThreadWriter& thread);
   void release_replies(const ScnVector& revealable);
@@ -66,15 +66,15 @@ class CommitScheduler {
     TimePoint deadline;
   };
 
-  Transaction& add_transaction(SharedBytes program, CommitCallback callback, InstanceId origin);
-  bool pin_needed_pages(Transaction& transaction, PageOwnership& ownership);
-  static void unpin_pages(Transaction& transaction, PageOwnership& ownership);
-  void run_transaction(Transaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
-  void finish_run(Transaction& transaction, bool should_commit, ThreadWriter& thread);
-  bool forward_if_contended(Transaction& transaction);
-  void request_needed_pages(Transaction& transaction, PageOwnership& ownership);
+  WriterTransaction& add_transaction(SharedBytes program, CommitCallback callback, InstanceId origin);
+  bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
+  static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
+  void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
+  void finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread);
+  bool forward_if_contended(WriterTransaction& transaction);
+  void request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void send_result(Recipient& recipient, std::optional<CommitResult> result);
-  void abandon_transaction(Transaction& transaction, std::optional<CommitResult> result);
+  void abandon_transaction(WriterTransaction& transaction, std::optional<CommitResult> result);
 
   EventLoop& loop_;
   const WriterSettings& settings_;
@@ -86,8 +86,8 @@ class CommitScheduler {
   ContentionTracker contention_;
   TimePoint batch_time_;
   Bytes output_;
-  std::list<Transaction> transactions_;
-  std::deque<Transaction*> ready_queue_;
+  std::list<WriterTransaction> transactions_;
+  std::deque<WriterTransaction*> ready_queue_;
   bool has_abandoned_transactions_ = false;
   size_t large_transaction_count_ = 0;
   absl::btree_map<uint64_t, ForwardedProgram> forwarded_;

@@ -14,7 +14,7 @@ class ContentionTracker {
  public:
   ContentionTracker(const WriterSettings& settings, PeerGroup& peers) : settings_(settings), peers_(peers) {}
 
-  void record_use(CachedPage& page, InstanceId origin, TimePoint now) {
+  void record_use(WriterPage& page, InstanceId origin, TimePoint now) {
     if (std::exchange(page.last_origin, origin) == origin) return;
     // A leaky bucket: each alternation adds one interval, and time drains it.
     const Duration interval = settings_.contention_interval;

@@ -37,7 +37,7 @@ void Execution::start_run(PageOwnership& ownership) {
   missing_pages_.clear();
 }
 
-void Execution::record_use(CachedPage& page) {
+void Execution::record_use(WriterPage& page) {
   if (page.execution_number == number_) return;
   page.is_referenced = page.execution_number != 0;
   page.execution_number = number_;
@@ -46,8 +46,8 @@ void Execution::record_use(CachedPage& page) {
   dependencies_.merge_from(page.dependencies);
 }
 
-CachedPage* Execution::use_page(PageId page_id) {
-  CachedPage* page = ownership_->find_page(page_id);
+WriterPage* Execution::use_page(PageId page_id) {
+  WriterPage* page = ownership_->find_page(page_id);
   if (page == nullptr || !page->is_readable()) {
     if (missing_pages_.empty() || missing_pages_.back() != page_id) missing_pages_.push_back(page_id);
     return nullptr;
@@ -57,18 +57,18 @@ CachedPage* Execution::use_page(PageId page_id) {
 }
 
 const Page* Execution::read_page(PageId page_id) {
-  const CachedPage* page = use_page(page_id);
+  const WriterPage* page = use_page(page_id);
   return page != nullptr ? page->content.get() : nullptr;
 }
 
 const Page* Execution::read_hint(PageId page_id) {
-  CachedPage* page = ownership_->find_page(page_id);
+  WriterPage* page = ownership_->find_page(page_id);
   if (page == nullptr || !page->content) return read_page(page_id);
   page->is_hint = page->is_referenced = true;
   return page->content.get();
 }
 
-Execution::WrittenPage& Execution::get_written_page(CachedPage& page) {
+Execution::WrittenPage& Execution::get_written_page(WriterPage& page) {
   if (page.write_index == 0) {
     if (written_count_ == written_pages_.size()) written_pages_.emplace_back();
     WrittenPage& written = written_pages_[written_count_];
@@ -84,7 +84,7 @@ Execution::WrittenPage& Execution::get_written_page(CachedPage& page) {
 const Page* Execution::open_page_for_write(PageId page_id) { return read_page(page_id); }
 
 const Page* Execution::format_page(PageId page_id) {
-  CachedPage* page = ownership_->claim_page(page_id);
+  WriterPage* page = ownership_->claim_page(page_id);
   if (page == nullptr) return read_page(page_id);
   record_use(*page);
   WrittenPage& written = get_written_page(*page);
@@ -100,7 +100,7 @@ void Execution::write_bytes(PageId page_id, size_t offset, ByteSpan bytes) {
   REDOGUARD_CHECK(offset + bytes.size() <= kPageBodySize);
   if (bytes.empty()) return;
   if (last_written_ == nullptr || last_written_->page->page_id != page_id) {
-    CachedPage* page = ownership_->find_page(page_id);
+    WriterPage* page = ownership_->find_page(page_id);
     REDOGUARD_CHECK(page != nullptr && page->execution_number == number_, "page_id={}", page_id);
     get_written_page(*page);
   }

@@ -21,7 +21,7 @@ class Execution final : public PageAccess {
 
   [[nodiscard]] bool has_changes() const { return written_count_ > 0; }
   [[nodiscard]] const ScnVector& get_dependencies() const { return dependencies_; }
-  [[nodiscard]] std::span<CachedPage* const> get_used_pages() const { return used_pages_; }
+  [[nodiscard]] std::span<WriterPage* const> get_used_pages() const { return used_pages_; }
   [[nodiscard]] std::span<const PageId> get_missing_pages() const { return missing_pages_; }
 
   const Page* read_page(PageId page_id) override;
@@ -37,7 +37,7 @@ class Execution final : public PageAccess {
 
  private:
   struct WrittenPage {
-    CachedPage* page = nullptr;
+    WriterPage* page = nullptr;
     bool is_format = false;
     std::shared_ptr<Page> replaced_content;  // What a rollback of the format restores.
     std::vector<ByteRangeHeader> ranges;
@@ -47,9 +47,9 @@ class Execution final : public PageAccess {
     size_t size;
   };
 
-  CachedPage* use_page(PageId page_id);
-  void record_use(CachedPage& page);
-  WrittenPage& get_written_page(CachedPage& page);
+  WriterPage* use_page(PageId page_id);
+  void record_use(WriterPage& page);
+  WrittenPage& get_written_page(WriterPage& page);
   void finish_run();
 
   EventLoop& loop_;
@@ -58,7 +58,7 @@ class Execution final : public PageAccess {
   PageOwnership* ownership_ = nullptr;
   uint64_t number_ = 0;
   ScnVector dependencies_;
-  std::vector<CachedPage*> used_pages_;
+  std::vector<WriterPage*> used_pages_;
   std::vector<PageId> missing_pages_;
   std::vector<WrittenPage> written_pages_;  // Entries past written_count_ only keep their capacity.
   size_t written_count_ = 0;

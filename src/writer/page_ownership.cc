@@ -10,13 +10,13 @@ constexpr Duration kLoadTimeout = 60s;
 constexpr Duration kLoadRetryDelay = 10ms;
 constexpr size_t kEvictionStepCount = 1024;
 
-using State = CachedPage::State;
+using State = WriterPage::State;
 
 }  // namespace
 
 PageOwnership::PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
                              const WriterSettings& settings, PeerGroup& peers,
-                             std::function<void(CachedPage&)> on_arrival)
+                             std::function<void(WriterPage&)> on_arrival)
     : loop_(loop),
       settings_(settings),
       peers_(peers),
@@ -40,18 +40,18 @@ void PageOwnership::deliver_message(InstanceId instance, T message) {
   process_message(message);
 }
 
-CachedPage& PageOwnership::get_or_create_page(PageId page_id) {
-  std::unique_ptr<CachedPage>& page = pages_[page_id];
+WriterPage& PageOwnership::get_or_create_page(PageId page_id) {
+  std::unique_ptr<WriterPage>& page = pages_[page_id];
   if (!page) {
-    page = std::make_unique<CachedPage>();
+    page = std::make_unique<WriterPage>();
     page->page_id = page_id;
     eviction_queue_.push_back(page.get());
   }
   return *page;
 }
 
-CachedPage& PageOwnership::request_page(PageId page_id) {
-  CachedPage& page = get_or_create_page(page_id);
+WriterPage& PageOwnership::request_page(PageId page_id) {
+  WriterPage& page = get_or_create_page(page_id);
   if (page.state == State::kNotOwned) {
     page.state = State::kRequested;
     page.tenure_number = ++last_tenure_number_;
@@ -62,14 +62,14 @@ CachedPage& PageOwnership::request_page(PageId page_id) {
   return page;
 }
 
-CachedPage* PageOwnership::claim_page(PageId page_id) {
-  if (CachedPage* page = find_page(page_id); page != nullptr && page->state != State::kNotOwned) {
+WriterPage* PageOwnership::claim_page(PageId page_id) {
+  if (WriterPage* page = find_page(page_id); page != nullptr && page->state != State::kNotOwned) {
     return page->is_held() ? page : nullptr;
   }
   const Tenure tenure{peers_.get_instance(), ++last_tenure_number_};
   if (peers_.get_page_home(page_id) != tenure.instance || !directory_.emplace(page_id, tenure).second)
     return nullptr;
-  CachedPage& page = get_or_create_page(page_id);
+  WriterPage& page = get_or_create_page(page_id);
   page.state = State::kOwned;
   page.tenure_number = tenure.number;
   page.content.reset();
@@ -77,7 +77,7 @@ CachedPage* PageOwnership::claim_page(PageId page_id) {
   return &page;
 }
 
-void PageOwnership::unpin_page(CachedPage& page) {
+void PageOwnership::unpin_page(WriterPage& page) {
   --page.pin_count;
   transfer_if_possible(page);
 }
@@ -91,7 +91,7 @@ void PageOwnership::process_message(const RequestPage& message) {
 }
 
 void PageOwnership::process_message(const TransferPage& message) {
-  CachedPage* page = find_page(message.page_id);
+  WriterPage* page = find_page(message.page_id);
   if (page == nullptr || page->state == State::kNotOwned || page->tenure_number != message.tenure_number) {
     // That tenure ended with an eviction, and its ReleasePage crossed this message.
     return deliver_message(message.successor, GrantPage{{}, message.page_id});
@@ -101,7 +101,7 @@ void PageOwnership::process_message(const TransferPage& message) {
 }
 
 void PageOwnership::process_message(const GrantPage& message) {
-  CachedPage* page = find_page(message.page_id);
+  WriterPage* page = find_page(message.page_id);
   REDOGUARD_CHECK(page != nullptr && page->state == State::kRequested, "page_id={}", message.page_id);
   page->last_origin = message.last_origin;
   page->contention_horizon = loop_.get_time() + message.contention;
@@ -117,7 +117,7 @@ void PageOwnership::process_message(const ReleasePage& message) {
   }
 }
 
-void PageOwnership::start_load(CachedPage& page) {
+void PageOwnership::start_load(WriterPage& page) {
   page.state = State::kLoading;
   unsent_loads_.push_back(page.page_id);
 }
@@ -148,7 +148,7 @@ void PageOwnership::load_pages(std::vector<PageId> page_ids) {
       });
 }
 
-void PageOwnership::install_content(CachedPage& page, const char* content, const ScnVector& dependencies) {
+void PageOwnership::install_content(WriterPage& page, const char* content, const ScnVector& dependencies) {
   // A new buffer, because the network may still be reading the old one.
   page.content = allocate_page();
   std::memcpy(static_cast<void*>(page.content.get()), content, kPageSize);
@@ -158,7 +158,7 @@ void PageOwnership::install_content(CachedPage& page, const char* content, const
   transfer_if_possible(page);
 }
 
-void PageOwnership::transfer_if_possible(CachedPage& page) {
+void PageOwnership::transfer_if_possible(WriterPage& page) {
   if (page.successor == InstanceId{} || page.state != State::kOwned || page.pin_count > 0) return;
   if (page.dependencies[get_own_thread(peers_.get_instance())] > durable_scn_) {
     if (!std::exchange(page.is_awaiting_flush, true)) pages_awaiting_flush_.push_back(&page);
@@ -175,7 +175,7 @@ void PageOwnership::transfer_if_possible(CachedPage& page) {
 
 void PageOwnership::advance_durable_scn(Scn scn) {
   durable_scn_ = scn;
-  for (CachedPage* page : std::exchange(pages_awaiting_flush_, {})) {
+  for (WriterPage* page : std::exchange(pages_awaiting_flush_, {})) {
     page->is_awaiting_flush = false;
     transfer_if_possible(*page);
   }
@@ -184,7 +184,7 @@ void PageOwnership::advance_durable_scn(Scn scn) {
 void PageOwnership::evict_pages(Scn published_scn) {
   const size_t capacity = settings_.cache_size / kPageSize;
   for (size_t skip_count = 0; pages_.size() > capacity && skip_count < kEvictionStepCount;) {
-    CachedPage* page = eviction_queue_.front();
+    WriterPage* page = eviction_queue_.front();
     eviction_queue_.pop_front();
     const bool is_idle = page->state == State::kNotOwned ||
                          (page->state == State::kOwned && page->successor == InstanceId{} &&

@@ -21,21 +21,21 @@ class PageOwnership {
   // `on_arrival` gets each page that has become readable, and pins it for its waiters.
   PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
                 const WriterSettings& settings, PeerGroup& peers,
-                std::function<void(CachedPage&)> on_arrival);
+                std::function<void(WriterPage&)> on_arrival);
 
   // All changes of earlier memberships are at or below `scn`. Required before the first request_page.
   void set_membership_scn(Scn scn) { membership_scn_ = scn; }
 
-  [[nodiscard]] CachedPage* find_page(PageId page_id) {
+  [[nodiscard]] WriterPage* find_page(PageId page_id) {
     const auto page = pages_.find(page_id);
     return page == pages_.end() ? nullptr : page->second.get();
   }
   // Starts to acquire the page unless it is here or on its way. A page that is about to leave is requested
   // again only if it has waiters by then.
-  CachedPage& request_page(PageId page_id);
+  WriterPage& request_page(PageId page_id);
   // Returns the page, possibly without content, if it is held or can be taken without a message.
-  [[nodiscard]] CachedPage* claim_page(PageId page_id);
-  void unpin_page(CachedPage& page);
+  [[nodiscard]] WriterPage* claim_page(PageId page_id);
+  void unpin_page(WriterPage& page);
 
   // The own thread is durable up to `scn`.
   void advance_durable_scn(Scn scn);
@@ -52,25 +52,25 @@ class PageOwnership {
  private:
   template <typename T>
   void deliver_message(InstanceId instance, T message);
-  CachedPage& get_or_create_page(PageId page_id);
-  void start_load(CachedPage& page);
+  WriterPage& get_or_create_page(PageId page_id);
+  void start_load(WriterPage& page);
   void load_pages(std::vector<PageId> page_ids);
-  void install_content(CachedPage& page, const char* content, const ScnVector& dependencies);
-  void transfer_if_possible(CachedPage& page);
+  void install_content(WriterPage& page, const char* content, const ScnVector& dependencies);
+  void transfer_if_possible(WriterPage& page);
 
   EventLoop& loop_;
   const WriterSettings& settings_;
   PeerGroup& peers_;
-  std::function<void(CachedPage&)> on_arrival_;
+  std::function<void(WriterPage&)> on_arrival_;
   RpcClient applier_;
   FencingToken applier_token_;
   Epoch epoch_;
   Scn membership_scn_;
   Scn durable_scn_;
-  absl::flat_hash_map<PageId, std::unique_ptr<CachedPage>> pages_;
-  std::deque<CachedPage*> eviction_queue_;  // Every page once, in second-chance order.
+  absl::flat_hash_map<PageId, std::unique_ptr<WriterPage>> pages_;
+  std::deque<WriterPage*> eviction_queue_;  // Every page once, in second-chance order.
   absl::flat_hash_map<PageId, Tenure> directory_;
-  std::vector<CachedPage*> pages_awaiting_flush_;
+  std::vector<WriterPage*> pages_awaiting_flush_;
   std::vector<PageId> unsent_loads_;
   std::vector<PageId> failed_loads_;
   std::unique_ptr<Timer> retry_timer_;

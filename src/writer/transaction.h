@@ -9,7 +9,7 @@
 namespace redoguard {
 
 // A submitted program that has not run to its end yet.
-struct Transaction {
+struct WriterTransaction {
   SharedBytes program;
   CommitCallback callback;  // Empty once answered, and if another instance forwarded the program.
   InstanceId origin;        // The instance of the client.
@@ -21,7 +21,7 @@ struct Transaction {
   uint32_t run_count = 0;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
   size_t pinned_count = 0;                       // This prefix of needed_pages is pinned.
-  std::list<Transaction>::iterator position;
+  std::list<WriterTransaction>::iterator position;
 };
 
 }  // namespace redoguard
