@@ -127,6 +127,22 @@ def test_05_receiver_is_replaced(start_scenario, fault, recovery):
     scenario.check_promises("a", "bc")
 
 
+def test_05_restarted_receiver_does_not_serve_an_older_commit_point(start_scenario):
+    """Site c has one instance, so no surviving reader remembers its last commit point."""
+    scenario = start_scenario(rate=1000, settings={"checkpoint_interval": "2s"})
+    for _ in range(12):
+        scenario.keep_fault(0.7)
+        scenario.run_dev("kill", "c.1")
+        scenario.run_dev("start", "c.1")
+        scenario.wait_for_current_reads("c")
+    scenario.run_dev("link", "a", "c", "--cut")
+    scenario.run_dev("kill", "c.1")
+    scenario.run_dev("start", "c.1")
+    scenario.keep_fault(2)
+    scenario.run_dev("link", "a", "c", "--reset")
+    scenario.check_promises("a", "bc")
+
+
 def test_10_evicted_instance_is_fenced_after_it_resumes(scenario):
     instances = scenario.get_instances("a")
     for instance in instances:
