@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kBatchSize = 256 * kKibibyte;
+// TLS 1.3 allows 2^24.5 records per AES-GCM key, and OpenSSL never updates a key by itself. This limit is low
+// enough that a message of 40 MiB, as in the tests, crosses an update.
+constexpr uint64_t kRecordsPerKey = 2048;
 
 }  // namespace
 
@@ -33,6 +36,9 @@ ByteSpan TlsEncryptor::encrypt_chunks(const std::deque<SharedBytes>& chunks, siz
 }
 
 bool TlsEncryptor::write_record(ByteSpan plaintext) {
+  if (++record_count_ % kRecordsPerKey == 0 && SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+    return false;
+  }
   const int size = static_cast<int>(plaintext.size());
   const bool is_written = SSL_write(session_, plaintext.data(), size) == size;
   partial_record_.clear();

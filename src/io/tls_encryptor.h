@@ -22,6 +22,7 @@ class TlsEncryptor {
   [[nodiscard]] bool write_record(ByteSpan plaintext);
 
   SSL* session_;
+  uint64_t record_count_ = 0;
   Bytes partial_record_;
   Bytes ciphertext_;
 };
