@@ -273,8 +273,10 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
   for (ThreadIndex thread = 0; thread < record.configuration.thread_count; ++thread) {
     const auto lag = primary->storage.threads[thread].tail.time - target.storage.threads[thread].tail.time;
     if (lag > kMaxSwitchoverLag) {
-      return make_refusal("site {} is {} ms behind in thread {}; the limit for a switchover is {} ms", site,
-                          lag / 1ms, thread + 1, kMaxSwitchoverLag / 1ms);
+      // Not a refusal: a site that has just rejoined is still receiving a backlog, so the command retries.
+      return make_error(ErrorCode::kUnavailable,
+                        "site {} is {} ms behind in thread {}; the limit for a switchover is {} ms", site,
+                        lag / 1ms, thread + 1, kMaxSwitchoverLag / 1ms);
     }
   }
   return {};

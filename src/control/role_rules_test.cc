@@ -257,11 +257,12 @@ TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
   EXPECT_THAT(get_ineligibility("c"), HasSubstr("another database"));
 }
 
-TEST_F(RoleRulesTest, SwitchoverRefusesALaggingTarget) {
+TEST_F(RoleRulesTest, SwitchoverWaitsForALaggingTarget) {
   EXPECT_EQ(get_refusal(check_switchover(record_, "c", statuses_)), "accepted");
   set_tails("a", 10, 2010);
   EXPECT_THAT(get_refusal(check_switchover(record_, "c", statuses_)),
               HasSubstr("2000 ms behind in thread 2"));
+  EXPECT_EQ(check_switchover(record_, "c", statuses_).error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(RoleRulesTest, PrimaryCannotBeItsOwnSynchronousStandby) {
