@@ -1,0 +1,94 @@
+"""The content of the stored databases. As a program, writes an archive of one with the current build."""
+
+import argparse
+import datetime
+import subprocess
+import tempfile
+import uuid
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
+from harness.cluster import SITES, run_cluster
+
+INSTANCE_COUNT = 2
+CHECKPOINTED_IDS = range(-100, 400)
+REDO_ONLY_IDS = range(400, 420)
+DELETED_ID = 7
+SCHEMA = """
+    CREATE TABLE entries (
+        id bigint, region text, is_open boolean, priority smallint, quantity integer, amount numeric(18, 2),
+        label varchar(20), currency char(3), signature bytea, reference uuid, due_date date,
+        local_time timestamp, created_at timestamptz, message text, PRIMARY KEY (region, id))
+"""
+
+
+def make_row(row_id: int) -> tuple[Any, ...]:
+    """A row with every type. Some messages are NULL, and some exceed a page."""
+    local_time = datetime.datetime(2027, 1, 7) + row_id * datetime.timedelta(hours=7, microseconds=1)
+    message_length = 20000 if row_id % 100 == 1 else row_id % 200
+    return (
+        row_id,
+        f"区域{row_id % 3}",
+        row_id % 2 == 0,
+        row_id,
+        row_id * 1000003,
+        Decimal(row_id * 100001) / 100,
+        f"label {row_id}",
+        "CNY",
+        row_id.to_bytes(4, "big", signed=True),
+        uuid.UUID(int=abs(row_id) << 100 | 1),
+        local_time.date(),
+        local_time,
+        local_time.replace(tzinfo=datetime.timezone.utc),
+        None if row_id % 10 == 0 else "m" * message_length,
+    )
+
+
+def get_expected_rows() -> list[tuple[Any, ...]]:
+    return [make_row(row_id) for row_id in [*CHECKPOINTED_IDS, *REDO_ONLY_IDS] if row_id != DELETED_ID]
+
+
+def insert_rows(cluster: Cluster, site: str, row_ids: range) -> None:
+    """Each instance of `site` inserts every other row."""
+    for index in range(INSTANCE_COUNT):
+        with cluster.connect(f"{site}.{index + 1}") as connection:
+            for row in map(make_row, row_ids[index::INSTANCE_COUNT]):
+                connection.execute(f"INSERT INTO entries VALUES ({', '.join(['%s'] * len(row))})", row)
+
+
+def wait_for_checkpoint(cluster: Cluster) -> None:
+    def read_control_records(site: str) -> list[bytes]:
+        return [file.read_bytes() for file in sorted(cluster.directory.glob(f"{site}.storage/control-*"))]
+
+    for site in SITES:
+        previous_records = read_control_records(site)
+        wait_until(lambda: read_control_records(site) != previous_records, f"a checkpoint on site {site}")
+
+
+def write_archive(directory: Path, archive: Path) -> None:
+    with run_cluster(directory, INSTANCE_COUNT, settings={"checkpoint_interval": "1s"}) as cluster:
+        with cluster.connect() as connection:
+            connection.execute(SCHEMA)
+        insert_rows(cluster, "a", CHECKPOINTED_IDS)
+        # A checkpoint that was in progress may lack the last rows; the next one has them.
+        for _ in range(2):
+            wait_for_checkpoint(cluster)
+        cluster.run_command("switchover", "--to", "b")
+        cluster.run_dev("down")
+        cluster.run_dev("up", "--set", "checkpoint_interval=1h")
+        insert_rows(cluster, "b", REDO_ONLY_IDS)
+        with cluster.connect("b.1") as connection:
+            connection.execute("DELETE FROM entries WHERE id = %s", [DELETED_ID])
+        cluster.run_dev("down")
+        options = ["--create", "--sparse", "--xz", "--owner=0", "--group=0", "--numeric-owner"]
+        names = [f"{site}.storage" for site in SITES]
+        subprocess.run(["tar", *options, "--file", archive.resolve(), *names], cwd=directory, check=True)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("archive", type=Path)
+    with tempfile.TemporaryDirectory(dir=REPOSITORY_DIRECTORY / "build") as temporary_directory:
+        write_archive(Path(temporary_directory) / "cluster", parser.parse_args().archive)
