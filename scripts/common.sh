@@ -39,7 +39,9 @@ run_unit_tests() {
     --output-on-failure "$@"
 }
 
-# run_process_tests [PYTEST_ARGUMENT...]. Each job runs a three-site cluster.
+# run_process_tests MAX_JOB_COUNT [PYTEST_ARGUMENT...]. Each job runs a three-site cluster, and all share one disk.
 run_process_tests() {
-  /usr/bin/python3 -m pytest -n "$(get_job_count 5 4000)" "$@"
+  local max_job_count=$1
+  shift
+  /usr/bin/python3 -m pytest -n "$(get_job_count 5 4000)" --maxprocesses "$max_job_count" --durations 5 "$@"
 }
