@@ -359,8 +359,11 @@ Result<EmptyResponse> SiteStore::release_redo(const std::vector<RedoOffset>& off
 
 bool SiteStore::advance_starts() {
   // On a full disk a lagging site loses its redo before this site stays unable to commit.
-  const uint64_t max_retained_size = membership_.get_view().is_disk_full ? settings_.min_retained_redo_size
-                                                                         : settings_.max_retained_redo_size;
+  // Each thread also holds up to one segment that nobody needs and that cannot be recycled yet.
+  const uint64_t max_retained_size =
+      membership_.get_view().is_disk_full
+          ? settings_.min_retained_redo_size
+          : settings_.max_retained_redo_size + get_thread_count() * control_.segment_size;
   uint64_t retained_size = 0;
   for (const RedoThread& thread : threads_) {
     retained_size += thread.get_tail().offset.value - thread.get_start().offset.value;
