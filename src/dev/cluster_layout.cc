@@ -38,7 +38,7 @@ uint32_t get_instance_count(const ClusterLayout& layout, size_t site_index) {
 }
 
 std::string format_settings(const ClusterLayout& layout, const MachineSize& machine) {
-  const uint64_t cache_size = std::clamp(machine.memory_size / 16, 64 * kMebibyte, 8 * kGibibyte);
+  const uint64_t cache_size = std::clamp(machine.memory_size / 16, 64 * kMebibyte, 4 * kGibibyte);
   std::map<std::string, std::string> settings = {
       {"initial_primary", "a"},
       {"initial_synchronous_standby", "b"},

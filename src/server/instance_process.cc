@@ -8,6 +8,7 @@
 #include "etcd/etcd_store.h"
 #include "io/io_runtime.h"
 #include "server/component_settings.h"
+#include "server/heap.h"
 #include "server/http_server.h"
 #include "server/signal_waiter.h"
 #include "session/program_executor.h"
@@ -22,6 +23,7 @@ constexpr Duration kLeaveTimeout = 10s;
 
 Result<> run_instance_process(const Config& config, const ProcessName& process) {
   const SignalWaiter signals({SIGTERM, SIGINT});
+  reserve_heap(config.cache_size / 4);
   const auto instance_config = config.find_instance(process);
   if (!instance_config) return tl::unexpected(instance_config.error());
   const auto runtime = IoRuntime::create_for_process(config, process);

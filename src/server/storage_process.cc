@@ -5,6 +5,7 @@
 #include "disk/uring_disk.h"
 #include "io/io_runtime.h"
 #include "server/component_settings.h"
+#include "server/heap.h"
 #include "server/signal_waiter.h"
 #include "storage/storage_service.h"
 
@@ -12,6 +13,7 @@ namespace redoguard {
 
 Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   const SignalWaiter signals({SIGTERM, SIGINT});
+  reserve_heap(std::min(config.cache_size / 8, 512 * kMebibyte));
   const auto runtime = IoRuntime::create_for_process(config, {site.name});
   if (!runtime) return tl::unexpected(runtime.error());
   const auto disk = open_uring_disk(site.storage.data_directory);
