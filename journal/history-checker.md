@@ -1,0 +1,61 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulator runs the production protocol classes, but not the SQL layer, the sockets, etcd, the disk driver or the commands, and
+its checker knows the implementation. Something has to judge real processes from what clients see alone.
+
+## How a read identifies its snapshot
+
+| Option | Verdict |
+|---|---|
+| Each read returns all payments | Exact, but its cost grows with the history. Not built |
+| Trust `current_scn()` | Cheap, but it asks the product to grade itself. Used only as an additional claim to check |
+| A table with one counter per writer | All counters share a page, so every commit would depend on every thread, which hides dependency bugs. Not built |
+| Sequential writers; a read returns each writer's newest three payments and all balances | Chosen. The newest payments give a vector of prefix lengths, and the balances, sums of random amounts, confirm that the snapshot holds exactly those prefixes |
+
+With vectors, "all snapshots are prefixes of one order" is a sort and a comparison of neighbours, with no search. Writers stay on
+their instance whatever its role. Clients that follow the primary would never write to a deposed one, which is the case to test.
+
+## Does it detect real bugs?
+
+Besides 19 synthetic anomalies and a real split brain of PostgreSQL servers, nine of the simulator's deliberate bugs were compiled
+into the real binary and run once against one scenario each.
+
+| Bug | Scenario | Result |
+|---|---|---|
+| Acknowledge on the own stream only | 2 | Lost payments |
+| Cut the synchronous standby at its watermark | 2 | Lost payments |
+| Plain Lamport clock | 2 | SCN order against real time; stale reads on the primary |
+| Non-transitive vectors | 2 | No commit after the failover |
+| Reveal without protection | 8 | Unprotected rows returned |
+| No apply limit on the asynchronous standby | 14 | No commit after the failover |
+| No truncation on the follower | 14 | No commit after the failover |
+| No barrier | 12 | A standby with an old disk was promoted |
+| Write an unprotected page | 18 | **Not detected** |
+
+## What it found
+
+| Found by | Defect |
+|---|---|
+| Random mix, seed 1001, round 16 | The only instance of a standby served an older commit point after a restart. The 20 scenarios had missed it: their restarted receivers always had a successor that was already ahead. It is now part of scenario 5 |
+| Scenario 15 | A standby that could not apply past damaged redo kept acknowledging, so the primary called commits protected that no failover could keep |
+| Scenario 15 | `seed` on a standby whose apply had stopped copied nothing and reported that it had caught up |
+| Scenario 16 | Partial redo segments counted against the retention limit, so a small limit recycled redo during every seed |
+| Many timeouts | The development proxy read `/proc/net/tcp` for each new connection. With 69,000 sockets in TIME_WAIT that stalled reconnects for 10 to 60 s. Two unrelated tests recovering in the same second of the minute pointed at the machine, and `perf` at the thread |
+
+## Mistakes in the tests
+
+- A cut link in the proxy holds data and delivers it when it heals. Two scenarios healed the link before the promotion and so did
+  not create the divergence that they meant to.
+- The first lost-page-write scenario restarted the site at once, and the double-write file repaired the page.
+- Two scenarios expected unaided recovery where the design asks for the operator: a restarted primary whose standby is empty, and
+  the remaining standby after a promotion that may have lost data.
+- `redoguard bench` let a paused primary's unanswered transactions fill its in-flight limit, and reported the wait as takeover time:
+  2.5 s for a paused site, against 1.4 s once it resent them after the promotion (one run each, 300 payments/s, a loaded machine).
+
+## The load generator's own cost
+
+Against a server that only answers, 150,000 payments/s of 4,000 characters on 4,000 connections took 3.1 cores with three saturated
+threads, and 4.4 cores with five, which kept the schedule (4 s runs on a loaded machine). The kernel took 69% of the samples, mostly
+the loopback `send`; libpq took 14% and generating the messages 2%. A hand-written protocol client could therefore save little.
