@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/storage_messages.h"
 #include "snapshot/commit_point_register.h"
 #include "snapshot/page_fetcher.h"
 
@@ -219,11 +220,37 @@ class SnapshotReader::Implementation {
     first_valid_epoch_ = std::min(first_valid_epoch_.load(), published.epoch);
     point_ = {published.scn, published.time, published.epoch};
     is_point_unprotected_ = is_primary_;
+    if (!has_passed_start_watermark_) read_start_watermark();
     expose_commit_point();
   }
 
+  // An earlier process of this instance may have served any SCN up to the site's watermark, and a new applier
+  // publishes from its checkpoint.
+  void read_start_watermark() {
+    if (is_primary_ || storage_client_ || (start_watermark_ && start_watermark_->epoch == point_->epoch))
+      return;
+    storage_client_ = std::make_unique<RpcClient>(loop_, Address{identity_.site});
+    storage_client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
+                                  [this, epoch = point_->epoch](const Result<StorageStatus>& status) {
+                                    storage_client_.reset();
+                                    if (!status || status->threads.empty()) return retry_subscription();
+                                    start_watermark_ = {.scn = kMaxScn, .epoch = epoch};
+                                    for (const ThreadExtent& thread : status->threads) {
+                                      start_watermark_->scn =
+                                          std::min(start_watermark_->scn, thread.tail.scn);
+                                    }
+                                    expose_commit_point();
+                                  });
+  }
+
   void expose_commit_point() {
-    register_.set_commit_point(point_ && point_->scn >= minimum_scn_ ? point_ : std::nullopt);
+    if (point_ && start_watermark_ && point_->epoch == start_watermark_->epoch &&
+        point_->scn >= start_watermark_->scn) {
+      has_passed_start_watermark_ = true;
+    }
+    // A read on a primary waits for the current SCN anyway.
+    const bool may_serve = is_primary_ || has_passed_start_watermark_;
+    register_.set_commit_point(may_serve && point_ && point_->scn >= minimum_scn_ ? point_ : std::nullopt);
   }
 
   const InstanceIdentity identity_;
@@ -247,6 +274,9 @@ class SnapshotReader::Implementation {
   std::optional<CommitPoint> point_;  // The highest received, even if it is withheld.
   bool is_point_unprotected_ = false;
   Scn minimum_scn_ = kMaxScn;  // Lower commit points are withheld.
+  std::unique_ptr<RpcClient> storage_client_;
+  std::optional<CommitPoint> start_watermark_;
+  bool has_passed_start_watermark_ = false;
   bool lists_pages_ = false;
   int idle_check_count_ = 0;
   std::unique_ptr<Timer> subscribe_timer_;
