@@ -59,3 +59,4 @@ into the real binary and run once against one scenario each.
 Against a server that only answers, 150,000 payments/s of 4,000 characters on 4,000 connections took 3.1 cores with three saturated
 threads, and 4.4 cores with five, which kept the schedule (4 s runs on a loaded machine). The kernel took 69% of the samples, mostly
 the loopback `send`; libpq took 14% and generating the messages 2%. A hand-written protocol client could therefore save little.
+Beside a busy cluster one thread saturated at 29,000/s, so the default is one thread per 12,000/s.

@@ -18,7 +18,7 @@ using Workers = std::deque<LoadWorker>;
 constexpr Duration kPollInterval = 10ms;
 // At the default count, the schedule is kept while commits take up to this long.
 constexpr double kCoveredLatencySeconds = 0.04;
-constexpr double kRatePerThread = 30'000;
+constexpr double kRatePerThread = 12'000;  // A thread can saturate at 29,000/s, and queues well before that.
 
 std::atomic<bool> is_interrupted = false;
 
@@ -34,7 +34,7 @@ void resolve_defaults(BenchSettings& settings) {
   if (settings.thread_count == 0) {
     const double thread_count =
         settings.rate == 0 ? settings.connection_count / 128.0 : peak_rate / kRatePerThread;
-    settings.thread_count = static_cast<uint32_t>(std::clamp(std::ceil(thread_count), 1.0, 6.0));
+    settings.thread_count = static_cast<uint32_t>(std::clamp(std::ceil(thread_count), 1.0, 10.0));
   }
   settings.thread_count = std::min(settings.thread_count, settings.connection_count);
   if (settings.seed == 0) settings.seed = std::random_device()();
