@@ -256,6 +256,14 @@ Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMo
   const Result<ClusterRecord> next =
       plan_protection_change(*state->record, context_.sites, mode, synchronous_site);
   if (!next) co_return tl::unexpected(next.error());
+  const std::string& next_standby = next->configuration.synchronous_site;
+  if (next->configuration.requires_standby() &&
+      next_standby != state->record->configuration.synchronous_site) {
+    Result<> readiness = check_new_synchronous_standby(*state->record, next_standby, state->statuses);
+    if (readiness && !context_.settings.is_dry_run)
+      readiness = co_await context_.wait_for_backlog(next_standby, primary);
+    if (!readiness) co_return tl::unexpected(readiness.error());
+  }
   if (context_.settings.is_dry_run) {
     co_return fmt::format("the protection mode would be {} with synchronous standby {}",
                           get_protection_mode_name(mode), next->configuration.synchronous_site);

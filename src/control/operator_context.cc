@@ -75,4 +75,27 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
   }
 }
 
+Task<Result<>> OperatorContext::wait_for_backlog(const std::string& site, const std::string& primary_site) {
+  // Smaller changes are noise, which must not restart the timeout.
+  constexpr Duration kMinLagReduction = 200ms;
+  for (Duration lowest_lag = Duration::max();;) {
+    const Result<SiteStatus> primary =
+        co_await clients.fetch_site_status(primary_site, settings.status_timeout);
+    const Result<SiteStatus> standby = co_await clients.fetch_site_status(site, settings.status_timeout);
+    if (!primary || !standby) {
+      co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable",
+                           primary ? site : primary_site);
+    }
+    const Duration lag = get_transport_lag(*primary, *standby);
+    const Result<> readiness = check_transport_lag(site, lag);
+    if (readiness) co_return readiness;
+    if (lag + kMinLagReduction < lowest_lag) {
+      lowest_lag = lag;
+      restart_timeout();
+    }
+    const Result<> retry = co_await wait_before_retry(readiness.error());
+    if (!retry) co_return retry;
+  }
+}
+
 }  // namespace redoguard

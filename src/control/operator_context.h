@@ -30,6 +30,9 @@ class OperatorContext {
   // Waits until `site` has passed the barrier of `record` or of a later one.
   Task<Result<>> wait_for_standby(const std::string& site, const ClusterRecord& record,
                                   Duration max_duration);
+  // Waits until the lag of `site` permits a role change. The timeout restarts whenever the lag is lower than
+  // before.
+  Task<Result<>> wait_for_backlog(const std::string& site, const std::string& primary_site);
   [[nodiscard]] Duration get_request_timeout() const;
 
   EventLoop& loop;

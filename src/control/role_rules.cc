@@ -5,11 +5,16 @@
 namespace redoguard {
 namespace {
 
-constexpr Duration kMaxSwitchoverLag = 1s;
+constexpr Duration kMaxRoleChangeLag = 1s;
 
 template <typename... Arguments>
 tl::unexpected<Error> make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return make_error(ErrorCode::kConflict, format, std::forward<Arguments>(arguments)...);
+}
+
+Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
+  if (status.storage.damage.empty()) return {};
+  return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
 }
 
 bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
@@ -149,9 +154,7 @@ Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
                         configuration.is_degraded ? "maximum-availability is degraded"
                                                   : "the protection mode is maximum-performance");
   }
-  if (!status.storage.damage.empty()) {
-    return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
-  }
+  if (Result<> health = check_undamaged(site, status); !health) return health;
   if (status.storage.view.verification.protection_term == configuration.protection_term) return {};
   if (!has_passed_barrier(configuration, site, status)) {
     return make_refusal("site {} has not caught up since it became the synchronous standby", site);
@@ -267,19 +270,32 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
                         record.configuration.primary_site);
   }
   if (!target.is_verified()) return make_refusal("site {} has not caught up with the primary", site);
-  if (!target.storage.damage.empty()) {
-    return make_refusal("the storage of site {} is damaged: {}", site, target.storage.damage);
+  if (Result<> health = check_undamaged(site, target); !health) return health;
+  return check_transport_lag(site, get_transport_lag(*primary, target));
+}
+
+Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
+                                       const SiteStatuses& statuses) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  const SiteStatus& status = statuses.at(site);
+  if (status.storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
+  return check_undamaged(site, status);
+}
+
+Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby) {
+  Duration lag{};
+  const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
+  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
+    lag = std::max<Duration>(
+        lag, primary.storage.threads[thread].tail.time - standby.storage.threads[thread].tail.time);
   }
-  for (ThreadIndex thread = 0; thread < record.configuration.thread_count; ++thread) {
-    const auto lag = primary->storage.threads[thread].tail.time - target.storage.threads[thread].tail.time;
-    if (lag > kMaxSwitchoverLag) {
-      // Not a refusal: a site that has just rejoined is still receiving a backlog, so the command retries.
-      return make_error(ErrorCode::kUnavailable,
-                        "site {} is {} ms behind in thread {}; the limit for a switchover is {} ms", site,
-                        lag / 1ms, thread + 1, kMaxSwitchoverLag / 1ms);
-    }
-  }
-  return {};
+  return lag;
+}
+
+Result<> check_transport_lag(const std::string& site, Duration lag) {
+  if (lag <= kMaxRoleChangeLag) return {};
+  return make_error(ErrorCode::kUnavailable, "site {} is {} ms behind; the limit for a role change is {} ms",
+                    site, lag / 1ms, kMaxRoleChangeLag / 1ms);
 }
 
 Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,

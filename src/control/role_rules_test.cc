@@ -260,9 +260,23 @@ TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
 TEST_F(RoleRulesTest, SwitchoverWaitsForALaggingTarget) {
   EXPECT_EQ(get_refusal(check_switchover(record_, "c", statuses_)), "accepted");
   set_tails("a", 10, 2010);
-  EXPECT_THAT(get_refusal(check_switchover(record_, "c", statuses_)),
-              HasSubstr("2000 ms behind in thread 2"));
+  EXPECT_THAT(get_refusal(check_switchover(record_, "c", statuses_)), HasSubstr("2000 ms behind"));
   EXPECT_EQ(check_switchover(record_, "c", statuses_).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(RoleRulesTest, NewSynchronousStandbyMustBeAbleToStoreRedo) {
+  const auto get_unsuitability = [&] {
+    return get_refusal(check_new_synchronous_standby(record_, "c", statuses_));
+  };
+  EXPECT_EQ(get_unsuitability(), "accepted");
+  statuses_["c"].storage.damage = "wrong checksum";
+  EXPECT_THAT(get_unsuitability(), HasSubstr("is damaged"));
+  statuses_["c"].storage.view.members.clear();
+  EXPECT_THAT(get_unsuitability(), HasSubstr("no instance"));
+  statuses_["c"].control.epoch_ids.clear();
+  EXPECT_THAT(get_unsuitability(), HasSubstr("redoguard seed c"));
+  statuses_.erase("c");
+  EXPECT_THAT(get_unsuitability(), HasSubstr("unreachable"));
 }
 
 TEST_F(RoleRulesTest, PrimaryCannotBeItsOwnSynchronousStandby) {

@@ -62,8 +62,12 @@ Task<Result<std::string>> SiteCopier::repeat_attempt(std::string site, CopyOptio
   if (outcome && context_.settings.is_dry_run) co_return copy.summary;
   if (outcome) outcome = co_await context_.wait_for_standby(copy.site, copy.record, 24h);
   if (!outcome) co_return make_error(outcome.error().code, "{}{}", copy.summary, outcome.error().message);
-  co_return fmt::format("{}site {} is a standby in epoch {} and has caught up", copy.summary, copy.site,
-                        copy.record.configuration.epoch);
+  // The barrier is a position from before the wait, during which the primary has written more.
+  const Result<> backlog =
+      co_await context_.wait_for_backlog(copy.site, copy.record.configuration.primary_site);
+  co_return fmt::format(
+      "{}site {} is a standby in epoch {}{}", copy.summary, copy.site, copy.record.configuration.epoch,
+      backlog ? " and has caught up" : ", but has not caught up: " + backlog.error().message);
 }
 
 Task<Result<>> SiteCopier::fetch_sites(Copy& copy) {

@@ -73,6 +73,19 @@ def test_restart_of_all_sites_keeps_the_roles(start_cluster):
     ]
 
 
+def test_an_empty_site_cannot_become_the_synchronous_standby(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    cluster.run_dev("destroy", "c.storage")
+    cluster.run_dev("start", "c.storage")
+    wait_until(lambda: cluster.get_status()["sites"]["c"]["role"] == "empty", "site c to be empty")
+    change = ["set-protection", "maximum-protection", "--sync-standby", "c"]
+    result = cluster.run_command(*change, check=False)
+    assert result.returncode == 1 and "redoguard seed c" in result.stderr
+    assert cluster.get_status()["sites"]["b"]["role"] == "synchronous"
+    assert "and has caught up" in cluster.run_command("seed", "c").stdout
+    assert "site c is the synchronous standby" in cluster.run_command(*change).stdout
+
+
 def test_maximum_availability_degrades_and_recovers(start_cluster):
     cluster = start_cluster(instance_count=2)
     cluster.run_command("set-protection", "maximum-availability")
