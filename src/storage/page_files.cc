@@ -130,7 +130,8 @@ Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
 void PageFiles::add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
                           ByteSpan bytes) const {
   if (writes.empty() || writes.back().offset + writes.back().size != offset ||
-      writes.back().size >= settings_.page_write_quantum_size || writes.back().file_name != file_name) {
+      writes.back().size >= scale_write_limit(settings_.page_write_quantum_size) ||
+      writes.back().file_name != file_name) {
     writes.push_back({file_name, offset});
   }
   writes.back().size += bytes.size();
@@ -142,8 +143,9 @@ Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes) {
   uint64_t in_flight_size = 0;
   bool is_written = true;
   for (size_t submitted_count = 0, finished_count = 0; finished_count < writes.size();) {
-    if (submitted_count < writes.size() && in_flight_size < settings_.max_page_write_size &&
-        completions.size() < settings_.max_page_write_count) {
+    if (submitted_count < writes.size() &&
+        in_flight_size < scale_write_limit(settings_.max_page_write_size) &&
+        completions.size() < scale_write_limit(settings_.max_page_write_count)) {
       const FileWrite& write = writes[submitted_count++];
       in_flight_size += write.size;
       completions.push_back(

@@ -27,7 +27,12 @@ class PageFiles {
   // Writes in place, durably. Returns false if the disk is full; pages may then be torn.
   Task<bool> write_pages(const PageBatch& batch);
 
+  // Without a backlog, writes are smaller and fewer are in flight, because redo writes queue behind them.
+  void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
+
  private:
+  static constexpr uint64_t kPacingDivisor = 4;
+
   struct FileWrite {
     std::string file_name;
     uint64_t offset = 0;
@@ -38,6 +43,9 @@ class PageFiles {
   void add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
                  ByteSpan bytes) const;
   Task<bool> write_paced(const std::vector<FileWrite>& writes);
+  [[nodiscard]] uint64_t scale_write_limit(uint64_t limit) const {
+    return has_backlog_ ? limit : limit / kPacingDivisor;
+  }
   Task<> clear_copies();
   [[nodiscard]] uint64_t get_file_index(PageId page_id) const { return page_id.value / file_page_count_; }
   [[nodiscard]] uint64_t get_file_offset(PageId page_id) const {
@@ -46,6 +54,7 @@ class PageFiles {
 
   DiskClient& disk_;
   const StorageSettings& settings_;
+  bool has_backlog_ = false;
   uint64_t file_page_count_ = 1;
   absl::btree_map<uint64_t, uint64_t> file_sizes_;  // By file index.
 };

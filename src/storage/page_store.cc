@@ -134,6 +134,7 @@ Task<> PageStore::run_writes() {
   while (!writes_.empty()) {
     // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
     const bool is_retry = !unfinished_batch_.empty();
+    files_.set_backlog(queued_size_ > 2 * settings_.page_batch_size);
     if (!is_retry) co_await start_batch();
     const bool is_written = co_await finish_batch();
     while (!writes_.empty()) {
