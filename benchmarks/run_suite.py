@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-"""Runs named benchmark cases, each on a fresh three-site cluster, and prints one summary line per case."""
+"""Runs named benchmark cases on a fresh three-site cluster and prints one summary line per case."""
 
 import argparse
 import contextlib
 import json
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -23,6 +24,7 @@ from harness.program import get_clean_environment  # noqa: E402
 
 Report = dict[str, Any]
 Environment = dict[str, str]
+ClusterAccess = tuple[Path, Environment]
 
 # Redo appends are slower until segments are recycled, which begins after about this many payments.
 WARMUP_PAYMENT_COUNT = 360_000
@@ -52,7 +54,7 @@ CASES = {
     "sustained": Case("--rotate-tables 10s", duration=600),
     "storage-killed": make_failover_case("dev kill a.storage"),
     "storage-paused": make_failover_case("dev pause a.storage"),
-    "site-paused": make_failover_case("dev pause a"),
+    "site-paused": Case(faults=((1, "dev pause a"), (11, "dev kill a")), duration=11, rate_per_connection=20),
     "site-cut": make_failover_case("dev link a b --cut", "dev link a c --cut"),
     "link-late": Case(faults=((1, "dev link a.4 b --rtt 300ms"),)),
     "instance-killed": Case(faults=((1, "dev kill a.2"),)),
@@ -89,7 +91,7 @@ def run_command(command: str, directory: Path, environment: Environment) -> str:
 
 
 @contextlib.contextmanager
-def run_cluster(parent_directory: Path, options: str) -> Iterator[tuple[Path, Environment]]:
+def run_cluster(parent_directory: Path, options: str) -> Iterator[ClusterAccess]:
     with reserve_ports() as base_port, tempfile.TemporaryDirectory(dir=parent_directory) as temporary:
         directory = Path(temporary) / "cluster"
         try:
@@ -102,8 +104,10 @@ def run_cluster(parent_directory: Path, options: str) -> Iterator[tuple[Path, En
             run_redoguard("dev", "down", "--directory", directory, check=False)
 
 
-def run_case(case: Case, rate: int, arguments: argparse.Namespace, report_file: Path) -> Report:
-    """A `rate` of 0 runs a closed loop."""
+def run_case(
+    case: Case, rate: int, arguments: argparse.Namespace, report_file: Path, cluster: ClusterAccess | None
+) -> Report:
+    """A `rate` of 0 runs a closed loop. Without `cluster`, the case starts its own."""
     warmup = arguments.warmup or (min(WARMUP_PAYMENT_COUNT // rate, 20) if rate else 7)
     duration = arguments.duration or case.duration
     connection_count = arguments.connections or (max(rate // case.rate_per_connection, 64) if rate else 1000)
@@ -111,10 +115,10 @@ def run_case(case: Case, rate: int, arguments: argparse.Namespace, report_file: 
     log_file, record_file = report_file.with_suffix(".log"), report_file.with_suffix(".record")
     options = (
         f"bench --json --rate {rate} --warmup {warmup}s --duration {duration}s --threads {thread_count} "
-        f"--connections {connection_count} {case.bench_options}"
+        f"--connections {connection_count} {case.bench_options} {arguments.bench_options}"
     )
     with contextlib.ExitStack() as stack:
-        directory, environment = stack.enter_context(
+        directory, environment = cluster or stack.enter_context(
             run_cluster(arguments.data_directory, case.cluster_options)
         )
         process = subprocess.Popen(
@@ -184,6 +188,24 @@ def parse_run(text: str) -> tuple[str, int]:
     return name, int(rate)
 
 
+def run_cases(arguments: argparse.Namespace, cluster: ClusterAccess | None) -> bool:
+    failure_count = 0
+    for name, rate in arguments.runs:
+        label = f"{name}@{rate}"
+        report_file = arguments.output_directory / f"{label}.json"
+        try:
+            report = run_case(CASES[name], rate, arguments, report_file, cluster)
+        except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:
+            print(label, "failed:", error, flush=True)
+            failure_count += 1
+            continue
+        if arguments.series:
+            print(format_series(report))
+        print(label, format_summary(report), flush=True)
+        failure_count += not report["passed"]
+    return failure_count == 0
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"Cases: {', '.join(CASES)}.")
     parser.add_argument("output_directory", type=Path, help="receives CASE@RATE.json and CASE@RATE.log")
@@ -193,22 +215,17 @@ def main() -> int:
     parser.add_argument("--warmup", type=int, help="seconds; default: until redo is recycled, at most 20")
     parser.add_argument("--connections", type=int, help="default: from the rate, 1000 for a closed loop")
     parser.add_argument("--series", action="store_true", help="also print commits:p99_ms for each 100 ms")
+    parser.add_argument("--bench-options", default="", help="further options of `redoguard bench`")
+    parser.add_argument("--shared-cluster", action="store_true", help="run all cases on one default cluster")
     arguments = parser.parse_args()
+    if arguments.shared_cluster and any(CASES[name].cluster_options for name, _ in arguments.runs):
+        parser.error("--shared-cluster excludes the cases that change the cluster's configuration")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    failure_count = 0
-    for name, rate in arguments.runs:
-        label = f"{name}@{rate}"
-        try:
-            report = run_case(CASES[name], rate, arguments, arguments.output_directory / f"{label}.json")
-        except (RuntimeError, AssertionError, OSError, subprocess.TimeoutExpired) as error:
-            print(label, "failed:", error, flush=True)
-            failure_count += 1
-            continue
-        if arguments.series:
-            print(format_series(report))
-        print(label, format_summary(report), flush=True)
-        failure_count += not report["passed"]
-    return 1 if failure_count else 0
+    # Unwinding stops the cluster, whose processes are detached.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    shared_cluster = run_cluster(arguments.data_directory, "") if arguments.shared_cluster else None
+    with shared_cluster or contextlib.nullcontext() as cluster:
+        return 0 if run_cases(arguments, cluster) else 1
 
 
 if __name__ == "__main__":
