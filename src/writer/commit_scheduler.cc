@@ -9,7 +9,9 @@ namespace {
 constexpr size_t kBatchTransactionCount = 32;
 // After this many runs a transaction keeps the pages of earlier runs too, so that its page set converges.
 constexpr uint32_t kAccumulatingRunCount = 3;
+// A transaction is large if it needs this many pages and this fraction of the cache.
 constexpr size_t kLargePageCount = 64;
+constexpr size_t kLargeCacheDivisor = 16;
 // Up to this many runs of a large transaction extend its deadline.
 constexpr uint32_t kMaxExtendedRunCount = 16;
 // A result that a departed instance sent before it left can arrive after the membership change.
@@ -214,7 +216,7 @@ bool CommitScheduler::forward_if_contended(WriterTransaction& transaction) {
 void CommitScheduler::request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
   auto& needed = transaction.needed_pages;
   const size_t page_count = execution_.get_used_pages().size() + execution_.get_missing_pages().size();
-  if (page_count >= kLargePageCount) {
+  if (page_count >= std::max(kLargePageCount, settings_.cache_size / kPageSize / kLargeCacheDivisor)) {
     if (!std::exchange(transaction.is_large, true)) ++large_transaction_count_;
     if (transaction.run_count < kMaxExtendedRunCount) {
       transaction.deadline += loop_.get_time() - batch_time_ + get_size_allowance(page_count * kPageSize);
