@@ -1,0 +1,58 @@
+# Faults on separate machines
+
+## Setup
+
+Sites a and b (4 instances each), site c (1 instance) and the clients each had an 8-core virtual machine. The round trip was about
+3 ms, and 30 ms to site c. The network was tunnelled and the machines' speeds vary, so the times are indicative. Power loss killed
+a machine's processes and dropped its unsynchronized file writes; completed direct writes stayed, and no block was torn.
+
+The deployment used the documented configuration file and commands, with TLS, `cache_size = "2GiB"` and `redo_retention = "3GiB"`
+(1 GiB in runs 1 to 3). The binary ran as root under a restart loop; the package and the systemd units were not used.
+`scripts/check-history` recorded each run, with `redoguard bench` on 1,000,000 accounts, and `redoguard verify` ended it.
+
+## Runs
+
+| Run | Commit | Faults | Payments/s | Bench payments | Checker commits | Checker reads | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | `17bc5b0` | Power loss on c, b, a and all three | 2,000 | 206,537 | 10,221 | 6,642 | No violation |
+| 2 | `17bc5b0` | 7 partitions (a from b, each site isolated, 3 one-way) and a paused primary | 2,000 | 378,862 | 18,380 | 11,736 | No violation |
+| 3 | `17bc5b0` | Destroyed primary | 2,000 | | | | **Not judged**: findings 2 and 3 |
+| 4 | `bbbd096` | Destroyed primary, seed, switchover | 2,000 | 170,772 | 7,531 | 4,608 | No violation |
+| 5 | `bbbd096` | 37 random faults in 290 s | 1,000 | 330,008 | 30,744 | 16,884 | No violation |
+| 6 | `bbbd096` | c isolated, power loss on a and b, forced promotion of c, rejoin of both | 1,000 | 43,796 | 2,402 | 1,774 | Only the reported tail is lost |
+| 7 | `80af109` | Power loss on c, b, a and all three; a cut from b; a isolated | 2,000 | 218,665 | 8,969 | 4,949 | No violation |
+| 8 | `80af109` | Destroyed primary, seed, switchover | 2,000 | 276,314 | 13,037 | 7,352 | No violation |
+
+The full hashes are in [simulation-runs.md](simulation-runs.md). Run 5 had 10 power losses of one site and 2 of all sites,
+7 partitions, 5 pauses, 9 periods of 10% packet loss and reordering, and 4 periods with a disk limited to 20 operations per second.
+`verify` found identical pages on all three sites after every run. Run 6 lost 2,019 acknowledged bench payments; checked without
+`--loss`, its history fails, as it should.
+
+## Times
+
+Each is the gap between two acknowledged bench payments.
+
+| Event | Count | Gap |
+|---|---|---|
+| Automatic failover after power loss on the primary | 3 | 1.50 to 1.60 s |
+| After a destroyed primary | 2 | 1.41 and 1.52 s |
+| After a partition of the primary | 7 | 1.30 to 1.76 s |
+| After a pause of the primary | 3 | 1.26 to 1.47 s |
+| Switchover under load | 15 | Up to 0.56 s, and once 1.14 s |
+| Power loss on all sites, after the processes were started again | 4 | 2.5 to 3.2 s |
+
+All 15 automatic failovers met the 2 s target. None met 1 s, which is the target for a dead storage process; that fault was not
+injected here. Five switchovers missed the 500 ms target; site c, 30 ms away, was the synchronous standby before four of them.
+Under load, a seed copied 880 MiB and caught up in 9 s in run 4, but took 73 s for 1,488 MiB in run 8; the cause was not investigated.
+
+## Findings
+
+1. **The failback runbook failed under load**, in 4 of 5 attempts of runs 1 and 2. `rejoin` printed "has caught up", and `switchover`
+   then refused a target that was 1.2 to 3.7 s behind. Since `7e99431` and `106a955` the commands wait; runs 7 and 8 needed no retry.
+2. **A seed failed** in run 3, after copying all 2,624 MiB in 47 s, because the primary had recycled the redo that it needed. The
+   probable cause is the retention of 1 GiB, which must cover the seed and the preceding checkpoint interval. Without load it succeeded.
+3. **`set-protection --sync-standby a` accepted the empty site** after that failed seed and exited with status 0. The healthy primary
+   refused commits and reads for 3 minutes, until site a was seeded, and the recorder timed out without saving its history.
+   Since `106a955` the command refuses, as run 8 confirmed.
+4. **`status` understates the lag when its machine's clock is behind.** It printed `0.001 ms` even for site c. The dependence on
+   clocks is documented. At `17bc5b0` it also printed `10. ms`, and `(the last -)` right after `init`.

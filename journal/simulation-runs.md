@@ -1,0 +1,33 @@
+# Large simulator runs
+
+The runs used 8-core virtual machines and `redoguard_simulator --seed FIRST --seeds COUNT --jobs 8`, built with
+`-DREDOGUARD_TESTS=ON -DREDOGUARD_MUTATIONS=ON`. [simulator.md](simulator.md) has the design and the earlier runs.
+
+| Commit | Seeds | Count | Simulated seconds | Commits | Reads | Failed seeds |
+|---|---|---|---|---|---|---|
+| `17bc5b0deb42b3bb433e7e7311a26d4683cf8980` | 1000000 to 1019999 | 20,000 | 142,164 | 6,867,010 | 4,105,239 | 0 |
+| `bbbd0960f7448e8e7faf329bc3757278e38fa188` | 2000000 to 2029999 | 30,000 | 249,067 | 11,347,214 | 6,798,695 | 0 |
+| `80af1094780afd1bc63e54f2766cc89049b28c45` | 3000000 to 3109999 | 110,000 | 913,032 | 42,411,713 | 25,381,611 | 2 |
+
+The first run took 0.22 to 0.25 s of CPU time per seed. The last took under 6 minutes on 160 cores.
+
+## Failures at `80af109`
+
+Both reproduce with `--seed N --trace` at that commit. The diagnoses come from the traces and the code; this run tested no fix.
+
+**Seed 3106908: a standby read returns a page of an old disk.** `inconsistent pages: page does not match its tree: page_id=2133
+page_scn=0`. The agent thread of site a's applier instance is stalled for 530 ms while the site's storage service restarts with an
+old disk, so the instance does not notice that it lost its membership. `PageLoader` retries `ReadPages`, which has no fencing token,
+against the restarted service, and serves the result at SCN 14865. The page was all zero, so the tree's stamp check failed the
+read. An older valid version of a leaf would pass that check, which violates promise 2. A token in `ReadPages` would prevent it.
+
+**Seed 3024634: probably a false alarm of the page comparison.** `pages differ: page_id=517 site=c scn=0 is_damaged=false
+other_site=a other_scn=0`. An instance of the primary is evicted during the final comparison, which can release a blocked
+transaction. If that transaction formats the page, site c reports `is_replaced`. `redoguard verify` skips such a page, but the
+simulator's comparison does not. The message omits that flag, so this is not confirmed.
+
+## Mutations
+
+At `bbbd096`, starting from seed 2000000, ten of the 11 mutations failed a seed within 124 seeds. `recompute-cut` failed none
+within 25 s on 8 cores, nor within about 45 s at `80af109`; both searches were stopped there. Its own test was not part of
+these runs.
