@@ -195,7 +195,8 @@ TEST_F(RedoTest, RecyclesUnreleasedRedoAboveRetentionLimit) {
   restart_and_open();
   ASSERT_TRUE(write_checkpoint(append_frames(80)));
   site.scheduler.run_for(200ms);
-  EXPECT_EQ(site.get_status().threads[0].start.offset.value, 8 * site.settings.segment_size);
+  // Of 10 segments, the limit keeps 2, and one more for each of the 2 threads.
+  EXPECT_EQ(site.get_status().threads[0].start.offset.value, 6 * site.settings.segment_size);
 }
 
 TEST_F(RedoTest, ResetDiscardsRedoAndPages) {
