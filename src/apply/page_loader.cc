@@ -39,7 +39,7 @@ void PageLoader::send_reads() {
 }
 
 void PageLoader::send_read(std::vector<CachedPage*> pages) {
-  ReadPages request;
+  ReadPages request{.token = context_.token};
   for (const CachedPage* page : pages) request.page_ids.push_back(page->page_id);
   auto handle_response = [this, pages = std::move(pages)](Result<PageImages> images) {
     if (images && images->pages.size() != pages.size() * kPageSize) {
@@ -77,7 +77,7 @@ void PageLoader::install_page(CachedPage& page, ByteSpan image) {
 
 void PageLoader::read_stored_page(PageId page_id, std::function<void(const char*)> callback) {
   ++load_count_;
-  storage_.send_request(ReadPages{{page_id}}, context_.settings.storage_timeout,
+  storage_.send_request(ReadPages{{page_id}, context_.token}, context_.settings.storage_timeout,
                         [this, page_id, callback = std::move(callback)](const Result<PageImages>& images) {
                           --load_count_;
                           const bool is_valid = images && validate_page(images->pages.get_span(),

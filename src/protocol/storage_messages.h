@@ -144,6 +144,8 @@ struct ReadPages {
   static constexpr uint16_t kType = 120;
   using Response = PageImages;
   std::vector<PageId> page_ids;
+  // An applier sends its token: storage may have restarted with an old disk while its lease still holds.
+  std::optional<FencingToken> token;
 };
 
 // `token` is the applier's; while the role is kEmpty it is the record's revision.

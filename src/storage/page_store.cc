@@ -64,6 +64,9 @@ void PageStore::report_status() {
 }
 
 void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> callback) {
+  if (request.token && *request.token != token_) {
+    return callback(make_error(ErrorCode::kFenced, "the token is not the applier's"));
+  }
   if (Result<> validity = validate_page_ids(request.page_ids); !validity) {
     return callback(tl::unexpected(validity.error()));
   }

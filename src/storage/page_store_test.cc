@@ -73,6 +73,12 @@ TEST_F(PageTest, FullDiskLeavesPagesOldOrNewAndResumes) {
   EXPECT_EQ(read_page({3}), make_test_page({3}, 3));
 }
 
+TEST_F(PageTest, RefusesReadsOfAReplacedApplier) {
+  const auto images = site.send_request(ReadPages{{{1}}, FencingToken{12345}});
+  ASSERT_FALSE(images);
+  EXPECT_EQ(images.error().code, ErrorCode::kFenced);
+}
+
 TEST_F(PageTest, NewApplierWaitsForEarlierWrites) {
   site.disk.set_extra_latency(20ms);
   const auto write = site.start_request(make_page_write({{1}}, 1));

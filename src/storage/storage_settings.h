@@ -35,7 +35,8 @@ struct StorageSettings {
   uint64_t max_redo_write_size = 2 * kMebibyte;
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
-  // Adjacent pages are written together up to this size.
+  // Adjacent pages are written together up to this size. Without a backlog, a quarter of this limit and of
+  // the next two applies.
   uint64_t page_write_quantum_size = 512 * kKibibyte;
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
   uint64_t max_page_write_size = 512 * kKibibyte;
@@ -57,7 +58,7 @@ struct StorageSettings {
     settings.reserved_disk_size = kMebibyte;
     settings.max_redo_write_size = 32 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;
-    settings.page_write_quantum_size = 32 * kKibibyte;
+    settings.page_write_quantum_size = 128 * kKibibyte;
     return settings;
   }
 };
