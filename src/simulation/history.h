@@ -19,6 +19,7 @@ struct CommitAttempt {
   Epoch epoch;                                      // In which the site was last primary at end_time.
   Scn scn;
   ProgramOutput output;
+  const void* process = nullptr;  // Identifies the run of the host.
 };
 
 // A read whose result reached the client.

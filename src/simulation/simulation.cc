@@ -135,7 +135,10 @@ class Simulation {
   std::optional<QueryResult> read_final_state() {
     const bool has_pending_attempts =
         std::ranges::any_of(history_.attempts, [&](const CommitAttempt& attempt) {
-          return attempt.end_time == Duration::zero() && scheduler_.get_time() < attempt.start_time + 1s;
+          // A running instance must answer; what a stopped one forwarded may still commit for a moment.
+          return attempt.end_time == Duration::zero() &&
+                 (cluster_.get_node(attempt.host).process == attempt.process ||
+                  scheduler_.get_time() < attempt.start_time + 1s);
         });
     if (has_pending_attempts) return std::nullopt;
     for (const Host& host : cluster_.list_instances(operator_.get_configuration().primary_site)) {

@@ -45,6 +45,7 @@ void Workload::submit_program(const Host& host, Program program,
   program.attempt_index = history_.attempts.size();
   CommitAttempt& attempt =
       history_.attempts.emplace_back(CommitAttempt{host, program, scheduler_.get_time()});
+  attempt.process = node.process;
   const auto record_result = [this, &node, &attempt,
                               callback = std::move(callback)](const CommitResult& result) {
     attempt.end_time = scheduler_.get_time();
