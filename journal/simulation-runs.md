@@ -31,3 +31,13 @@ simulator's comparison does not. The message omits that flag, so this is not con
 At `bbbd096`, starting from seed 2000000, ten of the 11 mutations failed a seed within 124 seeds. `recompute-cut` failed none
 within 25 s on 8 cores, nor within about 45 s at `80af109`; both searches were stopped there. Its own test was not part of
 these runs.
+
+## Resolution of the two failures
+
+- Seed 3106908 was a real bug. `ReadPages` now carries the applier's token. With only that change the seed passed, and
+  `PageTest.RefusesReadsOfAReplacedApplier` keeps the rule.
+- Seed 3024634 was the simulator's: it read the final state while two commits had been waiting for pages for over a second, and they
+  finished afterwards. Skipping replaced pages would only have moved the false report to "acknowledged commit lost". It now waits until
+  every running instance has answered, which also checks that they do.
+
+The 110,000 seeds were not repeated after these changes.
