@@ -22,7 +22,7 @@ ActiveWriter::ActiveWriter(Dependencies dependencies, const InstanceState& state
       batch_timer_(loop_.create_timer([this] { process_batch(); })),
       heartbeat_timer_(loop_.create_timer([this] { process_batch(); })),
       tick_timer_(loop_.create_timer([this] { process_tick(); })) {
-  clock_.set_scn(state.view->record.configuration.get_epoch_base_scn());
+  clock_.start_epoch(state.view->record.configuration);
   for (const SiteTopology& site : shared_.identity.sites) {
     if (site.name == shared_.identity.site) continue;
     shippers_.push_back(std::make_unique<Shipper>(loop_, shared_.identity, site, shared_.shipping_settings,
