@@ -40,7 +40,9 @@ Finding 2 needed a fault that stalls one thread of a process; pausing whole proc
 
 - A scan's result also held the keys of failed lookups, so the checker counted them as visible.
 - The checker expected a payment's SCN to exceed every snapshot that lacked it. A primary's snapshot can lie beyond the later cut,
-  and the next epoch reuses those SCNs. The read revealed only protected pages, so this is allowed for payments that start later.
+  and the next epoch reuses those SCNs. The read revealed only protected pages, so this was first allowed. That was wrong: the
+  checker on real processes refused the same history (a read at SCN 10226, then a commit at 10216 after a lossless failover). A new
+  epoch now starts 2^32 above the cut, and the check is strict again.
 - The epoch of an acknowledgement was taken from the instance's own last append. An instance with stalled appends can still
   answer a forwarded commit, so it now comes from the site.
 - The operator forced a second promotion while a site promoted with `--sites-off` was unreachable, and the commits of the second

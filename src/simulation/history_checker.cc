@@ -167,17 +167,11 @@ class HistoryChecker {
     }
   }
 
-  // A primary's snapshot may lie beyond the cut. The read revealed nothing of that range, and a later epoch
-  // reuses it.
-  static bool may_reuse_snapshot_scn(const CompletedRead& read, const CommitAttempt& attempt) {
-    return read.is_on_primary && attempt.start_time > read.end_time && attempt.epoch != read.snapshot.epoch;
-  }
-
   void observe_payment(const CompletedRead& read, OrderedPayment& payment, bool is_visible) {
     if (is_visible) {
       payment.maximum_scn = std::min(payment.maximum_scn, read.snapshot.scn);
       visible_payments_.emplace_back(read.end_time, &payment);
-    } else if (!may_reuse_snapshot_scn(read, history_.attempts[payment.row.attempt_index])) {
+    } else {
       payment.minimum_scn = std::max(payment.minimum_scn, Scn{read.snapshot.scn.value + 1});
     }
     if (payment.minimum_scn > payment.maximum_scn) {
