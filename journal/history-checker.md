@@ -60,3 +60,11 @@ Against a server that only answers, 150,000 payments/s of 4,000 characters on 4,
 threads, and 4.4 cores with five, which kept the schedule (4 s runs on a loaded machine). The kernel took 69% of the samples, mostly
 the loopback `send`; libpq took 14% and generating the messages 2%. A hand-written protocol client could therefore save little.
 Beside a busy cluster one thread saturated at 29,000/s, so the default is one thread per 12,000/s.
+
+## The long fault mix
+
+Seed 1001 at `80af109` passed 40 rounds in 28.5 minutes: 161 kills, 79 pauses, 87 disk faults, 25 destroyed disks, 84 degraded links,
+79 isolations and 117 promotions, over 607,000 payments and 85,000 reads. Round 41 failed `check_scn_is_commit_order`: two reads on
+site b had snapshot SCNs above 3982336, and after b's disk failed, site c issued that SCN to a new commit. The rows read were right, but
+the SCN was reused. Scenario 9 had shown the same bug, and a new epoch now starts 2^32 above its cut. A whole 30-minute run on a commit
+with that fix is still to be done.
