@@ -66,5 +66,5 @@ Beside a busy cluster one thread saturated at 29,000/s, so the default is one th
 Seed 1001 at `80af109` passed 40 rounds in 28.5 minutes: 161 kills, 79 pauses, 87 disk faults, 25 destroyed disks, 84 degraded links,
 79 isolations and 117 promotions, over 607,000 payments and 85,000 reads. Round 41 failed `check_scn_is_commit_order`: two reads on
 site b had snapshot SCNs above 3982336, and after b's disk failed, site c issued that SCN to a new commit. The rows read were right, but
-the SCN was reused. Scenario 9 had shown the same bug, and a new epoch now starts 2^32 above its cut. A whole 30-minute run on a commit
-with that fix is still to be done.
+the SCN was reused. Scenario 9 had shown the same bug, and a new epoch now starts 2^32 above its cut. With that fix (`2744461`), the same seed passed 10 rounds in 6 minutes; a whole
+30-minute run is still to be done.
