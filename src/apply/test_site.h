@@ -8,7 +8,7 @@
 #include "apply/applier.h"
 #include "apply/test_storage.h"
 #include "protocol/applier_messages.h"
-#include "simulation/environment/environment.h"
+#include "simulated_environment/environment.h"
 
 namespace redoguard {
 

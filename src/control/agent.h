@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "control/agent_settings.h"
-#include "control/configuration_store.h"
 #include "protocol/site_view.h"
+#include "runtime/configuration_store.h"
 
 namespace redoguard {
 

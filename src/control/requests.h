@@ -3,8 +3,8 @@
 // Requests and timers that coroutines can await. g++ 12 destroys a braced aggregate inside a co_await
 // expression twice, so callers name every request that owns memory before they send it.
 
-#include "control/configuration_store.h"
 #include "control/site_status.h"
+#include "runtime/configuration_store.h"
 #include "runtime/task.h"
 
 namespace redoguard {

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
-#include "storage/disk.h"
+#include "runtime/disk.h"
 
 namespace redoguard {
 

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <mutex>
 
-#include "storage/disk.h"
+#include "runtime/disk.h"
 
 namespace redoguard {
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "storage/disk.h"
+#include "runtime/disk.h"
 
 namespace redoguard {
 

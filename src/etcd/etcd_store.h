@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/config.h"
-#include "control/configuration_store.h"
+#include "runtime/configuration_store.h"
 
 namespace redoguard {
 

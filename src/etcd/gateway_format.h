@@ -3,7 +3,7 @@
 // The JSON of etcd 3.4's gRPC gateway: bytes are base64, 64-bit integers are strings, and a field with its
 // default value is missing, so a failed transaction has no `succeeded`. Unknown request fields are ignored.
 
-#include "control/configuration_store.h"
+#include "runtime/configuration_store.h"
 
 namespace redoguard {
 

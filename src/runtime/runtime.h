@@ -1,7 +1,7 @@
 #pragma once
 
 // The only access that protocol code has to time, randomness, threads and the network. io/ implements it with
-// real threads and sockets, simulation/ with one deterministic event queue.
+// real threads and sockets, simulated_environment/ with one deterministic event queue.
 
 #include <functional>
 #include <memory>

@@ -1,7 +1,6 @@
 if(NOT REDOGUARD_TESTS)
   return()
 endif()
-add_subdirectory(environment)
 redoguard_add_component(simulation
   DEPENDS redoguard_simulated_environment redoguard_instance redoguard_control redoguard_storage redoguard_tree)
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "protocol/engine.h"
-#include "simulation/environment/network.h"
+#include "simulated_environment/network.h"
 #include "simulation/payment_program.h"
 
 namespace redoguard {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "instance/instance.h"
-#include "simulation/environment/memory_store.h"
-#include "simulation/environment/simulated_disk.h"
+#include "simulated_environment/memory_store.h"
+#include "simulated_environment/simulated_disk.h"
 #include "simulation/payment_program.h"
 #include "storage/storage_service.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/environment/environment.h"
+#include "simulated_environment/environment.h"
 #include "simulation/simulation.h"
 
 namespace redoguard {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/environment/environment.h"
+#include "simulated_environment/environment.h"
 
 namespace redoguard {
 namespace {

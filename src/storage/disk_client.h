@@ -2,8 +2,8 @@
 
 #include <atomic>
 
+#include "runtime/disk.h"
 #include "runtime/task.h"
-#include "storage/disk.h"
 
 namespace redoguard::storage {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/disk.h"
+#include "runtime/disk.h"
 #include "storage/storage_settings.h"
 
 namespace redoguard {

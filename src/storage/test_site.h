@@ -4,8 +4,8 @@
 
 #include "base/check.h"
 #include "protocol/storage_messages.h"
-#include "simulation/environment/environment.h"
-#include "simulation/environment/simulated_disk.h"
+#include "simulated_environment/environment.h"
+#include "simulated_environment/simulated_disk.h"
 #include "storage/storage_service.h"
 
 namespace redoguard::storage {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files of one storage directory. disk/ implements this with io_uring, simulation/ in memory.
+// The files of one storage directory. disk/ implements this with io_uring, simulated_environment/ in memory.
 
 #include <new>
 #include <vector>

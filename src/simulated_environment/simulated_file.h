@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "simulation/environment/scheduler.h"
-#include "storage/disk.h"
+#include "runtime/disk.h"
+#include "simulated_environment/scheduler.h"
 
 namespace redoguard {
 

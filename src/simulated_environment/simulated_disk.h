@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "simulation/environment/simulated_file.h"
+#include "simulated_environment/simulated_file.h"
 
 namespace redoguard {
 

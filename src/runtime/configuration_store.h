@@ -1,7 +1,7 @@
 #pragma once
 
 // The replicated store of the configuration record and the write lease. etcd/ implements it with etcd,
-// simulation/ in memory.
+// simulated_environment/ in memory.
 
 #include <functional>
 #include <memory>

@@ -1,10 +1,10 @@
-#include "simulation/environment/network.h"
+#include "simulated_environment/network.h"
 
 #include <deque>
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "simulation/environment/simulated_process.h"
+#include "simulated_environment/simulated_process.h"
 
 namespace redoguard {
 namespace {

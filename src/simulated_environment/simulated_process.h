@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "simulation/environment/network.h"
-#include "simulation/environment/simulated_loop.h"
+#include "simulated_environment/network.h"
+#include "simulated_environment/simulated_loop.h"
 
 namespace redoguard {
 

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "control/configuration_store.h"
-#include "simulation/environment/environment.h"
+#include "runtime/configuration_store.h"
+#include "simulated_environment/environment.h"
 
 namespace redoguard {
 

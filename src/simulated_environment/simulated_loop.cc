@@ -1,6 +1,6 @@
-#include "simulation/environment/simulated_loop.h"
+#include "simulated_environment/simulated_loop.h"
 
-#include "simulation/environment/environment.h"
+#include "simulated_environment/environment.h"
 
 namespace redoguard {
 

@@ -1,6 +1,6 @@
-#include "simulation/environment/simulated_process.h"
+#include "simulated_environment/simulated_process.h"
 
-#include "simulation/environment/environment.h"
+#include "simulated_environment/environment.h"
 
 namespace redoguard {
 

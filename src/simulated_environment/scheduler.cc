@@ -1,4 +1,4 @@
-#include "simulation/environment/scheduler.h"
+#include "simulated_environment/scheduler.h"
 
 #include <algorithm>
 

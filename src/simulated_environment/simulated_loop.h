@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/runtime.h"
-#include "simulation/environment/scheduler.h"
+#include "simulated_environment/scheduler.h"
 
 namespace redoguard {
 

@@ -1,7 +1,7 @@
-#include "simulation/environment/simulated_disk.h"
+#include "simulated_environment/simulated_disk.h"
 
 #include "base/check.h"
-#include "simulation/environment/simulated_process.h"
+#include "simulated_environment/simulated_process.h"
 
 namespace redoguard {
 

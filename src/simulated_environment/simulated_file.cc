@@ -1,4 +1,4 @@
-#include "simulation/environment/simulated_file.h"
+#include "simulated_environment/simulated_file.h"
 
 namespace redoguard {
 namespace {

@@ -1,9 +1,9 @@
-#include "simulation/environment/environment.h"
+#include "simulated_environment/environment.h"
 
 #include <gtest/gtest.h>
 
 #include "runtime/rpc.h"
-#include "simulation/environment/simulated_disk.h"
+#include "simulated_environment/simulated_disk.h"
 
 namespace redoguard {
 namespace {

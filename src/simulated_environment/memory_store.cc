@@ -1,4 +1,4 @@
-#include "simulation/environment/memory_store.h"
+#include "simulated_environment/memory_store.h"
 
 namespace redoguard {
 

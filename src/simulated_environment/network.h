@@ -3,7 +3,7 @@
 #include <map>
 
 #include "runtime/runtime.h"
-#include "simulation/environment/scheduler.h"
+#include "simulated_environment/scheduler.h"
 
 namespace redoguard {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/environment/simulated_process.h"
+#include "simulated_environment/simulated_process.h"
 
 namespace redoguard {
 

@@ -1,1 +1,0 @@
-redoguard_add_component(simulated_environment DEPENDS redoguard_runtime)
