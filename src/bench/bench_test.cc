@@ -6,6 +6,7 @@
 
 #include "bench/report.h"
 #include "bench/traffic.h"
+#include "bench/wire_format.h"
 
 namespace redoguard::bench {
 namespace {
@@ -67,6 +68,29 @@ TEST(MessageTest, DiffersForEachPaymentAndNeedsNoQuoting) {
     messages.insert(message);
   }
   EXPECT_EQ(messages.size(), 1000);
+}
+
+TEST(WireFormatTest, TakesOnlyCompleteMessages) {
+  using namespace std::string_view_literals;
+  constexpr std::string_view kRow = "D\0\0\0\x10\0\2\xff\xff\xff\xff\0\0\0\2ok"sv;
+  for (size_t size = 0; size < kRow.size(); ++size) {
+    std::string_view input = kRow.substr(0, size);
+    EXPECT_FALSE(take_server_message(input));
+    EXPECT_EQ(input.size(), size);
+  }
+  std::string_view input = kRow;
+  const ServerMessage row = take_server_message(input).value_or(ServerMessage{});
+  EXPECT_EQ(row.type, ServerMessageType::kDataRow);
+  EXPECT_EQ(get_column_value(row.body, 0), "");
+  EXPECT_EQ(get_column_value(row.body, 1), "ok");
+  EXPECT_EQ(get_column_value(row.body, 2), "");
+  EXPECT_TRUE(input.empty());
+
+  input = "Z\0\0\0\3"sv;
+  EXPECT_EQ(take_server_message(input).value_or(row).type, ServerMessageType::kMalformed);
+  const QueryError error = parse_error_response("SERROR\0C40001\0Mconflict\0\0"sv);
+  EXPECT_EQ(error.sqlstate, "40001");
+  EXPECT_EQ(error.message, "conflict");
 }
 
 TEST(PaymentTablesTest, ParsesEveryKindOfKey) {

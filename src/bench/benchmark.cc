@@ -18,7 +18,8 @@ using Workers = std::deque<LoadWorker>;
 constexpr Duration kPollInterval = 10ms;
 // At the default count, the schedule is kept while commits take up to this long.
 constexpr double kCoveredLatencySeconds = 0.04;
-constexpr double kRatePerThread = 12'000;  // A thread can saturate at 29,000/s, and queues well before that.
+// A thread is then less than half busy. More threads cost more, because each wake-up finds less work.
+constexpr double kRatePerThread = 20'000;
 
 std::atomic<bool> is_interrupted = false;
 
@@ -33,7 +34,7 @@ void resolve_defaults(BenchSettings& settings) {
   }
   if (settings.thread_count == 0) {
     const double thread_count =
-        settings.rate == 0 ? settings.connection_count / 128.0 : peak_rate / kRatePerThread;
+        settings.rate == 0 ? settings.connection_count / 256.0 : peak_rate / kRatePerThread;
     settings.thread_count = static_cast<uint32_t>(std::clamp(std::ceil(thread_count), 1.0, 10.0));
   }
   settings.thread_count = std::min(settings.thread_count, settings.connection_count);

@@ -1,11 +1,13 @@
 #include "bench/connection.h"
 
 #include <absl/strings/ascii.h>
+#include <openssl/crypto.h>
 #include <poll.h>
 
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <mutex>
 #include <thread>
 
 #include "bench/payment.h"
@@ -71,6 +73,14 @@ std::string_view get_text(const PGresult* result, int row, int column) {
 
 int64_t get_integer(const PGresult* result, int row, int column) {
   return std::strtoll(PQgetvalue(result, row, column), nullptr, 10);
+}
+
+void use_private_openssl_context() {
+  // Never freed: connections that refer to a context outlive its thread.
+  static auto* const contexts = new std::vector<OSSL_LIB_CTX*>();
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  OSSL_LIB_CTX_set0_default(contexts->emplace_back(OSSL_LIB_CTX_new()));
 }
 
 QueryOutcome<Connection> open_connection(const Endpoint& endpoint, Duration timeout,

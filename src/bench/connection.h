@@ -1,6 +1,6 @@
 #pragma once
 
-// Blocking libpq calls with timeouts, for everything except the measured load.
+// Blocking libpq calls with timeouts, for opening connections and for everything except the measured load.
 
 #include <libpq-fe.h>
 
@@ -37,6 +37,9 @@ using QueryOutcome = tl::expected<T, QueryError>;
 // 0 for NULL.
 [[nodiscard]] int64_t get_integer(const PGresult* result, int row, int column);
 
+// Call first on a thread that opens many connections. In libpq's SCRAM, each of the 4,096 iterations takes
+// the locks of OpenSSL's library context, so threads that share one are slower together than one alone.
+void use_private_openssl_context();
 // The connection is in non-blocking mode.
 [[nodiscard]] QueryOutcome<Connection> open_connection(const Endpoint& endpoint, Duration timeout,
                                                        const std::stop_token& stop_token = {});

@@ -111,10 +111,7 @@ void ConnectionPool::close_session(SessionSlot& slot) {
 }
 
 void ConnectionPool::update_subscription(SessionSlot& slot) {
-  if (slot.session->is_broken()) {
-    // libpq may have closed the socket, in which case no event follows.
-    slot.deadline = TimePoint::min();
-  } else if (slot.awaits_writable != slot.session->has_unsent_output()) {
+  if (slot.awaits_writable != slot.session->has_unsent_output()) {
     slot.awaits_writable = !slot.awaits_writable;
     subscribe_descriptor(epoll_descriptor_, EPOLL_CTL_MOD, slot.session->get_socket(),
                          slot.awaits_writable ? EPOLLIN | EPOLLOUT : EPOLLIN, &slot);

@@ -10,6 +10,7 @@ constexpr Duration kProbeInterval = 10ms;
 constexpr Duration kReconnectDelay = 25ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kConnectTimeout = 5s;
+constexpr uint32_t kConnectionsPerConnectThread = 500;
 
 uint32_t divide_rounding_up(uint32_t dividend, uint32_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -68,8 +69,15 @@ EndpointMonitor::EndpointMonitor(RunState& state, size_t endpoint_index,
       endpoint_index_(endpoint_index),
       heartbeat_writer_(heartbeat_writer),
       pools_(std::move(pools)),
-      probe_thread_([this](const std::stop_token& stop_token) { probe_endpoint(stop_token); }),
-      connect_thread_([this](const std::stop_token& stop_token) { open_connections(stop_token); }) {}
+      probe_thread_([this](const std::stop_token& stop_token) { probe_endpoint(stop_token); }) {
+  // Further threads shorten the start; during the load they would take cores from the servers.
+  const uint32_t thread_count = 1 + std::min(state.settings.connection_count / kConnectionsPerConnectThread,
+                                             std::thread::hardware_concurrency() / 8);
+  for (uint32_t index = 0; index < thread_count; ++index) {
+    connect_threads_.emplace_back(
+        [this, index](const std::stop_token& stop_token) { open_connections(stop_token, index > 0); });
+  }
+}
 
 bool EndpointMonitor::is_ready() const {
   return is_probed_ && (find_incomplete_pool() == nullptr || !get_connection_error().empty());
@@ -82,13 +90,13 @@ std::string EndpointMonitor::get_connection_error() const {
 
 void EndpointMonitor::request_stop() {
   probe_thread_.request_stop();
-  connect_thread_.request_stop();
+  for (std::jthread& thread : connect_threads_) thread.request_stop();
 }
 
 std::vector<LagSample> EndpointMonitor::take_lag_samples() {
   request_stop();
   probe_thread_.join();
-  connect_thread_.join();
+  connect_threads_.clear();
   return std::move(lag_samples_);
 }
 
@@ -150,8 +158,10 @@ ConnectionPool* EndpointMonitor::find_incomplete_pool() const {
   return get_count(pool) < divide_rounding_up(target_count, pools_.size()) ? pool : nullptr;
 }
 
-void EndpointMonitor::open_connections(const std::stop_token& stop_token) {
-  while (!stop_token.stop_requested()) {
+void EndpointMonitor::open_connections(const std::stop_token& stop_token, bool stops_at_load_start) {
+  use_private_openssl_context();
+  while (!stop_token.stop_requested() &&
+         !(stops_at_load_start && state_.start_time.load() != TimePoint::max())) {
     if (ConnectionPool* pool = find_incomplete_pool()) {
       auto connection =
           open_connection(state_.settings.endpoints[endpoint_index_], kConnectTimeout, stop_token);

@@ -33,7 +33,7 @@ struct LagSample {
 };
 
 // Tracks the role of one endpoint, samples its lag while it is a standby, and opens the load's connections to
-// it. Connecting has its own thread because SCRAM takes milliseconds of CPU time per connection.
+// it. Connecting has its own threads because SCRAM takes milliseconds of CPU time per connection.
 class EndpointMonitor {
  public:
   EndpointMonitor(RunState& state, size_t endpoint_index, const HeartbeatWriter& heartbeat_writer,
@@ -44,13 +44,13 @@ class EndpointMonitor {
   // Why the last attempt to open a load connection failed; empty if it succeeded.
   [[nodiscard]] std::string get_connection_error() const;
   void request_stop();
-  // Stops both threads.
+  // Stops all threads.
   [[nodiscard]] std::vector<LagSample> take_lag_samples();
 
  private:
   void probe_endpoint(const std::stop_token& stop_token);
   QueryOutcome<> sample_lag(PGconn* connection);
-  void open_connections(const std::stop_token& stop_token);
+  void open_connections(const std::stop_token& stop_token, bool stops_at_load_start);
   // The pool with the fewest connections to the endpoint, or nullptr if every pool has enough.
   [[nodiscard]] ConnectionPool* find_incomplete_pool() const;
 
@@ -63,7 +63,7 @@ class EndpointMonitor {
   mutable std::mutex mutex_;
   std::string connection_error_;  // Guarded by mutex_.
   std::jthread probe_thread_;
-  std::jthread connect_thread_;
+  std::vector<std::jthread> connect_threads_;
 };
 
 }  // namespace redoguard::bench

@@ -10,6 +10,8 @@ using std::chrono::microseconds;
 // Arrivals within this interval share one timer wake-up; the wait counts as latency.
 constexpr Duration kMinimumTimerInterval = 100us;
 constexpr Duration kMaintenanceInterval = 5ms;
+// Looking for expired requests reads every slot, so it is frequent only just after a promotion.
+constexpr Duration kExpiryInterval = 50ms;
 constexpr Duration kRetryDelay = 10ms;
 // Replies are read between batches of new transactions, so that a backlog does not inflate their latency.
 constexpr int kMaxStartBatchSize = 64;
@@ -26,6 +28,8 @@ void LoadResult::merge_result(LoadResult other) {
   dropped_count += other.dropped_count;
   retry_count += other.retry_count;
   max_attempt_count = std::max(max_attempt_count, other.max_attempt_count);
+  longest_attempt_us = std::max(longest_attempt_us, other.longest_attempt_us);
+  longest_first_answer_us = std::max(longest_first_answer_us, other.longest_first_answer_us);
   unexpected_error_count += other.unexpected_error_count;
   for (const auto& [sqlstate, summary] : other.errors) {
     errors.try_emplace(sqlstate, ErrorSummary{0, summary.first_message}).first->second.count += summary.count;
@@ -46,13 +50,17 @@ LoadWorker::LoadWorker(RunState& state, uint32_t worker_index)
 
 LoadResult LoadWorker::run_load() {
   TimePoint maintenance_time;
+  TimePoint expiry_time;
   while (true) {
     const TimePoint now = Clock::now();
     if (now >= maintenance_time) {
       maintenance_time = now + kMaintenanceInterval;
       pool_.activate_connections(now);
       pool_.select_endpoints(now);
-      expire_requests(now);
+      if (now >= expiry_time || now - state_.promotion_time.load() < 2 * kSuspicionDelay) {
+        expiry_time = now + kExpiryInterval;
+        expire_requests(now);
+      }
     }
     start_retries(now);
     const TimePoint next_start_time = start_due_transactions(now);
@@ -170,10 +178,18 @@ void LoadWorker::handle_reply(SessionSlot& slot, const PaymentSession::Reply& re
   const TimePoint now = Clock::now();
   PaymentRecord& payment = transaction->payment;
   payment.latency_us = std::chrono::ceil<microseconds>(now - payment.get_scheduled_time()).count();
+  const bool is_measured = payment.get_scheduled_time() >= state_.start_time.load() + settings_.warmup;
+  if (is_measured) {
+    result_.longest_attempt_us =
+        std::max(result_.longest_attempt_us, payment.latency_us - payment.send_delay_us);
+    if (transaction->attempt_count == 1) {
+      result_.longest_first_answer_us = std::max(result_.longest_first_answer_us, payment.latency_us);
+    }
+  }
   if (transaction->is_lookup) {
     --unfinished_count_;
     if (error_class) return;
-    result_.lookup_latencies_us.push_back(payment.latency_us);
+    if (is_measured) result_.lookup_latencies_us.push_back(payment.latency_us);
     if (!reply.is_lookup_correct) ++result_.wrong_lookup_count;
   } else if (error_class) {
     handle_payment_error(*transaction, *error_class, now);
@@ -225,9 +241,8 @@ void LoadWorker::expire_requests(TimePoint now) {
       std::min(state_.promotion_time.load(), now - kSuspicionDelay) + settings_.transaction_timeout;
   for (SessionSlot& slot : pool_.get_slots()) {
     if (slot.deadline <= now || slot.deadline < stale_deadline) {
-      const char* message = slot.session->is_broken() ? "the connection was lost"
-                            : slot.deadline <= now    ? "--transaction-timeout expired"
-                                                      : "no answer before another endpoint was promoted";
+      const char* message = slot.deadline <= now ? "--transaction-timeout expired"
+                                                 : "no answer before another endpoint was promoted";
       handle_reply(slot, {.error = QueryError{"", message}});
       pool_.close_session(slot);
     }

@@ -19,6 +19,10 @@ struct LoadResult {
   uint64_t dropped_count = 0;  // Scheduled, but not started within max_queue_delay.
   uint64_t retry_count = 0;
   uint32_t max_attempt_count = 0;
+  // After the warm-up, whatever the answer: from sending any attempt, and from the scheduled time to the
+  // answer to the first attempt.
+  uint32_t longest_attempt_us = 0;
+  uint32_t longest_first_answer_us = 0;
   uint64_t unexpected_error_count = 0;
   std::map<std::string, ErrorSummary>
       errors;  // By SQLSTATE; the empty key is a lost connection or a timeout.

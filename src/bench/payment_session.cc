@@ -1,5 +1,7 @@
 #include "bench/payment_session.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 namespace redoguard::bench {
@@ -7,6 +9,8 @@ namespace {
 
 // Indexes into SessionContext::statements. An insert and a lookup per table follow.
 enum StatementIndex : uint8_t { kBegin, kCommit, kRollback, kUpdate, kReadBalance, kFirstTableStatement };
+
+constexpr std::string_view kCommitTag("COMMIT", sizeof("COMMIT"));  // With its terminator.
 
 size_t get_insert_index(const RunState& state, const PaymentRecord& payment) {
   return kFirstTableStatement + 2 * (payment.generation % state.tables.get_table_count());
@@ -23,6 +27,11 @@ void append_with_literals(std::string& query, std::string_view statement,
     statement.remove_prefix(offset + 2);
   }
   query.append(statement).append(";");
+}
+
+int64_t parse_integer(std::string_view text) {
+  int64_t value = 0;
+  return absl::SimpleAtoi(absl::string_view(text.data(), text.size()), &value) ? value : 0;
 }
 
 }  // namespace
@@ -46,29 +55,23 @@ SessionContext::SessionContext(const RunState& run_state) : state(run_state) {
 
 PaymentSession::PaymentSession(SessionContext& context, Connection connection)
     : context_(context),
-      connection_(std::move(connection)),
-      socket_(PQsocket(connection_.get())),
+      stream_(std::move(connection)),
       is_pipelined_(context.state.settings.style != TransactionStyle::kSimple),
-      is_prepared_(!is_pipelined_) {
-  if (is_pipelined_) is_broken_ = PQenterPipelineMode(connection_.get()) == 0;
-}
+      is_prepared_(!is_pipelined_) {}
 
 void PaymentSession::begin_step(Step step) {
   step_ = step;
   context_.query.clear();
+  context_.output.clear();
 }
 
 void PaymentSession::add_statement(size_t statement_index, size_t parameter_count) {
   const SessionContext::Statement& statement = context_.statements[statement_index];
-  if (!is_pipelined_) {
+  if (is_pipelined_) {
+    append_execution(context_.output, statement.name, std::span(context_.parameters).first(parameter_count));
+  } else {
     append_with_literals(context_.query, statement.text, context_.parameters);
-    return;
   }
-  std::array<const char*, std::tuple_size_v<decltype(context_.parameters)>> values{};
-  for (size_t index = 0; index < parameter_count; ++index) values[index] = context_.parameters[index].c_str();
-  is_broken_ |=
-      PQsendQueryPrepared(connection_.get(), statement.name.c_str(), static_cast<int>(parameter_count),
-                          values.data(), nullptr, nullptr, 0) == 0;
 }
 
 void PaymentSession::add_account_statement(size_t statement_index, uint32_t account_id,
@@ -79,22 +82,17 @@ void PaymentSession::add_account_statement(size_t statement_index, uint32_t acco
 }
 
 void PaymentSession::finish_request() {
-  is_broken_ |= (is_pipelined_ ? PQpipelineSync(connection_.get())
-                               : PQsendQuery(connection_.get(), context_.query.c_str())) == 0;
-  flush_output();
-}
-
-void PaymentSession::flush_output() {
-  const int flush_status = PQflush(connection_.get());
-  has_unsent_output_ = flush_status > 0;
-  is_broken_ |= flush_status < 0 || PQstatus(connection_.get()) != CONNECTION_OK;
+  if (is_pipelined_) {
+    append_sync(context_.output);
+  } else {
+    append_simple_query(context_.output, context_.query);
+  }
+  stream_.send_bytes(context_.output);
 }
 
 void PaymentSession::send_preparation() {
   begin_step(Step::kPrepare);
-  for (const auto& [name, text] : context_.statements) {
-    is_broken_ |= PQsendPrepare(connection_.get(), name.c_str(), text.c_str(), 0, nullptr) == 0;
-  }
+  for (const auto& [name, text] : context_.statements) append_preparation(context_.output, name, text);
   finish_request();
 }
 
@@ -105,7 +103,7 @@ void PaymentSession::send_payment(const PaymentRecord& payment) {
   begin_step(is_interactive ? Step::kReadBalances : Step::kCommit);
   add_statement(kBegin, 0);
   if (!is_interactive) return send_writes();
-  balance_count_ = 0;
+  row_count_ = 0;
   add_account_statement(kReadBalance, std::min(payment.debtor_id, payment.creditor_id), std::nullopt);
   add_account_statement(kReadBalance, std::max(payment.debtor_id, payment.creditor_id), std::nullopt);
   finish_request();
@@ -142,34 +140,49 @@ void PaymentSession::send_writes() {
 
 void PaymentSession::send_lookup(const PaymentRecord& payment) {
   payment_ = payment;
+  row_count_ = 0;
   begin_step(Step::kLookup);
   context_.state.tables.format_key(payment.payment_id, context_.parameters.data());
   add_statement(get_insert_index(context_.state, payment) + 1, context_.state.tables.get_key_column_count());
   finish_request();
 }
 
-void PaymentSession::handle_result(const PGresult* result) {
-  const ExecStatusType status = PQresultStatus(result);
-  if (status == PGRES_FATAL_ERROR) {
-    if (!reply_.error) reply_.error = get_result_error(result);
-  } else if (status == PGRES_COMMAND_OK) {
-    has_commit_tag_ = std::string_view(PQcmdStatus(const_cast<PGresult*>(result))) == "COMMIT";
-  } else if (status == PGRES_TUPLES_OK && PQntuples(result) == 1) {
-    if (step_ == Step::kReadBalances && balance_count_ < balances_.size()) {
-      balances_[balance_count_++] = get_integer(result, 0, 0);
-    } else if (step_ == Step::kLookup) {
-      std::string& expected_message = context_.parameters.back();
-      expected_message.resize(context_.state.settings.message_size);
-      generate_message(context_.state.settings.seed, payment_.payment_id, expected_message);
-      reply_.is_lookup_correct =
-          get_integer(result, 0, 0) == payment_.amount && get_text(result, 0, 1) == expected_message;
-    }
+void PaymentSession::handle_row(std::string_view row_body) {
+  if (step_ == Step::kReadBalances && row_count_ < balances_.size()) {
+    balances_[row_count_++] = parse_integer(get_column_value(row_body, 0));
+  } else if (step_ == Step::kLookup) {
+    std::string& expected_message = context_.parameters.back();
+    expected_message.resize(context_.state.settings.message_size);
+    generate_message(context_.state.settings.seed, payment_.payment_id, expected_message);
+    reply_.is_lookup_correct = ++row_count_ == 1 &&
+                               parse_integer(get_column_value(row_body, 0)) == payment_.amount &&
+                               get_column_value(row_body, 1) == expected_message;
   }
 }
 
-bool PaymentSession::continue_transaction() {
+bool PaymentSession::handle_message(const ServerMessage& message) {
+  switch (message.type) {
+    case ServerMessageType::kCommandComplete:
+      has_commit_tag_ = message.body == kCommitTag;
+      break;
+    case ServerMessageType::kDataRow:
+      handle_row(message.body);
+      break;
+    case ServerMessageType::kErrorResponse:
+      if (step_ != Step::kIdle && !reply_.error) reply_.error = parse_error_response(message.body);
+      break;
+    case ServerMessageType::kReadyForQuery:
+      return step_ != Step::kIdle && !continue_transaction(message.body != "I");
+    case ServerMessageType::kMalformed:
+      stream_.fail_stream();
+      break;
+  }
+  return false;
+}
+
+bool PaymentSession::continue_transaction(bool is_in_transaction) {
   if (!reply_.error) {
-    if (step_ == Step::kReadBalances && balance_count_ != balances_.size()) {
+    if (step_ == Step::kReadBalances && row_count_ != balances_.size()) {
       reply_.error = QueryError{"02000", "an account of the payment does not exist"};
     } else if (step_ == Step::kCommit && !has_commit_tag_) {
       reply_.error = QueryError{"XX000", "COMMIT returned neither an error nor the tag COMMIT"};
@@ -178,12 +191,12 @@ bool PaymentSession::continue_transaction() {
   if (step_ == Step::kPrepare) {
     is_prepared_ = !reply_.error;
     // Some of the statement names may now exist, so the preparation cannot be repeated on this connection.
-    is_broken_ |= !is_prepared_;
+    if (!is_prepared_) stream_.fail_stream();
   } else if (step_ == Step::kReadBalances && !reply_.error) {
     begin_step(Step::kCommit);
     send_writes();
     return true;
-  } else if (step_ != Step::kRollback && PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
+  } else if (step_ != Step::kRollback && is_in_transaction) {
     begin_step(Step::kRollback);
     add_statement(kRollback, 0);
     finish_request();
@@ -193,23 +206,16 @@ bool PaymentSession::continue_transaction() {
 }
 
 std::optional<PaymentSession::Reply> PaymentSession::process_socket() {
-  PGconn* connection = connection_.get();
-  if (has_unsent_output_) flush_output();
-  is_broken_ |= PQconsumeInput(connection) == 0;
+  stream_.flush_output();
+  std::string_view input = stream_.receive_bytes(context_.input);
   bool is_complete = false;
-  // In pipeline mode a null result separates statements; two in a row mean that nothing more is parsed.
-  for (int null_count = 0;
-       step_ != Step::kIdle && !is_complete && null_count < 2 && PQisBusy(connection) == 0;) {
-    const QueryResult result(PQgetResult(connection));
-    null_count = result ? 0 : null_count + 1;
-    if (result) handle_result(result.get());
-    if (is_pipelined_ ? PQresultStatus(result.get()) == PGRES_PIPELINE_SYNC : !result) {
-      is_complete = !continue_transaction();
-    }
-    if (PQstatus(connection) != CONNECTION_OK) break;
+  while (!is_complete) {
+    const std::optional<ServerMessage> message = take_server_message(input);
+    if (!message) break;
+    is_complete = handle_message(*message);
   }
-  is_broken_ |= PQstatus(connection) != CONNECTION_OK;
-  if (!is_complete && !is_broken_) return std::nullopt;
+  if (!input.empty()) stream_.keep_input(input);
+  if (!is_complete && !is_broken()) return std::nullopt;
   if (!is_complete && !reply_.error) reply_.error = QueryError{"", "the connection was lost"};
   step_ = Step::kIdle;
   return std::exchange(reply_, {});

@@ -3,9 +3,10 @@
 #include <array>
 #include <optional>
 
-#include "bench/connection.h"
 #include "bench/payment.h"
 #include "bench/run_state.h"
+#include "bench/wire_format.h"
+#include "bench/wire_stream.h"
 
 namespace redoguard::bench {
 
@@ -21,6 +22,8 @@ struct SessionContext {
   std::vector<Statement> statements;
   std::array<std::string, 6> parameters;
   std::string query;  // The text of a simple-protocol request.
+  std::string output;
+  std::string input;
 };
 
 // Runs one transaction at a time on a non-blocking connection.
@@ -34,10 +37,10 @@ class PaymentSession {
 
   PaymentSession(SessionContext& context, Connection connection);
 
-  [[nodiscard]] int get_socket() const { return socket_; }
-  [[nodiscard]] bool is_broken() const { return is_broken_; }
+  [[nodiscard]] int get_socket() const { return stream_.get_socket(); }
+  [[nodiscard]] bool is_broken() const { return stream_.has_failed(); }
   [[nodiscard]] bool is_prepared() const { return is_prepared_; }
-  [[nodiscard]] bool has_unsent_output() const { return has_unsent_output_; }
+  [[nodiscard]] bool has_unsent_output() const { return stream_.has_unsent_output(); }
 
   // Each of these requires that the previous request has its reply.
   void send_preparation();
@@ -55,25 +58,23 @@ class PaymentSession {
   void add_statement(size_t statement_index, size_t parameter_count);
   void add_account_statement(size_t statement_index, uint32_t account_id, std::optional<int64_t> value);
   void finish_request();
-  void flush_output();
   void send_writes();
-  void handle_result(const PGresult* result);
+  void handle_row(std::string_view row_body);
+  // True if the message completes the reply.
+  bool handle_message(const ServerMessage& message);
   // Starts the next step; false if the reply is complete.
-  bool continue_transaction();
+  bool continue_transaction(bool is_in_transaction);
 
   SessionContext& context_;
-  Connection connection_;
-  int socket_;
+  WireStream stream_;
   bool is_pipelined_;
-  bool is_broken_ = false;
   bool is_prepared_;
-  bool has_unsent_output_ = false;
   Step step_ = Step::kIdle;
   PaymentRecord payment_;
   Reply reply_;
   bool has_commit_tag_ = false;
   std::array<int64_t, 2> balances_{};
-  size_t balance_count_ = 0;
+  size_t row_count_ = 0;
 };
 
 }  // namespace redoguard::bench

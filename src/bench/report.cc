@@ -127,9 +127,11 @@ Report build_report(const BenchSettings& settings, const RunMeasurements& measur
   CommitStatistics overall(measured_start_time, measurements.end_time);
   std::vector<CommitStatistics> by_endpoint(settings.endpoints.size(), overall);
   std::map<Outcome, uint64_t> outcome_counts;
+  std::vector<uint32_t> send_delays_us;
   for (const PaymentRecord& payment : load.payments) {
     ++outcome_counts[payment.outcome];
     if (!payment.is_committed()) continue;
+    if (payment.get_scheduled_time() >= measured_start_time) send_delays_us.push_back(payment.send_delay_us);
     overall.add_payment(payment);
     by_endpoint[payment.endpoint_index].add_payment(payment);
   }
@@ -145,6 +147,9 @@ Report build_report(const BenchSettings& settings, const RunMeasurements& measur
       {"threads", settings.thread_count},
       {"client_cores", run_seconds > 0 ? std::round(100 * measurements.cpu_seconds / run_seconds) / 100 : 0}};
   overall.write_statistics(report);
+  report["send_delay_ms"] = compute_percentiles(std::move(send_delays_us));
+  report["longest_attempt_ms"] = to_milliseconds(microseconds(load.longest_attempt_us));
+  report["longest_first_answer_ms"] = to_milliseconds(microseconds(load.longest_first_answer_us));
   report["payments"] = {{"acknowledged", outcome_counts[Outcome::kAcknowledged]},
                         {"resolved_as_duplicate", outcome_counts[Outcome::kDuplicate]},
                         {"refused", outcome_counts[Outcome::kRefused]},
@@ -207,10 +212,11 @@ std::string format_report(const Report& report) {
   };
 
   add_line("throughput:",
-           fmt::format("{:.0f} payments/s for {:.1f} s ({:.0f} connections, {:.1f} client cores)",
+           fmt::format("{:.0f} payments/s for {:.1f} s ({:.0f} connections, {:.2f} client cores)",
                        get_number(report, "payments_per_second"), get_number(report, "duration_s"),
                        get_number(report, "connections"), get_number(report, "client_cores")));
   add_line("commit latency:", format_percentiles(report["latency_ms"]));
+  add_line("send delay:", format_percentiles(report["send_delay_ms"]));
   add_line("longest gap:", fmt::format("{:.1f} ms", get_number(report, "longest_gap_ms")));
   for (const Report& endpoint : report["endpoints"]) {
     const std::string label = "  " + endpoint["address"].get<std::string>();

@@ -17,7 +17,7 @@ struct BenchSettings {
   std::vector<Endpoint> endpoints;  // The user, password and database come from libpq's PG* variables.
   double rate = 10'000;             // 0 selects a closed loop.
   Duration duration = 25s;
-  Duration warmup = 2s;
+  Duration warmup = 5s;
   uint32_t connection_count = 0;      // 0: derived from `rate`.
   int standby_connection_count = -1;  // Negative: derived from `connection_count`.
   uint32_t thread_count = 0;          // 0: derived from `rate`.
