@@ -12,6 +12,8 @@ from harness import wait_until
 UNASSISTED = {"assisted_shipping": False}
 DELAY = 0.3
 MAX_MEMORY_GROWTH = 512 * 2**20
+# kMaxThreadCount in src/base/identifiers.h. An SCN modulo this value is the index of its redo thread.
+MAX_THREAD_COUNT = 8
 
 
 def get_resident_sizes(scenario):
@@ -29,6 +31,17 @@ def assert_not_delayed(scenario, instances, is_shared):
         assert (
             scenario.get_median_latency(scenario.recorder.get_writer(instance, is_shared), since) < DELAY / 2
         )
+
+
+def get_thread_latencies(scenario, thread, since):
+    """The latencies of the commits in redo thread `thread`. A payment that needs a contended page is
+    forwarded, so its thread may differ from the instance that received it.
+    """
+    return [
+        payment.finish_time - payment.send_time
+        for payment in scenario.get_acknowledged("a", since=since)
+        if payment.scn is not None and payment.scn % MAX_THREAD_COUNT == thread - 1
+    ]
 
 
 def test_01_late_link_is_routed_around(scenario):
@@ -55,7 +68,8 @@ def test_02_failover_with_unassisted_late_link_loses_nothing(start_scenario):
     since = time.monotonic()
     assert_not_delayed(scenario, ["a.1", "a.2", "a.3"], is_shared=False)
     scenario.wait_for_commits("a.4", count=3)
-    assert scenario.get_median_latency(scenario.recorder.get_writer("a.4", False), since) >= DELAY
+    wait_until(lambda: len(get_thread_latencies(scenario, 4, since)) >= 3, "3 commits in thread 4")
+    assert min(get_thread_latencies(scenario, 4, since)) >= DELAY
     assert scenario.get_shipper("b", 4) == 4
     assert scenario.get_site_status("b")["apply_lag_ms"] >= DELAY / 2 * 1000
     scenario.run_dev("destroy", "a.storage")
