@@ -1,3 +1,5 @@
+#include <random>
+
 #include "pgwire/testing/server_fixture.h"
 #include "session/program_submitter.h"
 #include "session/reserving_page_access.h"
@@ -216,7 +218,11 @@ TEST_F(TransactionTest, TransactionPastSizeLimitGives54000) {
   settings_.session.max_program_size = 10000;
   restart_server();
   WireClient client = connect_client();
-  const Bytes update = make_statement("UPDATE accounts SET balance = length($1)", {std::string(6000, 'x')});
+  // The limit counts compressed parameters; these 8,000 characters take about 6,000 bytes.
+  std::string parameter(8000, '0');
+  std::ranges::generate(parameter,
+                        [random = std::mt19937(parameter.size())]() mutable { return '0' + random() % 64; });
+  const Bytes update = make_statement("UPDATE accounts SET balance = length($1)", {parameter});
   EXPECT_EQ(client.exchange_messages(update + update + make_sync()), "1 2 C(UPDATE 3) 1 E(54000) Z(I)");
   EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
 }

@@ -1,2 +1,3 @@
-redoguard_add_component(sql DEPENDS redoguard_tree absl::time absl::function_ref absl::hash absl::cleanup pg_query)
+redoguard_add_component(sql DEPENDS redoguard_tree absl::time absl::function_ref absl::hash absl::cleanup pg_query
+                        zstd)
 target_compile_definitions(redoguard_sql PRIVATE REDOGUARD_VERSION="${PROJECT_VERSION}")

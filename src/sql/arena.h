@@ -22,9 +22,21 @@ class Arena {
  public:
   [[nodiscard]] char* allocate_bytes(size_t size) {
     check_value_size(size);
-    allocated_size_ += size + 1;
-    check_work_memory(allocated_size_, "expression evaluation");
-    return static_cast<char*>(resource_.allocate(size + 1, 1));
+    allocated_size_ += size;
+    check_work_memory(allocated_size_ + 1, "expression evaluation");
+    return allocate_uncounted_bytes(size);
+  }
+
+  // For bytes that another limit than kMaxWorkMemorySize bounds.
+  [[nodiscard]] char* allocate_uncounted_bytes(size_t size, size_t alignment = 1) {
+    ++allocated_size_;
+    return static_cast<char*>(resource_.allocate(size + 1, alignment));
+  }
+
+  template <typename T>
+  [[nodiscard]] T* create_object(const T& value) {
+    static_assert(std::is_trivially_destructible_v<T>);
+    return new (allocate_uncounted_bytes(sizeof(T), alignof(T))) T(value);
   }
 
   [[nodiscard]] Value copy_bytes(ByteSpan bytes, ByteSpan suffix = {}) {

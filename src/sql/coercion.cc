@@ -1,5 +1,7 @@
 #include "sql/coercion.h"
 
+#include <utility>
+
 #include "sql/datetime.h"
 #include "sql/numeric.h"
 #include "sql/text.h"
@@ -27,6 +29,10 @@ Value convert_to_string(TypeId source, const Call& call) {
 Value call_cast(const Call& call) {
   const TypeId source = call.expression.operand_type;
   const auto target = static_cast<TypeId>(call.expression.integer);
+  if (source == TypeId::kUnknown && is_string_type(target)) {
+    check_value_size(call.arguments[0].get_size());
+    return call.arguments[0];  // It stays compressed.
+  }
   if (source == TypeId::kUnknown || (is_string_type(source) && !is_string_type(target))) {
     return parse_text_value(target, call.get_bytes(0), call.context.time_zone, call.arena);
   }
@@ -92,7 +98,10 @@ Value apply_modifier(Type type, Value value, CastContext context, Arena& arena) 
   if (is_datetime_type(type.id))
     return Value::make_integer(round_timestamp(value.get_integer(), type.modifier));
   const int32_t length = type.modifier - kModifierOffset;
+  // A varchar that fits stays compressed.
+  if (type.id == TypeId::kVarchar && std::cmp_less_equal(value.get_size(), length)) return value;
   const std::string_view prefix = get_character_prefix(value.get_bytes(), length);
+  if (type.id == TypeId::kVarchar && prefix.size() == value.get_size()) return value;
   if (context != CastContext::kExplicit &&
       !trim_trailing_spaces(value.get_bytes().substr(prefix.size())).empty()) {
     throw_error(sqlstate::kStringDataRightTruncation, "value too long for type {}({})",

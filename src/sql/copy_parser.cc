@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "sql/coercion.h"
+#include "sql/compression.h"
 #include "sql/copy.h"
 #include "sql/plan_body.h"
 #include "sql/text.h"
@@ -235,7 +236,8 @@ class CopyParser::Implementation {
       const bool is_null = field.is_null ? !options_.force_not_null[index]
                                          : options_.force_null[index] && field.text == options_.null_text;
       current_column_ = &column;
-      append_encoded_value(column.type.id, is_null ? Value() : convert_field(column.type, field.text), batch);
+      compress_and_append_value(column.type.id, is_null ? Value() : convert_field(column.type, field.text),
+                                batch);
       current_column_ = nullptr;
     }
     ++row_count_;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/compression.h"
 #include "sql/constant_folding.h"
 #include "sql/execution.h"
 #include "sql/row_codec.h"
@@ -17,7 +18,7 @@ void load_slots(Execution& execution, ByteSpan parameters) {
   for (const TypeId type : execution.plan.parameter_types) {
     if (parameters.empty())
       throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", index + 1);
-    slots[index++] = take_encoded_value(type, parameters);
+    slots[index++] = take_stored_value(type, parameters, execution.buffers.statement_arena);
   }
   const Evaluator evaluator{execution.context, execution.buffers.statement_arena, slots};
   for (const Expression& invariant : execution.body.invariants)

@@ -1,6 +1,7 @@
 // Fuzzes value input, COPY data and query text. The first byte selects the target and the second its variant.
 
 #include "base/check.h"
+#include "sql/compression.h"
 #include "sql/test_database.h"
 
 namespace redoguard::sql {
@@ -23,7 +24,8 @@ void fuzz_value(uint8_t variant, ByteSpan input) {
   Bytes parameters;
   append_parameter(type, static_cast<WireFormat>(variant % 2), input, time_zone, parameters);
   ByteSpan remaining_parameters = parameters;
-  const Value value = take_encoded_value(type, remaining_parameters);
+  Arena arena;
+  const Value value = take_stored_value(type, remaining_parameters, arena);
   for (const WireFormat format : {WireFormat::kText, WireFormat::kBinary}) {
     Bytes wire_value;
     append_wire_value(type, format, value, time_zone, wire_value);

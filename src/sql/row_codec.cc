@@ -1,6 +1,7 @@
 #include "sql/row_codec.h"
 
 #include "sql/byte_order.h"
+#include "sql/compression.h"
 #include "sql/key_codec.h"
 #include "sql/text.h"
 #include "sql/value_codec.h"
@@ -49,6 +50,7 @@ void encode_hidden_key(const ExecutionContext& context, Bytes& key) {
 
 void encode_row_value(const Table& table, const Value* row, Bytes& value) {
   value.assign(get_bitmap_size(table), '\0');
+  size_t decompressed_size = 0;
   for (size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_in_value) continue;
@@ -58,11 +60,12 @@ void encode_row_value(const Table& table, const Value* row, Bytes& value) {
       const int64_t integer = row[index].get_integer();
       value.append(get_object_bytes(integer).data(), get_integer_size(column.type.id));
     } else {
-      const ByteSpan bytes = row[index].get_bytes();
-      append_encoded_value(column.type.id,
-                           Value::make_bytes(is_padded(column.type) ? trim_trailing_spaces(bytes) : bytes),
-                           value);
-      check_work_memory(value.size(), "a row");
+      const Value stored = is_padded(column.type)
+                               ? Value::make_bytes(trim_trailing_spaces(row[index].get_bytes()))
+                               : row[index];
+      decompressed_size += stored.get_size();
+      check_work_memory(decompressed_size, "a row");
+      append_stored_value(column.type.id, stored, value);
     }
   }
 }
@@ -84,7 +87,7 @@ void decode_row_value(const Table& table, ByteSpan value, Arena& arena, Value* r
     } else if (is_stored_as_integer(column.type.id)) {
       row[index] = Value::make_integer(load_integer(take_bytes(value, get_integer_size(column.type.id))));
     } else {
-      row[index] = restore_padding(column.type, take_encoded_value(column.type.id, value), arena);
+      row[index] = restore_padding(column.type, take_stored_value(column.type.id, value, arena), arena);
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "sql/compression.h"
 #include "sql/numeric.h"
 #include "sql/statement.h"
 #include "sql/value_codec.h"
@@ -191,7 +192,7 @@ bool append_literal(const Token& token, ParameterizedText& result) {
     return false;
   }
   result.types.push_back(type);
-  append_encoded_value(type, value, result.parameters);
+  compress_and_append_value(type, value, result.parameters);
   return true;
 }
 

@@ -74,6 +74,8 @@ void check_value_size(size_t size);
 // kModifierOffset; that of timestamp(p) is p.
 inline constexpr int32_t kModifierOffset = 4;
 
+struct CompressedBytes;
+
 // NULL, an integer or borrowed bytes; the type is known from the plan. A date is in days and a timestamp in
 // microseconds since 2000-01-01.
 class Value {
@@ -93,20 +95,41 @@ class Value {
     value.is_null_ = false;
     return value;
   }
+  // `size` is that of the decompressed bytes.
+  [[nodiscard]] static Value make_compressed(CompressedBytes& compressed, size_t size) {
+    Value value;
+    value.compressed_ = &compressed;
+    value.size_ = static_cast<uint32_t>(size);
+    value.is_null_ = false;
+    value.is_compressed_ = true;
+    return value;
+  }
 
   [[nodiscard]] bool is_null() const { return is_null_; }
   [[nodiscard]] bool is_true() const { return !is_null_ && integer_ != 0; }
   [[nodiscard]] bool is_false() const { return !is_null_ && integer_ == 0; }
   [[nodiscard]] int64_t get_integer() const { return integer_; }
-  [[nodiscard]] ByteSpan get_bytes() const { return {data_, size_}; }
+  // The first call on a compressed value or any of its copies decompresses it.
+  [[nodiscard]] ByteSpan get_bytes() const {
+    return is_compressed_ ? decompress_bytes() : ByteSpan(data_, size_);
+  }
+  // The size of get_bytes, without decompression.
+  [[nodiscard]] size_t get_size() const { return size_; }
+  [[nodiscard]] const CompressedBytes* find_compressed_bytes() const {
+    return is_compressed_ ? compressed_ : nullptr;
+  }
 
  private:
+  [[nodiscard]] ByteSpan decompress_bytes() const;  // In compression.cc.
+
   union {
     int64_t integer_ = 0;
     const char* data_;
+    CompressedBytes* compressed_;
   };
   uint32_t size_ = 0;
   bool is_null_ = true;
+  bool is_compressed_ = false;
 };
 
 }  // namespace redoguard::sql

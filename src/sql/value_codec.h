@@ -28,7 +28,7 @@ void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone tim
 
 [[nodiscard]] std::string format_value(TypeId type, Value value, TimeZone time_zone);
 
-// Appends a self-delimiting encoding of `value`, which may be NULL: the element of a parameter block.
+// Appends a self-delimiting encoding of `value`, which may be NULL. It is never compressed.
 void append_encoded_value(TypeId type, Value value, Bytes& output);
 // Removes one encoded value from the front of `input`. The result borrows from `input`.
 [[nodiscard]] Value take_encoded_value(TypeId type, ByteSpan& input);

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "sql/byte_order.h"
+#include "sql/compression.h"
 #include "sql/datetime.h"
 #include "sql/numeric.h"
 #include "sql/text.h"
@@ -145,7 +146,7 @@ void append_parameter(TypeId type, WireFormat format, std::optional<ByteSpan> in
   } else if (input) {
     value = parse_binary_value(type, *input, arena);
   }
-  append_encoded_value(type, value, parameters);
+  compress_and_append_value(type, value, parameters);
 }
 
 }  // namespace redoguard::sql

@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
+#include "sql/compression.h"
 #include "sql/execution.h"
 #include "sql/row_codec.h"
 #include "sql/text.h"
@@ -187,7 +188,7 @@ uint64_t execute_copy_batch(Execution& execution, const InsertPlan& insert, Byte
     Value* row = writer.start_proposed_row(insert);
     for (const size_t index : insert.target_columns) {
       const Type type = table.columns[index].type;
-      row[index] = take_encoded_value(type.id, batch);
+      row[index] = take_stored_value(type.id, batch, execution.buffers.row_arena);
       // A batch omits the padding of char(n), which only a CHECK can observe.
       if (type.id == TypeId::kChar && !table.checks.empty() && !row[index].is_null()) {
         row[index] = pad_characters(row[index].get_bytes(), type.modifier, execution.buffers.row_arena);

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kChunkCountOffset = 2;  // The number of live chunks in an overflow page.
 constexpr size_t kOverflowHeaderSize = 16;
 constexpr size_t kMaxChunkSize = kPageBodySize - kOverflowHeaderSize;
+// A page with less free space is not worth another chunk: that costs a reference and a page change.
+constexpr size_t kMinChunkSize = 128;
 constexpr uint8_t kMaxDepth = 3;
 constexpr size_t kPrefetchChunkCount = 128;
 
@@ -41,31 +43,35 @@ const Page* open_overflow_page(PageAccess& pages, const TreeId& tree, PageId pag
   return check_tree_page(pages, pages.open_page_for_write(page_id), page_id, PageType::kOverflow, tree);
 }
 
-bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator, ByteSpan chunk,
+// Stores the front of `value` in the current overflow page, or in a new one, and removes it from `value`.
+bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator, ByteSpan& value,
                  Bytes& references) {
-  const PageAllocator::PackingPosition packing = allocator.get_packing_position();
-  const size_t free_size = packing.page_id == PageId{} ? 0 : kMaxChunkSize - packing.used_size;
-  PageAllocator::PackingPosition target = packing;
+  PageAllocator::PackingPosition target = allocator.get_packing_position();
+  const size_t free_size = target.page_id == PageId{} ? 0 : kMaxChunkSize - target.used_size;
+  const bool needs_new_page = free_size < std::min(value.size(), kMinChunkSize);
+  const ByteSpan chunk = value.substr(0, needs_new_page ? kMaxChunkSize : free_size);
+  value.remove_prefix(chunk.size());
   const Page* page = nullptr;
-  if (chunk.size() <= free_size) {
+  if (!needs_new_page) {
     page = open_overflow_page(pages, tree, target.page_id);
   } else if (const std::optional<PageId> allocated = allocator.allocate_page()) {
     target = {*allocated, 0};
     page = format_tree_page(pages, target.page_id, PageType::kOverflow, tree);
+  } else {
+    return false;
   }
-  if (page == nullptr) return false;
 
   const ChunkReference reference{target.page_id.value,
                                  static_cast<uint16_t>(kOverflowHeaderSize + target.used_size),
                                  static_cast<uint16_t>(chunk.size())};
+  // The position advances past a missing page too, so that this execution finds the pages after it.
+  target.used_size += chunk.size();
+  allocator.set_packing_position(target);
+  if (page == nullptr) return false;
   write_field(pages, target.page_id, kChunkCountOffset,
               static_cast<uint16_t>(load_field<uint16_t>(*page, kChunkCountOffset) + 1));
   pages.write_bytes(target.page_id, reference.offset, chunk);
   references.append(get_object_bytes(reference));
-  target.used_size += chunk.size();
-  if (target.page_id == packing.page_id || kMaxChunkSize - target.used_size > free_size) {
-    allocator.set_packing_position(target);
-  }
   return true;
 }
 
@@ -85,13 +91,17 @@ void free_chunk(PageAccess& pages, const TreeId& tree, PageId page_id) {
 std::optional<Bytes> concatenate_chunks(ByteSpan references, absl::FunctionRef<const Page*(PageId)> read_page,
                                         absl::FunctionRef<void(std::span<const PageId>)> prefetch_pages) {
   const size_t count = get_reference_count(references);
-  if (count > kMaxValueSize / kMaxChunkSize + 1) throw_malformed_value(references.size());
+  if (count > kMaxValueSize / kMaxChunkSize + 2) throw_malformed_value(references.size());
   std::vector<PageId> page_ids(count);
-  for (size_t index = 0; index < count; ++index)
-    page_ids[index] = get_reference(references, index).get_page_id();
+  size_t total_size = 0;
+  for (size_t index = 0; index < count; ++index) {
+    const ChunkReference reference = get_reference(references, index);
+    page_ids[index] = reference.get_page_id();
+    total_size += reference.size;
+  }
 
   Bytes output;
-  output.reserve(count * kMaxChunkSize);
+  output.reserve(total_size);
   bool is_complete = true;
   for (size_t index = 0; index < count; ++index) {
     if (index % kPrefetchChunkCount == 0) {
@@ -119,9 +129,7 @@ bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& o
   bool is_complete = true;
   for (Bytes references;; value = references) {
     ++output[depth_offset];
-    for (size_t offset = 0; offset < value.size(); offset += kMaxChunkSize) {
-      is_complete &= store_chunk(pages, tree, *allocator, value.substr(offset, kMaxChunkSize), output);
-    }
+    while (!value.empty()) is_complete &= store_chunk(pages, tree, *allocator, value, output);
     if (!is_complete || output.size() - depth_offset - 1 <= kMaxInlineValueSize) return is_complete;
     references.assign(output, depth_offset + 1);
     output.resize(depth_offset + 1);
@@ -129,11 +137,18 @@ bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& o
 }
 
 bool overwrite_overflow_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value, ByteSpan value) {
-  if (stored_value.front() != 1 || stored_value.size() != 1 + sizeof(ChunkReference)) return false;
-  const ChunkReference reference = get_reference(stored_value.substr(1), 0);
-  if (reference.size != value.size()) return false;
-  if (open_overflow_page(pages, tree, reference.get_page_id()) != nullptr) {
-    pages.write_bytes(reference.get_page_id(), reference.offset, value);
+  if (stored_value.front() != 1) return false;
+  const ByteSpan references = stored_value.substr(1);
+  const size_t count = get_reference_count(references);
+  size_t stored_size = 0;
+  for (size_t index = 0; index < count; ++index) stored_size += get_reference(references, index).size;
+  if (stored_size != value.size()) return false;
+  for (size_t index = 0; index < count; ++index) {
+    const ChunkReference reference = get_reference(references, index);
+    if (open_overflow_page(pages, tree, reference.get_page_id()) != nullptr) {
+      pages.write_bytes(reference.get_page_id(), reference.offset, value.substr(0, reference.size));
+    }
+    value.remove_prefix(reference.size);
   }
   return true;
 }

@@ -19,7 +19,7 @@ inline constexpr size_t kMaxInlineValueSize = 1024;
 
 // Appends the stored form of `value` to `output`. Returns false if a page is missing.
 [[nodiscard]] bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& output);
-// Overwrites a value of one chunk with `value` if their sizes are equal. Returns whether they are.
+// Overwrites a value of depth 1 with `value` if their sizes are equal. Returns whether they are.
 [[nodiscard]] bool overwrite_overflow_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value,
                                             ByteSpan value);
 // Releases the chunks of `stored_value`.

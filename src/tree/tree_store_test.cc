@@ -93,10 +93,28 @@ TEST_F(TreeStoreTest, InterleavedAscendingRangesFillTheirLeavesAndLogLittle) {
   EXPECT_LT(redo_size / kRowCount, 2 * kRowSize + 10);
 }
 
-TEST_F(TreeStoreTest, TwoPaymentRowsShareAnOverflowPage) {
+TEST_F(TreeStoreTest, ValuesOfAnySizeFillTheirOverflowPages) {
+  constexpr size_t kRowCount = 40;
+  uint64_t number = 0;
+  for (const size_t value_size : {3080, 4060, 4200, 9000}) {
+    const size_t initial_page_count = pages_.get_committed_page_count();
+    for (size_t index = 0; index < kRowCount; ++index) insert_rows(number++, 1, value_size);
+    EXPECT_LE(pages_.get_committed_page_count() - initial_page_count, kRowCount * value_size / 8000 + 2)
+        << "value_size=" << value_size;
+  }
+}
+
+TEST_F(TreeStoreTest, OverwritesAValueOfSeveralChunksInPlace) {
+  insert_rows(0, 3, 5000);
   const size_t initial_page_count = pages_.get_committed_page_count();
-  for (uint64_t number = 0; number < 100; ++number) insert_rows(number, 1, 4060);
-  EXPECT_EQ(pages_.get_committed_page_count() - initial_page_count, 50);
+  const Bytes value = Bytes(2500, 'a') + Bytes(2500, 'b');
+  run_transaction([&] { store_.put_row(tree_, make_key(1), value); });
+  EXPECT_EQ(pages_.get_committed_page_count(), initial_page_count);
+  run_transaction([&] {
+    EXPECT_EQ(store_.find_value(tree_, make_key(0)), Bytes(5000, 'v'));
+    EXPECT_EQ(store_.find_value(tree_, make_key(1)), value);
+    EXPECT_EQ(store_.find_value(tree_, make_key(2)), Bytes(5000, 'v'));
+  });
 }
 
 TEST_F(TreeStoreTest, StoresAndFreesAValueWithIndirectReferences) {
