@@ -81,6 +81,9 @@ void HttpsClient::start_transfer(Transfer transfer) {
   // A timeout of 0 would mean none.
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(stored.timeout / 1ms, 1));
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  // Otherwise a timeout waits for a pending getaddrinfo on this thread, which stalls every lease renewal. The
+  // detached resolver thread frees its own memory.
+  curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
   curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
   curl_easy_setopt(handle, CURLOPT_CAINFO, credentials_.authority_certificate.c_str());
   curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
