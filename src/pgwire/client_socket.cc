@@ -57,6 +57,7 @@ size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
     size_t size = 0;
     const int result = SSL_read_ex(tls_.get(), buffer, capacity, &size);
     if (result != 1) check_tls_result(result);
+    if (result == 1) ++record_count_;
     return size;
   }
   if (!socket_.is_readable) return 0;
@@ -70,6 +71,8 @@ size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
 void ClientSocket::send_bytes(ByteSpan bytes, Duration stall_timeout) {
   TimePoint deadline = kNoDeadline;
   while (!bytes.empty()) {
+    // A write that had to wait must be repeated before anything else is sent.
+    if (tls_ && deadline == kNoDeadline) update_keys_if_due();
     const size_t size = send_available(bytes);
     bytes.remove_prefix(size);
     if (size > 0) {
@@ -86,6 +89,7 @@ size_t ClientSocket::send_available(ByteSpan bytes) {
     size_t size = 0;
     const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &size);
     if (result != 1) check_tls_result(result);
+    if (result == 1) ++record_count_;
     return size;
   }
   const ssize_t size = send(socket_.get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -93,7 +97,17 @@ size_t ClientSocket::send_available(ByteSpan bytes) {
   return size < 0 ? 0 : size;
 }
 
-void ClientSocket::start_tls(SSL_CTX& context, TimePoint deadline) {
+// OpenSSL never updates a key by itself, and neither does libpq, so the client is asked to update its own
+// too.
+void ClientSocket::update_keys_if_due() {
+  if (record_count_ < records_per_key_ || SSL_version(tls_.get()) < TLS1_3_VERSION) return;
+  if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_REQUESTED) == 1) record_count_ = 0;
+  // It fails while a handshake message is partly received; the next write tries again.
+  ERR_clear_error();
+}
+
+void ClientSocket::start_tls(SSL_CTX& context, uint64_t records_per_key, TimePoint deadline) {
+  records_per_key_ = records_per_key;
   tls_.reset(SSL_new(&context));
   if (!tls_ || SSL_set_fd(tls_.get(), socket_.get_descriptor()) != 1) throw ConnectionClosed{};
   for (int result = SSL_accept(tls_.get()); result != 1; result = SSL_accept(tls_.get())) {

@@ -20,6 +20,8 @@ struct PgwireSettings {
   // PEM files. Without them only loopback clients can connect.
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;
+  // TLS 1.3 keys are updated after this many records. RFC 8446 allows 2^24.5 for one AES-GCM key.
+  uint64_t tls_records_per_key = uint64_t{1} << 22;
   // From accept to the end of authentication.
   Duration startup_timeout = 10s;
   // How long a client may stall inside one message, or leave its responses unread.

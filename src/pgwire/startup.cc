@@ -98,7 +98,8 @@ class StartupExchange {
     }
     output_ = tls_context != nullptr ? "S" : "N";
     send_output();
-    if (tls_context != nullptr) socket_.start_tls(*tls_context, deadline_);
+    if (tls_context != nullptr)
+      socket_.start_tls(*tls_context, server_.settings.tls_records_per_key, deadline_);
   }
 
   void read_parameters(uint32_t version, FieldReader& fields) {
