@@ -43,6 +43,18 @@ bool sync_path(const std::filesystem::path& path) {
   return close(descriptor) == 0 && is_synced;
 }
 
+// An export is the only copy of its transactions. A repeated run finds its own, identical file.
+bool may_replace_file(const std::filesystem::path& file, const std::filesystem::path& replacement) {
+  std::error_code error;
+  if (!std::filesystem::exists(file, error)) return !error;
+  if (!std::filesystem::is_regular_file(file, error)) return false;
+  using Iterator = std::istreambuf_iterator<char>;
+  std::ifstream old_content(file);
+  std::ifstream new_content(replacement);
+  return std::filesystem::file_size(file, error) == 0 ||
+         std::equal(Iterator(old_content), Iterator(), Iterator(new_content), Iterator());
+}
+
 }  // namespace
 
 Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSelection& selection,
@@ -124,6 +136,12 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   };
   Result<> result = read_transactions(client, site, *status, kept_scn, formatter, export_record);
   output.close();
+  if (result && output && tail.transaction_count != 0 && !may_replace_file(file, temporary_file)) {
+    result = make_error(ErrorCode::kConflict,
+                        "file={} has other content, possibly an earlier export; move it or name another file "
+                        "with --export",
+                        file.string());
+  }
   if (result && tail.transaction_count != 0 &&
       (!output || !sync_path(temporary_file) || rename(temporary_file.c_str(), file.c_str()) != 0 ||
        !sync_path(std::filesystem::absolute(file).parent_path()))) {

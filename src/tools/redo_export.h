@@ -26,7 +26,8 @@ struct DroppedTail {
 };
 
 // Writes to `file`, atomically and durably, the transactions of the closed `site` that `cut` voids or that
-// follow its ends. Writes nothing if there are none. Fails with kNotFound if some may have been recycled.
+// follow its ends. Writes nothing if there are none. Fails with kNotFound if some may have been recycled,
+// and with kConflict if `file` has other content.
 [[nodiscard]] Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
                                                       const EpochCut& cut, const std::filesystem::path& file);
 

@@ -234,6 +234,18 @@ TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
 }
 
+TEST_F(RedoExportTest, RepeatsAnExportButNeverReplacesAnotherOne) {
+  const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
+  ASSERT_TRUE(export_dropped_tail(*client, "a", cut, file));
+  ASSERT_TRUE(export_dropped_tail(*client, "a", cut, file));
+  const EpochCut other_cut{{1}, {ends[4], ends[5]}, {{Scn{2}, Scn{2}}}};
+  const Result<DroppedTail> other_tail = export_dropped_tail(*client, "a", other_cut, file);
+  ASSERT_FALSE(other_tail);
+  EXPECT_EQ(other_tail.error().code, ErrorCode::kConflict);
+  std::ifstream input(file);
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
+}
+
 TEST_F(RedoExportTest, WritesNoFileWhenNothingIsDropped) {
   const EpochCut cut{{1}, {ends[4], ends[5]}, dependencies};
   EXPECT_EQ(export_dropped_tail(*client, "a", cut, file).value().transaction_count, 0);
