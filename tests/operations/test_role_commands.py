@@ -1,10 +1,12 @@
 """Refusals, dry runs and output of the role commands."""
 
 import json
+import subprocess
 
+import psycopg
 import pytest
 
-from harness import wait_until
+from harness import get_binary_path, wait_until
 
 
 @pytest.mark.parametrize(
@@ -96,3 +98,52 @@ def test_maximum_availability_degrades_and_recovers(start_cluster):
     cluster.run_dev("resume", "b")
     wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
     assert cluster.get_status()["protection"]["actual"] == "maximum-availability"
+
+
+def test_maximum_performance_commits_without_standbys_and_needs_consent_to_fail_over(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    cluster.run_command("set-protection", "maximum-performance")
+    for site in "bc":
+        cluster.run_dev("kill", f"{site}.1")
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
+        connection.execute("INSERT INTO receipts VALUES (1)")
+    cluster.run_dev("kill", "a.1")
+    for site in "bc":
+        cluster.run_dev("start", f"{site}.1")
+    result = cluster.run_command("failover", "--to", "b", "--dry-run", check=False)
+    assert result.returncode == 1 and not cluster.get_status()["sites"]["b"]["failover_ready"]
+    cluster.run_dev("kill", "a")
+    failover = ["failover", "--to", "b"]
+    wait_until(lambda: "--accept-data-loss" in cluster.run_command(*failover, check=False).stderr)
+    cluster.run_command(*failover, "--accept-data-loss")
+
+    cluster.run_dev("start", "a")
+    cluster.run_command("rejoin", "a")
+    assert '"receipt_id":"1"' in (cluster.directory / "dropped-a-epoch-2.jsonl").read_text()
+
+
+def test_an_unreachable_site_cannot_become_the_synchronous_standby(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    cluster.run_dev("kill", "c")
+    result = cluster.run_command("set-protection", "maximum-protection", "--sync-standby", "c", check=False)
+    assert result.returncode == 1 and "site c is unreachable" in result.stderr
+    assert cluster.get_status()["accepts_commits"]
+
+
+def test_sessions_of_the_old_primary_end_and_those_of_the_new_one_can_write(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    with cluster.connect("a.1") as old_session, cluster.connect("b.1") as new_session:
+        cluster.run_command("switchover", "--to", "b")
+        new_session.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
+        with pytest.raises(psycopg.OperationalError):
+            wait_until(lambda: not old_session.execute("SELECT 1"), "the end of the session")
+        assert old_session.closed
+
+
+def test_status_watch_repeats(shared_cluster):
+    command = [get_binary_path(), "status", "--json", "--watch"]
+    with subprocess.Popen(command, env=shared_cluster.environment, stdout=subprocess.PIPE) as process:
+        lines = [process.stdout.readline() for _ in range(2)]
+        process.kill()
+    assert [json.loads(line)["primary"] for line in lines] == ["a", "a"]
