@@ -1,231 +1,237 @@
 #!/usr/bin/python3
-"""Runs named benchmark cases on a fresh three-site cluster and prints one summary line per case."""
+"""Runs named benchmark cases on three sites and prints one summary line per case."""
 
 import argparse
 import contextlib
+import itertools
 import json
-import shlex
+import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Iterator
+from typing import ContextManager
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+from suite.cases import CASES  # Importing the package makes `harness` importable.
+from suite.model import Case, Report, Run, System
+from suite.payments import get_measured_intervals
+from suite.postgresql_system import start_postgresql
+from suite.redoguard_system import RedoGuardLauncher
 
-import numpy  # noqa: E402
-from harness import get_binary_path, run_redoguard, wait_until  # noqa: E402
-from harness.bench import RECORD_TYPE  # noqa: E402
-from harness.ports import reserve_ports  # noqa: E402
-from harness.program import get_clean_environment  # noqa: E402
+from harness import get_binary_path
+from harness.ports import reserve_ports
+from harness.postgres import DEBIAN_BIN_DIRECTORY
 
-Report = dict[str, Any]
-Environment = dict[str, str]
-ClusterAccess = tuple[Path, Environment]
-
+SYSTEM_NAMES = ("redoguard", "baseline", "postgresql")
 # Redo appends are slower until segments are recycled, which begins after about this many payments.
 WARMUP_PAYMENT_COUNT = 360_000
-# Seconds that account loading and verification may add to a run.
-OVERHEAD_TIMEOUT = 90
+MIN_WARMUP, CLOSED_LOOP_WARMUP, MAX_WARMUP = 3, 5, 8
+CLOSED_LOOP_CONNECTION_COUNT = 1000
+POSTGRESQL_CONNECTION_COUNT = 256
+CASE_TABLES = [
+    *(f"payments{suffix}" for suffix in ("", "_uuid", "_text", "_composite")),
+    *(f"pgbench_{name}" for name in ("accounts", "branches", "tellers", "history")),
+    "batch_rows",
+]
 
 
 @dataclass(frozen=True)
-class Case:
-    bench_options: str = ""
-    cluster_options: str = ""
-    # Pairs of seconds after the warm-up and redoguard arguments.
-    faults: tuple[tuple[float, str], ...] = ()
-    duration: float = 5
-    # By Little's law, the connections must cover rate * latency.
-    rate_per_connection: int = 50
+class Request:
+    label: str
+    system_name: str
+    case: Case
+    rate: int
+    duration: float | None
+
+    def get_template_key(self) -> tuple[str, int, int]:
+        return self.system_name, self.case.instance_count, self.case.account_divisor
+
+    def get_cluster_key(self) -> object:
+        """Cases with equal keys can run on one cluster."""
+        if self.system_name == "postgresql":
+            return self.system_name
+        return self.get_template_key(), self.case.cluster_options
 
 
-def make_failover_case(*commands: str) -> Case:
-    """After a failover the synchronous standby is 30 ms away, so the same rate needs more connections."""
-    return Case(faults=tuple((1, command) for command in commands), duration=11, rate_per_connection=20)
+def parse_request(label: str) -> Request:
+    system_name, _, rest = label.rpartition(":")
+    name, _, rest = rest.partition("@")
+    rate, _, duration = rest.partition("x")
+    if (
+        (system_name or "redoguard") not in SYSTEM_NAMES
+        or not rate.isdigit()
+        or not (duration or "1").isdigit()
+    ):
+        raise argparse.ArgumentTypeError(f"expected [baseline:|postgresql:]CASE@RATE[xSECONDS], got {label}")
+    if name not in CASES:
+        raise argparse.ArgumentTypeError(f"unknown case {name}; --help lists the cases")
+    if system_name == "postgresql" and not CASES[name].runs_on_postgresql:
+        raise argparse.ArgumentTypeError(f"the case {name} does not apply to PostgreSQL")
+    return Request(label, system_name or "redoguard", CASES[name], int(rate), int(duration or 0) or None)
 
 
-CASES = {
-    "zipf": Case(),
-    "uniform": Case("--distribution uniform"),
-    "sustained": Case("--rotate-tables 10s", duration=600),
-    "storage-killed": make_failover_case("dev kill a.storage"),
-    "storage-paused": make_failover_case("dev pause a.storage"),
-    "site-paused": Case(faults=((1, "dev pause a"), (11, "dev kill a")), duration=11, rate_per_connection=20),
-    "site-cut": make_failover_case("dev link a b --cut", "dev link a c --cut"),
-    "link-late": Case(faults=((1, "dev link a.4 b --rtt 300ms"),)),
-    "instance-killed": Case(faults=((1, "dev kill a.2"),)),
-    "applier-killed": Case(faults=((1, "dev kill a.4"),)),
-    "late-instance-killed": Case(faults=((1, "dev link a.2 b --rtt 4s"), (3, "dev kill a.2")), duration=7),
-    "instance-paused": Case(faults=((1, "dev pause a.2"), (4, "dev resume a.2"))),
-    "receiver-killed": Case(faults=((1, "dev kill b.receiver"),)),
-    "receiver-paused": Case(faults=((1, "dev pause b.receiver"),)),
-    "standby-lost": Case(faults=((1, "dev kill b"), (5, "dev start b")), duration=10),
-    "switchover": Case(faults=((1, "switchover --to b"),), duration=6),
-    "uuid-keys": Case("--key uuid"),
-    "text-keys": Case("--key text"),
-    "composite-keys": Case("--key composite"),
-    "increasing-keys": Case("--key increasing"),
-    "hot-account": Case("--accounts 300 --distribution uniform --hot-account-share 0.45"),
-    "moving-hot-set": Case("--hot-set-period 1s"),
-    "interactive": Case("--style interactive"),
-    "bursts": Case("--burst-factor 3 --burst-duration 1s --burst-period 4s", duration=8),
-    "lookups": Case("--lookup-ratio 0.5"),
-    "simple-protocol": Case("--style simple"),
-    "small-messages": Case("--message-size 100"),
-    "small-cache": Case("--distribution uniform", "--cache-size 128MiB"),
-    "1-instance": Case(cluster_options="--instances 1"),
-    "2-instances": Case(cluster_options="--instances 2"),
-    "8-instances": Case(cluster_options="--instances 8"),
-}
-
-
-def run_command(command: str, directory: Path, environment: Environment) -> str:
-    arguments = shlex.split(command)
-    if arguments[0] == "dev":
-        arguments += ["--directory", str(directory)]
-    return run_redoguard(*arguments, environment=environment, timeout=30).stdout
-
-
-@contextlib.contextmanager
-def run_cluster(parent_directory: Path, options: str) -> Iterator[ClusterAccess]:
-    with reserve_ports() as base_port, tempfile.TemporaryDirectory(dir=parent_directory) as temporary:
-        directory = Path(temporary) / "cluster"
-        try:
-            run_command(f"dev up --base-port {base_port} {options}", directory, {})
-            exports = shlex.split(run_command("dev env", directory, {}), comments=True)
-            yield directory, dict(word.split("=", 1) for word in exports if "=" in word)
-        finally:
-            for site in "cba":
-                run_redoguard("dev", "kill", site, "--directory", directory, check=False)
-            run_redoguard("dev", "down", "--directory", directory, check=False)
-
-
-def run_case(
-    case: Case, rate: int, arguments: argparse.Namespace, report_file: Path, cluster: ClusterAccess | None
-) -> Report:
-    """A `rate` of 0 runs a closed loop. Without `cluster`, the case starts its own."""
-    warmup = arguments.warmup or (min(WARMUP_PAYMENT_COUNT // rate, 20) if rate else 7)
-    duration = arguments.duration or case.duration
-    connection_count = arguments.connections or (max(rate // case.rate_per_connection, 64) if rate else 1000)
-    thread_count = min(-(-rate // 10_000) if rate else 6, connection_count)
-    log_file, record_file = report_file.with_suffix(".log"), report_file.with_suffix(".record")
-    options = (
-        f"bench --json --rate {rate} --warmup {warmup}s --duration {duration}s --threads {thread_count} "
-        f"--connections {connection_count} {case.bench_options} {arguments.bench_options}"
-    )
-    with contextlib.ExitStack() as stack:
-        directory, environment = cluster or stack.enter_context(
-            run_cluster(arguments.data_directory, case.cluster_options)
-        )
-        process = subprocess.Popen(
-            [str(get_binary_path()), *shlex.split(options), "--record", str(record_file)],
-            env=get_clean_environment() | environment,
-            stdout=stack.enter_context(report_file.open("w")),
-            stderr=stack.enter_context(log_file.open("w")),
-        )
-        stack.callback(process.kill)
-        wait_until(
-            lambda: "load started" in log_file.read_text() or process.poll() is not None,
-            "the start of the load",
-            timeout=OVERHEAD_TIMEOUT,
-        )
-        measured_start_time = time.monotonic() + warmup
-        for offset, command in case.faults:
-            time.sleep(max(measured_start_time + offset - time.monotonic(), 0))
-            run_command(command, directory, environment)
-        process.wait(timeout=measured_start_time + duration + OVERHEAD_TIMEOUT - time.monotonic())
-    if not report_file.read_text():
-        raise RuntimeError(f"redoguard bench printed no report: {log_file.read_text()[-500:]}")
-    report: Report = json.loads(report_file.read_text())
-    record = numpy.fromfile(record_file, dtype=RECORD_TYPE)
-    record_file.unlink()
-    answer_times_us = record["latency_us"].astype(numpy.int64) - record["send_delay_us"]
-    return report | {"longest_answer_ms": int(answer_times_us.max(initial=0)) // 1000}
+def read_steal_time() -> float:
+    """The seconds that all virtual CPUs have waited for their host."""
+    return int(Path("/proc/stat").read_text().split()[8]) / 100
 
 
 def format_summary(report: Report) -> str:
-    def join_values(values: list[float]) -> str:
-        return "/".join(f"{value:.1f}" for value in values) or "-"
-
-    latency = report["latency_ms"] or {}
-    writers = [endpoint for endpoint in report["endpoints"] if endpoint["latency_ms"]]
-    lags = [endpoint["standby_lag_ms"] for endpoint in report["endpoints"] if endpoint["standby_lag_ms"]]
-    fields = {
-        "payments/s": int(report["payments_per_second"]),
-        "p50/p99/max_ms": join_values([latency[name] for name in ("p50", "p99", "max") if latency]),
-        "gap_ms": round(report["longest_gap_ms"]),
-        "endpoint_p99_ms": join_values([endpoint["latency_ms"]["p99"] for endpoint in writers]),
-        "endpoint_gap_ms": join_values([endpoint["longest_gap_ms"] for endpoint in writers]),
-        "lag_p99_ms": join_values([lag["p99"] for lag in lags]),
-        "longest_answer_ms": report.get("longest_answer_ms"),
-        **{name: report["payments"][name] for name in ("refused", "unknown", "dropped", "max_attempts")},
-        "client_cores": report["client_cores"],
-        "lost": report["payments_lost"],
-        "passed": report["passed"],
-    }
-    if not report["passed"]:
-        fields |= {"verification": report["verification"], "errors": report["errors"]}
-    return " ".join(f"{name}={value}" for name, value in fields.items())
+    figures = " ".join(f"{name}={value}" for name, value in report["figures"].items())
+    if report["passed"]:
+        return f"{figures} PASS"
+    return f"{figures} FAIL lost={report.get('payments_lost')} errors={','.join(report.get('errors', []))}"
 
 
 def format_series(report: Report) -> str:
     """Commits and p99 in milliseconds for each 100 ms after the warm-up."""
     return " ".join(
         f"{interval['committed']}:{(interval['latency_ms'] or {}).get('p99', 0):.0f}"
-        for interval in report["time_series"]
-        if interval["time_s"] >= report["warmup_s"]
+        for interval in get_measured_intervals(report)
     )
 
 
-def parse_run(text: str) -> tuple[str, int]:
-    name, _, rate = text.partition("@")
-    if name not in CASES or not rate.isdigit():
-        raise argparse.ArgumentTypeError(f"expected CASE@RATE with a case in {', '.join(CASES)}; got {text}")
-    return name, int(rate)
+class Suite:
+    def __init__(self, arguments: argparse.Namespace, directory: Path, base_port: int) -> None:
+        self.arguments = arguments
+        self.directory = directory
+        self.base_port = base_port
+        # Holds the running system; `cluster_key` is not None while the next case may use it.
+        self.system_stack = contextlib.ExitStack()
+        self.system: System | None = None
+        self.cluster_key: object = None
 
+    def start_system(self, request: Request) -> ContextManager[System]:
+        arguments = self.arguments
+        account_count = arguments.accounts // request.case.account_divisor
+        if request.system_name == "postgresql":
+            return start_postgresql(arguments.postgresql_directory, arguments.data_directory, account_count)
+        binary = (
+            arguments.baseline_binary.resolve() if request.system_name == "baseline" else get_binary_path()
+        )
+        directory = self.directory / request.system_name
+        launcher = RedoGuardLauncher(binary, directory, self.base_port, arguments.cluster_options)
+        use_count = sum(
+            other.get_template_key() == request.get_template_key() for other in arguments.requests
+        )
+        return launcher.start_system(request.case, account_count, uses_template=use_count > 1)
 
-def run_cases(arguments: argparse.Namespace, cluster: ClusterAccess | None) -> bool:
-    failure_count = 0
-    for name, rate in arguments.runs:
-        label = f"{name}@{rate}"
-        report_file = arguments.output_directory / f"{label}.json"
+    def prepare_run(self, request: Request, output_stem: Path) -> Run:
+        arguments, case, rate = self.arguments, request.case, request.rate
+        is_postgresql = request.system_name == "postgresql"
+        can_share = case.can_share_cluster and (arguments.shared_cluster or is_postgresql)
+        warmup = MIN_WARMUP
+        if self.system and can_share and self.cluster_key == request.get_cluster_key():
+            with self.system.connect() as connection:
+                connection.execute(f"DROP TABLE IF EXISTS {', '.join(CASE_TABLES)}")
+            self.system.wait_until_idle()
+        else:
+            self.system = None
+            self.system_stack.close()
+            self.system = self.system_stack.enter_context(self.start_system(request))
+            if not is_postgresql:
+                warmup = (
+                    min(max(WARMUP_PAYMENT_COUNT // rate, MIN_WARMUP), MAX_WARMUP)
+                    if rate
+                    else CLOSED_LOOP_WARMUP
+                )
+        self.cluster_key = request.get_cluster_key() if can_share else None
+        if is_postgresql:
+            connection_count = min(
+                case.connection_count or POSTGRESQL_CONNECTION_COUNT, POSTGRESQL_CONNECTION_COUNT
+            )
+        else:
+            connection_count = case.connection_count or (
+                max(rate // case.rate_per_connection, 64) if rate else CLOSED_LOOP_CONNECTION_COUNT
+            )
+        account_count = arguments.accounts // case.account_divisor
+        return Run(
+            case,
+            self.system,
+            rate,
+            warmup if arguments.warmup is None else arguments.warmup,
+            request.duration or arguments.duration or case.duration,
+            arguments.connections or connection_count,
+            f"--accounts {account_count} {case.bench_options} {arguments.bench_options}",
+            output_stem,
+        )
+
+    def run_request(self, request: Request) -> bool:
+        """Prints the summary line, and returns whether the case passed its checks."""
+        name = request.label.replace(":", "-")
+        names = itertools.chain([name], (f"{name}.{number}" for number in itertools.count(2)))
+        output_directory = self.arguments.output_directory
+        output_stem = output_directory / next(
+            name for name in names if not (output_directory / f"{name}.log").exists()
+        )
+        start_time, start_steal_time = time.monotonic(), read_steal_time()
+        is_passed = False
         try:
-            report = run_case(CASES[name], rate, arguments, report_file, cluster)
-        except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:
-            print(label, "failed:", error, flush=True)
-            failure_count += 1
-            continue
-        if arguments.series:
-            print(format_series(report))
-        print(label, format_summary(report), flush=True)
-        failure_count += not report["passed"]
-    return failure_count == 0
+            run = self.prepare_run(request, output_stem)
+            report = request.case.measure(run)
+            run.get_file(".json").write_text(json.dumps(report))
+            if self.arguments.series and "time_series" in report:
+                print(format_series(report))
+            summary, is_passed = format_summary(report), report["passed"]
+        except Exception as error:  # The remaining cases still run.
+            Path(f"{output_stem}.error").write_text(traceback.format_exc())
+            summary = f"ERROR {type(error).__name__}: {' '.join(str(error).split())}"
+        if self.system and (self.system.directory / "logs").exists():
+            shutil.copytree(self.system.directory / "logs", f"{output_stem}.servers", dirs_exist_ok=True)
+        if not is_passed:
+            self.cluster_key = None
+        steal_time = read_steal_time() - start_steal_time
+        line = f"{request.label} {summary} {time.monotonic() - start_time:.0f}s"
+        line += f" steal={steal_time:.0f}s" if steal_time >= 1 else ""
+        print(line, flush=True)
+        with (output_directory / "summary.txt").open("a") as file:
+            print(line, file=file)
+        return is_passed
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"Cases: {', '.join(CASES)}.")
+    parser.add_argument("output_directory", type=Path, help="receives summary.txt and the reports and logs")
+    parser.add_argument(
+        "requests",
+        nargs="+",
+        type=parse_request,
+        metavar="[SYSTEM:]CASE@RATE[xSECONDS]",
+        help="SYSTEM is baseline or postgresql; rate 0 is a closed loop",
+    )
+    parser.add_argument("--shared-cluster", action="store_true", help="reuse a cluster where cases allow it")
+    parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="default: %(default)s")
+    parser.add_argument("--baseline-binary", type=Path, help="the redoguard program of the system baseline")
+    parser.add_argument(
+        "--postgresql-directory", type=Path, default=DEBIAN_BIN_DIRECTORY, help="default: %(default)s"
+    )
+    parser.add_argument("--accounts", type=int, default=10_000_000, help="default: %(default)s")
+    parser.add_argument("--duration", type=float, help="measured seconds; default: the case's")
+    parser.add_argument("--warmup", type=float, help=f"seconds; default: {MIN_WARMUP} to {MAX_WARMUP}")
+    parser.add_argument("--connections", type=int, help="default: from the case and the rate")
+    parser.add_argument("--series", action="store_true", help="also print commits:p99_ms for each 100 ms")
+    parser.add_argument("--bench-options", default="", help="further NAME VALUE pairs for `redoguard bench`")
+    parser.add_argument("--cluster-options", default="", help="further options of `redoguard dev up`")
+    arguments = parser.parse_args()
+    if not arguments.baseline_binary and any(
+        request.system_name == "baseline" for request in arguments.requests
+    ):
+        parser.error("the system baseline needs --baseline-binary")
+    return arguments
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, epilog=f"Cases: {', '.join(CASES)}.")
-    parser.add_argument("output_directory", type=Path, help="receives CASE@RATE.json and CASE@RATE.log")
-    parser.add_argument("runs", nargs="+", type=parse_run, metavar="CASE@RATE", help="rate 0: closed loop")
-    parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="default: %(default)s")
-    parser.add_argument("--duration", type=int, help="measured seconds; default: the case's")
-    parser.add_argument("--warmup", type=int, help="seconds; default: until redo is recycled, at most 20")
-    parser.add_argument("--connections", type=int, help="default: from the rate, 1000 for a closed loop")
-    parser.add_argument("--series", action="store_true", help="also print commits:p99_ms for each 100 ms")
-    parser.add_argument("--bench-options", default="", help="further options of `redoguard bench`")
-    parser.add_argument("--shared-cluster", action="store_true", help="run all cases on one default cluster")
-    arguments = parser.parse_args()
-    if arguments.shared_cluster and any(CASES[name].cluster_options for name, _ in arguments.runs):
-        parser.error("--shared-cluster excludes the cases that change the cluster's configuration")
+    arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     # Unwinding stops the cluster, whose processes are detached.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    shared_cluster = run_cluster(arguments.data_directory, "") if arguments.shared_cluster else None
-    with shared_cluster or contextlib.nullcontext() as cluster:
-        return 0 if run_cases(arguments, cluster) else 1
+    with reserve_ports() as base_port, tempfile.TemporaryDirectory(dir=arguments.data_directory) as directory:
+        suite = Suite(arguments, Path(directory), base_port)
+        with suite.system_stack:
+            results = [suite.run_request(request) for request in arguments.requests]
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":

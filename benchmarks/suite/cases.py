@@ -1,0 +1,121 @@
+"""The benchmark cases by name; README.md describes them."""
+
+import dataclasses
+import functools
+from typing import Any
+
+from suite.backlog import measure_apply
+from suite.concurrent_work import BatchWork, measure_standby_scans
+from suite.faults import Fault, add_answer_figures, add_instance_figures, add_survivor_figures
+from suite.model import Case
+from suite.payments import measure_bursts, measure_payments
+from suite.resources import TakeoverAtSize, measure_memory, measure_sustained_load
+from suite.tpcb import measure_tpcb
+
+NO_ASSISTANCE = "--set assisted_shipping=false"
+SMALL_CACHE = "--cache-size 64MiB"
+STORAGE_KILLED = Fault(((1, "dev kill a.storage"),), moves_primary=True)
+
+make_workload_case = functools.partial(Case, measure_payments)
+make_isolated_case = functools.partial(Case, can_share_cluster=False, runs_on_postgresql=False)
+
+
+def make_failover_case(*steps: tuple[float, str], duration: float = 8) -> Case:
+    """After a failover the synchronous standby is 30 ms away, so the same rate needs more connections."""
+    return make_isolated_case(Fault(steps, moves_primary=True), duration=duration, rate_per_connection=15)
+
+
+def make_instance_case(*steps: tuple[float, str], targets_applier: bool = False, **options: Any) -> Case:
+    return make_isolated_case(Fault(steps, add_survivor_figures, targets_applier), **options)
+
+
+def make_unsent_redo_case(site: str) -> Case:
+    """The measured time begins just before the kill, because dependent commits also wait for the cut link."""
+    steps = (-2, f"dev link {{target}} {site} --cut"), (0, f"unsent {site}"), (0, "dev kill {target}")
+    return make_instance_case(*steps, cluster_options=NO_ASSISTANCE)
+
+
+def make_apply_case(message_size: int, cluster_options: str = "") -> Case:
+    """Only the cases with the default configuration apply to PostgreSQL."""
+    return Case(
+        measure_apply,
+        f"--message-size {message_size}",
+        duration=8,
+        cluster_options=f"{NO_ASSISTANCE} --set redo_retention=16GiB {cluster_options}",
+        runs_on_postgresql=not cluster_options,
+    )
+
+
+def make_size_case(factor: int) -> Case:
+    """Both sizes exceed the cache. Small messages keep the data from growing during the measurement."""
+    return make_isolated_case(
+        TakeoverAtSize(factor * 400_000_000, STORAGE_KILLED),
+        "--message-size 100",
+        duration=4,
+        rate_per_connection=15,
+        cluster_options="--cache-size 256MiB",
+        account_divisor=10 // factor,
+    )
+
+
+CASES: dict[str, Case] = {
+    "zipf": make_workload_case(),
+    "uniform": make_workload_case("--distribution uniform"),
+    "one-client": make_workload_case(connection_count=1, duration=3),
+    "sustained": Case(measure_sustained_load, "--rotate-tables 8s", duration=600, can_share_cluster=False),
+    "tpcb": Case(measure_tpcb, connection_count=400),
+    **{f"apply-{size}": make_apply_case(size) for size in (4000, 100)},
+    **{
+        f"apply-{size}-workers-{count}": make_apply_case(size, f"--set apply_threads={count}")
+        for size in (4000, 100)
+        for count in (1, 2, 4, 8)
+    },
+    "apply-small-cache": dataclasses.replace(
+        make_apply_case(4000, SMALL_CACHE), bench_options="--distribution uniform", duration=5
+    ),
+    "storage-killed": make_failover_case(*STORAGE_KILLED.steps, duration=12),
+    "storage-paused": make_failover_case((1, "dev pause a.storage")),
+    # Paused instances would keep the verification waiting for its connections.
+    "site-paused": make_failover_case((1, "dev pause a"), (8, "dev kill a")),
+    "site-cut": make_failover_case((1, "dev link a b --cut"), (1, "dev link a c --cut")),
+    "switchover": make_isolated_case(Fault(((1, "switchover --to b"),), moves_primary=True)),
+    "link-late": make_isolated_case(
+        Fault(((0.2, "dev link {target} b --rtt 300ms"),), add_instance_figures), duration=8
+    ),
+    "instance-killed": make_instance_case((1, "dev kill {target}")),
+    "applier-killed": make_instance_case((1, "dev kill {target}"), targets_applier=True),
+    "unsent-to-b-killed": make_unsent_redo_case("b"),
+    "unsent-to-c-killed": make_unsent_redo_case("c"),
+    "instance-paused": make_instance_case((1, "dev pause {target}"), (5, "dev kill {target}")),
+    "receiver-killed": make_isolated_case(Fault(((1, "dev kill b.receiver"),))),
+    "receiver-paused": make_isolated_case(Fault(((1, "dev pause b.receiver"),))),
+    "standby-lost": make_isolated_case(
+        Fault(((1, "dev kill b"), (5, "dev start b")), add_answer_figures), duration=10
+    ),
+    **{
+        f"{key}-keys": make_workload_case(f"--key {key}")
+        for key in ("uuid", "text", "composite", "increasing")
+    },
+    "hot-account": make_workload_case("--accounts 300 --distribution uniform --hot-account-share 0.45"),
+    "moving-hot-set": make_workload_case("--hot-set-period 1s"),
+    "interactive": make_workload_case("--style interactive"),
+    "bursts": Case(measure_bursts, "--burst-factor 3 --burst-duration 1s --burst-period 4s", duration=8),
+    "lookups": make_workload_case("--lookup-ratio 0.5"),
+    "simple-protocol": make_workload_case("--style simple"),
+    "small-messages": make_workload_case("--message-size 100"),
+    "batch-inserts": Case(BatchWork("insert", 10_000)),
+    "purges": Case(BatchWork("purge", 100_000)),
+    "copy": Case(BatchWork("copy", 100_000)),
+    "large-copy": Case(BatchWork("copy", 1_000_000, period=10)),
+    "standby-scans": Case(measure_standby_scans, duration=8),
+    "small-cache": make_isolated_case(measure_memory, "--distribution uniform", cluster_options=SMALL_CACHE),
+    "data-1x": make_size_case(1),
+    "data-10x": make_size_case(10),
+    "4000-connections": make_isolated_case(
+        measure_memory, connection_count=4000, cluster_options="--cache-size 1GiB"
+    ),
+    **{
+        f"instances-{count}": make_workload_case(instance_count=count, runs_on_postgresql=False)
+        for count in (1, 2, 4, 8)
+    },
+}

@@ -1,0 +1,148 @@
+"""Runs `redoguard bench`."""
+
+import contextlib
+import itertools
+import json
+import subprocess
+import time
+from typing import Iterable, Iterator, Mapping
+
+from harness import Endpoint, get_binary_path, wait_until
+from harness.program import get_clean_environment
+
+from suite.model import Report, Run
+
+# Seconds that connecting, or the last answers and the verification, may take.
+OVERHEAD_TIMEOUT = 90
+INTERVALS_PER_SECOND = 10
+
+
+def make_bench_command(endpoints: Iterable[Endpoint], options: str) -> list[str]:
+    """Of a repeated option, the last value counts."""
+    words = options.replace("=", " ").split()
+    values = dict(zip(words[::2], words[1::2]))
+    addresses = ",".join(endpoint.address for endpoint in endpoints)
+    return [str(get_binary_path()), "bench", "--endpoints", addresses, *map("=".join, values.items())]
+
+
+def load_tables(endpoints: Iterable[Endpoint], environment: Mapping[str, str], options: str) -> None:
+    command = [*make_bench_command(endpoints, options), "--load-only"]
+    result = subprocess.run(command, env=get_clean_environment() | dict(environment), capture_output=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"loading the tables failed: {result.stderr[-300:].decode()}")
+
+
+class PaymentLoad:
+    def __init__(self, run: Run, process: subprocess.Popen[bytes]) -> None:
+        self.run = run
+        self.process = process
+        self.measured_start_time = time.monotonic() + run.warmup
+        self.end_time = self.measured_start_time + run.duration
+
+    def sleep_until(self, offset: float) -> None:
+        """`offset` is in seconds after the warm-up."""
+        time.sleep(max(self.measured_start_time + offset - time.monotonic(), 0))
+
+    def wait_for_report(self) -> Report:
+        self.process.wait(timeout=self.end_time + OVERHEAD_TIMEOUT + self.run.duration - time.monotonic())
+        text = self.run.get_file(".json").read_text()
+        if not text:
+            raise RuntimeError(f"bench printed no report: {self.run.get_file('.log').read_text()[-300:]}")
+        report: Report = json.loads(text)
+        names = {endpoint.address: endpoint.name for endpoint in self.run.system.endpoints}
+        for endpoint in report["endpoints"]:
+            endpoint["name"] = names[endpoint["address"]]
+        report["figures"] = format_common_figures(report)
+        return report
+
+
+@contextlib.contextmanager
+def start_load(run: Run, options: str = "", endpoints: list[Endpoint] | None = None) -> Iterator[PaymentLoad]:
+    """Enters when the warm-up begins. `options` override those of the run."""
+    system = run.system
+    all_options = (
+        f"--rate {run.rate} --warmup {round(run.warmup * 1000)}ms --duration {round(run.duration * 1000)}ms "
+        f"--connections {run.connection_count} --standby-connections 0 --recovery-timeout 15s "
+        f"{run.bench_options} {options}"
+    )
+    load_tables(system.get_endpoints("a"), system.environment, all_options)
+    system.prepare_payment_tables()
+    log_file = run.get_file(".log")
+    with run.get_file(".json").open("w") as report, log_file.open("w") as log:
+        process = subprocess.Popen(
+            [*make_bench_command(endpoints or system.endpoints, all_options), "--json"],
+            env=get_clean_environment() | system.environment,
+            stdout=report,
+            stderr=log,
+        )
+    try:
+        wait_until(
+            lambda: "load started" in log_file.read_text() or process.poll() is not None,
+            "the start of the load",
+            timeout=OVERHEAD_TIMEOUT,
+            interval=0.01,
+        )
+        # The schedule begins this long after the message.
+        time.sleep(0.05)
+        yield PaymentLoad(run, process)
+    finally:
+        process.kill()
+        process.wait()
+
+
+def format_milliseconds(*values: float) -> str:
+    return "/".join(f"{value:.1f}" if value < 100 else f"{value:.0f}" for value in values) or "-"
+
+
+def get_endpoint_reports(report: Report, site: str) -> list[Report]:
+    return [endpoint for endpoint in report["endpoints"] if endpoint["name"].partition(".")[0] == site]
+
+
+def format_common_figures(report: Report) -> dict[str, str]:
+    latency = report["latency_ms"] or {}
+    lags_by_site = (
+        [
+            entry["standby_lag_ms"]["p99"]
+            for entry in get_endpoint_reports(report, site)
+            if entry["standby_lag_ms"]
+        ]
+        for site in "bc"
+    )
+    figures = {
+        "tps": f"{report['payments_per_second']:.0f}",
+        "ms": format_milliseconds(*(latency[name] for name in ("p50", "p99", "max") if latency)),
+        "lag": format_milliseconds(*(max(lags) for lags in lags_by_site if lags)),
+        "gap": f"{report['longest_gap_ms']:.0f}",
+    }
+    counts = report["payments"]
+    return figures | {name: str(counts[name]) for name in ("refused", "dropped", "unknown") if counts[name]}
+
+
+def get_measured_intervals(report: Report) -> list[Report]:
+    return [interval for interval in report["time_series"] if interval["time_s"] >= report["warmup_s"]]
+
+
+def compute_window_rates(report: Report) -> list[int]:
+    """The commits in the second that begins with each interval after the warm-up."""
+    counts = [interval["committed"] for interval in get_measured_intervals(report)]
+    totals = [0, *itertools.accumulate(counts)]
+    return [end - start for start, end in zip(totals, totals[INTERVALS_PER_SECOND:])]
+
+
+def measure_payments(run: Run) -> Report:
+    with start_load(run) as load:
+        report = load.wait_for_report()
+    figures = report["figures"]
+    if report["lookups"]["count"]:
+        latency = report["lookups"]["latency_ms"]
+        figures["lookup_ms"] = format_milliseconds(latency["p50"], latency["p99"])
+    if report["payments"]["max_attempts"] > 1:
+        figures["attempts"] = str(report["payments"]["max_attempts"])
+    figures["client"] = f"{report['client_cores']:.1f}"
+    return report
+
+
+def measure_bursts(run: Run) -> Report:
+    report = measure_payments(run)
+    report["figures"]["peak"] = str(max(compute_window_rates(report), default=0))
+    return report

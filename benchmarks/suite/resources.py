@@ -1,0 +1,82 @@
+"""Payments with figures on memory, disk space and data size."""
+
+import dataclasses
+from dataclasses import dataclass
+
+from suite.faults import Fault
+from suite.model import Report, Run, measure_disk_size
+from suite.payments import compute_window_rates, measure_payments, start_load
+from suite.redoguard_system import RedoGuardSystem, get_redoguard_system
+
+DISK_SAMPLE_INTERVAL = 5
+PRELOAD_MESSAGE_SIZE = 32_000
+PRELOAD_RATE = 20_000
+
+
+def format_memory(system: RedoGuardSystem) -> str:
+    return "/".join(str(size // 2**20) for size in system.measure_memory())
+
+
+def measure_data_size(system: RedoGuardSystem) -> int:
+    """Of the data files of site b."""
+    return measure_disk_size(system.directory / "b.storage", "data-*")
+
+
+def measure_memory(run: Run) -> Report:
+    system = get_redoguard_system(run)
+    report = measure_payments(run)
+    report["figures"] |= {
+        "rss_mib": format_memory(system),
+        "data_mib": str(measure_data_size(system) // 2**20),
+    }
+    return report
+
+
+def measure_sustained_load(run: Run) -> Report:
+    """The peak memory after a quarter of the run and at its end differ if a process leaks."""
+    system = run.system
+    disk_size = 0
+    memory_samples: list[str] = []
+    with start_load(run) as load:
+        for offset in range(0, int(run.duration), DISK_SAMPLE_INTERVAL):
+            load.sleep_until(offset)
+            disk_size = max(disk_size, measure_disk_size(system.directory))
+            if isinstance(system, RedoGuardSystem) and offset >= run.duration / 4 and not memory_samples:
+                memory_samples.append(format_memory(system))
+        load.sleep_until(run.duration)
+        if isinstance(system, RedoGuardSystem):
+            memory_samples.append(format_memory(system))
+        report = load.wait_for_report()
+    report["figures"] |= {
+        "min_tps": str(min(compute_window_rates(report), default=0)),
+        "disk_gb": f"{disk_size / 1e9:.0f}",
+        "rss_mib": ">".join(memory_samples) or "-",
+    }
+    return report
+
+
+@dataclass(frozen=True)
+class TakeoverAtSize:
+    """Stores `preload_size` bytes of payments, and then runs `fault`."""
+
+    preload_size: int
+    fault: Fault
+
+    def __call__(self, run: Run) -> Report:
+        system = get_redoguard_system(run)
+        preload_duration = self.preload_size / PRELOAD_MESSAGE_SIZE / PRELOAD_RATE
+        preload = dataclasses.replace(
+            run, rate=PRELOAD_RATE, warmup=0, duration=preload_duration, connection_count=256
+        )
+        options = f"--message-size {PRELOAD_MESSAGE_SIZE} --max-queue-delay 80s --recovery-timeout 80s"
+        with start_load(preload, options) as load:
+            if not load.wait_for_report()["passed"]:
+                raise RuntimeError(f"the preload failed its checks; see {run.get_file('.log')}")
+        system.wait_until_idle()
+        report = self.fault(run)
+        del report["figures"]["end_p99"]
+        report["figures"] |= {
+            "rss_mib": format_memory(system),
+            "data_mib": str(measure_data_size(system) // 2**20),
+        }
+        return report
