@@ -23,6 +23,10 @@ A paused instance cannot ask for help, but it is evicted and its thread adopted.
 because those on a link that is seconds late can name a receiver that has since been replaced. These options were compared on
 paper only.
 
+At first an instance changed its assistant whenever one probe of that assistant was late. With three sites on 2 cores, an instance
+behind a 300 ms link changed it twice in 3 s, and each change sends the unacknowledged frames again. An assistant must now
+stay late for 500 ms.
+
 ## The barrier
 
 The receiver computes it, since it is the one place that must withhold protection and that knows when its storage restarted. Two

@@ -31,6 +31,7 @@ class RouteSelector {
   const ShippingSettings& settings_;
   InstanceId assistant_;
   TimePoint last_late_time_;
+  TimePoint assistant_healthy_time_;  // When the assistant was selected, or its link was last not late.
 };
 
 }  // namespace redoguard

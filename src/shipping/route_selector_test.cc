@@ -32,10 +32,13 @@ TEST_F(RouteSelectorTest, ReturnsOnlyAfterTheLinkHasStayedHealthy) {
   EXPECT_EQ(select_assistant(600ms, 2ms), 0);
 }
 
-TEST_F(RouteSelectorTest, KeepsItsAssistantUntilThatOneIsLate) {
+TEST_F(RouteSelectorTest, KeepsItsAssistantUntilThatOneHasStayedLate) {
   EXPECT_EQ(select_assistant(5ms, 300ms), 3);
   EXPECT_EQ(select_assistant(5ms, 300ms, {{{2}, 2ms}, {{3}, 4ms}}), 3);
-  EXPECT_EQ(select_assistant(5ms, 300ms, {{{2}, 2ms}, {{3}, 100ms}}), 2);
+  EXPECT_EQ(select_assistant(400ms, 300ms, {{{2}, 2ms}, {{3}, 100ms}}), 3);
+  EXPECT_EQ(select_assistant(5ms, 300ms, {{{2}, 2ms}, {{3}, 4ms}}), 3);
+  EXPECT_EQ(select_assistant(400ms, 300ms, {{{2}, 2ms}, {{3}, 100ms}}), 3);
+  EXPECT_EQ(select_assistant(100ms, 300ms, {{{2}, 2ms}, {{3}, 100ms}}), 2);
 }
 
 TEST_F(RouteSelectorTest, ShipsDirectlyWhenAllLinksAreLateOrAssistanceIsDisabled) {

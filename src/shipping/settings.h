@@ -11,6 +11,9 @@ struct ShippingSettings {
   Duration late_link_margin = 15ms;
   // A late link is used again once it has been healthy for this long.
   Duration link_recovery_time = 2s;
+  // An assistant is replaced once its own link has stayed late for this long. A shorter delay is usually a
+  // stalled thread, and each change of the route sends the unacknowledged frames again.
+  Duration assistant_replacement_delay = 500ms;
   // Of the acknowledgements and ShipFrames messages that are sent when no redo flows.
   Duration keepalive_interval = 20ms;
   Duration idle_probe_interval = 50ms;    // For the standby instances that are not the receiver.
