@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/client_connection.h"
+
 namespace redoguard {
 
 RpcClient::RpcClient(EventLoop& loop, Address address)
@@ -11,7 +13,7 @@ RpcClient::RpcClient(EventLoop& loop, Address address)
 
 Connection& RpcClient::get_connection() {
   if (!connection_) {
-    connection_ = loop_.open_connection(address_);
+    connection_ = open_client_connection(loop_, address_);
     connection_->set_handlers({[this](const Message& message) { dispatch_message(message); },
                                [this] { fail_connection(ErrorCode::kUnavailable, "connection closed"); }});
   }

@@ -9,15 +9,18 @@ import random
 import shutil
 import time
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Mapping
 
 from faults.scenario import Scenario, run_faulty_cluster, run_load
+from harness.bench import MAX_DURATION
 from harness.cluster import SITES
 from history.recorder import Recorder
 
 # Injects a fault and returns the function that ends it.
 Fault = Callable[[Scenario, random.Random], Callable[[], object]]
 EPISODES_PER_ROUND = 8
+# Limits the data files of a site to about 9 GB, because each round drops the benchmark's previous table.
+MAX_ROUND_PAYMENT_COUNT = 2_000_000
 
 
 def select_target(scenario: Scenario, generator: random.Random) -> str:
@@ -131,22 +134,43 @@ def check_and_drop_tables(recorder: Recorder) -> None:
     recorder.run_on_primary(lambda session: session.execute_query(f"DROP TABLE IF EXISTS {tables}"))
 
 
-def run_fault_mix(directory: Path, seed: int, duration: float, rate: int = 300) -> collections.Counter[str]:
+def run_round(scenario: Scenario, generator: random.Random, max_bench_duration: int) -> list[str]:
+    """Starts no episode in the second half of `max_bench_duration`, so that the last one ends under load."""
+    deadline = time.monotonic() + max_bench_duration / 2
+    scenario.expectations.allowed_sqlstates = {"53100"}
+    fault_names = []
+    for _ in range(EPISODES_PER_ROUND):
+        fault_names += run_episode(scenario, generator)
+        if time.monotonic() >= deadline:
+            break
+    scenario.check_recovery()
+    return fault_names
+
+
+def run_fault_mix(
+    directory: Path,
+    seed: int,
+    duration: float,
+    rate: int = 300,
+    cache_size: str = "64MiB",
+    settings: Mapping[str, object] | None = None,
+) -> collections.Counter[str]:
     """Runs rounds until `duration` seconds have passed, and returns the counts of faults and operations."""
     generator = random.Random(seed)
     counts: collections.Counter[str] = collections.Counter()
     previous_recorder = None
-    with run_faulty_cluster(directory / "cluster", settings={"checkpoint_interval": "2s"}) as cluster:
+    max_bench_duration = min(MAX_DURATION, MAX_ROUND_PAYMENT_COUNT // rate)
+    all_settings: dict[str, object] = {"checkpoint_interval": "2s", **(settings or {})}
+    with run_faulty_cluster(directory / "cluster", cache_size=cache_size, settings=all_settings) as cluster:
         deadline = time.monotonic() + duration
         while not counts or time.monotonic() < deadline:
             counts["rounds"] += 1
             round_directory = directory / f"round{counts['rounds']}"
             round_directory.mkdir()
-            with run_load(cluster, round_directory, rate, seed + counts["rounds"]) as scenario:
-                scenario.expectations.allowed_sqlstates = {"53100"}
-                for _ in range(EPISODES_PER_ROUND):
-                    counts.update(run_episode(scenario, generator))
-                scenario.check_recovery()
+            with run_load(
+                cluster, round_directory, rate, seed + counts["rounds"], max_bench_duration=max_bench_duration
+            ) as scenario:
+                counts.update(run_round(scenario, generator, max_bench_duration))
             counts.update(
                 {
                     "payments": len(scenario.history.payments),
@@ -173,10 +197,25 @@ def main() -> None:
     )
     parser.add_argument("--duration", type=float, default=1800, metavar="SECONDS", help="default 1800")
     parser.add_argument("--rate", type=int, default=300, help="payments per second beside the checker's own")
+    parser.add_argument("--cache-size", default="64MiB", metavar="SIZE", help="per instance; default 64MiB")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the configuration file"
+    )
     arguments = parser.parse_args()
+    if not 1 <= arguments.rate <= MAX_ROUND_PAYMENT_COUNT:
+        parser.error(f"--rate={arguments.rate} is not in 1 to {MAX_ROUND_PAYMENT_COUNT}")
+    if invalid_settings := [setting for setting in arguments.set if "=" not in setting]:
+        parser.error(f"--set={invalid_settings[0]} is not KEY=VALUE")
     arguments.directory.mkdir(parents=True)
     print(f"seed={arguments.seed}", flush=True)
-    run_fault_mix(arguments.directory.resolve(), arguments.seed, arguments.duration, arguments.rate)
+    run_fault_mix(
+        arguments.directory.resolve(),
+        arguments.seed,
+        arguments.duration,
+        arguments.rate,
+        arguments.cache_size,
+        dict(setting.split("=", 1) for setting in arguments.set),
+    )
 
 
 if __name__ == "__main__":

@@ -10,8 +10,9 @@ import time
 from pathlib import Path
 from typing import Any, Callable, Iterator, Mapping, Sequence
 
+from faults.pause_points import PausePoints
 from harness import Cluster, get_binary_path, wait_until
-from harness.bench import BenchRun
+from harness.bench import MAX_DURATION, BenchRun
 from harness.cluster import SITES, run_cluster
 from history.analysis import Expectations
 from history.bench_record import check_combined_history, read_bench_record
@@ -24,6 +25,10 @@ from history.recorder import Recorder
 OBSERVATION_SECONDS = 4.0
 
 
+def get_pause_points(cluster_directory: Path) -> PausePoints:
+    return PausePoints(cluster_directory.with_suffix(".pause-points"))
+
+
 class Scenario:
     """A target is a site, which stands for all its instances, or one instance."""
 
@@ -33,8 +38,9 @@ class Scenario:
         self.history = recorder.history
         self.bench = bench
         self.expectations = Expectations()
-        self.initial_epoch = cluster.get_status()["epoch"]
+        self.initial_epoch = self.wait_for_status(lambda status: status["epoch"], "the epoch")["epoch"]
         self.run_dev = cluster.run_dev
+        self.pause_points = get_pause_points(cluster.directory)
 
     def run_command(self, *arguments: object, check: bool = True) -> tuple[int, str]:
         """Returns the exit status and the output of `redoguard ARGUMENTS`."""
@@ -159,6 +165,9 @@ class Scenario:
         new_file.write_text("".join(f"{fault}\n" for fault in faults))
         new_file.rename(self.cluster.directory / f"{site}.storage.faults")
 
+    def get_process_names(self) -> dict[int, str]:
+        return {entry["pid"]: name for name, entry in self.cluster.list_processes().items()}
+
     def wait_for_log(self, process: str, text: str, previous_count: int = 0) -> None:
         wait_until(
             lambda: self.cluster.read_log(process).count(text) > previous_count, f"{text!r} in {process}.log"
@@ -237,16 +246,11 @@ class Scenario:
         record.save_record(output_directory / "bench.npz")
         self.cluster.log_event(
             f"checking {len(self.history.payments)} payments, {len(self.history.reads)} reads and "
-            f"{len(record.payments)} bench payments; longest_gap_ms={report['longest_gap_ms']}"
+            f"{len(record.payments)} bench payments {report['payments']}; "
+            f"longest_gap_ms={report['longest_gap_ms']}"
         )
-        violations = check_combined_history(self.history, record, self.expectations)
+        violations = check_combined_history(self.history, record, report, self.expectations)
         assert not violations, format_violations(violations)
-        verification = report["verification"]
-        if self.expectations.loss_report:
-            counters = ("refused_but_present", "unsent_rows", "wrong_rows", "wrong_balances")
-            assert [verification.get(counter) for counter in counters] == [0] * len(counters), verification
-        else:
-            assert report["passed"], (verification, report["errors"])
         _, output = self.run_command("verify")
         assert not [site for site in primary + standbys if f"skipping site {site}" in output]
 
@@ -258,6 +262,7 @@ def run_load(
     rate: int = 300,
     seed: int = 1,
     bench_instances: Sequence[str] = (),
+    max_bench_duration: int = MAX_DURATION,
 ) -> Iterator[Scenario]:
     """Runs the recorder's clients and `rate` payments per second of `redoguard bench` on `cluster`."""
     endpoints = cluster.endpoints.values()
@@ -267,9 +272,9 @@ def run_load(
         "--rate",
         rate,
         "--accounts",
-        20000,
+        max(20000, 20 * rate),
         "--connections",
-        32,
+        max(32, rate // 32),
         "--seed",
         seed,
         "--warmup",
@@ -277,7 +282,7 @@ def run_load(
         "--reset",
     ]
     bench_endpoints = [cluster.endpoints[name] for name in bench_instances or cluster.endpoints]
-    with BenchRun(bench_endpoints, environment, output_directory, arguments) as bench:
+    with BenchRun(bench_endpoints, environment, output_directory, arguments, max_bench_duration) as bench:
         with Recorder(endpoints, environment, seed) as recorder:
             scenario = Scenario(cluster, recorder, bench)
             try:
@@ -298,6 +303,5 @@ def run_faulty_cluster(
     writes.
     """
     binary = get_binary_path().with_name("redoguard_faulty")
-    return run_cluster(
-        directory, environment={"REDOGUARD_BINARY": str(binary), **(environment or {})}, **options
-    )
+    faulty_environment = {"REDOGUARD_BINARY": str(binary), **get_pause_points(directory).environment}
+    return run_cluster(directory, environment={**faulty_environment, **(environment or {})}, **options)

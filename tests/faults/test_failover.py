@@ -9,11 +9,22 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from faults.pause_points import PausePoint
 from harness import wait_until
 from history.model import UNKNOWN
 from history.workload import encode_payment_id
 
 PROMOTION_MESSAGE = "starting an automatic failover"
+# The last completed step of a promotion, and the request to the site's storage at which that holds.
+PROMOTION_STEPS = {
+    "promotion-stored": PausePoint("before", "UpdateSiteRecord"),
+    "storage-closed": PausePoint("after", "UpdateSiteRecord"),
+    "cut-stored": PausePoint("before", "TruncateThreads"),
+    "threads-truncated": PausePoint("after", "TruncateThreads"),
+    "epoch-adopted": PausePoint("after", "UpdateSiteRecord", 2),
+    "thread-opened": PausePoint("after", "OpenThread"),
+    "opening-time-stored": PausePoint("before", "UpdateSiteRecord", 3),
+}
 
 
 def set_site_links(scenario, site, option):
@@ -38,25 +49,18 @@ def test_06_standby_takes_over_when_primary_storage_fails(scenario, fault, is_lo
     scenario.check_promises("b", "c")
 
 
-@pytest.mark.parametrize("delay", [0, 0.05, 0.1, 0.2, 0.35, 0.5])
-def test_07_promotion_is_finished_by_another_instance(start_scenario, delay):
-    """A slow storage link stretches the promotion, so that each `delay` interrupts another step."""
+@pytest.mark.parametrize("step", PROMOTION_STEPS)
+def test_07_promotion_is_finished_by_another_instance(start_scenario, step):
     scenario = start_scenario(settings={"assisted_shipping": False}, arguments=["--proxy-local-links"])
     # The late thread makes the cut void records of the other threads.
     scenario.run_dev("link", "a.4", "b", "--rtt", "300ms")
     scenario.run_dev("link", "b", "b.storage", "--rtt", "40ms")
     scenario.wait_for_commits("a", count=2)
+    scenario.pause_points.enable_point("b", PROMOTION_STEPS[step])
     scenario.run_dev("destroy", "a.storage")
-    promoter = wait_until(
-        lambda: [
-            name
-            for name in scenario.get_instances("b")
-            if PROMOTION_MESSAGE in scenario.cluster.read_log(name)
-        ],
-        "the start of the promotion",
-        interval=0.002,
-    )[0]
-    scenario.keep_fault(delay)
+    pid = scenario.pause_points.wait_for_pause("b", PROMOTION_STEPS[step])
+    promoter = scenario.get_process_names()[pid]
+    assert any(PROMOTION_MESSAGE in scenario.cluster.read_log(name) for name in scenario.get_instances("b"))
     scenario.run_dev("kill", promoter)
     scenario.wait_for_commits(*set(scenario.get_instances("b")) - {promoter}, count=1)
     scenario.cluster.log_event(f"promotion steps: {scenario.get_epochs()[-1]['steps']}")

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from faults.disk_images import restore_image, save_image
+from faults.pause_points import PausePoint, PausePoints
 from faults.scenario import run_faulty_cluster
 from harness import get_binary_path, wait_until
 from harness.program import get_clean_environment
@@ -92,6 +93,12 @@ def test_17_separately_promoted_clone_is_refused(start_scenario):
     scenario.check_promises("a", "bc")
 
 
+def restart_site(scenario, site):
+    scenario.run_dev("kill", site)
+    scenario.run_dev("start", site)
+    scenario.wait_for_status(lambda status: status["sites"][site]["role"] != "unreachable", f"site {site}")
+
+
 def interrupt_until_finished(scenario, site, arguments):
     """Runs a command repeatedly and kills it later each time, in turn alone and with the processes
     of `site`.
@@ -107,12 +114,45 @@ def interrupt_until_finished(scenario, site, arguments):
             assert attempt > 0
             return
         if attempt % 2 == 1:
-            scenario.run_dev("kill", site)
-            scenario.run_dev("start", site)
-            scenario.wait_for_status(
-                lambda status: status["sites"][site]["role"] != "unreachable", f"site {site}"
-            )
+            restart_site(scenario, site)
     pytest.fail(f"{arguments} never finished")
+
+
+def kill_command_at(scenario, site, arguments, point, is_instance_request=False):
+    """Kills a command and restarts `site` at a request to its storage, of the command or of an instance."""
+    command_points = PausePoints(scenario.cluster.directory / "command-pause-points")
+    pause_points = scenario.pause_points if is_instance_request else command_points
+    pause_points.enable_point(site, point)
+    environment = get_clean_environment() | scenario.cluster.environment | command_points.environment
+    scenario.cluster.log_event(f"{arguments} until {point}")
+    with subprocess.Popen([get_binary_path(environment), *arguments], env=environment) as process:
+        try:
+            pause_points.wait_for_pause(site, point)
+        finally:
+            process.kill()
+    restart_site(scenario, site)
+
+
+def test_18_seed_finishes_after_a_kill_at_each_step(start_scenario):
+    scenario = start_scenario(rate=1000, settings={"checkpoint_interval": "2s"})
+    # Site c is incomplete at each of these points.
+    for point in (
+        PausePoint("after", "UpdateSiteRecord"),
+        PausePoint("after", "ResetThreads"),
+        PausePoint("before", "WritePages"),
+        PausePoint("after", "WritePages"),
+        PausePoint("before", "ResetThreads", 2),
+        PausePoint("after", "ResetThreads", 2),
+    ):
+        scenario.run_dev("destroy", "c.storage")
+        scenario.run_dev("start", "c.storage")
+        kill_command_at(scenario, "c", ["seed", "c"], point)
+        assert scenario.get_site_status("c")["needs_seed"]
+        with pytest.raises(psycopg.OperationalError), scenario.cluster.connect("c.1") as connection:
+            connection.execute("SELECT count(*) FROM accounts")
+        scenario.run_command("seed", "c")
+        scenario.wait_for_current_reads("c")
+    scenario.check_promises("a", "bc")
 
 
 def test_18_interrupted_seed_finishes(start_scenario):
@@ -124,9 +164,8 @@ def test_18_interrupted_seed_finishes(start_scenario):
     scenario.check_promises("a", "bc")
 
 
-def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
-    scenario = start_scenario(rate=1000)
-    # Site a gets redo that b lacks, so the rejoin has something to export and drop.
+def depose_primary(scenario):
+    """Site a gets redo that b lacks, so a rejoin has something to export and drop."""
     scenario.run_dev("link", "a", "b", "--cut")
     scenario.keep_fault(0.5)
     scenario.run_dev("kill", "a")
@@ -135,6 +174,28 @@ def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
     scenario.run_dev("link", "a", "b", "--reset")
     scenario.run_dev("start", "a")
     scenario.wait_for_status(lambda status: status["sites"]["a"]["role"] == "deposed", "role=deposed on a")
+
+
+def test_18_rejoin_finishes_after_a_kill_at_each_step(start_scenario, output_directory):
+    scenario = start_scenario(rate=1000)
+    depose_primary(scenario)
+    export_file = output_directory / "dropped.jsonl"
+    arguments = ["rejoin", "a", "--export", export_file]
+    kill_command_at(scenario, "a", arguments, PausePoint("before", "ReadFrames"))
+    kill_command_at(scenario, "a", arguments, PausePoint("before", "UpdateSiteRecord"))
+    exported_text = export_file.read_text()
+    assert exported_text and scenario.get_site_status("a")["role"] == "deposed"
+    # Once the command has recorded its export, the site's coordinator drops the redo.
+    truncation = PausePoint("after", "TruncateThreads")
+    kill_command_at(scenario, "a", arguments, truncation, is_instance_request=True)
+    scenario.run_command(*arguments)
+    assert export_file.read_text() == exported_text
+    scenario.check_promises("b", "ac")
+
+
+def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
+    scenario = start_scenario(rate=1000)
+    depose_primary(scenario)
     export_file = output_directory / "dropped.jsonl"
     interrupt_until_finished(scenario, "a", ["rejoin", "a", "--export", export_file])
     assert export_file.read_text()

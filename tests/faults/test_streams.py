@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from faults.pause_points import PausePoint
 from harness import wait_until
 
 UNASSISTED = {"assisted_shipping": False}
@@ -137,6 +138,31 @@ def test_05_receiver_is_replaced(start_scenario, fault, recovery):
         wait_until(lambda: scenario.wait_for_receiver("b") != receiver, f"a successor of {receiver}")
         scenario.wait_for_commits("a", count=1)
         scenario.run_dev(recovery, receiver)
+        scenario.wait_for_current_reads("b")
+    scenario.check_promises("a", "bc")
+
+
+@pytest.mark.parametrize("fault, recovery", [("kill", "start"), ("pause", "resume")])
+@pytest.mark.parametrize("phase", ["before", "after"])
+def test_05_receiver_is_replaced_at_each_step(start_scenario, phase, fault, recovery):
+    """The receiver stops at a redo write, a page write or a checkpoint. The other requests are those of a
+    successor that opens the threads and applies from the checkpoint, so a third instance takes over.
+    """
+    scenario = start_scenario(rate=1000, cache_size="16MiB", settings={"checkpoint_interval": "2s"})
+    takeover_requests = ("OpenThread", "ReadFrames", "ReadPages")
+    for request in ("AppendFrames", "WritePages", "WriteCheckpoint", *takeover_requests):
+        point = PausePoint(phase, request)
+        process_names = scenario.get_process_names()
+        scenario.pause_points.enable_point("b", point)
+        receivers = [scenario.wait_for_receiver("b")] if request in takeover_requests else []
+        for receiver in receivers:
+            scenario.run_dev(fault, receiver)
+        receivers.append(process_names[scenario.pause_points.wait_for_pause("b", point)])
+        scenario.run_dev(fault, receivers[-1])
+        wait_until(lambda: scenario.wait_for_receiver("b") not in receivers, f"a successor of {receivers}")
+        scenario.wait_for_commits("a", count=1)
+        for receiver in receivers:
+            scenario.run_dev(recovery, receiver)
         scenario.wait_for_current_reads("b")
     scenario.check_promises("a", "bc")
 

@@ -11,6 +11,7 @@ from harness.endpoint import Endpoint
 from harness.program import get_binary_path, get_clean_environment
 from harness.waiting import TIMEOUT_SCALE, wait_until
 
+MAX_DURATION = 24 * 3600
 # PaymentRecord in src/bench/payment.h.
 RECORD_TYPE = numpy.dtype(
     [
@@ -29,8 +30,8 @@ RECORD_TYPE = numpy.dtype(
 
 
 class BenchRun:
-    """`redoguard bench` in the background, until finish_run. Entering the context waits for the
-    load to start.
+    """`redoguard bench` in the background, until finish_run or for `max_duration` seconds. Entering the
+    context waits for the load to start.
     """
 
     def __init__(
@@ -39,6 +40,7 @@ class BenchRun:
         environment: Mapping[str, str],
         output_directory: Path,
         arguments: Sequence[object],
+        max_duration: int = MAX_DURATION,
     ) -> None:
         self.endpoints = list(endpoints)
         self.log_file = output_directory / "bench.log"
@@ -51,7 +53,7 @@ class BenchRun:
             "--endpoints",
             addresses,
             "--duration",
-            "24h",
+            f"{max_duration}s",
             "--json",
             "--record",
             self.record_file,

@@ -4,6 +4,7 @@ import argparse
 import collections
 import contextlib
 import datetime
+import json
 import os
 import shlex
 import signal
@@ -49,6 +50,7 @@ def check_recorded_history(arguments: argparse.Namespace) -> int:
     history = load_history(arguments.directory / "history.json")
     bench_file = arguments.directory / "bench.npz"
     record = load_bench_record(bench_file) if bench_file.exists() else None
+    report = json.loads((arguments.directory / "bench.json").read_text()) if record else None
     expectations = Expectations(arguments.promotions, allowed_sqlstates=set(arguments.allow_sqlstate))
     if arguments.loss:
         site, scn, time_text = arguments.loss
@@ -58,7 +60,7 @@ def check_recorded_history(arguments: argparse.Namespace) -> int:
     counts.update(f"reads on {read.site}" for read in history.reads)
     counts["bench payments"] = len(record.payments) if record else 0
     print(", ".join(f"{count} {name}" for name, count in sorted(counts.items())))
-    violations = check_combined_history(history, record, expectations)
+    violations = check_combined_history(history, record, report, expectations)
     if not history.reads or not history.final_payments:
         violations["empty_history"] = ["no read succeeded or no payment is stored"]
     print(format_violations(violations) or "no violation")

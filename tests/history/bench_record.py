@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 import numpy
 
@@ -80,11 +80,27 @@ def check_bench_record(record: BenchRecord, expectations: Expectations) -> Itera
             yield f"{is_affected.sum()} payments {finding}; the first, on site {site}: {first}"
 
 
+def check_bench_report(report: dict[str, Any], expectations: Expectations) -> Iterator[str]:
+    """The benchmark's own verification of its rows and balances. After a forced promotion,
+    check_bench_record judges the lost payments.
+    """
+    verification = report["verification"]
+    if expectations.loss_report:
+        counters = ("refused_but_present", "unsent_rows", "wrong_rows", "wrong_balances")
+        has_passed = all(verification.get(counter) == 0 for counter in counters)
+    else:
+        has_passed = report["passed"]
+    if not has_passed or not verification["checked_payments"]:
+        yield f"verification={verification} errors={report['errors']}"
+
+
 def check_combined_history(
-    history: History, record: BenchRecord | None, expectations: Expectations
+    history: History, record: BenchRecord | None, report: dict[str, Any] | None, expectations: Expectations
 ) -> dict[str, list[str]]:
-    """check_history, and the checks of the benchmark's record if there is one."""
+    """check_history, and the checks of the benchmark's record and JSON report if it ran."""
     violations = check_history(history, expectations, record.get_acknowledgements() if record else None)
     if record and (bench_violations := summarize_violations(check_bench_record(record, expectations))):
         violations[check_bench_record.__name__] = bench_violations
+    if report and (report_violations := list(check_bench_report(report, expectations))):
+        violations[check_bench_report.__name__] = report_violations
     return violations

@@ -260,9 +260,28 @@ def test_bench_record_is_checked(outcomes, sites, is_stored, loss_report, expect
     record = bench_record.BenchRecord(payments, numpy.array(list(sites)), numpy.array(is_stored, dtype=bool))
     history = History(writer_count=1, account_count=0)
     assert (
-        set(bench_record.check_combined_history(history, record, Expectations(1, loss_report)))
+        set(bench_record.check_combined_history(history, record, None, Expectations(1, loss_report)))
         == expected_checks
     )
+
+
+@pytest.mark.parametrize(
+    "changed_counters, has_passed, loss_report, expected_checks",
+    [
+        ({}, True, None, set()),
+        ({}, False, None, {"check_bench_report"}),
+        ({"checked_payments": 0}, True, None, {"check_bench_report"}),
+        ({}, False, LossReport("c", 0), set()),
+        ({"wrong_balances": 1}, False, LossReport("c", 0), {"check_bench_report"}),
+    ],
+)
+def test_bench_verification_is_checked(changed_counters, has_passed, loss_report, expected_checks):
+    counters = dict.fromkeys(("refused_but_present", "unsent_rows", "wrong_rows", "wrong_balances"), 0)
+    verification = {**counters, "checked_payments": 1, **changed_counters}
+    report = {"passed": has_passed, "verification": verification, "errors": {}}
+    history = History(writer_count=1, account_count=0)
+    violations = bench_record.check_combined_history(history, None, report, Expectations(1, loss_report))
+    assert set(violations) == expected_checks
 
 
 def test_recorder_detects_split_brain_of_real_servers():
