@@ -17,7 +17,17 @@ from harness.postgres import run_postgres
 SANITIZER_REPORT = re.compile(
     r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:).*$", re.MULTILINE
 )
+# As in run_process_tests of scripts/common.sh.
+CORES_PER_CLUSTER = 5
 failed_tests: list[str] = []
+
+
+def pytest_configure() -> None:
+    """With too few cores, a cluster's 200 threads spend most of the time preempting each other. Under
+    SCHED_BATCH, which child processes inherit, a woken thread waits for the running one instead.
+    """
+    if len(os.sched_getaffinity(0)) < CORES_PER_CLUSTER and os.sched_getscheduler(0) == os.SCHED_OTHER:
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 @pytest.hookimpl(hookwrapper=True)

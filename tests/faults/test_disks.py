@@ -163,7 +163,7 @@ def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed(start_sce
     scenario.check_promises("a", "bc")
 
 
-def test_15_lost_page_write_is_named_and_never_read(start_scenario):
+def test_15_lost_page_write_is_named_and_stops_apply(start_scenario):
     scenario = start_scenario(settings=FREQUENT_CHECKPOINTS)
     scenario.expectations.allowed_sqlstates = {"XX001"}
     insert_marker(scenario)

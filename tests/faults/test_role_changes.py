@@ -52,6 +52,8 @@ def test_17_foreign_database_is_refused(scenario, output_directory):
             scenario.cluster.directory / "c.storage.foreign"
         )
     assert_foreign_site_is_refused(scenario, image)
+    exit_status, output = scenario.run_command("seed", "c", "--discard-data", check=False)
+    assert exit_status == 1 and "another database" in output
     scenario.run_dev("destroy", "c.storage")
     scenario.run_dev("start", "c.storage")
     scenario.run_command("seed", "c")

@@ -65,6 +65,8 @@ class BenchRun:
                 env=get_clean_environment() | dict(environment),
                 stdout=report,
                 stderr=log,
+                # As in run_redoguard. It also keeps a terminal's SIGINT away; a second one ends the process.
+                start_new_session=True,
             )
 
     def __enter__(self) -> "BenchRun":

@@ -38,6 +38,9 @@ def run_redoguard(
         capture_output=True,
         text=True,
         timeout=timeout * TIMEOUT_SCALE,
+        # Linux shares the CPU equally between sessions, and each server has its own. In the caller's session,
+        # `status` can use up its request timeout waiting for a core.
+        start_new_session=True,
     )
     if check and result.returncode != 0:
         command = " ".join(map(str, arguments))
