@@ -3,6 +3,7 @@
 // The contract between the writer, which knows only pages, and the layers that know rows and SQL.
 
 #include <functional>
+#include <vector>
 
 #include "base/time.h"
 #include "redo/page.h"
@@ -26,6 +27,8 @@ class PageAccess {
   // `offset` is relative to Page::body. `bytes` may overlap the page.
   virtual void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) = 0;
   virtual void append_annotation(ByteSpan bytes) = 0;
+  // The caller looks up, inserts, replaces or erases the row with `key`, which need not exist.
+  virtual void record_row_access(uint64_t /*tree_stamp*/, ByteSpan /*key*/) {}
   // The caller will probably read these pages next. Never makes the execution incomplete.
   virtual void prefetch_pages(std::span<const PageId> /*page_ids*/) {}
   // Allows pages to be dropped from memory. After a call that returns true, only pointers obtained since the
@@ -38,6 +41,12 @@ class PageAccess {
   [[nodiscard]] virtual uint64_t generate_random() = 0;
 };
 
+struct ProgramPlacement {
+  bool prefers_forwarding_target = false;
+  // For this long, other instances also forward the programs that need the pages which this one uses.
+  Duration contention_lifetime{};
+};
+
 // Runs transaction programs on the writer's loop, on any instance and any number of times. Page pointers stay
 // valid until execute_program returns.
 class ProgramExecutor {
@@ -45,6 +54,13 @@ class ProgramExecutor {
   virtual ~ProgramExecutor() = default;
   // Appends the answer for the client to `output`. Returns false to roll back. Does not throw.
   virtual bool execute_program(ByteSpan program, PageAccess& pages, Bytes& output) = 0;
+
+  // The following methods let programs wait for each other. They affect only where and when a program runs.
+  [[nodiscard]] virtual ProgramPlacement get_placement(ByteSpan /*program*/) const { return {}; }
+  // Not 0 if the last execution was complete, rolled back, and must wait. The program runs again when
+  // take_resumed_wait_ids returns this value; if the writer ends the wait earlier, it answers with `output`.
+  [[nodiscard]] virtual uint64_t get_wait_id() const { return 0; }
+  [[nodiscard]] virtual std::vector<uint64_t> take_resumed_wait_ids(TimePoint /*now*/) { return {}; }
 };
 
 enum class CommitOutcome : uint8_t {

@@ -92,6 +92,7 @@ void TreeStore::bump_catalog_stamp() {
 }
 
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key) {
+  pages_->record_row_access(tree.stamp, key);
   release_pages();
   if (leaf_.page != nullptr && leaf_.tree == tree) {
     const SearchResult position = Node(*leaf_.page).search_key({key});

@@ -16,6 +16,8 @@ constexpr size_t kLargeCacheDivisor = 16;
 constexpr uint32_t kMaxExtendedRunCount = 16;
 // A result that a departed instance sent before it left can arrive after the membership change.
 constexpr Duration kDepartedExecutorTimeout = 50ms;
+// A program that waits for another one is answered after this time, and its session submits it again.
+constexpr Duration kSuspensionTimeout = 1s;
 
 Duration get_size_allowance(uint64_t size) { return std::chrono::milliseconds(size / (16 * kKibibyte)); }
 
@@ -80,10 +82,11 @@ void CommitScheduler::process_message(ForwardedResult message) {
 }
 
 void CommitScheduler::process_message(const AnnounceContention& message) {
-  contention_.mark_contended(message.page_id, loop_.get_time());
+  contention_.mark_contended(message.page_id, loop_.get_time() + message.lifetime);
 }
 
 void CommitScheduler::change_membership() {
+  expire_suspended_programs(TimePoint::max());
   ready_queue_.clear();
   for (WriterTransaction& transaction : transactions_) {
     transaction.needed_pages.clear();
@@ -127,6 +130,7 @@ void CommitScheduler::unpin_pages(WriterTransaction& transaction, PageOwnership&
 
 bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
   batch_time_ = loop_.get_time();
+  resume_programs();
   for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
     WriterTransaction& transaction = *ready_queue_.front();
     ready_queue_.pop_front();
@@ -138,6 +142,7 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
     if (transaction.is_abandoned) {
       large_transaction_count_ -= transaction.is_large ? 1 : 0;
       transactions_.erase(transaction.position);
+      if (!suspended_.empty()) resume_programs();
     } else {
       request_needed_pages(transaction, ownership);
     }
@@ -147,19 +152,60 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
 
 void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwnership& ownership,
                                       ThreadWriter& thread) {
+  const ProgramPlacement placement = executor_.get_placement(transaction.program.get_span());
+  if (placement.prefers_forwarding_target && may_forward(transaction)) return forward_program(transaction);
   ++transaction.run_count;
   output_.clear();
   execution_.start_run(ownership);
   const bool should_commit = executor_.execute_program(transaction.program.get_span(), execution_, output_);
   if (execution_.is_incomplete()) {
     execution_.roll_back_changes();
-    transaction.is_abandoned = forward_if_contended(transaction);
+    if (may_forward(transaction) && needs_contended_page()) forward_program(transaction);
     return;
   }
-  finish_run(transaction, should_commit, thread);
+  if (const uint64_t wait_id = executor_.get_wait_id(); wait_id != 0) {
+    suspend_program(transaction, wait_id);
+  } else {
+    finish_run(transaction, should_commit, thread);
+  }
   transaction.is_abandoned = true;
-  for (WriterPage* page : execution_.get_used_pages())
+  for (WriterPage* page : execution_.get_used_pages()) {
     contention_.record_use(*page, transaction.origin, batch_time_);
+    if (placement.contention_lifetime > 0s) {
+      contention_.announce_page(page->page_id, batch_time_, placement.contention_lifetime);
+    }
+  }
+}
+
+void CommitScheduler::suspend_program(WriterTransaction& transaction, uint64_t wait_id) {
+  execution_.roll_back_changes();
+  Reply reply{{std::move(transaction.callback), transaction.origin, transaction.forward_id},
+              {CommitOutcome::kRolledBack, {}, std::move(output_)}};
+  suspended_.emplace(wait_id, SuspendedProgram{std::move(transaction.program), std::move(reply),
+                                               batch_time_ + kSuspensionTimeout});
+}
+
+void CommitScheduler::resume_programs() {
+  for (const uint64_t wait_id : executor_.take_resumed_wait_ids(batch_time_)) {
+    auto node = suspended_.extract(wait_id);
+    if (node.empty()) continue;
+    Recipient& recipient = node.mapped().reply.recipient;
+    WriterTransaction& transaction =
+        add_transaction(std::move(node.mapped().program), std::move(recipient.callback), recipient.origin);
+    transaction.forward_id = recipient.forward_id;
+    transaction.may_forward = false;
+    // Ahead of new transactions, because further programs wait for this one.
+    ready_queue_.pop_back();
+    ready_queue_.push_front(&transaction);
+  }
+}
+
+void CommitScheduler::expire_suspended_programs(TimePoint time) {
+  absl::erase_if(suspended_, [&](auto& entry) {
+    if (entry.second.deadline > time) return false;
+    send_result(entry.second.reply.recipient, std::move(entry.second.reply.result));
+    return true;
+  });
 }
 
 void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread) {
@@ -194,14 +240,18 @@ void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_com
       {{std::move(transaction.callback), transaction.origin, transaction.forward_id}, std::move(result)});
 }
 
-bool CommitScheduler::forward_if_contended(WriterTransaction& transaction) {
-  const InstanceId target = peers_.get_forwarding_target();
-  if (!transaction.may_forward || target == peers_.get_instance()) return false;
+bool CommitScheduler::may_forward(const WriterTransaction& transaction) const {
+  return transaction.may_forward && peers_.get_forwarding_target() != peers_.get_instance();
+}
+
+bool CommitScheduler::needs_contended_page() const {
   const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
-  if (std::ranges::none_of(execution_.get_missing_pages(), is_contended) &&
-      std::ranges::none_of(execution_.get_used_pages(), is_contended, &WriterPage::page_id)) {
-    return false;
-  }
+  return std::ranges::any_of(execution_.get_missing_pages(), is_contended) ||
+         std::ranges::any_of(execution_.get_used_pages(), is_contended, &WriterPage::page_id);
+}
+
+void CommitScheduler::forward_program(WriterTransaction& transaction) {
+  const InstanceId target = peers_.get_forwarding_target();
   const Assignment executor{target, peers_.get_incarnation(target)};
   peers_.find_client(target)->send_notification(
       ForwardProgram{transaction.origin, executor.token, ++last_forward_id_, transaction.program});
@@ -210,7 +260,7 @@ bool CommitScheduler::forward_if_contended(WriterTransaction& transaction) {
                                                         std::move(transaction.callback),
                                                         transaction.deadline + 2 * settings_.commit_timeout});
   ++statistics_.forwarded_count;
-  return true;
+  transaction.is_abandoned = true;
 }
 
 void CommitScheduler::request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
@@ -261,6 +311,7 @@ void CommitScheduler::abandon_transaction(WriterTransaction& transaction,
 }
 
 void CommitScheduler::return_forwarded_programs() {
+  expire_suspended_programs(TimePoint::max());
   for (WriterTransaction& transaction : transactions_) {
     if (transaction.forward_id != 0) abandon_transaction(transaction, std::nullopt);
   }
@@ -270,6 +321,7 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
                                           const std::string& reason) {
   const TimePoint now = loop_.get_time();
   contention_.expire_pages(now);
+  expire_suspended_programs(time);
   for (WriterTransaction& transaction : transactions_) {
     if (transaction.deadline <= time) abandon_transaction(transaction, CommitResult{refusal, {}, reason});
   }

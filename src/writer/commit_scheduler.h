@@ -66,12 +66,24 @@ class CommitScheduler {
     TimePoint deadline;
   };
 
+  // A program that waits for another one; see ProgramExecutor::get_wait_id.
+  struct SuspendedProgram {
+    SharedBytes program;
+    Reply reply;
+    TimePoint deadline;
+  };
+
   WriterTransaction& add_transaction(SharedBytes program, CommitCallback callback, InstanceId origin);
   bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
   void finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread);
-  bool forward_if_contended(WriterTransaction& transaction);
+  void suspend_program(WriterTransaction& transaction, uint64_t wait_id);
+  void resume_programs();
+  void expire_suspended_programs(TimePoint time);
+  [[nodiscard]] bool may_forward(const WriterTransaction& transaction) const;
+  [[nodiscard]] bool needs_contended_page() const;
+  void forward_program(WriterTransaction& transaction);
   void request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void send_result(Recipient& recipient, std::optional<CommitResult> result);
   void abandon_transaction(WriterTransaction& transaction, std::optional<CommitResult> result);
@@ -92,6 +104,7 @@ class CommitScheduler {
   size_t large_transaction_count_ = 0;
   absl::btree_map<uint64_t, ForwardedProgram> forwarded_;
   uint64_t last_forward_id_;
+  absl::btree_multimap<uint64_t, SuspendedProgram> suspended_;  // By wait identifier.
   ReplyQueue<Reply> replies_;
   std::optional<ScnVector> checked_revealable_;  // No queued reply is covered by it.
 };

@@ -22,12 +22,15 @@ class ContentionTracker {
         std::clamp(page.contention_horizon + interval, now + interval, now + kCapacity * interval);
     if (page.contention_horizon - now < kThreshold * interval || now < page.next_announcement_time) return;
     page.next_announcement_time = now + settings_.contention_lifetime / 3;
-    mark_contended(page.page_id, now);
-    peers_.broadcast_message(AnnounceContention{{}, page.page_id});
+    announce_page(page.page_id, now, settings_.contention_lifetime);
   }
 
-  void mark_contended(PageId page_id, TimePoint now) {
-    deadlines_[page_id] = now + settings_.contention_lifetime;
+  void announce_page(PageId page_id, TimePoint now, Duration lifetime) {
+    mark_contended(page_id, now + lifetime);
+    peers_.broadcast_message(AnnounceContention{{}, page_id, lifetime});
+  }
+  void mark_contended(PageId page_id, TimePoint deadline) {
+    deadlines_[page_id] = std::max(deadlines_[page_id], deadline);
   }
   [[nodiscard]] bool is_contended(PageId page_id) const { return deadlines_.contains(page_id); }
   void expire_pages(TimePoint now) {

@@ -72,6 +72,7 @@ struct AnnounceContention {
   static constexpr uint16_t kType = 315;
   PeerHeader header;
   PageId page_id;
+  Duration lifetime{};
 };
 
 // Unlike the messages above, these two stay valid across membership changes.
