@@ -1,8 +1,6 @@
 #include <random>
 
 #include "pgwire/testing/server_fixture.h"
-#include "session/program_submitter.h"
-#include "session/reserving_page_access.h"
 
 namespace redoguard {
 namespace {
@@ -225,25 +223,6 @@ TEST_F(TransactionTest, TransactionPastSizeLimitGives54000) {
   const Bytes update = make_statement("UPDATE accounts SET balance = length($1)", {parameter});
   EXPECT_EQ(client.exchange_messages(update + update + make_sync()), "1 2 C(UPDATE 3) 1 E(54000) Z(I)");
   EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
-}
-
-TEST_F(TransactionTest, RepeatedConflictsMakeYoungerWritersWaitUntilCommit) {
-  WireClient client = connect_client();
-  const std::string read_and_write =
-      "BEGIN; UPDATE accounts SET balance = 2 * balance WHERE id = 1 RETURNING balance";
-  for (uint32_t attempt = 0; attempt < ProgramSubmitter::kConflictCountForReservation; ++attempt) {
-    client.run_query(read_and_write);
-    change_balance(1);
-    // A reservation lasts in proportion to the previous attempt.
-    std::this_thread::sleep_for(ReservingPageAccess::kMaxDuration / 4);
-    ASSERT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
-  }
-  client.run_query(read_and_write);
-  const uint64_t submission_count = engine_.get_counters().submission_count;
-  const std::jthread younger_writer([this] { change_balance(1); });
-  wait_until([&] { return engine_.get_counters().submission_count >= submission_count + 2; });
-  EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
-  wait_until([&] { return read_balances() == "D(205) D(100) D(100)"; });
 }
 
 TEST_F(TransactionTest, ConcurrentReadModifyWriteLosesNoUpdate) {

@@ -3,9 +3,8 @@
 // The formats of a transaction program and of its output. Neither is stored on disk.
 //
 // Program: the parameter blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
-// Output:  an OutputHeader, its StatementResults, for kStatementFailed a StatementFailure, and for kConflict
-// the
-//          vector of the leaves that the statement read.
+// Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
+//          requires.
 
 #include <optional>
 #include <span>
@@ -21,13 +20,21 @@ namespace redoguard {
 // A program whose results exceed this ends with kNeedsSession, and the session streams them instead.
 inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 
-// See ReservingPageAccess. The times only order transactions that wait for each other; no result depends on
-// them.
+enum class ProgramKind : uint8_t {
+  kCommit,   // Also releases the transaction's reservations.
+  kPreview,  // Reserves rows, reports results from the current pages, and rolls back.
+};
+
+// See ReservationTable. The fields after `kind` only decide who waits; no result depends on them.
 struct ReservationRequest {
-  WallTime priority{};  // The start of the transaction's first attempt; the earlier one goes first.
-  WallTime submission_time{};
-  std::vector<PageId> leaves;
-  Duration duration{};  // How long to reserve `leaves`; 0 releases them.
+  ProgramKind kind = ProgramKind::kCommit;
+  bool has_reservations = false;  // The program must run on the instance that keeps them.
+  bool is_retry = false;
+  bool ignores_reservations = false;
+  uint64_t owner_id = 0;  // Identifies one attempt of a transaction.
+  WallTime priority{};    // The start of its first attempt.
+  Duration duration{};
+  std::vector<PageId> leaves;  // A preview reserves these too.
 };
 
 struct ProgramHeader {
@@ -50,6 +57,7 @@ struct ParameterRange {
 
 struct ProgramStatement {
   StatementAction action = StatementAction::kReport;
+  bool reserves_rows = false;  // In a preview.
   ByteSpan text;
   ByteSpan parameter_types;  // One sql::TypeId per byte.
   // From append_plan_signature. If it is empty the client relies on no description, and the result includes
@@ -82,9 +90,13 @@ enum class ProgramStatus : uint8_t {
   kStatementFailed,  // A kReport statement raised an error.
   kConflict,         // A kVerify statement gave another result.
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
-  kReserved,         // Another transaction has reserved a leaf; submit the program again.
-  kQueued,           // Like kReserved for a reservation, but it is the next in line. The program commits.
+  kQueued,           // The program waits for a reservation; submit it again to stay in the queue.
   kMalformed,
+};
+
+// Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
+struct StatementStopped {
+  ProgramStatus status;
 };
 
 struct StatementResult {
@@ -99,10 +111,24 @@ struct StatementFailure {
   std::string context;
 };
 
+struct StatementConflict {
+  uint32_t statement_index = 0;
+  std::vector<PageId> leaves;  // Those that the statement read.
+};
+
 struct OutputHeader {
   ProgramStatus status = ProgramStatus::kMalformed;
   uint32_t result_count = 0;  // One for each kReport statement that succeeded.
 };
+
+struct DecodedProgram {
+  ProgramHeader header;
+  ByteSpan parameters;
+  ByteSpan statements;  // Still encoded.
+};
+
+// nullopt if `program` is malformed.
+[[nodiscard]] std::optional<DecodedProgram> decode_program(ByteSpan program);
 
 // Appends all that a client can know about `plan` without executing it: parameter types and result columns.
 void append_plan_signature(const sql::Plan& plan, Bytes& output);

@@ -7,6 +7,7 @@ namespace redoguard {
 // One statement of a transaction; the fields are those of ProgramStatement.
 struct LoggedStatement {
   StatementAction action = StatementAction::kReport;
+  bool reserves_rows = false;
   std::shared_ptr<const sql::Statement> statement;
   Bytes parameter_types;
   sql::PlanPointer plan;  // Gives the signature. nullptr for a deferred statement of a Query message.
@@ -47,6 +48,9 @@ class ProgramBuilder {
   // Returns the index of `statement`.
   size_t add_statement(LoggedStatement statement);
   [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }
+  [[nodiscard]] std::span<const LoggedStatement> get_statements() const { return statements_; }
+  // An upper bound for the size of the program.
+  [[nodiscard]] size_t get_size() const { return buffer_.size() + statement_size_; }
   [[nodiscard]] size_t get_statement_count() const { return statements_.size(); }
 
   [[nodiscard]] Position get_position() const {

@@ -5,39 +5,60 @@
 
 namespace redoguard {
 
-// Submits the programs of one session, and waits for the reservations of older transactions. After
-// consecutive serialization failures it reserves the conflicting leaves for the session's next attempt.
+// Submits the programs of one session, and decides what its transactions reserve. After a serialization
+// failure the next attempt keeps the age of the first one, and reserves the rows of the statements that
+// failed.
 class ProgramSubmitter {
  public:
-  static constexpr uint32_t kConflictCountForReservation = 2;
+  // After this many consecutive failures, BEGIN also reserves the leaves on which they occurred. That covers
+  // the transactions that cannot be previewed.
+  static constexpr uint32_t kConflictCountForLeafReservation = 2;
+  static constexpr Duration kMaxReservationDuration = 2s;
 
   struct Submission {
-    CommitResult result;  // Never ProgramStatus::kReserved.
+    CommitResult result;  // Never ProgramStatus::kQueued.
     SharedBytes program;
   };
 
   explicit ProgramSubmitter(SessionContext& context) : context_(context) {}
+  ProgramSubmitter(const ProgramSubmitter&) = delete;
+  ProgramSubmitter& operator=(const ProgramSubmitter&) = delete;
+  ~ProgramSubmitter() { release_reservations(); }
+
+  [[nodiscard]] bool should_reserve_rows(const sql::Statement& statement) const;
 
   // Waits for the outcome; nothing but the end of the server interrupts that.
-  [[nodiscard]] Submission submit_program(ProgramBuilder& builder, WallTime transaction_time);
-  // Called at BEGIN. Returns true if it has reserved leaves. Throws 57014 if it is cancelled while waiting.
-  bool reserve_leaves();
-  // Called before end_transaction for a transaction that failed validation.
-  void record_conflict(WallTime transaction_time, std::span<const PageId> leaves);
+  [[nodiscard]] Submission submit_commit(ProgramBuilder& builder, WallTime transaction_time);
+  // Returns the output, or nullopt unless its status is kCompleted. `builder` keeps its parameters. Throws
+  // 57014 if it is cancelled while waiting.
+  [[nodiscard]] std::optional<Bytes> submit_preview(ProgramBuilder& builder, WallTime transaction_time,
+                                                    const std::vector<PageId>& leaves = {});
+  // Called at BEGIN. Returns true if it has reserved leaves. Throws like submit_preview.
+  bool reserve_leaves(WallTime transaction_time);
+
+  // Called before end_transaction for a transaction that failed validation. `statement` may be nullptr.
+  void record_conflict(WallTime transaction_time, std::shared_ptr<const sql::Statement> statement,
+                       std::span<const PageId> leaves);
   void end_transaction(bool is_explicit);
 
  private:
-  [[nodiscard]] SharedBytes build_reservation_program(Duration duration) const;
-  CommitResult await_result(const SharedBytes& program);
+  [[nodiscard]] ReservationRequest make_request(ProgramKind kind, WallTime transaction_time);
+  void release_reservations();
 
   SessionContext& context_;
-  uint32_t conflict_count_ = 0;  // Consecutive. The following members are valid if it is not 0.
-  WallTime first_attempt_time_{};
-  std::vector<PageId> leaves_;
-  WallTime reservation_time_{};
-  Duration attempt_duration_{};
-  bool is_reserved_ = false;
+  Duration attempt_duration_{};  // Of the last transaction that failed or had reservations.
+
+  // Of the current transaction.
+  uint64_t owner_id_ = 0;          // 0 until it submits a program.
+  bool has_reservations_ = false;  // Also if they are only requested.
+  WallTime reservation_time_{};    // When its first preview was answered.
   bool has_new_conflict_ = false;
+
+  // Of the consecutive failures.
+  uint32_t conflict_count_ = 0;
+  WallTime first_attempt_time_{};
+  std::vector<std::shared_ptr<const sql::Statement>> conflicting_statements_;
+  std::vector<PageId> conflicting_leaves_;
 };
 
 }  // namespace redoguard

@@ -96,9 +96,11 @@ void Session::execute_query_statement(const sql::ParsedStatement& parsed, bool i
 void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
   const sql::Statement& statement = *parsed.statement;
   const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
-  const bool cannot_commit_write =
-      is_last && !(is_committed_next && (statement.is_write || transaction_.state.has_write));
-  if ((is_copy(statement) || cannot_commit_write) && !coordinator_.stop_deferring()) return;
+  const bool needs_no_program =
+      is_last && !(is_committed_next && (statement.is_write || transaction_.state.has_write)) &&
+      !coordinator_.needs_preview(statement);
+  if ((is_copy(statement) || needs_no_program) && !coordinator_.stop_deferring()) return;
+  if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
                           .time_zone = context_.variables.get_values().time_zone.name};
@@ -274,6 +276,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit) {
 void Session::start_portal(Portal& portal, uint64_t row_limit) {
   PreparedStatement& prepared = *portal.prepared;
   transaction_.admit_statement(*prepared.statement);
+  if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   if (!coordinator_.is_deferring() &&
       !(prepared.plan->reads_table &&
         sql::is_plan_valid(*prepared.plan, transaction_.snapshot.get_pages()))) {
@@ -314,7 +317,7 @@ void Session::close_portal(std::string_view name) {
 
 bool Session::end_round_trip() {
   return transaction_.state.block == TransactionBlock::kImplicit ? coordinator_.commit_transaction()
-                                                                 : coordinator_.stop_deferring();
+                                                                 : coordinator_.preview_round();
 }
 
 void Session::send_output() {

@@ -18,6 +18,7 @@ struct TransactionState {
   bool is_on_standby = false;
   bool has_statement = false;
   bool has_write = false;
+  bool is_previewed = false;         // The statements last ran in a preview, and the snapshot is closed.
   std::string_view isolation_level;  // Empty for the default. Every level runs as serializable.
   WallTime start_time{};
   uint32_t row_sequence = 0;

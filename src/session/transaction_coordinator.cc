@@ -1,14 +1,40 @@
 #include "session/transaction_coordinator.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "session/backend_messages.h"
 #include "session/errors.h"
+#include "session/program_runner.h"
+#include "session/result_digest.h"
 
 namespace redoguard {
 namespace {
 
 // A round that cannot be deferred is retried on a new snapshot this often before the client gets 40001.
 constexpr uint32_t kMaxRetryCount = 1000;
+// Each preview repeats the earlier statements on the writer's thread, and must be small enough to be
+// forwarded.
+constexpr size_t kMaxPreviewStatementCount = 64;
+constexpr size_t kMaxPreviewSize = 128 * kKibibyte;
+
+bool is_previewable(const LoggedStatement& logged) {
+  // A suspended portal and the answers of session functions belong to a snapshot. Planning must not need the
+  // transaction's own changes.
+  return logged.statement->kind < sql::StatementKind::kCopyFrom && logged.session_answers.empty() &&
+         (logged.action != StatementAction::kReport || logged.row_limit == 0);
+}
+
+// Whether the error says that a statement was interrupted, and nothing about its result.
+bool is_interruption(const sql::SqlError& error) {
+  return error.code == sqlstate::kQueryCanceled || error.code == sqlstate::kCannotConnectNow ||
+         error.code == sqlstate::kSnapshotTooOld || error.code == sqlstate::kDataCorrupted;
+}
+
+sql::SqlError make_serialization_failure() {
+  return {sqlstate::kSerializationFailure, "could not serialize access due to a concurrent transaction",
+          "A result that this transaction has read has changed. It was not committed and can be retried."};
+}
 
 }  // namespace
 
@@ -58,6 +84,7 @@ std::optional<uint64_t> TransactionCoordinator::take_rewind_position() {
 void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   ProgramBuilder& program = transaction.program;
   const bool has_result = statement.action == StatementAction::kReport;
+  statement.reserves_rows = has_result && submitter_.should_reserve_rows(*statement.statement);
   size_t index = program.get_statement_count() - 1;
   if (has_deferred_statement_ && program.get_statement(index).action == StatementAction::kDescribe &&
       program.get_statement(index).plan == statement.plan &&
@@ -109,8 +136,80 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
   is_rewind_pending_ = true;
 }
 
+bool TransactionCoordinator::needs_preview(const sql::Statement& statement) const {
+  const TransactionState& state = transaction.state;
+  if (state.block != TransactionBlock::kExplicit || state.is_read_only) return false;
+  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
+  return state.is_previewed || submitter_.should_reserve_rows(statement) ||
+         std::ranges::any_of(
+             gaps_, [&](const OutputGap& gap) { return statements[gap.statement_index].reserves_rows; });
+}
+
+bool TransactionCoordinator::can_preview() {
+  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
+  if (!is_deferring() || gaps_.empty() ||
+      !needs_preview(*statements[gaps_.back().statement_index].statement) ||
+      statements.size() > kMaxPreviewStatementCount || transaction.program.get_size() > kMaxPreviewSize) {
+    return false;
+  }
+  bool has_suspended_portal = false;
+  portals.visit_entries(
+      [&](Portal& portal) { has_suspended_portal |= portal.suspended_execution != nullptr; });
+  return !has_suspended_portal && std::ranges::all_of(statements, is_previewable);
+}
+
+bool TransactionCoordinator::preview_round() {
+  if (!can_preview()) return stop_deferring();
+  std::optional<Bytes> output;
+  std::optional<sql::SqlError> error = capture_statement_error(
+      [&] { output = submitter_.submit_preview(transaction.program, transaction.state.start_time); });
+  if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
+  // On the snapshot, an error or a conflict is reported at the statement that causes it.
+  if (!output) return stop_deferring();
+  Decoder decoder(*output);
+  OutputHeader header;
+  decoder.read_value(header);
+  if (header.result_count != gaps_.size()) return stop_deferring();
+  fill_gaps(decoder, header.result_count, true);
+  portals.visit_entries([this](Portal& portal) { portal.is_finished |= portal.deferral_id == deferral_id_; });
+  transaction.state.is_previewed = true;
+  transaction.snapshot.release_snapshot();
+  end_round();
+  return true;
+}
+
+void TransactionCoordinator::prepare_snapshot() {
+  if (!std::exchange(transaction.state.is_previewed, false)) return;
+  const SharedBytes encoded_program = transaction.program.build_program(
+      transaction.state.start_time, context_.environment.settings.origin, {});
+  transaction.program.restore_parameters(encoded_program.get_span());
+  const std::optional<DecodedProgram> program = decode_program(encoded_program.get_span());
+  REDOGUARD_CHECK(program.has_value());
+  transaction.snapshot.pin_snapshot();
+  PageAccess& pages = transaction.snapshot.get_pages();
+  const ReservationTable no_reservations;
+  RecordingPageAccess recorder(pages, no_reservations, program->header.reservation);
+  ProgramRunner::Outcome outcome =
+      ProgramRunner(context_.environment.plans).run_statements(*program, pages, recorder);
+  transaction.state.row_sequence = outcome.row_sequence;
+  if (outcome.status == ProgramStatus::kCompleted) return;
+  if (outcome.error && is_interruption(*outcome.error)) throw std::move(*outcome.error);
+  record_conflict({outcome.statement_index, recorder.get_read_leaves()});
+  ++context_.environment.counters.serialization_failure_count;
+  throw make_serialization_failure();
+}
+
+void TransactionCoordinator::record_conflict(const StatementConflict& conflict) {
+  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
+  submitter_.record_conflict(
+      transaction.state.start_time,
+      conflict.statement_index < statements.size() ? statements[conflict.statement_index].statement : nullptr,
+      conflict.leaves);
+}
+
 void TransactionCoordinator::begin_block() {
-  if (!transaction.state.is_read_only && !transaction.state.has_statement && submitter_.reserve_leaves()) {
+  if (!transaction.state.is_read_only && !transaction.state.has_statement &&
+      submitter_.reserve_leaves(transaction.state.start_time)) {
     transaction.snapshot.release_unpinned_snapshot();
   }
   transaction.state.block = TransactionBlock::kExplicit;
@@ -123,7 +222,7 @@ bool TransactionCoordinator::commit_transaction() {
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
-  const auto [result, program] = submitter_.submit_program(transaction.program, transaction.state.start_time);
+  const auto [result, program] = submitter_.submit_commit(transaction.program, transaction.state.start_time);
   CommitCounters& counters = context_.environment.counters;
   switch (result.outcome) {
     case CommitOutcome::kCommitted:
@@ -190,22 +289,19 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output, cons
     rewind_round(Mode::kOnSnapshot);
     return false;
   }
-  std::vector<PageId> conflicting_leaves;
-  decoder.read_value(conflicting_leaves);
-  submitter_.record_conflict(transaction.state.start_time, conflicting_leaves);
+  StatementConflict conflict;
+  decoder.read_value(conflict);
+  record_conflict(conflict);
   if (can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle &&
       ++retry_count_ <= kMaxRetryCount) {
     // The client has seen nothing of this transaction.
     rewind_round(Mode::kDeferring);
     return false;
   }
-  fail_commit(
-      counters.serialization_failure_count,
-      {sqlstate::kSerializationFailure, "could not serialize access due to a concurrent transaction",
-       "A result that this transaction has read has changed. It was not committed and can be retried."});
+  fail_commit(counters.serialization_failure_count, make_serialization_failure());
 }
 
-void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count) {
+void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, bool is_preview) {
   if (result_count == 0) return;
   Bytes& output = context_.output;
   Bytes& responses = context_.environment.scratch;
@@ -218,7 +314,13 @@ void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count) 
     copied_size = gap.output_offset - base_offset;
     StatementResult result;
     results.read_value(result);
-    const LoggedStatement& logged = transaction.program.get_statement(gap.statement_index);
+    LoggedStatement& logged = transaction.program.get_statement(gap.statement_index);
+    if (is_preview) {
+      ResultDigest digest;
+      digest.add_row(result.messages);
+      logged.action = StatementAction::kVerify;
+      logged.digest = digest.compute_digest(result.row_count);
+    }
     // The messages of a schema change are notices.
     if (logged.statement->kind < sql::StatementKind::kCreateTable || context_.are_notices_enabled())
       output.append(result.messages);
@@ -233,6 +335,10 @@ void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count) 
 
 void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error) {
   ++counter;
+  fail_round(std::move(error), TransactionBlock::kIdle);
+}
+
+void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock next_block) {
   if (has_deferred_statement_ && is_deferring()) {
     // The deferred statements have no results, so the error answers the first step of the round.
     const bool has_prepared = prepared_statements.get_change_count() > 0;
@@ -241,7 +347,7 @@ void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::Sq
     context_.completed_output_size = rewind_point_->output_size;
   }
   context_.output.resize(context_.completed_output_size);
-  roll_back_transaction(TransactionBlock::kIdle);
+  roll_back_transaction(next_block);
   throw std::move(error);
 }
 

@@ -11,8 +11,10 @@ namespace redoguard {
 //
 // A *round* is the part of one transaction that arrives before the client can see a response. A round starts
 // out deferring: statements are only logged, and the output has a gap for each result. If the round commits a
-// write, one program fills the gaps. If anything else happens, the coordinator undoes the round's effects and
-// asks the caller to repeat its steps, which then run on the snapshot. Methods throw sql::SqlError.
+// write, one program fills the gaps. If it reserves rows, or an earlier round has, a *preview* fills them: a
+// program that runs the transaction so far on the current pages and rolls back. If anything else happens, the
+// coordinator undoes the round's effects and asks the caller to repeat its steps, which then run on the
+// snapshot. Methods throw sql::SqlError.
 class TransactionCoordinator {
  public:
   explicit TransactionCoordinator(SessionContext& context)
@@ -35,6 +37,14 @@ class TransactionCoordinator {
   [[nodiscard]] bool stop_deferring();
   // Like stop_deferring, and ends the round if it returns true.
   [[nodiscard]] bool release_input();
+
+  // Whether a round that ends with `statement` and without a commit would try a preview.
+  [[nodiscard]] bool needs_preview(const sql::Statement& statement) const;
+  // Called when the client awaits the responses inside a block. Returns false if the round was rewound.
+  [[nodiscard]] bool preview_round();
+  // Called before a statement runs on the snapshot. After a preview it opens a new snapshot and repeats the
+  // earlier statements on it; it throws 40001 if one of them has another result.
+  void prepare_snapshot();
 
   void begin_block();
   // Returns false if the round was rewound.
@@ -72,8 +82,11 @@ class TransactionCoordinator {
   [[nodiscard]] bool can_rewind() const;
   void rewind_round(Mode next_mode);
   bool handle_program_output(ByteSpan program_output, const SharedBytes& program);
-  void fill_gaps(Decoder& results, uint32_t result_count);
+  [[nodiscard]] bool can_preview();
+  void fill_gaps(Decoder& results, uint32_t result_count, bool is_preview = false);
+  void record_conflict(const StatementConflict& conflict);
   [[noreturn]] void fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error);
+  [[noreturn]] void fail_round(sql::SqlError error, TransactionBlock next_block);
   void end_transaction(TransactionBlock next_block);
 
   SessionContext& context_;

@@ -201,11 +201,14 @@ void CommitScheduler::resume_programs() {
 }
 
 void CommitScheduler::expire_suspended_programs(TimePoint time) {
-  absl::erase_if(suspended_, [&](auto& entry) {
-    if (entry.second.deadline > time) return false;
-    send_result(entry.second.reply.recipient, std::move(entry.second.reply.result));
-    return true;
-  });
+  for (auto entry = suspended_.begin(); entry != suspended_.end();) {
+    if (entry->second.deadline > time) {
+      ++entry;
+      continue;
+    }
+    send_result(entry->second.reply.recipient, std::move(entry->second.reply.result));
+    entry = suspended_.erase(entry);
+  }
 }
 
 void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread) {

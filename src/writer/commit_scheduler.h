@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <map>
 
 #include "protocol/status_messages.h"
 #include "writer/contention_tracker.h"
@@ -104,7 +105,7 @@ class CommitScheduler {
   size_t large_transaction_count_ = 0;
   absl::btree_map<uint64_t, ForwardedProgram> forwarded_;
   uint64_t last_forward_id_;
-  absl::btree_multimap<uint64_t, SuspendedProgram> suspended_;  // By wait identifier.
+  std::multimap<uint64_t, SuspendedProgram> suspended_;  // By wait identifier.
   ReplyQueue<Reply> replies_;
   std::optional<ScnVector> checked_revealable_;  // No queued reply is covered by it.
 };

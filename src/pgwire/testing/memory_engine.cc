@@ -6,8 +6,38 @@ void MemoryEngine::set_behavior(const Behavior& behavior) {
   const std::lock_guard lock(mutex_);
   behavior_ = behavior;
   if (behavior_.holds_commits) return;
-  for (auto& [program, callback] : std::exchange(held_commits_, {}))
-    callback(run_program(program.get_span()));
+  for (Submission& submission : std::exchange(held_commits_, {})) run_submission(std::move(submission));
+}
+
+void MemoryEngine::advance_time(Duration duration) {
+  const std::lock_guard lock(mutex_);
+  time_ += duration;
+  resume_programs();
+}
+
+void MemoryEngine::answer_suspended_programs() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [wait_id, suspended] : std::exchange(suspended_programs_, {})) {
+    suspended.submission.callback(suspended.result);
+  }
+}
+
+void MemoryEngine::run_submission(Submission submission) {
+  CommitResult result = run_program(submission.program.get_span());
+  const uint64_t wait_id = result.outcome == CommitOutcome::kRolledBack ? executor_->get_wait_id() : 0;
+  if (wait_id == 0) {
+    submission.callback(std::move(result));
+  } else {
+    ++counters_.suspension_count;
+    suspended_programs_[wait_id] = {std::move(submission), std::move(result)};
+  }
+  resume_programs();
+}
+
+void MemoryEngine::resume_programs() {
+  for (const uint64_t wait_id : executor_->take_resumed_wait_ids(time_)) {
+    if (auto node = suspended_programs_.extract(wait_id)) run_submission(std::move(node.mapped().submission));
+  }
 }
 
 MemoryEngine::Counters MemoryEngine::get_counters() const {
@@ -36,9 +66,9 @@ void MemoryEngine::submit_commit(SharedBytes program, CommitCallback callback) {
   const std::lock_guard lock(mutex_);
   ++counters_.submission_count;
   if (behavior_.holds_commits) {
-    held_commits_.emplace_back(std::move(program), std::move(callback));
+    held_commits_.push_back({std::move(program), std::move(callback)});
   } else {
-    callback(run_program(program.get_span()));
+    run_submission({std::move(program), std::move(callback)});
   }
 }
 

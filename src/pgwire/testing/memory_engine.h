@@ -24,9 +24,14 @@ class MemoryEngine final : public Engine, SnapshotSource {
   struct Counters {
     uint64_t snapshot_count = 0;
     uint64_t submission_count = 0;
+    uint64_t suspension_count = 0;
   };
 
   void set_behavior(const Behavior& behavior);
+  // Reservations expire only through this.
+  void advance_time(Duration duration);
+  // Ends all waits for reservations, as the writer does after a timeout.
+  void answer_suspended_programs();
   [[nodiscard]] Counters get_counters() const;
 
   [[nodiscard]] Access get_access() const override;
@@ -37,6 +42,15 @@ class MemoryEngine final : public Engine, SnapshotSource {
   void submit_commit(SharedBytes program, CommitCallback callback) override;
 
  private:
+  struct Submission {
+    SharedBytes program;
+    CommitCallback callback;
+  };
+  struct SuspendedProgram {
+    Submission submission;
+    CommitResult result;
+  };
+
   [[nodiscard]] std::optional<CommitPoint> get_commit_point() const override;
   // Does not wait: an SCN that is not reached gives kTimeout at once.
   void wait_for_commit_point(Scn minimum_scn, Duration timeout,
@@ -45,6 +59,8 @@ class MemoryEngine final : public Engine, SnapshotSource {
   void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
                    std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override;
 
+  void run_submission(Submission submission);
+  void resume_programs();
   CommitResult run_program(ByteSpan program);
 
   mutable std::recursive_mutex mutex_;
@@ -54,7 +70,9 @@ class MemoryEngine final : public Engine, SnapshotSource {
   MemoryPages pages_{{.has_outdated_hints = true, .missing_probability = 0.2}};
   Scn scn_{1};
   absl::flat_hash_map<PageId, absl::btree_map<Scn, SnapshotPagePointer>> page_versions_;
-  std::vector<std::pair<SharedBytes, CommitCallback>> held_commits_;
+  std::vector<Submission> held_commits_;
+  absl::flat_hash_map<uint64_t, SuspendedProgram> suspended_programs_;
+  TimePoint time_;
 };
 
 }  // namespace redoguard

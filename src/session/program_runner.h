@@ -1,0 +1,42 @@
+#pragma once
+
+#include "session/recording_page_access.h"
+#include "sql/executor.h"
+#include "sql/sql_error.h"
+
+namespace redoguard {
+
+// Runs the statements of programs, one program at a time.
+class ProgramRunner {
+ public:
+  struct Outcome {
+    ProgramStatus status = ProgramStatus::kMalformed;
+    uint32_t result_count = 0;
+    uint32_t statement_index = 0;        // Of the last statement that ran.
+    uint32_t row_sequence = 0;           // See sql::ExecutionContext.
+    std::optional<sql::SqlError> error;  // What that statement threw.
+  };
+
+  explicit ProgramRunner(sql::PlanCache& plans) : plans_(plans) {}
+
+  // `recorder` wraps `pages`. The outcome is meaningless if pages.is_incomplete().
+  [[nodiscard]] Outcome run_statements(const DecodedProgram& program, PageAccess& pages,
+                                       RecordingPageAccess& recorder);
+  // The encoded StatementResults of the last run.
+  [[nodiscard]] ByteSpan get_results() const { return results_; }
+
+ private:
+  bool select_time_zone(std::string_view name);
+  bool has_signature(const sql::Plan& plan, ByteSpan signature);
+  ProgramStatus run_plan(const ProgramStatement& statement, const sql::Plan& plan, ByteSpan parameters,
+                         PageAccess& pages, sql::ExecutionContext& context);
+
+  sql::PlanCache& plans_;
+  sql::Executor executor_;
+  std::string time_zone_name_ = "UTC";
+  sql::TimeZone time_zone_;
+  Bytes messages_;
+  Bytes results_;
+};
+
+}  // namespace redoguard
