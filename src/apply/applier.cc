@@ -65,7 +65,7 @@ class Applier::Implementation {
       spdlog::info("applier role ended");
       end_service();
       destroy_session();
-      checkpoint_client_.reset();
+      recovery_reader_.reset();
       early_protected_scn_ = {};
       view_.reset();
     }
@@ -74,12 +74,12 @@ class Applier::Implementation {
                   view->record.configuration.epoch != view_->record.configuration.epoch)) {
       end_service();
       // A checkpoint that was read before a truncation may start beyond the end of a thread.
-      checkpoint_client_.reset();
+      recovery_reader_.reset();
       early_protected_scn_ = {};
     }
     view_ = std::move(view);
     if (!tick_timer_->is_scheduled()) tick_timer_->start_after(settings_.tick_interval);
-    if (!session_) return read_checkpoint();
+    if (!session_) return read_recovery_start();
     if (is_draining_) return;
     const bool was_serving = is_serving_;
     if (!session_->update_record(view_->record)) return restart_session();
@@ -97,7 +97,7 @@ class Applier::Implementation {
     is_draining_ = true;
     session_->drain_writes([this] {
       destroy_session();
-      read_checkpoint();
+      read_recovery_start();
     });
   }
 
@@ -107,28 +107,32 @@ class Applier::Implementation {
     is_draining_ = false;
   }
 
-  void read_checkpoint() {
-    if (checkpoint_client_ || view_->record.role == SiteRole::kClosed) return;
-    checkpoint_client_ = std::make_unique<RpcClient>(loop_, Address{identity_.site});
-    checkpoint_client_->send_request(ReadCheckpoint{view_->applier.token}, settings_.storage_timeout,
-                                     [this](Result<Checkpoint> checkpoint) {
-                                       checkpoint_client_.reset();
-                                       if (checkpoint) start_session(std::move(*checkpoint));
-                                     });
+  void read_recovery_start() {
+    if (recovery_reader_ || view_->record.role == SiteRole::kClosed) return;
+    recovery_reader_ = std::make_unique<RecoveryReader>(loop_, settings_, identity_.site, *view_,
+                                                        [this](const std::optional<RecoveryStart>& start) {
+                                                          recovery_reader_.reset();
+                                                          if (start) start_session(*start);
+                                                        });
   }
 
-  void start_session(Checkpoint checkpoint) {
-    spdlog::info("apply starts: checkpoint_scn={} page_scn_limit={} epoch={}", checkpoint.scn,
-                 checkpoint.page_scn_limit, view_->record.configuration.epoch);
-    checkpoint.starts.resize(view_->record.configuration.thread_count);
+  void start_session(const RecoveryStart& start) {
+    spdlog::info("apply starts: checkpoint_scn={} redo_scn={} page_scn_limit={} epoch={}",
+                 start.checkpoint.scn, start.get_redo_scn(), start.checkpoint.page_scn_limit,
+                 view_->record.configuration.epoch);
     session_ = std::make_unique<ApplySession>(
-        loop_, workers_, settings_, identity_.site, *view_, checkpoint,
-        ApplySession::Callbacks{
-            std::bind_front(&Implementation::publish_commit_point, this),
-            [this](const std::string& failure) { fail_waiting_queries(failure); },
-            [this] { return !waiting_queries_.empty() || publisher_.is_listing_pages(); }});
+        loop_, workers_, settings_, identity_.site, *view_, start,
+        ApplySession::Callbacks{std::bind_front(&Implementation::publish_commit_point, this),
+                                [this](const std::string& failure) { fail_waiting_queries(failure); },
+                                std::bind_front(&Implementation::is_commit_point_awaited, this)});
     is_serving_ = true;
     session_->offer_frames({.protected_scn = early_protected_scn_});
+  }
+
+  // A read on a primary waits for the newest commit; one on a standby takes the commit point that it finds.
+  [[nodiscard]] bool is_commit_point_awaited() const {
+    return !waiting_queries_.empty() ||
+           (view_->record.role == SiteRole::kPrimary && publisher_.is_listing_pages());
   }
 
   // Ends everything that belongs to the current token and epoch.
@@ -143,7 +147,7 @@ class Applier::Implementation {
   void handle_tick() {
     if (!view_) return;
     tick_timer_->start_after(settings_.tick_interval);
-    if (!session_) return read_checkpoint();
+    if (!session_) return read_recovery_start();
     session_->handle_tick();
     publisher_.update_subscribers();
     const ApplyProgress progress = session_->get_status().progress;
@@ -312,8 +316,8 @@ class Applier::Implementation {
   CommitPointPublisher publisher_;
   std::unique_ptr<Timer> tick_timer_;
 
-  std::optional<SiteView> view_;                  // Only while this instance has the role.
-  std::unique_ptr<RpcClient> checkpoint_client_;  // Only while ReadCheckpoint is in flight.
+  std::optional<SiteView> view_;                     // Only while this instance has the role.
+  std::unique_ptr<RecoveryReader> recovery_reader_;  // Only while it reads.
   std::unique_ptr<ApplySession> session_;
   bool is_draining_ = false;
   bool is_serving_ = false;  // The session is open in the epoch of the view.

@@ -17,17 +17,20 @@ struct ApplierSettings {
   // The merge hands the workers at most `max_batch_count` batches of about `batch_size` redo bytes.
   uint64_t batch_size = 2 * kMebibyte;
   uint32_t max_batch_count = 8;
-  // While no reader or page request waits for commit points, records gather for this long before a batch.
-  Duration merge_interval = 2ms;
+  // While no page request or reader of a primary waits for commit points, batches are this far apart.
+  Duration merge_interval = 10ms;
   // A worker serves page requests after at most this many page changes.
-  uint32_t slice_change_count = 256;
+  uint32_t slice_change_count = 128;
   // The most pages in one storage request.
   uint32_t io_page_count = 128;
   // The checkpoint trails apply by about `checkpoint_redo_size` bytes of redo and at most
   // `checkpoint_interval`; without new records, by `idle_checkpoint_interval`.
-  uint64_t checkpoint_redo_size = 1 * kGibibyte;
+  uint64_t checkpoint_redo_size = 2 * kGibibyte;
   Duration checkpoint_interval = 30s;
   Duration idle_checkpoint_interval = 2s;
+  // It also trails by at most about this many bytes of changes to pages that are not newly formatted, which
+  // storage keeps in memory for the next applier.
+  uint64_t handoff_log_size = 256 * kMebibyte;
   Duration tick_interval = 10ms;  // Progress reports, page writing and retries.
   Duration tail_poll_interval = 50ms;
   Duration storage_timeout = 30s;

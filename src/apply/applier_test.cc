@@ -228,10 +228,23 @@ TEST(ApplierTest, LostPageWriteStopsApply) {
   ASSERT_TRUE(site.wait_until_checkpointed(checkpoint_scn));
   site.storage.pages[PageId{0}] = old_page;
   site.assign_applier({2});
-  const auto versions = site.read_pages(0, 1, site.commit_random_records(1, 1));
-  EXPECT_EQ(versions.error().code, ErrorCode::kCorruption);
-  EXPECT_THAT(site.get_status().failure, HasSubstr("page_id=0 page_scn=1 expected_page_scn=2 record_scn=3"));
-  EXPECT_LE(site.get_status().progress.published_scn, checkpoint_scn);
+  const Scn scn = site.commit_random_records(1, 1);
+  // The commit point may pass the change before the page is read. The checkpoint may not, or a successor
+  // would serve the old page.
+  for (const uint32_t successor : {1, 2}) {
+    const auto versions = site.read_pages(0, 1, scn);
+    EXPECT_EQ((versions ? versions->descriptions[0].error.value() : versions.error()).code,
+              ErrorCode::kCorruption);
+    site.scheduler.run_for(10s);
+    EXPECT_THAT(site.get_status().failure,
+                HasSubstr("page_id=0 page_scn=1 expected_page_scn=2 record_scn=3"));
+    EXPECT_EQ(site.storage.checkpoint.scn, checkpoint_scn);
+    const Scn later_scn = site.commit_pages(0, {1});
+    site.append_heartbeats();
+    EXPECT_FALSE(site.read_pages(1, 1, later_scn));
+    site.assign_applier({successor});
+    site.append_heartbeats();
+  }
 }
 
 TEST(ApplierTest, DamagedPageIsRefusedUntilFormatted) {
@@ -319,7 +332,9 @@ TEST(ApplierTest, OldPrimaryRestartsFromCheckpoint) {
 }
 
 TEST(ApplierTest, ClosedSiteChangesNoCheckpoint) {
-  TestSite site(SiteRole::kPrimary);
+  ApplierSettings settings = TestSite::make_small_settings();
+  settings.checkpoint_redo_size = kMebibyte;  // No page write is due before the site closes.
+  TestSite site(SiteRole::kPrimary, settings);
   ASSERT_TRUE(site.wait_until_published(site.commit_random_records(5, 5)));
   site.view.record.role = SiteRole::kClosed;
   site.distribute_view();
@@ -330,10 +345,12 @@ TEST(ApplierTest, ClosedSiteChangesNoCheckpoint) {
 
 // Handoffs that tear pages, storage errors, lost offers and reformatted pages, with tiny caches.
 TEST(ApplierTest, MatchesModelThroughRandomFaults) {
-  for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ApplierSettings settings = TestSite::make_small_settings();
     settings.worker_count = 1 + seed % 4;
+    if (seed % 3 == 0) settings.cache_size = 4 * kMebibyte;
+    if (seed % 5 == 0) settings.handoff_log_size = 16 * kKibibyte;
     TestSite site(seed % 2 == 0 ? SiteRole::kPrimary : SiteRole::kStandby, settings, seed);
     site.environment.set_thread_stalls(50, 2ms);
     for (int round = 0; round < 30; ++round) {
@@ -344,11 +361,7 @@ TEST(ApplierTest, MatchesModelThroughRandomFaults) {
       site.scheduler.run_for(site.scheduler.draw_duration(0ms, 60ms));
       site.storage.fails_requests = false;
       if (site.scheduler.draw_percent(30)) {
-        // A write during which the checkpoint has not moved could have been the one that the crash
-        // interrupted.
-        for (const auto& [page_id, checkpoint_scn] : site.storage.tearable_writes) {
-          if (checkpoint_scn == site.storage.checkpoint.scn) site.storage.pages[page_id].header.checksum = 0;
-        }
+        if (site.scheduler.draw_percent(30)) site.simulate_storage_crash();
         site.assign_applier({static_cast<uint32_t>(1 + site.scheduler.draw_below(2))});
         site.append_heartbeats();
       }

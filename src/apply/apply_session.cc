@@ -21,32 +21,57 @@ auto ApplySession::bind_to_loop(Function function) {
 }
 
 ApplySession::ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSettings& settings,
-                           std::string site, const SiteView& view, const Checkpoint& checkpoint,
+                           std::string site, const SiteView& view, const RecoveryStart& start,
                            Callbacks callbacks)
     : loop_(loop),
       workers_(workers),
       settings_(settings),
       site_(std::move(site)),
       token_(view.applier.token),
-      recovery_end_scn_(checkpoint.page_scn_limit),
+      recovery_end_scn_(start.checkpoint.page_scn_limit),
       callbacks_(std::move(callbacks)),
       record_(view.record),
-      checkpointer_(loop, settings, site_, token_, checkpoint, [this] { handle_checkpoint_write(); }),
-      announced_page_scn_limit_(checkpoint.page_scn_limit),
-      merged_{checkpoint.scn, checkpoint.starts},
+      checkpointer_(loop, settings, site_, token_, start.checkpoint, [this] { handle_checkpoint_write(); }),
+      handoff_writer_(loop, settings, site_, token_, start.get_redo_scn()),
+      announced_page_scn_limit_(start.checkpoint.page_scn_limit),
+      merged_{start.checkpoint.scn, start.checkpoint.starts},
       applied_(merged_),
       merge_timer_(loop.create_timer([this] { merge_records(); })) {
-  workers_.create_shards(make_shard_context());
+  workers_.create_shards(make_shard_context(start.get_redo_scn()));
+  submit_handoff_log(start);
   open_feed();
 }
 
-ShardContext ApplySession::make_shard_context() {
+// Each segment takes the place of the redo that it covers.
+void ApplySession::submit_handoff_log(const RecoveryStart& start) {
+  for (const HandoffSegment& segment : start.segments) {
+    const Scn written_scn = std::max(start.checkpoint.scn, start.segments.back().written_scn);
+    if (segment.scn <= start.checkpoint.scn) continue;
+    merged_ = {segment.scn, segment.starts};
+    const auto batch = std::make_shared<ApplyBatch>();
+    batch->changes.resize(workers_.get_worker_count());
+    batch->buffers.push_back(segment.changes);
+    for (ByteSpan changes = segment.changes.get_span(); !changes.empty();) {
+      const char* change = changes.data() + sizeof(Scn);
+      const ListedChange listed = take_listed_change(changes);
+      if (listed.scn > written_scn)
+        add_change(*batch, {listed.change.header.page_id, listed.scn, nullptr, change});
+    }
+    workers_.submit_batch(batch);
+    batches_.push_back({batch, merged_});
+  }
+  // No worker reports a batch without changes.
+  bind_to_loop([this] { finish_batches(); })();
+}
+
+ShardContext ApplySession::make_shard_context(Scn handoff_scn) {
   return {.settings = settings_,
           .site = site_,
           .token = token_,
           .database_id = record_.configuration.database_id,
           .thread_count = record_.configuration.thread_count,
           .recovery_end_scn = recovery_end_scn_,
+          .handoff_scn = handoff_scn,
           .on_batch_applied = bind_to_loop([this] {
             finish_batches();
             merge_records();
@@ -136,10 +161,10 @@ void ApplySession::schedule_merge() {
   })();
 }
 
-// A full batch indicates a backlog, so the next follows at once. Otherwise records gather, at least while the
+// After a full batch or queue the next batch follows at once. Otherwise records gather, at least while the
 // workers are busy, because each batch costs a wake-up of every worker.
 bool ApplySession::is_batch_due() {
-  if (was_last_batch_full_) {
+  if (has_backlog_) {
     return batches_.size() < settings_.max_batch_count &&
            merged_size_ - applied_size_ < settings_.batch_size * settings_.max_batch_count;
   }
@@ -162,11 +187,18 @@ void ApplySession::merge_records() {
   merged_ = pending.end;
   workers_.submit_batch(pending.batch);
   last_batch_time_ = loop_.get_time();
-  was_last_batch_full_ = pending.size >= settings_.batch_size;
-  if (was_last_batch_full_) schedule_merge();
+  has_backlog_ = feed_->fill_queues() || pending.size >= settings_.batch_size;
+  if (has_backlog_) schedule_merge();
   batches_.push_back(std::move(pending));
   finish_batches();
-  if (feed_->fill_queues()) schedule_merge();
+}
+
+void ApplySession::add_change(ApplyBatch& batch, const ChangeReference& reference) {
+  std::vector<ChangeReference>& references =
+      batch.changes[get_worker_index(reference.page_id, batch.changes.size())];
+  if (references.empty()) references.reserve(expected_change_count_);
+  references.push_back(reference);
+  page_limit_.value = std::max(page_limit_.value, reference.page_id.value + 1);
 }
 
 ApplySession::PendingBatch ApplySession::build_batch() {
@@ -189,11 +221,7 @@ ApplySession::PendingBatch ApplySession::build_batch() {
     const char* record = merged->bytes.data();
     for (ByteSpan changes = take_record(merged->bytes).changes; !changes.empty(); ++change_count) {
       const char* change = changes.data();
-      const PageId page_id = take_page_change(changes).header.page_id;
-      std::vector<ChangeReference>& references = batch.changes[get_worker_index(page_id, worker_count)];
-      if (references.empty()) references.reserve(expected_change_count_);
-      references.push_back({page_id, merged->scn, record, change});
-      page_limit_.value = std::max(page_limit_.value, page_id.value + 1);
+      add_change(batch, {take_page_change(changes).header.page_id, merged->scn, record, change});
     }
   }
   if (change_count != 0) expected_change_count_ = 2 * change_count / worker_count;
@@ -211,9 +239,9 @@ void ApplySession::finish_batches() {
     applied_size_ += pending.size;
     applied_record_count_ += pending.record_count;
     finished.push_back(std::move(pending.batch));
+    checkpointer_.record_applied_position(applied_);
   }
   if (finished.empty()) return;
-  checkpointer_.record_applied_position(applied_);
   // Below recovery_end_scn_ some stored pages are ahead of the others.
   if (applied_.scn < recovery_end_scn_) return;
   if (!std::exchange(has_commit_point_, true)) {
@@ -230,17 +258,33 @@ void ApplySession::submit_query(const std::shared_ptr<PageQuery>& query) {
 void ApplySession::handle_tick() {
   if (!is_open()) return;
   merge_records();
-  if (++tick_count_ % kTicksPerCheckpointStep == 0 && unreported_worker_count_ == 0) collect_written_scn();
+  if (++tick_count_ % kTicksPerCheckpointStep == 0 && unreported_worker_count_ == 0) collect_write_progress();
 }
 
-void ApplySession::collect_written_scn() {
+void ApplySession::collect_write_progress() {
   unreported_worker_count_ = workers_.get_worker_count();
-  written_scn_ = applied_.scn;
-  const auto report = bind_to_loop([this](Scn written_scn) {
-    written_scn_ = std::min(written_scn_, written_scn);
-    if (--unreported_worker_count_ == 0) checkpointer_.advance_checkpoint(written_scn_);
+  write_progress_ = {applied_.scn, applied_.scn};
+  const auto report = bind_to_loop([this](const WriteProgress& progress) {
+    write_progress_ = {std::min(write_progress_.written_scn, progress.written_scn),
+                       std::min(write_progress_.handoff_scn, progress.handoff_scn)};
+    if (--unreported_worker_count_ != 0) return;
+    extend_handoff_log();
+    checkpointer_.advance_checkpoint(write_progress_.written_scn);
   });
-  workers_.visit_shards([report](ApplyShard& shard) { report(shard.get_page_writer().get_written_scn()); });
+  workers_.visit_shards([report](ApplyShard& shard) { report(shard.get_write_progress()); });
+}
+
+void ApplySession::extend_handoff_log() {
+  const MergePosition* end = checkpointer_.find_position(write_progress_.handoff_scn);
+  if (!is_open() || end == nullptr ||
+      !handoff_writer_.start_segment(record_.configuration.epoch, *end, write_progress_.written_scn)) {
+    return;
+  }
+  const auto report =
+      bind_to_loop([this](const std::shared_ptr<HandoffPart>& part) { handoff_writer_.add_part(*part); });
+  workers_.visit_shards([report, scn = end->scn](ApplyShard& shard) {
+    report(std::make_shared<HandoffPart>(shard.get_handoff_buffer().take_changes(scn)));
+  });
 }
 
 void ApplySession::handle_checkpoint_write() {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "apply/checkpointer.h"
+#include "apply/handoff_writer.h"
+#include "apply/recovery_reader.h"
 #include "apply/redo_feed.h"
 #include "apply/worker_pool.h"
 
@@ -18,9 +19,8 @@ class ApplySession {
     std::function<bool()> is_commit_point_awaited;
   };
 
-  // `checkpoint` has a start for each thread.
   ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSettings& settings, std::string site,
-               const SiteView& view, const Checkpoint& checkpoint, Callbacks callbacks);
+               const SiteView& view, const RecoveryStart& start, Callbacks callbacks);
 
   // Returns false if a new cut voids redo that may be applied. The caller must then drain the session and
   // start another.
@@ -58,7 +58,9 @@ class ApplySession {
   // exists.
   template <typename Function>
   auto bind_to_loop(Function function);
-  [[nodiscard]] ShardContext make_shard_context();
+  [[nodiscard]] ShardContext make_shard_context(Scn handoff_scn);
+  void submit_handoff_log(const RecoveryStart& start);
+  void add_change(ApplyBatch& batch, const ChangeReference& reference);
   void open_feed();
   void close_feed();
   [[nodiscard]] Scn get_merge_limit() const;
@@ -67,7 +69,8 @@ class ApplySession {
   [[nodiscard]] bool is_batch_due();
   [[nodiscard]] PendingBatch build_batch();
   void finish_batches();
-  void collect_written_scn();
+  void collect_write_progress();
+  void extend_handoff_log();
   void handle_checkpoint_write();
   void report_if_drained();
 
@@ -83,6 +86,7 @@ class ApplySession {
   std::unique_ptr<RedoMerger> merger_;
   std::unique_ptr<RedoFeed> feed_;
   Checkpointer checkpointer_;
+  HandoffWriter handoff_writer_;
   Scn announced_page_scn_limit_;
 
   MergePosition merged_;  // The end of the last batch.
@@ -95,14 +99,14 @@ class ApplySession {
   PageId page_limit_;
   bool has_commit_point_ = false;
   bool is_merge_scheduled_ = false;
-  bool was_last_batch_full_ = false;
+  bool has_backlog_ = false;
   TimePoint last_batch_time_;
   std::unique_ptr<Timer> merge_timer_;
   std::string failure_;
 
   uint64_t tick_count_ = 0;
-  uint32_t unreported_worker_count_ = 0;  // Of the running collect_written_scn.
-  Scn written_scn_;
+  uint32_t unreported_worker_count_ = 0;  // Of the running collect_write_progress.
+  WriteProgress write_progress_;
   uint32_t undrained_worker_count_ = 0;
   std::function<void()> on_drained_;
   std::shared_ptr<const void> lifetime_ = std::make_shared<char>();  // Posted tasks hold weak references.

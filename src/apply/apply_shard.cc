@@ -1,6 +1,17 @@
 #include "apply/apply_shard.h"
 
 namespace redoguard {
+namespace {
+
+void add_changed_lines(LineMask& lines, const PageChange& change) {
+  if (change.header.is_format != 0) lines = LineMask::make_full();
+  for (ByteSpan ranges = change.ranges; !ranges.empty();) {
+    const ByteRange range = take_byte_range(ranges);
+    lines.add_range(sizeof(PageHeader) + range.offset, range.bytes.size());
+  }
+}
+
+}  // namespace
 
 ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_index)
     : loop_(loop),
@@ -9,13 +20,19 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
       history_(context_.settings.version_history_size / context_.settings.worker_count,
                context_.thread_count),
       cache_(context_.settings.cache_size / context_.settings.worker_count, history_),
-      loader_(loop, context_, cache_,
-              [this](const std::vector<CachedPage*>& pages) {
-                for (const CachedPage* page : pages) queries_.handle_loaded_page(*page);
-                run_slice();
-              }),
+      loader_(loop, context_, cache_, std::bind_front(&ApplyShard::handle_loaded_pages, this)),
       writer_(loop, context_, cache_, [this] { schedule_slice(); }),
-      queries_(context_, cache_, history_, loader_) {}
+      queries_(context_, cache_, history_, loader_),
+      deferred_(context_, cache_.get_capacity()),
+      handoff_buffer_(context_.handoff_scn,
+                      context_.settings.handoff_log_size / context_.settings.worker_count) {}
+
+WriteProgress ApplyShard::get_write_progress() const {
+  const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
+  const Scn first_scn = std::min(
+      {formatted_scn, writer_.get_first_unwritten_scn(DirtyState::kChanged), deferred_.get_first_scn()});
+  return {{first_scn.value - 1}, {formatted_scn.value - 1}};
+}
 
 void ApplyShard::add_batch(std::shared_ptr<ApplyBatch> batch) {
   batches_.push_back(std::move(batch));
@@ -38,7 +55,6 @@ void ApplyShard::schedule_slice() {
 }
 
 void ApplyShard::run_slice() {
-  // Apply goes first: nothing may evict the page that was just loaded for the next change.
   const bool can_apply_more = apply_changes();
   const bool can_answer_more = queries_.process_queries();
   loader_.send_reads();
@@ -52,59 +68,79 @@ bool ApplyShard::apply_changes() {
     ApplyBatch& batch = *batches_.front();
     const std::vector<ChangeReference>& changes = batch.changes[worker_index_];
     prefetch_memory(changes);
-    if (!apply_change(changes[next_change_index_])) {
-      prefetch_pages();
-      return false;
-    }
-    if (prefetched_count_ != 0) --prefetched_count_;
+    if (!process_change(changes[next_change_index_])) return false;
     if (++next_change_index_ < changes.size()) continue;
     next_change_index_ = 0;
-    writer_.advance_redo_clock(batch.merged_size);
+    writer_.advance_redo_clock(batch.merged_size, handoff_buffer_.get_total_size());
     if (--batch.unfinished_worker_count == 0) context_.on_batch_applied();
     batches_.pop_front();
   }
   return false;
 }
 
-bool ApplyShard::apply_change(const ChangeReference& reference) {
+bool ApplyShard::process_change(const ChangeReference& reference) {
   const PageChange change = reference.get_change();
-  const bool is_format = change.header.is_format != 0;
   CachedPage* cached = cache_.find_page(reference.page_id);
-  if (cached == nullptr && !is_format) {
-    if (loader_.can_load_page(true)) loader_.load_page(reference.page_id).is_referenced = true;
+  // The handoff log omits changes that the data files hold, so even its formats need the stored page.
+  const bool needs_stored_page = change.header.is_format == 0 || reference.record == nullptr;
+  if (cached == nullptr ? needs_stored_page : cached->state == PageState::kLoading)
+    return defer_change(cached, reference);
+  if ((cached == nullptr || !cached->is_unwritten()) && !writer_.can_add_dirty_page()) return false;
+  if (cached == nullptr) cached = &cache_.insert_page(reference.page_id);
+  const char* dependencies = reference.record != nullptr ? reference.get_dependencies() : nullptr;
+  if (!apply_change(*cached, change, reference.scn, dependencies)) return false;
+  if (cached->dirty_state == DirtyState::kChanged) handoff_buffer_.add_change(reference.scn, change);
+  return true;
+}
+
+bool ApplyShard::defer_change(CachedPage* cached, const ChangeReference& reference) {
+  if (!deferred_.can_add_change(cached)) return false;
+  if (!DeferredChanges::has_changes(cached)) {
+    if (!writer_.can_add_dirty_page()) return false;
+    writer_.add_deferred_page();
+  }
+  deferred_.add_change(cached != nullptr ? *cached : loader_.queue_page(reference.page_id), reference);
+  handoff_buffer_.add_change(reference.scn, reference.get_change());
+  return true;
+}
+
+void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
+  for (CachedPage* page : pages) {
+    if (DeferredChanges::has_changes(page)) {
+      writer_.remove_deferred_page();
+      deferred_.apply_changes(*page, [&](const PageChange& change, Scn scn, const char* dependencies) {
+        return apply_change(*page, change, scn, dependencies);
+      });
+    }
+    queries_.handle_loaded_page(*page);
+  }
+  run_slice();
+}
+
+bool ApplyShard::apply_change(CachedPage& cached, const PageChange& change, Scn scn,
+                              const char* dependencies) {
+  const bool is_format = change.header.is_format != 0;
+  const bool is_valid = cached.state == PageState::kValid;
+  // No stored page is newer than recovery_end_scn, so beyond it a newer page is of another history.
+  const bool is_recovering = scn <= context_.recovery_end_scn;
+  if (is_valid ? is_recovering && cached.page->header.scn >= scn : !is_format) return true;
+
+  const bool was_damaged = is_format && loader_.clear_damage(cached.page_id);
+  const HistoryPosition history =
+      is_recovering || was_damaged
+          ? HistoryPosition{}
+          : history_.save_before_image(is_valid ? cached.page : nullptr, cached.metadata, change);
+  if (apply_page_change(*cached.page, change, scn) != ChangeOutcome::kApplied) {
+    report_mismatch(cached, change, scn);
     return false;
   }
-  if (cached != nullptr && cached->state == PageState::kLoading) return false;
-  if (cached != nullptr && cached->state == PageState::kDamaged && !is_format) return true;
-  if ((cached == nullptr || !cached->is_unwritten()) && !writer_.can_add_dirty_page()) return false;
-
-  const Page* previous_page =
-      cached != nullptr && cached->state == PageState::kValid ? cached->page : nullptr;
-  if (cached == nullptr) cached = &cache_.insert_page(reference.page_id);
-  bool needs_before_image = reference.scn > context_.recovery_end_scn;
-  if (is_format) {
-    if (loader_.clear_damage(reference.page_id)) needs_before_image = false;
-    prefetched_formats_.erase(reference.page_id);
-    cached->state = PageState::kValid;
-  }
-  const HistoryPosition history = needs_before_image
-                                      ? history_.save_before_image(previous_page, cached->metadata, change)
-                                      : HistoryPosition{};
-  cached->is_referenced = true;
-  switch (apply_page_change(*cached->page, change, reference.scn)) {
-    case ChangeOutcome::kApplied:
-      break;
-    case ChangeOutcome::kAlreadyApplied:
-      // No stored page is newer than recovery_end_scn, so beyond it the page is of another history.
-      if (reference.scn <= context_.recovery_end_scn) return true;
-      [[fallthrough]];
-    case ChangeOutcome::kScnMismatch:
-      report_mismatch(*cached, reference);
-      return false;
-  }
-  cached->metadata = {load_unaligned<ScnVector>(reference.record + offsetof(RecordHeader, dependencies)),
-                      history};
-  if (cached->dirty_state == DirtyState::kClean) writer_.add_dirty_page(*cached, reference.scn, is_format);
+  cached.state = PageState::kValid;
+  cached.is_referenced = true;
+  cached.metadata = {dependencies != nullptr ? load_unaligned<ScnVector>(dependencies)
+                                             : ScnVector::make_uniform(scn, context_.thread_count),
+                     history};
+  if (cached.dirty_state == DirtyState::kClean) writer_.add_dirty_page(cached, scn, is_format);
+  if (cached.dirty_state == DirtyState::kChanged) add_changed_lines(cached.changed_lines, change);
   return true;
 }
 
@@ -115,40 +151,19 @@ void ApplyShard::prefetch_memory(const std::vector<ChangeReference>& changes) co
     cache_.prefetch_index_entry(changes[index].page_id);
     __builtin_prefetch(changes[index].change);
     __builtin_prefetch(changes[index].change + sizeof(PageChangeHeader));
-    __builtin_prefetch(changes[index].record + offsetof(RecordHeader, dependencies));
+    if (changes[index].record != nullptr) __builtin_prefetch(changes[index].get_dependencies());
   }
   if (const size_t index = next_change_index_ + kStageDistance; index < changes.size()) {
     cache_.prefetch_page_bytes(changes[index].page_id, changes[index].get_change().ranges);
   }
 }
 
-// Runs only while apply waits, so a shard whose pages are all cached pays nothing for it.
-void ApplyShard::prefetch_pages() {
-  const size_t window_count = cache_.get_capacity() / 8;
-  size_t index = next_change_index_ + prefetched_count_;
-  for (const auto& batch : batches_) {
-    const std::vector<ChangeReference>& changes = batch->changes[worker_index_];
-    for (; index < changes.size(); ++index, ++prefetched_count_) {
-      if (has_failed_ || prefetched_count_ >= window_count || !loader_.can_load_page(false)) return;
-      const PageId page_id = changes[index].page_id;
-      if (CachedPage* cached = cache_.find_page(page_id)) {
-        cached->is_referenced = true;
-      } else if (changes[index].get_change().header.is_format != 0) {
-        prefetched_formats_.insert(page_id);
-      } else if (!prefetched_formats_.contains(page_id)) {
-        loader_.load_page(page_id).is_referenced = true;
-      }
-    }
-    index -= changes.size();
-  }
-}
-
-void ApplyShard::report_mismatch(CachedPage& cached, const ChangeReference& reference) {
+void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, Scn scn) {
   has_failed_ = true;
-  context_.on_failure(fmt::format(
-      "page SCN mismatch (lost page write or redo of another history): page_id={} page_scn={} "
-      "expected_page_scn={} record_scn={}",
-      reference.page_id, cached.page->header.scn, reference.get_change().header.previous_scn, reference.scn));
+  context_.on_failure(
+      fmt::format("page SCN mismatch (lost page write or redo of another history): page_id={} page_scn={} "
+                  "expected_page_scn={} record_scn={}",
+                  cached.page_id, cached.page->header.scn, change.header.previous_scn, scn));
   loader_.mark_damaged(cached);
 }
 

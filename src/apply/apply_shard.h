@@ -1,9 +1,17 @@
 #pragma once
 
+#include "apply/deferred_changes.h"
+#include "apply/handoff_buffer.h"
 #include "apply/page_writer.h"
 #include "apply/query_processor.h"
 
 namespace redoguard {
+
+// How far the data files hold the changes that a shard has received.
+struct WriteProgress {
+  Scn written_scn;  // They hold every change up to it.
+  Scn handoff_scn;  // They hold every change up to it that is not in the handoff log.
+};
 
 // The pages of one worker: applies their changes in SCN order, serves them and writes them. Used only on the
 // worker's loop.
@@ -14,6 +22,8 @@ class ApplyShard {
   void add_batch(std::shared_ptr<ApplyBatch> batch);
   void add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes);
   [[nodiscard]] PageWriter& get_page_writer() { return writer_; }
+  [[nodiscard]] HandoffBuffer& get_handoff_buffer() { return handoff_buffer_; }
+  [[nodiscard]] WriteProgress get_write_progress() const;
 
  private:
   // Does one slice of each kind of work, and schedules itself if more is ready.
@@ -21,11 +31,16 @@ class ApplyShard {
   void schedule_slice();
   // Returns whether more changes could be applied at once.
   bool apply_changes();
-  // Returns false if the change has to wait for a page read or write, or apply has failed.
-  bool apply_change(const ChangeReference& reference);
+  // Applies or defers the change. Returns false if it has to wait for a page read or write, or apply has
+  // failed.
+  bool process_change(const ChangeReference& reference);
+  bool defer_change(CachedPage* cached, const ChangeReference& reference);
+  // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr up
+  // to recovery_end_scn. Returns false if apply has failed.
+  bool apply_change(CachedPage& cached, const PageChange& change, Scn scn, const char* dependencies);
+  void handle_loaded_pages(const std::vector<CachedPage*>& pages);
   void prefetch_memory(const std::vector<ChangeReference>& changes) const;
-  void prefetch_pages();
-  void report_mismatch(CachedPage& cached, const ChangeReference& reference);
+  void report_mismatch(CachedPage& cached, const PageChange& change, Scn scn);
 
   EventLoop& loop_;
   const ShardContext context_;
@@ -35,11 +50,10 @@ class ApplyShard {
   PageLoader loader_;
   PageWriter writer_;
   QueryProcessor queries_;
+  DeferredChanges deferred_;
+  HandoffBuffer handoff_buffer_;
   std::deque<std::shared_ptr<ApplyBatch>> batches_;
   size_t next_change_index_ = 0;  // In batches_.front().
-  // The number of changes, from the next one, whose pages have been requested if they were missing.
-  size_t prefetched_count_ = 0;
-  absl::flat_hash_set<PageId> prefetched_formats_;  // Uncached pages that one of those changes formats.
   bool has_failed_ = false;
   // Owned by nothing else; a posted slice holds a weak reference.
   std::shared_ptr<bool> is_slice_scheduled_ = std::make_shared<bool>(false);

@@ -46,11 +46,15 @@ void Checkpointer::set_write_limit(Epoch epoch, Scn limit) {
 
 void Checkpointer::record_applied_position(const MergePosition& position) {
   applied_scn_ = position.scn;
-  // The last candidate is always the newest position; one per tick is kept.
+  // The last candidate is always the newest position. One per tick is kept, and in a replay one per step.
   const TimePoint now = loop_.get_time();
-  if (candidates_.empty() ||
-      (now - last_candidate_time_ >= settings_.tick_interval && candidates_.size() < kMaxCandidateCount)) {
+  if (!candidates_.empty())
+    last_candidate_distance_ += get_redo_distance(candidates_.back().starts, position.starts);
+  const bool is_distant = now - last_candidate_time_ >= settings_.tick_interval ||
+                          last_candidate_distance_ * kStepsPerCheckpoint >= settings_.checkpoint_redo_size;
+  if (candidates_.empty() || (is_distant && candidates_.size() < kMaxCandidateCount)) {
     last_candidate_time_ = now;
+    last_candidate_distance_ = 0;
     candidates_.emplace_back();
   }
   candidates_.back() = position;
@@ -78,6 +82,12 @@ void Checkpointer::advance_checkpoint(Scn written_scn) {
     }
   }
   write_if_needed();
+}
+
+const MergePosition* Checkpointer::find_position(Scn scn) const {
+  const auto next =
+      std::ranges::upper_bound(candidates_, std::min(scn, durable_.page_scn_limit), {}, &MergePosition::scn);
+  return next == candidates_.begin() ? nullptr : &*std::prev(next);
 }
 
 void Checkpointer::apply_cut(const EpochCut& cut) {

@@ -39,6 +39,8 @@ class Checkpointer {
   // No applied record lies beyond `cut`.
   void apply_cut(const EpochCut& cut);
 
+  // The newest applied position up to `scn` that no cut can void; nullptr if it is not after the checkpoint.
+  [[nodiscard]] const MergePosition* find_position(Scn scn) const;
   [[nodiscard]] const Checkpoint& get_durable_checkpoint() const { return durable_; }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
@@ -57,6 +59,7 @@ class Checkpointer {
   Scn applied_scn_;
   std::deque<MergePosition> candidates_;  // Ascending; all after `next_`.
   TimePoint last_candidate_time_;
+  uint64_t last_candidate_distance_ = 0;  // The redo that the last candidate has absorbed.
   absl::btree_set<Scn> requested_limits_;
   TimePoint last_advance_time_;
   bool needs_write_ = false;

@@ -22,6 +22,7 @@ void PageCache::prefetch_page_bytes(PageId page_id, ByteSpan ranges) const {
   const CachedPage* slot = find_page(page_id);
   if (slot == nullptr) return;
   __builtin_prefetch(slot);
+  __builtin_prefetch(&slot->metadata);
   __builtin_prefetch(&slot->metadata.history);
   const Page* page = get_slot_page(*slot);
   __builtin_prefetch(page);
@@ -39,6 +40,7 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   slot.state = PageState::kLoading;
   slot.is_referenced = false;
   slot.page_id = page_id;
+  slot.changed_lines = {};
   slot.metadata = {.history = history_.take_chain(page_id)};
   index_.emplace(page_id, &slot);
   return slot;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <vector>
 
 #include "apply/version_history.h"
+#include "protocol/line_mask.h"
 
 namespace redoguard {
 
@@ -23,11 +23,13 @@ struct CachedPage {
   bool is_being_written = false;
   bool is_referenced = false;
   bool is_probationary = false;
+  bool is_read_queued = false;  // kLoading, and PageLoader has not started the read.
   PageId page_id;
+  LineMask changed_lines;  // Since the page was loaded or copied for a write.
   VersionMetadata metadata;
   Scn first_dirty_scn;
   double first_dirty_clock = 0;
-  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> dirty_hook;
+  Bytes deferred_changes;  // Only while kLoading; see DeferredChanges.
 
   [[nodiscard]] bool is_unwritten() const { return dirty_state != DirtyState::kClean || is_being_written; }
 };

@@ -7,7 +7,7 @@
 namespace redoguard {
 namespace {
 
-constexpr size_t kMaxPrefetchReadCount = 4;
+constexpr size_t kMaxReadCount = 4;
 constexpr size_t kMaxLoggedDamageCount = 16;
 
 }  // namespace
@@ -19,29 +19,52 @@ PageLoader::PageLoader(EventLoop& loop, const ShardContext& context, PageCache& 
       on_loaded_(std::move(on_loaded)),
       storage_(loop, context.get_page_storage_address()),
       retry_timer_(loop.create_timer([this] {
-        for (std::vector<CachedPage*>& pages : std::exchange(failed_reads_, {})) send_read(std::move(pages));
+        for (auto& [pages, is_background] : std::exchange(failed_reads_, {}))
+          send_read(std::move(pages), is_background);
       })),
-      load_limit_(
-          std::min(cache.get_capacity() / 16, kMaxPrefetchReadCount * context.settings.io_page_count)) {}
+      load_limit_(std::min(cache.get_capacity() / 16, kMaxReadCount * context.settings.io_page_count)) {}
 
-CachedPage& PageLoader::load_page(PageId page_id) {
+CachedPage& PageLoader::queue_page(PageId page_id) {
   CachedPage& page = cache_.insert_page(page_id);
-  ++load_count_;
-  unsent_pages_.push_back(&page);
-  if (unsent_pages_.size() >= context_.settings.io_page_count) send_reads();
+  page.is_read_queued = true;
+  queued_pages_.emplace(page_id, &page);
   return page;
 }
 
-void PageLoader::send_reads() {
-  if (unsent_pages_.empty()) return;
-  std::ranges::sort(unsent_pages_, {}, &CachedPage::page_id);
-  send_read(std::exchange(unsent_pages_, {}));
+void PageLoader::load_page(CachedPage& page) {
+  page.is_read_queued = false;
+  queued_pages_.erase(page.page_id);
+  ++load_count_;
+  unsent_pages_.push_back(&page);
+  if (unsent_pages_.size() >= context_.settings.io_page_count) send_reads();
 }
 
-void PageLoader::send_read(std::vector<CachedPage*> pages) {
+void PageLoader::send_reads() {
+  if (!unsent_pages_.empty()) {
+    std::ranges::sort(unsent_pages_, {}, &CachedPage::page_id);
+    send_read(std::exchange(unsent_pages_, {}), false);
+  }
+  if (!is_reading_queued_pages_ && !queued_pages_.empty()) send_queued_reads();
+}
+
+void PageLoader::send_queued_reads() {
+  std::vector<CachedPage*> pages;
+  auto next = queued_pages_.lower_bound(next_queued_page_id_);
+  while (!queued_pages_.empty() && pages.size() < context_.settings.io_page_count) {
+    if (next == queued_pages_.end()) next = queued_pages_.begin();
+    pages.push_back(next->second);
+    pages.back()->is_read_queued = false;
+    next = queued_pages_.erase(next);
+  }
+  next_queued_page_id_ = {pages.back()->page_id.value + 1};
+  is_reading_queued_pages_ = true;
+  send_read(std::move(pages), true);
+}
+
+void PageLoader::send_read(std::vector<CachedPage*> pages, bool is_background) {
   ReadPages request{.token = context_.token};
   for (const CachedPage* page : pages) request.page_ids.push_back(page->page_id);
-  auto handle_response = [this, pages = std::move(pages)](Result<PageImages> images) {
+  auto handle_response = [this, pages = std::move(pages), is_background](Result<PageImages> images) {
     if (images && images->pages.size() != pages.size() * kPageSize) {
       images = make_error(ErrorCode::kCorruption, "size={} does not match page_count={}",
                           images->pages.size(), pages.size());
@@ -49,14 +72,18 @@ void PageLoader::send_read(std::vector<CachedPage*> pages) {
     if (!images && !has_read_failed_) spdlog::warn("page read failed, retrying: {}", images.error().message);
     has_read_failed_ = !images;
     if (!images) {
-      failed_reads_.push_back(pages);
+      failed_reads_.emplace_back(pages, is_background);
       if (!retry_timer_->is_scheduled()) retry_timer_->start_after(context_.settings.tail_poll_interval);
       return;
     }
     for (size_t index = 0; index < pages.size(); ++index) {
       install_page(*pages[index], images->pages.get_span().substr(index * kPageSize, kPageSize));
     }
-    load_count_ -= pages.size();
+    if (is_background) {
+      is_reading_queued_pages_ = false;
+    } else {
+      load_count_ -= pages.size();
+    }
     on_loaded_(pages);
   };
   storage_.send_request(request, context_.settings.storage_timeout, std::move(handle_response));

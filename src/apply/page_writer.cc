@@ -25,12 +25,15 @@ void PageWriter::add_dirty_page(CachedPage& page, Scn scn, bool is_format) {
   page.dirty_state = list.state;
   page.first_dirty_scn = scn;
   page.first_dirty_clock = clock_;
-  list.pages.push_back(page);
+  list.pages.emplace_hint(list.pages.end(), std::pair(scn, page.page_id), &page);
 }
 
-void PageWriter::advance_redo_clock(uint64_t merged_size) {
-  advance_clock(static_cast<double>(merged_size - merged_size_) / context_.settings.checkpoint_redo_size);
-  merged_size_ = merged_size;
+void PageWriter::advance_redo_clock(uint64_t merged_size, uint64_t logged_size) {
+  const ApplierSettings& settings = context_.settings;
+  const auto redo_size = static_cast<double>(merged_size - std::exchange(merged_size_, merged_size));
+  const auto log_size = static_cast<double>(logged_size - std::exchange(logged_size_, logged_size));
+  advance_clock(std::max(redo_size / settings.checkpoint_redo_size,
+                         log_size * settings.worker_count / settings.handoff_log_size));
 }
 
 void PageWriter::advance_clock(double step) {
@@ -54,7 +57,7 @@ void PageWriter::handle_timer() {
 bool PageWriter::is_write_due(const DirtyList& list) const {
   if (list.pages.empty()) return false;
   return list.credit >= context_.settings.io_page_count ||
-         clock_ - list.pages.front().first_dirty_clock >= list.period;
+         clock_ - list.get_oldest_page().first_dirty_clock >= list.period;
 }
 
 void PageWriter::write_due_pages() {
@@ -65,8 +68,9 @@ void PageWriter::write_due_pages() {
     const bool prefers_formatted = formatted_.pages.size() * 8 > dirty_count;
     // When both lists are due, the one that holds back the checkpoint goes first.
     const bool is_formatted_older =
-        changed_.pages.empty() || (!formatted_.pages.empty() && formatted_.pages.front().first_dirty_scn <
-                                                                    changed_.pages.front().first_dirty_scn);
+        changed_.pages.empty() ||
+        (!formatted_.pages.empty() &&
+         formatted_.get_oldest_page().first_dirty_scn < changed_.get_oldest_page().first_dirty_scn);
     DirtyList& older = is_formatted_older ? formatted_ : changed_;
     DirtyList& newer = is_formatted_older ? changed_ : formatted_;
     if (is_write_due(older) && copy_pages(older)) continue;
@@ -85,8 +89,8 @@ void PageWriter::write_due_pages() {
 std::vector<CachedPage*> PageWriter::select_pages(DirtyList& list) {
   const size_t target_count = std::min<size_t>(context_.settings.io_page_count, cache_.get_capacity() / 16);
   std::vector<CachedPage*> pages;
-  for (auto oldest = list.pages.begin(); oldest != list.pages.end() && pages.size() < target_count;
-       ++oldest) {
+  for (const auto& [key, oldest] : list.pages) {
+    if (pages.size() >= target_count) break;
     if (oldest->is_being_written) continue;
     const uint64_t group_start = oldest->page_id.value / kGroupPageCount * kGroupPageCount;
     for (uint64_t index = 0; index < kGroupPageCount; ++index) {
@@ -112,7 +116,9 @@ bool PageWriter::copy_pages(DirtyList& list) {
     write.first_dirty_scn = std::min(write.first_dirty_scn, page->first_dirty_scn);
     write.newest_scn = std::max(write.newest_scn, page->page->header.scn);
     page->dirty_state = DirtyState::kClean;
-    list.pages.erase(list.pages.iterator_to(*page));
+    const LineMask changed_lines = std::exchange(page->changed_lines, {});
+    if (list.state == DirtyState::kChanged) write.request.changed_lines.push_back(changed_lines);
+    list.pages.erase({page->first_dirty_scn, page->page_id});
   }
   write.request.token = context_.token;
   // The checkpoint stays below first_dirty_scn until this write is durable, so recovery repeats the format.
@@ -160,15 +166,14 @@ void PageWriter::finish_write(std::list<PendingWrite>::iterator write,
   report_if_drained();
 }
 
-Scn PageWriter::get_written_scn() const {
-  Scn first_dirty_scn = kMaxScn;
-  for (const DirtyList* list : {&formatted_, &changed_}) {
-    if (!list->pages.empty())
-      first_dirty_scn = std::min(first_dirty_scn, list->pages.front().first_dirty_scn);
+Scn PageWriter::get_first_unwritten_scn(DirtyState state) const {
+  const bool is_formatted = state == DirtyState::kFormatted;
+  const DirtyList& list = is_formatted ? formatted_ : changed_;
+  Scn scn = list.pages.empty() ? kMaxScn : list.get_oldest_page().first_dirty_scn;
+  for (const PendingWrite& write : writes_) {
+    if (write.request.may_tear == is_formatted) scn = std::min(scn, write.first_dirty_scn);
   }
-  for (const PendingWrite& write : writes_)
-    first_dirty_scn = std::min(first_dirty_scn, write.first_dirty_scn);
-  return {first_dirty_scn.value - 1};
+  return scn;
 }
 
 void PageWriter::drain_writes(std::function<void()> on_drained) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <list>
 
 #include "apply/page_cache.h"
@@ -10,9 +12,10 @@ namespace redoguard {
 
 // Writes the dirty pages of one shard to the data files, oldest first and at an even rate.
 //
-// Its clock counts checkpoint periods: it advances by 1 per `checkpoint_redo_size` bytes of redo or per
-// checkpoint interval, whichever is faster. A page is written when it has been dirty for about one period, so
-// a page that changes constantly costs one write per period.
+// Its clock counts checkpoint periods: it advances by 1 per `checkpoint_redo_size` bytes of redo, per
+// `handoff_log_size` bytes of the handoff log or per checkpoint interval, whichever is fastest. A page is
+// written when it has been dirty for about one period, so a page that changes constantly costs one write per
+// period.
 class PageWriter {
  public:
   // `on_pages_written` runs after pages have become evictable.
@@ -23,13 +26,17 @@ class PageWriter {
   [[nodiscard]] bool can_add_dirty_page() const { return unwritten_count_ < cache_.get_capacity() * 13 / 16; }
   // `page` was clean and has been changed by the record `scn`.
   void add_dirty_page(CachedPage& page, Scn scn, bool is_format);
-  // `merged_size` as in ApplyBatch.
-  void advance_redo_clock(uint64_t merged_size);
+  // A page with deferred changes counts as unwritten.
+  void add_deferred_page() { ++unwritten_count_; }
+  void remove_deferred_page() { --unwritten_count_; }
+  // `merged_size` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
+  void advance_redo_clock(uint64_t merged_size, uint64_t logged_size);
   void write_due_pages();
   // The durable Checkpoint::page_scn_limit. Copies of newer pages are held until it covers them.
   void set_page_scn_limit(Scn limit);
-  // The data files hold every applied change up to this SCN.
-  [[nodiscard]] Scn get_written_scn() const;
+  // The first change that is not in the data files, of the pages that are or were last in `state`; kMaxScn if
+  // there is none.
+  [[nodiscard]] Scn get_first_unwritten_scn(DirtyState state) const;
   // Starts no more writes, and calls `on_drained` once none is in flight.
   void drain_writes(std::function<void()> on_drained);
 
@@ -38,10 +45,9 @@ class PageWriter {
     DirtyState state;
     double period;      // The time for which a page stays in the list, in units of the clock.
     double credit = 0;  // The number of pages that the even rate allows now.
-    boost::intrusive::list<CachedPage,
-                           boost::intrusive::member_hook<CachedPage, decltype(CachedPage::dirty_hook),
-                                                         &CachedPage::dirty_hook>>
-        pages;  // Ascending by first_dirty_scn.
+    absl::btree_map<std::pair<Scn, PageId>, CachedPage*> pages;  // By first_dirty_scn.
+
+    [[nodiscard]] const CachedPage& get_oldest_page() const { return *pages.begin()->second; }
   };
   struct PendingWrite {
     WritePages request;
@@ -65,14 +71,16 @@ class PageWriter {
   std::function<void()> on_pages_written_;
   RpcClient storage_;
   std::unique_ptr<Timer> timer_;
-  // A formatted page is usually filled once and never changed again, so keeping it dirty gains nothing.
-  DirtyList formatted_{DirtyState::kFormatted, 0.125};
+  // A formatted page is usually filled once and never changed again, so keeping it dirty gains nothing,
+  // and a successor has to read the redo since its format.
+  DirtyList formatted_{DirtyState::kFormatted, 1.0 / 32};
   DirtyList changed_{DirtyState::kChanged, 1};
   std::list<PendingWrite> writes_;
   size_t unwritten_count_ = 0;
   Scn page_scn_limit_;
   double clock_ = 0;
   uint64_t merged_size_ = 0;
+  uint64_t logged_size_ = 0;
   double clock_at_timer_start_ = 0;
   bool has_write_failed_ = false;
   bool is_draining_ = false;

@@ -33,9 +33,10 @@ bool QueryProcessor::advance_part(const std::shared_ptr<QueryPart>& part) {
     const Lookup lookup{part, part->indexes[part->started_count]};
     const PageId page_id = query.requests[lookup.index].page_id;
     CachedPage* page = cache_.find_page(page_id);
-    if (page == nullptr) {
+    if (page == nullptr || page->is_read_queued) {
       if (!loader_.can_load_page(query.kind == QueryKind::kCurrentPages)) return false;
-      page = &loader_.load_page(page_id);
+      if (page == nullptr) page = &loader_.queue_page(page_id);
+      loader_.load_page(*page);
     }
     page->is_referenced |= query.kind != QueryKind::kDigests;
     if (page->state == PageState::kLoading) {

@@ -31,13 +31,15 @@ inline constexpr uint64_t kGroupPageCount = 32;
 struct ChangeReference {
   PageId page_id;
   Scn scn;
-  const char* record;
+  const char* record;  // nullptr for a change from the handoff log.
   const char* change;
 
   [[nodiscard]] PageChange get_change() const {
     const auto header = load_unaligned<PageChangeHeader>(change);
     return {header, {change + sizeof(header), header.ranges_size}};
   }
+  // An unaligned ScnVector. Requires `record`.
+  [[nodiscard]] const char* get_dependencies() const { return record + offsetof(RecordHeader, dependencies); }
 };
 
 // Consecutive records of the merged order. Only workers that have changes in it receive it.
@@ -74,6 +76,7 @@ struct ShardContext {
   ThreadIndex thread_count = 0;
   // The page_scn_limit of the checkpoint from which apply started. No earlier version is served.
   Scn recovery_end_scn;
+  Scn handoff_scn;  // Changes up to it are not added to the handoff log.
   std::function<void()> on_batch_applied;
   std::function<void(std::shared_ptr<PageQuery>)> on_query_finished;
   std::function<void(Scn)> on_page_scn_limit_needed;

@@ -32,6 +32,7 @@ class TestSite {
             .redo_read_size = 16 * kKibibyte,
             .batch_size = 4 * kKibibyte,
             .max_batch_count = 4,
+            .merge_interval = 2ms,
             .slice_change_count = 4,
             .io_page_count = 8,
             .checkpoint_redo_size = 64 * kKibibyte,
@@ -64,6 +65,16 @@ class TestSite {
     view.applier = {instance, storage.applier_token};
     client_ = std::make_unique<RpcClient>(client_loop_, Address{"a", instance, Service::kApplier});
     distribute_view();
+  }
+
+  // Loses the handoff log and tears pages. The caller assigns a new applier.
+  void simulate_storage_crash() {
+    storage.applier_token = {storage.applier_token.value + 1};
+    storage.handoff_log.open_log({}, {});
+    // A write during which the checkpoint has not moved could have been the one that the crash interrupted.
+    for (const auto& [page_id, checkpoint_scn] : storage.tearable_writes) {
+      if (checkpoint_scn == storage.checkpoint.scn) storage.pages[page_id].header.checksum = 0;
+    }
   }
 
   // Closes the site, cuts its threads at `ends`, and opens the next epoch in `role`.

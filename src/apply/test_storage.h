@@ -4,7 +4,7 @@
 
 #include "apply/test_redo.h"
 #include "base/check.h"
-#include "protocol/storage_messages.h"
+#include "storage/page_handoff_log.h"
 
 namespace redoguard {
 
@@ -25,6 +25,15 @@ class MemoryStorage {
     serve_request<WriteCheckpoint>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
+    serve_request<OpenHandoffLog>(page_server_);
+    serve_request<ReadHandoffSegment>(page_server_);
+    page_server_.handle_notification<AppendHandoffSegment>(
+        [this](AppendHandoffSegment message, PeerId /*peer*/) {
+          if (message.token != applier_token || fails_requests) return;
+          handoff_scn = message.segment.scn;
+          message.segment.checksum ^= damages_handoff_segments ? 1 : 0;
+          handoff_log.append_segment(std::move(message.segment));
+        });
   }
 
   SharedBytes append_frame(ThreadIndex thread, ByteSpan records, Scn last_scn, Epoch epoch, WallTime time) {
@@ -49,6 +58,10 @@ class MemoryStorage {
   std::optional<PageId> first_discarded_page_id;
   bool fails_requests = false;
   bool fails_page_writes = false;
+  bool fails_page_reads = false;
+  storage::PageHandoffLog handoff_log{kGibibyte};
+  Scn handoff_scn;  // Of the last segment that was appended.
+  bool damages_handoff_segments = false;
   uint64_t frame_read_count = 0;
   uint64_t checkpoint_read_count = 0;
   uint64_t page_read_count = 0;
@@ -106,7 +119,26 @@ class MemoryStorage {
     return EmptyResponse{};
   }
 
+  Result<uint32_t> execute_request(const OpenHandoffLog& request) {
+    if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
+    return handoff_log.open_log(request.epoch, request.checkpoint_scn);
+  }
+
+  [[nodiscard]] Result<HandoffSegment> execute_request(const ReadHandoffSegment& request) const {
+    return handoff_log.read_segment(request.index);
+  }
+
+  // Requires that `image` differs from the stored page, if that is intact, only in `lines` and the header.
+  void check_changed_lines(PageId page_id, ByteSpan image, const LineMask& lines) {
+    Bytes restored(get_object_bytes(pages[page_id]));
+    if (!validate_page(restored, kTestDatabaseId, page_id)) return;
+    image.copy(restored.data(), sizeof(PageHeader));
+    lines.visit_offsets([&](size_t offset) { image.copy(&restored[offset], LineMask::kLineSize, offset); });
+    REDOGUARD_CHECK(restored == image, "page_id={}", page_id);
+  }
+
   Result<PageImages> execute_request(const ReadPages& request) {
+    if (fails_page_reads) return make_error(ErrorCode::kIoError, "injected failure");
     ++page_read_request_count;
     page_read_count += request.page_ids.size();
     Bytes images(request.page_ids.size() * kPageSize, '\0');
@@ -124,6 +156,8 @@ class MemoryStorage {
       const PageId page_id = request.page_ids[index];
       if (first_discarded_page_id && page_id >= *first_discarded_page_id) continue;
       const ByteSpan image = request.pages.get_span().substr(index * kPageSize, kPageSize);
+      if (!first_discarded_page_id && !request.may_tear)
+        check_changed_lines(page_id, image, request.changed_lines.at(index));
       pages[page_id] = load_unaligned<Page>(image.data());
       if (first_discarded_page_id) continue;
       REDOGUARD_CHECK(validate_page(image, kTestDatabaseId, page_id));

@@ -2,6 +2,7 @@
 
 // Requests to Service::kStorage. A response to a write means that the write is durable.
 
+#include "protocol/line_mask.h"
 #include "protocol/site_view.h"
 #include "runtime/rpc.h"
 
@@ -158,6 +159,8 @@ struct WritePages {
   bool may_tear = false;
   std::vector<PageId> page_ids;
   SharedBytes pages;  // Sealed.
+  // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
+  std::vector<LineMask> changed_lines;
 };
 
 // `token` as in WritePages. Page writes of earlier appliers have ended before the response.

@@ -1,11 +1,19 @@
 #include "server/component_settings.h"
 
 namespace redoguard {
+namespace {
+
+uint64_t get_handoff_log_size(const Config& config) {
+  return std::min(ApplierSettings().handoff_log_size, config.cache_size / 8);
+}
+
+}  // namespace
 
 StorageSettings make_storage_settings(const Config& config) {
   StorageSettings settings;
   settings.max_retained_redo_size = config.redo_retention;
   settings.min_retained_redo_size = std::min(settings.min_retained_redo_size, config.redo_retention / 4);
+  settings.max_handoff_log_size = 2 * get_handoff_log_size(config);
   settings.max_spare_redo_size = std::min(settings.max_spare_redo_size, config.redo_retention);
   return settings;
 }
@@ -16,6 +24,7 @@ InstanceSettings make_instance_settings(const Config& config) {
   settings.applier.version_history_size = config.cache_size / 4;
   settings.writer.cache_size = config.cache_size / 8;
   settings.snapshot.cache_size = config.cache_size / 8;
+  settings.applier.handoff_log_size = get_handoff_log_size(config);
   settings.applier.worker_count = config.apply_threads;
   settings.applier.checkpoint_interval = config.checkpoint_interval;
   settings.applier.idle_checkpoint_interval =

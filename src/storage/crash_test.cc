@@ -99,7 +99,17 @@ class CrashWorkload {
     for (uint64_t index = 0; index < kPageCount; ++index) {
       if (site_.scheduler.draw_percent(20)) continue;
       request.page_ids.push_back(get_page_id(index));
-      pages += make_test_page(get_page_id(index), ++attempted_.page_versions[index]);
+      // Versions differ in the header and in one byte of every other sector.
+      auto page = load_unaligned<Page>(make_test_page(get_page_id(index), 1).data());
+      page.header.scn = {++attempted_.page_versions[index]};
+      LineMask& lines =
+          request.changed_lines.emplace_back(page.header.scn == Scn{1} ? LineMask::make_full() : LineMask{});
+      for (size_t offset = 0; offset < kPageBodySize; offset += kKibibyte) {
+        page.body[offset] = static_cast<char>(page.header.scn.value);
+        lines.add_range(sizeof(PageHeader) + offset, 1);
+      }
+      seal_page(page, kTestDatabaseId, get_page_id(index));
+      pages += get_object_bytes(page);
     }
     request.pages = SharedBytes(pages);
     return confirm_step(site_.send_request(request));

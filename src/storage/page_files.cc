@@ -13,37 +13,25 @@ constexpr std::string_view kDataFilePrefix = "data-";
 constexpr size_t kMaxReadCount = 32;  // In flight per request.
 constexpr size_t kMaxReadPageCount = 64;
 
-// The double-write file is an envelope with one entry per page, followed by the pages.
+// The double-write file is an envelope with one entry per page. A torn page differs from its new version only
+// in the lines that the write changed, so the other lines need no copy.
 struct CopyEntry {
   PageId page_id;
-  uint32_t checksum = 0;
+  LineMask mask;
+  Bytes lines;
 };
 
 std::string get_data_file_name(uint64_t index) { return fmt::format("{}{:06}", kDataFilePrefix, index); }
 
-uint64_t get_index_size(uint64_t page_count) {
-  const uint64_t body_size = sizeof(uint32_t) + page_count * (sizeof(PageId) + sizeof(uint32_t));
-  return round_up(sizeof(EnvelopeHeader) + body_size, kDiskBlockSize);
+uint64_t get_max_copies_size(uint64_t page_count) {
+  const uint64_t entry_size = sizeof(PageId) + sizeof(LineMask) + sizeof(uint32_t) + kPageSize;
+  return round_up(sizeof(EnvelopeHeader) + sizeof(uint32_t) + page_count * entry_size, kDiskBlockSize);
 }
 
-PageBatch parse_copies(const SharedBytes& file, DatabaseId database_id) {
+std::vector<CopyEntry> parse_copies(const SharedBytes& file) {
   const Result<Envelope> envelope = parse_envelope(file.get_span());
   if (!envelope) return {};
-  const auto entries = decode_value<std::vector<CopyEntry>>(envelope->body);
-  if (!entries) return {};
-  uint64_t offset = get_index_size(entries->size());
-  if (offset + entries->size() * kPageSize > file.size()) return {};
-  PageBatch batch;
-  for (const CopyEntry& entry : *entries) {
-    const SharedBytes page = file.get_slice(offset, kPageSize);
-    offset += kPageSize;
-    if (load_unaligned<uint32_t>(page.data()) != entry.checksum ||
-        !validate_page(page.get_span(), database_id, entry.page_id)) {
-      return {};
-    }
-    batch[entry.page_id] = page;
-  }
-  return batch;
+  return decode_value<std::vector<CopyEntry>>(envelope->body).value_or(std::vector<CopyEntry>());
 }
 
 }  // namespace
@@ -67,14 +55,32 @@ Task<PageBatch> PageFiles::recover_files(uint64_t data_file_size, DatabaseId dat
     co_await disk_.sync_file(file.name);
   }
   const std::string name = kDoubleWriteFileName;
-  const uint64_t size = std::max(
-      stored_copies_size, get_index_size(settings_.page_batch_size / kPageSize) + settings_.page_batch_size);
+  const uint64_t size =
+      std::max(stored_copies_size, get_max_copies_size(settings_.page_batch_size / kPageSize));
   const bool is_allocated = co_await disk_.allocate_file(name, size);
   if (!is_allocated) disk_.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
   const SharedBytes copies = co_await disk_.read_range(name, 0, round_up(size, kDiskBlockSize));
-  PageBatch batch = parse_copies(copies, database_id);
-  // Otherwise another torn write could complete the outdated batch that the index describes.
+  PageBatch batch = co_await restore_pages(copies, database_id);
+  // Otherwise another torn write could complete an outdated batch.
   if (batch.empty()) co_await clear_copies();
+  co_return batch;
+}
+
+Task<PageBatch> PageFiles::restore_pages(SharedBytes copies, DatabaseId database_id) {
+  const std::vector<CopyEntry> entries = parse_copies(copies);
+  std::vector<PageId> page_ids(entries.size());
+  std::ranges::transform(entries, page_ids.begin(), &CopyEntry::page_id);
+  const Bytes stored_pages = co_await read_pages(page_ids);
+  PageBatch batch;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    Bytes page = stored_pages.substr(index * kPageSize, kPageSize);
+    ByteSpan lines = entries[index].lines;
+    entries[index].mask.visit_offsets(
+        [&](size_t offset) { lines.remove_prefix(lines.copy(&page[offset], LineMask::kLineSize)); });
+    // Damage in another line remains, and the next read of the page reports it.
+    if (validate_page(page, database_id, page_ids[index]))
+      batch[page_ids[index]] = SharedBytes(std::move(page));
+  }
   co_return batch;
 }
 
@@ -167,17 +173,18 @@ Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes) {
   co_return true;
 }
 
-Task<> PageFiles::write_copies(const PageBatch& batch, DatabaseId database_id) {
+Task<> PageFiles::write_copies(const PageBatch& batch, const ChangedLines& lines, DatabaseId database_id) {
   std::vector<CopyEntry> entries;
-  for (const auto& [page_id, page] : batch)
-    entries.push_back({page_id, load_unaligned<uint32_t>(page.data())});
-  const Bytes index = seal_envelope(database_id, 0, encode_value(entries));
+  for (const auto& [page_id, mask] : lines) {
+    CopyEntry& entry = entries.emplace_back(CopyEntry{page_id, mask});
+    const char* page = batch.at(page_id).data();
+    mask.visit_offsets([&](size_t offset) { entry.lines.append(page + offset, LineMask::kLineSize); });
+  }
+  const Bytes copies = seal_envelope(database_id, 0, encode_value(entries));
   const std::string name = kDoubleWriteFileName;
   std::vector<FileWrite> writes;
-  add_write(writes, name, 0, index);
-  for (const auto& [page_id, page] : batch) {
-    add_write(writes, name, writes.back().offset + writes.back().size, page.get_span());
-  }
+  for (size_t offset = 0; offset < copies.size(); offset += kPageSize)
+    add_write(writes, name, offset, ByteSpan(copies).substr(offset, kPageSize));
   const bool is_written = co_await write_paced(writes);
   if (!is_written) disk_.terminate_process(fmt::format("write to reserved space failed: file={}", name));
 }

@@ -2,28 +2,29 @@
 
 #include <absl/container/btree_map.h>
 
-#include "redo/page.h"
+#include "protocol/line_mask.h"
 #include "storage/disk_client.h"
 #include "storage/storage_settings.h"
 
 namespace redoguard::storage {
 
 using PageBatch = absl::btree_map<PageId, SharedBytes>;
+using ChangedLines = absl::btree_map<PageId, LineMask>;
 
 // The sparse data files and the double-write file. Writing methods must not overlap each other.
 class PageFiles {
  public:
   PageFiles(DiskClient& disk, const StorageSettings& settings) : disk_(disk), settings_(settings) {}
 
-  // Returns the batch in the double-write file; it is empty if that file is torn.
+  // Returns the pages that the double-write file restores; none if that file is torn.
   Task<PageBatch> recover_files(uint64_t data_file_size, DatabaseId database_id);
   Task<> remove_files();
   [[nodiscard]] PageId get_page_limit() const;
 
   // A page that is being written may come back torn.
   Task<Bytes> read_pages(const std::vector<PageId>& page_ids);
-  // Replaces the content of the double-write file, durably.
-  Task<> write_copies(const PageBatch& batch, DatabaseId database_id);
+  // Replaces the content of the double-write file with `lines` of the pages in `batch`, durably.
+  Task<> write_copies(const PageBatch& batch, const ChangedLines& lines, DatabaseId database_id);
   // Writes in place, durably. Returns false if the disk is full; pages may then be torn.
   Task<bool> write_pages(const PageBatch& batch);
 
@@ -46,6 +47,7 @@ class PageFiles {
   [[nodiscard]] uint64_t scale_write_limit(uint64_t limit) const {
     return has_backlog_ ? limit : limit / kPacingDivisor;
   }
+  Task<PageBatch> restore_pages(SharedBytes copies, DatabaseId database_id);
   Task<> clear_copies();
   [[nodiscard]] uint64_t get_file_index(PageId page_id) const { return page_id.value / file_page_count_; }
   [[nodiscard]] uint64_t get_file_offset(PageId page_id) const {

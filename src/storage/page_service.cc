@@ -64,6 +64,11 @@ void PageService::start_serving(RpcServer& main_server) {
     server_.emplace(page_loop_, Service::kPageStorage);
     serve_requests<ReadPages>();
     serve_requests<WritePages>();
+    serve_requests<OpenHandoffLog>();
+    serve_requests<ReadHandoffSegment>();
+    server_->handle_notification<AppendHandoffSegment>([this](AppendHandoffSegment message, PeerId /*peer*/) {
+      store_.append_handoff_segment(std::move(message));
+    });
   });
   forward_requests<ReadPages>(main_server);
   forward_requests<WritePages>(main_server);

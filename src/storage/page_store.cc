@@ -27,6 +27,7 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
     : settings_(settings),
       on_status_(std::move(on_status)),
       files_(disk, settings),
+      handoff_log_(settings.max_handoff_log_size),
       write_finished_(disk.get_loop()) {}
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
@@ -37,7 +38,7 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id)
 }
 
 void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
-  token_ = token;
+  if (std::exchange(token_, token) != token) handoff_log_.close_log();
   database_id_ = database_id;
 }
 
@@ -51,6 +52,7 @@ Task<> PageStore::discard_pages() {
   unfinished_batch_.clear();
   copied_page_ids_.clear();
   damage_.reset();
+  handoff_log_.discard_unless_open();
   co_await files_.remove_files();
   report_status();
 }
@@ -104,12 +106,36 @@ Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImag
   callback(PageImages{SharedBytes(std::move(pages))});
 }
 
+Result<> PageStore::check_token(FencingToken token) const {
+  if (token == token_) return {};
+  return make_error(ErrorCode::kFenced, "the token is not the page writer's");
+}
+
+void PageStore::serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback) {
+  callback(check_token(request.token).map([&] {
+    return handoff_log_.open_log(request.epoch, request.checkpoint_scn);
+  }));
+}
+
+void PageStore::serve_request(const ReadHandoffSegment& request,
+                              const ResultCallback<HandoffSegment>& callback) {
+  callback(check_token(request.token).and_then([&] { return handoff_log_.read_segment(request.index); }));
+}
+
+void PageStore::append_handoff_segment(AppendHandoffSegment message) {
+  if (check_token(message.token)) handoff_log_.append_segment(std::move(message.segment));
+}
+
 Result<> PageStore::validate_write(const WritePages& request) const {
-  if (request.token != token_) return make_error(ErrorCode::kFenced, "the token is not the page writer's");
+  if (Result<> validity = check_token(request.token); !validity) return validity;
   if (Result<> validity = validate_page_ids(request.page_ids); !validity) return validity;
   if (request.pages.size() != request.page_ids.size() * kPageSize) {
     return make_error(ErrorCode::kInvalidArgument, "payload_size={} does not match page_count={}",
                       request.pages.size(), request.page_ids.size());
+  }
+  if (!request.changed_lines.empty() && request.changed_lines.size() != request.page_ids.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "line_mask_count={} does not match page_count={}",
+                      request.changed_lines.size(), request.page_ids.size());
   }
   if (queued_size_ >= settings_.max_queued_write_size) {
     return make_error(ErrorCode::kUnavailable, "page write queue is full: max_queued_write_size={}",
@@ -127,6 +153,7 @@ Result<> PageStore::validate_write(const WritePages& request) const {
 void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> callback) {
   if (Result<> validity = validate_write(request); !validity)
     return callback(tl::unexpected(validity.error()));
+  handoff_log_.discard_unless_open();
   queued_size_ += request.pages.size();
   writes_.push_back({std::move(request), std::move(callback)});
   if (!is_writing_) tasks_.start_task(run_writes());
@@ -155,23 +182,26 @@ Task<> PageStore::run_writes() {
 
 Task<> PageStore::start_batch() {
   PageBatch batch;
-  PageBatch copies;
+  ChangedLines copies;
   for (PendingWrite& write : writes_) {
     const WritePages& request = write.request;
     while (write.batched_count < request.page_ids.size() &&
            batch.size() < settings_.page_batch_size / kPageSize) {
       const size_t index = write.batched_count++;
       const PageId page_id = request.page_ids[index];
-      const SharedBytes& page = batch[page_id] = request.pages.get_slice(index * kPageSize, kPageSize);
-      if (!request.may_tear || copied_page_ids_.contains(page_id) || copies.contains(page_id)) {
-        copies[page_id] = page;
-      }
+      const bool is_repeated =
+          !batch.insert_or_assign(page_id, request.pages.get_slice(index * kPageSize, kPageSize)).second;
+      if (request.may_tear && !copied_page_ids_.contains(page_id) && !copies.contains(page_id)) continue;
+      // The mask of a repeated page is relative to a version that is never stored.
+      copies[page_id] =
+          request.changed_lines.empty() || is_repeated ? LineMask::make_full() : request.changed_lines[index];
+      copies[page_id].add_range(0, sizeof(PageHeader));
     }
   }
   if (!copies.empty()) {
-    co_await files_.write_copies(copies, database_id_);
+    co_await files_.write_copies(batch, copies, database_id_);
     copied_page_ids_.clear();
-    for (const auto& [page_id, page] : copies) copied_page_ids_.insert(page_id);
+    for (const auto& [page_id, mask] : copies) copied_page_ids_.insert(page_id);
   }
   unfinished_batch_ = std::move(batch);
   for (PendingRead& read : reads_) add_replacements(read);

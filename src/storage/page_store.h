@@ -4,6 +4,7 @@
 
 #include "protocol/storage_messages.h"
 #include "storage/page_files.h"
+#include "storage/page_handoff_log.h"
 
 namespace redoguard::storage {
 
@@ -33,6 +34,9 @@ class PageStore {
 
   void serve_request(ReadPages request, ResultCallback<PageImages> callback);
   void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
+  void serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback);
+  void serve_request(const ReadHandoffSegment& request, const ResultCallback<HandoffSegment>& callback);
+  void append_handoff_segment(AppendHandoffSegment message);
 
  private:
   struct PendingWrite {
@@ -46,6 +50,7 @@ class PageStore {
     absl::btree_map<size_t, SharedBytes> replacements;
   };
 
+  [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
   Task<> run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback);
   Task<> run_writes();
@@ -58,6 +63,7 @@ class PageStore {
   const StorageSettings& settings_;
   std::function<void(PageStatus)> on_status_;
   PageFiles files_;
+  PageHandoffLog handoff_log_;
   std::optional<FencingToken> token_;
   DatabaseId database_id_;
 

@@ -29,6 +29,9 @@ TEST_F(PageTest, RefusesInvalidWrites) {
   WritePages request = make_page_write({{1}}, 1);
   request.page_ids = {{2}};
   EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kCorruption);
+  request.page_ids = {{1}};
+  request.changed_lines.resize(2);
+  EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kInvalidArgument);
   request.page_ids = {{1}, {2}};
   EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kInvalidArgument);
   EXPECT_EQ(get_error_code(site.send_request(make_page_write({{~uint64_t{0}}}, 1))),
@@ -41,6 +44,31 @@ TEST_F(PageTest, RepairsTornPageFromDoubleWriteFile) {
   site.disk.flip_bit("data-000000", kPageSize + 5000);
   ASSERT_TRUE(site.start_storage());
   EXPECT_EQ(read_page({1}), make_test_page({1}, 1));
+}
+
+TEST_F(PageTest, RepairsTornPageFromItsChangedLines) {
+  ASSERT_TRUE(site.send_request(make_page_write({{1}, {2}}, 1)));
+  auto page = load_unaligned<Page>(make_test_page({1}, 1).data());
+  page.body[5000] = 2;
+  seal_page(page, kTestDatabaseId, {1});
+  WritePages request{view.applier.token, false, {{1}}, SharedBytes(Bytes(get_object_bytes(page))), {{}}};
+  request.changed_lines[0].add_range(sizeof(PageHeader) + 5000, 1);
+  uint64_t copied_size = 0;
+  site.on_disk_request = [&](const DiskRequest& write) {
+    if (write.file_name == "double-write") copied_size += write.data.size();
+  };
+  ASSERT_TRUE(site.send_request(request));
+  EXPECT_EQ(copied_size, kDiskBlockSize);
+  site.crash_storage();
+  site.disk.flip_bit("data-000000", kPageSize);
+  site.disk.flip_bit("data-000000", kPageSize + sizeof(PageHeader) + 5000);
+  ASSERT_TRUE(site.start_storage());
+  EXPECT_EQ(read_page({1}), get_object_bytes(page));
+
+  site.crash_storage();
+  site.disk.flip_bit("data-000000", kPageSize + 100);
+  ASSERT_TRUE(site.start_storage());
+  EXPECT_FALSE(validate_page(read_page({1}), kTestDatabaseId, {1}));
 }
 
 TEST_F(PageTest, DoubleWriteFileNeverRestoresOlderVersion) {

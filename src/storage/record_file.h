@@ -6,7 +6,7 @@ namespace redoguard::storage {
 
 inline constexpr uint32_t kStorageFormatVersion = 1;
 
-// Precedes the control record, the tail record and the index of the double-write file.
+// Precedes the control record, the tail record and the double-write file.
 struct EnvelopeHeader {
   uint32_t checksum;  // CRC32C of the rest of the header and the body.
   uint32_t format_version;

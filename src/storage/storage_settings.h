@@ -41,6 +41,8 @@ struct StorageSettings {
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
   uint64_t max_page_write_size = 512 * kKibibyte;
   uint32_t max_page_write_count = 16;
+  // Memory for the applier's handoff log; beyond it the oldest segments are dropped.
+  uint64_t max_handoff_log_size = 512 * kMebibyte;
   // Per thread and for pages: requests that arrive while this much is queued fail with kUnavailable.
   uint64_t max_queued_write_size = 512 * kMebibyte;
 

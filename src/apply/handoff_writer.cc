@@ -1,0 +1,25 @@
+#include "apply/handoff_writer.h"
+
+#include "base/checksum.h"
+
+namespace redoguard {
+
+bool HandoffWriter::start_segment(Epoch epoch, const MergePosition& end, Scn written_scn) {
+  if (end.scn <= scn_ || missing_part_count_ != 0) return false;
+  segment_ = {epoch, std::exchange(scn_, end.scn), end.scn, end.starts, std::min(written_scn, end.scn)};
+  missing_part_count_ = settings_.worker_count;
+  return true;
+}
+
+void HandoffWriter::add_part(const HandoffPart& part) {
+  segment_.previous_scn = std::max(segment_.previous_scn, part.previous_scn);
+  changes_ += part.changes;
+  if (--missing_part_count_ != 0) return;
+  HandoffSegment segment = std::move(segment_);
+  segment.checksum = compute_crc32c(changes_);
+  segment.changes = SharedBytes(std::exchange(changes_, {}));
+  if (segment.previous_scn < segment.scn && storage_.get_queued_size() < settings_.handoff_log_size / 4)
+    storage_.send_notification(AppendHandoffSegment{token_, std::move(segment)});
+}
+
+}  // namespace redoguard
