@@ -99,7 +99,12 @@ CASES: dict[str, Case] = {
     "hot-account": make_workload_case("--accounts 300 --distribution uniform --hot-account-share 0.45"),
     "moving-hot-set": make_workload_case("--hot-set-period 1s"),
     "interactive": make_workload_case("--style interactive"),
-    "bursts": Case(measure_bursts, "--burst-factor 3 --burst-duration 1s --burst-period 4s", duration=8),
+    "bursts": Case(
+        measure_bursts,
+        "--burst-factor 3 --burst-duration 1s --burst-period 4s",
+        duration=8,
+        rate_per_connection=15,
+    ),
     "lookups": make_workload_case("--lookup-ratio 0.5"),
     "simple-protocol": make_workload_case("--style simple"),
     "small-messages": make_workload_case("--message-size 100"),

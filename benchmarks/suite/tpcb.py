@@ -44,7 +44,9 @@ def measure_tpcb(run: Run) -> Report:
     system = run.system
     endpoints = system.get_endpoints("a")
     initialization_start_time = time.monotonic()
-    run_pgbench(run, {endpoints[0]: f"--initialize --quiet --scale={SCALE}"}, INITIALIZATION_TIMEOUT)
+    # Adding the primary keys before the rows avoids a rewrite of the tables.
+    initialization = f"--initialize --init-steps=dtpgv --quiet --scale={SCALE}"
+    run_pgbench(run, {endpoints[0]: initialization}, INITIALIZATION_TIMEOUT)
     initialization_time = time.monotonic() - initialization_start_time
     system.wait_until_idle()
     total_time = math.ceil(run.warmup + run.duration)
