@@ -1,6 +1,15 @@
 #include "control/operator_context.h"
 
 namespace redoguard {
+namespace {
+
+// A timeout can be a stall under load, so it is retried; a refused connection is final.
+Error describe_unreachable_storage(const std::string& site, const Error& cause, bool may_retry) {
+  return {may_retry && cause.code == ErrorCode::kTimeout ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+          fmt::format("the storage of site {} is unreachable", site)};
+}
+
+}  // namespace
 
 OperatorContext::OperatorContext(EventLoop& event_loop, std::vector<SiteTopology> topology,
                                  const ConfigurationStoreFactory& create_store,
@@ -48,7 +57,12 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
   Scn watermark_scn;
   while (true) {
     Result<SiteStatus> status = co_await clients.fetch_site_status(site, settings.status_timeout);
-    if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
+    if (!status) {
+      const Error error = describe_unreachable_storage(site, status.error(), loop.get_time() < deadline);
+      const Result<> retry = co_await wait_before_retry(error);
+      if (!retry) co_return retry;
+      continue;
+    }
     if (status->is_empty()) co_return make_error(ErrorCode::kConflict, "site {} is empty", site);
     co_await clients.fetch_apply_failure(site, *status, settings.status_timeout);
     if (!status->storage.damage.empty()) {
@@ -83,8 +97,11 @@ Task<Result<>> OperatorContext::wait_for_backlog(const std::string& site, const 
         co_await clients.fetch_site_status(primary_site, settings.status_timeout);
     const Result<SiteStatus> standby = co_await clients.fetch_site_status(site, settings.status_timeout);
     if (!primary || !standby) {
-      co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable",
-                           primary ? site : primary_site);
+      const Error error = primary ? describe_unreachable_storage(site, standby.error(), true)
+                                  : describe_unreachable_storage(primary_site, primary.error(), true);
+      const Result<> retry = co_await wait_before_retry(error);
+      if (!retry) co_return retry;
+      continue;
     }
     const Duration lag = get_transport_lag(*primary, *standby);
     const Result<> readiness = check_transport_lag(site, lag);
