@@ -52,6 +52,8 @@ Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs) {
   }
   const Result<> readiness = check_switchover(inputs.record, inputs.site, inputs.statuses);
   if (!readiness) co_return tl::unexpected(readiness.error());
+  // Opens the connections to the primary's writers while they still commit.
+  std::ignore = co_await fetch_idle_primary(inputs);
   ClusterRecord next = inputs.record;
   next.configuration.switchover_target = inputs.site;
   auto task = context_.commit_record(inputs, std::move(next));
