@@ -160,10 +160,11 @@ void ApplyShard::prefetch_memory(const std::vector<ChangeReference>& changes) co
 
 void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, Scn scn) {
   has_failed_ = true;
-  context_.on_failure(
-      fmt::format("page SCN mismatch (lost page write or redo of another history): page_id={} page_scn={} "
-                  "expected_page_scn={} record_scn={}",
-                  cached.page_id, cached.page->header.scn, change.header.previous_scn, scn));
+  const Scn page_scn = cached.page->header.scn;
+  const Scn expected_scn = change.header.previous_scn;
+  context_.on_failure(fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}",
+                                  describe_page_mismatch(page_scn, expected_scn, scn), cached.page_id,
+                                  page_scn, expected_scn, scn));
   loader_.mark_damaged(cached);
 }
 

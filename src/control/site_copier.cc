@@ -120,6 +120,12 @@ Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
           "or add --discard-data",
           copy.site);
     }
+    if (target.has_page_that_primary_lost()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "site {} holds a commit that the primary's disk lost ({}); save it with "
+                           "`redoguard redo dump`, then add --discard-data",
+                           copy.site, target.storage.damage);
+    }
     if (!has_redo_gap(copy.source, target) && target.storage.damage.empty()) {
       if (context_.settings.is_dry_run) copy.summary = fmt::format("site {} needs no seed", copy.site);
       co_return Result<>();

@@ -1,6 +1,12 @@
 #include "control/site_status.h"
 
+#include "protocol/applier_messages.h"
+
 namespace redoguard {
+
+bool SiteStatus::has_page_that_primary_lost() const {
+  return get_role() == SiteRole::kStandby && storage.damage.starts_with(kOutdatedPrimaryPageFailure);
+}
 
 std::vector<ThreadPosition> SiteStatus::get_tails() const {
   std::vector<ThreadPosition> tails;

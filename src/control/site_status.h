@@ -28,6 +28,7 @@ struct SiteStatus {
   void add_apply_failure(const std::string& failure) {
     if (storage.damage.empty()) storage.damage = failure;
   }
+  [[nodiscard]] bool has_page_that_primary_lost() const;
   [[nodiscard]] std::vector<ThreadPosition> get_tails() const;
   [[nodiscard]] ScnVector get_durable_vector() const;
   [[nodiscard]] uint64_t get_retained_redo_size() const;

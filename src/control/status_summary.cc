@@ -86,7 +86,11 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
     add_reason(report, fmt::format("the storage of site {} is damaged: {}", site, status->storage.damage));
   }
   report.needs_seed = status->is_empty();
-  if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
+  if (status->has_page_that_primary_lost()) {
+    add_reason(report, fmt::format("site {} holds a commit that the primary's disk lost, which a seed would "
+                                   "erase; see the runbook \"Lost page write\"",
+                                   site));
+  } else if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
     report.needs_seed = true;
     add_reason(report, fmt::format("run `redoguard seed {}` to replace the damaged copy", site));
   }

@@ -53,6 +53,17 @@ struct GetCurrentPages {
   std::vector<PageId> page_ids;
 };
 
+// Begins ApplierStatus::failure when a page is newer than the version that the primary changed. The primary's
+// disk has then lost a write, and this site holds the only correct page.
+inline constexpr std::string_view kOutdatedPrimaryPageFailure = "the primary changed an outdated page";
+
+[[nodiscard]] constexpr std::string_view describe_page_mismatch(Scn page_scn, Scn expected_scn,
+                                                                Scn record_scn) {
+  return expected_scn < page_scn && page_scn < record_scn
+             ? kOutdatedPrimaryPageFailure
+             : "page SCN mismatch (lost page write or redo of another history)";
+}
+
 struct ApplierStatus {
   ApplyProgress progress;
   Scn watermark_scn;

@@ -49,6 +49,7 @@ Task<> PageStore::wait_for_writes() {
 
 Task<> PageStore::discard_pages() {
   co_await wait_for_writes();
+  written_checksums_ = {};
   unfinished_batch_.clear();
   copied_page_ids_.clear();
   damage_.reset();
@@ -85,6 +86,23 @@ void PageStore::add_replacements(PendingRead& read) const {
   }
 }
 
+// Readers treat the page like any other damaged one, because its checksum no longer matches.
+void PageStore::invalidate_outdated_pages(const PendingRead& read, Bytes& pages) {
+  for (size_t index = 0; index < read.page_ids.size(); ++index) {
+    const PageId page_id = read.page_ids[index];
+    const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
+    if (read.replacements.contains(index) || !written_checksums_.is_outdated(page_id, page) ||
+        !validate_page(page, database_id_, page_id)) {
+      continue;
+    }
+    pages[index * kPageSize] ^= 1;
+    if (damage_) continue;
+    damage_.emplace(page_id, fmt::format("the disk lost a page write: page_id={}", page_id));
+    spdlog::warn("{}", damage_->second);
+    report_status();
+  }
+}
+
 Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback) {
   const auto read = reads_.emplace(reads_.end());
   read->page_ids = std::move(page_ids);
@@ -93,6 +111,7 @@ Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImag
   for (const auto& [index, page] : read->replacements) {
     std::memcpy(pages.data() + index * kPageSize, page.data(), kPageSize);
   }
+  invalidate_outdated_pages(*read, pages);
   for (size_t index = 0; index < read->page_ids.size() && !damage_; ++index) {
     const PageId page_id = read->page_ids[index];
     const Result<> validity =
@@ -210,6 +229,8 @@ Task<> PageStore::start_batch() {
 Task<bool> PageStore::finish_batch() {
   const bool is_written = co_await files_.write_pages(unfinished_batch_);
   if (is_written) {
+    for (const auto& [page_id, page] : unfinished_batch_)
+      written_checksums_.record_write(page_id, page.get_span());
     if (damage_ && unfinished_batch_.contains(damage_->first)) damage_.reset();
     unfinished_batch_.clear();
   }

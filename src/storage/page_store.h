@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "protocol/storage_messages.h"
+#include "storage/page_checksum_table.h"
 #include "storage/page_files.h"
 #include "storage/page_handoff_log.h"
 
@@ -58,6 +59,7 @@ class PageStore {
   Task<bool> finish_batch();
   void finish_write(const Result<EmptyResponse>& result);
   void add_replacements(PendingRead& read) const;
+  void invalidate_outdated_pages(const PendingRead& read, Bytes& pages);
   void report_status();
 
   const StorageSettings& settings_;
@@ -76,6 +78,7 @@ class PageStore {
   // The pages in the double-write file. It always holds their newest versions, so recovery can replay it.
   absl::btree_set<PageId> copied_page_ids_;
   std::list<PendingRead> reads_;
+  PageChecksumTable written_checksums_;
 
   PageStatus reported_status_;
   std::optional<std::pair<PageId, std::string>> damage_;  // Until that page is written again.

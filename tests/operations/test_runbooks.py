@@ -1,8 +1,10 @@
 """Runs the commands of each runbook in docs/operations.md on a cluster with that failure."""
 
+import contextlib
 import json
 import re
 import shlex
+import urllib.request
 
 import psycopg
 import pytest
@@ -10,6 +12,7 @@ import pytest
 from harness import REPOSITORY_DIRECTORY, get_binary_path, wait_until
 
 ORIGINAL_ROLES = {"a": "primary", "b": "synchronous", "c": "asynchronous"}
+FAULTY_DISK = {"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
 
 
 def read_runbooks():
@@ -88,6 +91,33 @@ class Runbook:
         status = self.cluster.get_status()
         assert {site: status["sites"][site]["role"] for site in expected_roles} == expected_roles
         assert status["protection"]["configured"] == "maximum-protection"
+
+
+def commit_and_wait_for_checkpoint(cluster, statement):
+    with cluster.connect("a.1") as connection:
+        connection.execute(statement)
+        (commit_scn,) = connection.execute("SELECT last_commit_scn()").fetchone()
+    ports = [entry.get("http_port") for name, entry in cluster.list_processes().items() if name[0] == "a"]
+
+    def has_passed(port):
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            f"http://127.0.0.1:{port}/metrics"
+        ) as response:
+            scns = re.findall(rb"^redoguard_applier_checkpoint_scn (.*)$", response.read(), re.MULTILINE)
+        return any(float(scn) >= commit_scn for scn in scns)
+
+    wait_until(lambda: any(has_passed(port) for port in ports if port), f"a checkpoint past SCN {commit_scn}")
+
+
+def lose_page_write(cluster):
+    """Raises a balance from 100 to 110, which the data file of site a misses."""
+    commit_and_wait_for_checkpoint(
+        cluster, "CREATE TABLE accounts (balance int); INSERT INTO accounts VALUES (100)"
+    )
+    (cluster.directory / "a.storage.faults").write_text("lose-page-write\n")
+    wait_until(lambda: "disk faults: lose-page-write" in cluster.read_log("a.storage"), "the fault")
+    commit_and_wait_for_checkpoint(cluster, "UPDATE accounts SET balance = balance + 10")
+    assert "lost page write" in cluster.read_log("a.storage")
 
 
 @pytest.fixture
@@ -173,9 +203,7 @@ def test_restarted_primary_without_its_standby(runbook):
 
 
 def test_full_disk(start_runbook):
-    runbook = start_runbook(
-        environment={"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
-    )
+    runbook = start_runbook(environment=FAULTY_DISK)
     fault_file = runbook.cluster.directory / "a.storage.faults"
     fault_file.write_text("full\n")
     runbook.wait_for_status(lambda status: not status["accepts_commits"], "refused commits")
@@ -184,6 +212,46 @@ def test_full_disk(start_runbook):
     runbook.insert_row("a")
     runbook.run_next_block()
     runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_lost_page_write(start_runbook):
+    runbook = start_runbook(environment=FAULTY_DISK, settings={"checkpoint_interval": "500ms"})
+    cluster = runbook.cluster
+    lose_page_write(cluster)
+    # Neither the checksums in memory nor the double-write file outlast this restart.
+    cluster.run_dev("down")
+    (cluster.directory / "a.storage" / "double-write").unlink()
+    (cluster.directory / "a.storage.faults").write_text("")
+    cluster.run_dev("up")
+    with cluster.connect("a.1") as connection, contextlib.suppress(psycopg.OperationalError):
+        connection.execute("UPDATE accounts SET balance = balance + 1")
+    runbook.wait_for_status(
+        lambda status: all("outdated page" in str(status["sites"][site]["reasons"]) for site in "bc"),
+        "both standbys to name the page",
+    )
+    assert not any(site["needs_seed"] for site in cluster.get_status()["sites"].values())
+    assert "redo dump" in cluster.run_command("seed", "b", check=False).stderr
+    assert '"balance":"101"' in runbook.run_next_block()
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_running_storage_detects_its_lost_page_write(start_cluster):
+    settings = {"checkpoint_interval": "500ms", "automatic_failover": False}
+    cluster = start_cluster(instance_count=1, environment=FAULTY_DISK, settings=settings)
+    lose_page_write(cluster)
+    cluster.run_dev("kill", "a.1")
+    cluster.run_dev("start", "a.1")
+    cluster.wait_for_primary("a")
+    with cluster.connect("a.1") as connection, pytest.raises(psycopg.errors.DataCorrupted):
+        connection.execute("SELECT balance FROM accounts")
+    assert "the disk lost a page write" in cluster.run_command("status").stdout
+    wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
+    cluster.run_command("switchover", "--to", "b")
+    wait_until(lambda: cluster.run_command("seed", "a", check=False).returncode == 0, "the seed")
+    cluster.run_command("switchover", "--to", "a")
+    with cluster.connect("a.1") as connection:
+        assert connection.execute("SELECT balance FROM accounts").fetchall() == [(110,)]
 
 
 def test_disaster_recovery_drill(runbook):
