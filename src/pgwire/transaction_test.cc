@@ -162,6 +162,7 @@ TEST_F(TransactionTest, EachCommitOutcomeHasItsSqlstateAndNoSuccessTag) {
   for (const auto& [outcome, code] : {std::pair(CommitOutcome::kUnavailable, "57P03"),
                                       {CommitOutcome::kNotPrimary, "25006"},
                                       {CommitOutcome::kTooLarge, "54000"},
+                                      {CommitOutcome::kDamaged, "XX001"},
                                       {CommitOutcome::kUnknown, "08007"}}) {
     engine_.set_behavior({.commit_outcome = outcome});
     const std::string expected_responses = fmt::format("E({}) Z(I)", code);

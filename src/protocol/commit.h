@@ -70,6 +70,7 @@ enum class CommitOutcome : uint8_t {
   kNotPrimary,   // Not committed (25006).
   kTooLarge,     // Not committed: the record would exceed kMaxRecordSize (54000).
   kUnknown,      // Possibly committed (08007).
+  kDamaged,      // Not committed: a page that it needs is damaged (XX001).
 };
 
 struct CommitResult {

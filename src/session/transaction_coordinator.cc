@@ -240,6 +240,9 @@ bool TransactionCoordinator::commit_transaction() {
     case CommitOutcome::kTooLarge:
       fail_commit(counters.refused_commit_count,
                   {sqlstate::kProgramLimitExceeded, "the transaction is too large: " + result.output});
+    case CommitOutcome::kDamaged:
+      fail_commit(counters.refused_commit_count,
+                  {sqlstate::kDataCorrupted, "the transaction was not committed: " + result.output});
     case CommitOutcome::kUnknown:
       break;
   }

@@ -58,10 +58,13 @@ void ActiveWriter::change_membership() {
                   [this] { schedule_batch(); });
   }
   if (ownership_) shared_.statistics.page_transfer_count += ownership_->get_transfer_count();
-  ownership_.emplace(loop_, shared_.identity.site, view, settings_, peers_, [this](WriterPage& page) {
-    scheduler_.pin_for_waiters(page);
-    schedule_batch();
-  });
+  ownership_.emplace(
+      loop_, shared_.identity.site, view, settings_, peers_,
+      [this](WriterPage& page) {
+        scheduler_.pin_for_waiters(page);
+        schedule_batch();
+      },
+      std::bind_front(&CommitScheduler::refuse_waiters, &scheduler_));
   assign_threads();
   ownership_->advance_durable_scn(get_own_thread_writer().get_appender().get_durable_tail().scn);
 }

@@ -16,8 +16,9 @@ struct WriterPage {
     kNotOwned,
     kRequested,
     kLoading,  // Owned; the content is on its way from the applier.
-    kOwned,    // `content` is the newest version; nullptr if the page was claimed for a format that rolled
-               // back.
+    // `content` is the newest version; nullptr if the page is damaged or was claimed for a format that rolled
+    // back.
+    kOwned,
   };
 
   PageId page_id;

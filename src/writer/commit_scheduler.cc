@@ -110,6 +110,11 @@ void CommitScheduler::pin_for_waiters(WriterPage& page) {
   page.waiters.clear();
 }
 
+void CommitScheduler::refuse_waiters(const WriterPage& page, const Error& damage) {
+  for (WriterTransaction* transaction : page.waiters)
+    abandon_transaction(*transaction, CommitResult{CommitOutcome::kDamaged, {}, damage.message});
+}
+
 bool CommitScheduler::pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
   for (; transaction.pinned_count < transaction.needed_pages.size(); ++transaction.pinned_count) {
     WriterPage& page = ownership.request_page(transaction.needed_pages[transaction.pinned_count]);

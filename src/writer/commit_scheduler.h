@@ -32,6 +32,7 @@ class CommitScheduler {
   // Forgets all pins and waits, because the ownership of every page starts anew.
   void change_membership();
   void pin_for_waiters(WriterPage& page);
+  void refuse_waiters(const WriterPage& page, const Error& damage);
   // Runs a bounded number of transactions. Returns true if more are ready.
   bool run_transactions(PageOwnership& ownership, ThreadWriter& thread);
   void release_replies(const ScnVector& revealable);

@@ -16,11 +16,13 @@ using State = WriterPage::State;
 
 PageOwnership::PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
                              const WriterSettings& settings, PeerGroup& peers,
-                             std::function<void(WriterPage&)> on_arrival)
+                             std::function<void(WriterPage&)> on_arrival,
+                             std::function<void(WriterPage&, const Error&)> on_damage)
     : loop_(loop),
       settings_(settings),
       peers_(peers),
       on_arrival_(std::move(on_arrival)),
+      on_damage_(std::move(on_damage)),
       applier_(loop, {site, view.applier.instance, Service::kApplier}),
       applier_token_(view.applier.token),
       epoch_(view.record.configuration.epoch),
@@ -134,6 +136,8 @@ void PageOwnership::load_pages(std::vector<PageId> page_ids) {
   const GetCurrentPages request{applier_token_, epoch_, membership_scn_, page_ids};
   applier_.send_request(
       request, kLoadTimeout, [this, page_ids = std::move(page_ids)](Result<PageVersions> versions) {
+        if (!versions && versions.error().code == ErrorCode::kCorruption && page_ids.size() == 1)
+          return report_damage(*find_page(page_ids.front()), versions.error());
         if (!versions) {
           failed_loads_.insert(failed_loads_.end(), page_ids.begin(), page_ids.end());
           if (!retry_timer_->is_scheduled()) retry_timer_->start_after(kLoadRetryDelay);
@@ -155,6 +159,15 @@ void PageOwnership::install_content(WriterPage& page, const char* content, const
   page.dependencies = dependencies;
   page.state = State::kOwned;
   on_arrival_(page);
+  transfer_if_possible(page);
+}
+
+// Without content the page can still move on or be formatted, and the next request asks the applier again.
+void PageOwnership::report_damage(WriterPage& page, const Error& damage) {
+  page.content.reset();
+  page.dependencies = {};
+  page.state = State::kOwned;
+  on_damage_(page, damage);
   transfer_if_possible(page);
 }
 

@@ -18,10 +18,11 @@ namespace redoguard {
 // nobody owns.
 class PageOwnership {
  public:
-  // `on_arrival` gets each page that has become readable, and pins it for its waiters.
+  // `on_arrival` gets each page that has become readable, and pins it for its waiters. `on_damage` gets each
+  // page that the applier cannot supply, and refuses its waiters.
   PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
-                const WriterSettings& settings, PeerGroup& peers,
-                std::function<void(WriterPage&)> on_arrival);
+                const WriterSettings& settings, PeerGroup& peers, std::function<void(WriterPage&)> on_arrival,
+                std::function<void(WriterPage&, const Error&)> on_damage);
 
   // All changes of earlier memberships are at or below `scn`. Required before the first request_page.
   void set_membership_scn(Scn scn) { membership_scn_ = scn; }
@@ -56,12 +57,14 @@ class PageOwnership {
   void start_load(WriterPage& page);
   void load_pages(std::vector<PageId> page_ids);
   void install_content(WriterPage& page, const char* content, const ScnVector& dependencies);
+  void report_damage(WriterPage& page, const Error& damage);
   void transfer_if_possible(WriterPage& page);
 
   EventLoop& loop_;
   const WriterSettings& settings_;
   PeerGroup& peers_;
   std::function<void(WriterPage&)> on_arrival_;
+  std::function<void(WriterPage&, const Error&)> on_damage_;
   RpcClient applier_;
   FencingToken applier_token_;
   Epoch epoch_;

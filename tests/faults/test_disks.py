@@ -196,6 +196,26 @@ def test_15_lost_page_write_is_named_and_stops_apply(start_scenario):
     scenario.check_promises("a", "bc")
 
 
+def test_15_write_to_a_damaged_page_names_the_damage(start_scenario):
+    scenario = start_scenario(settings=FREQUENT_CHECKPOINTS)
+    insert_marker(scenario)
+    directory = scenario.cluster.directory / "a.storage"
+    # The marker's page is written, and the checkpoint passes its redo.
+    scenario.keep_fault()
+    scenario.run_dev("down")
+    assert flip_bit(directory, "data-*", MARKER.encode())
+    (directory / "double-write").unlink()
+    scenario.run_dev("up")
+    assert scenario.recover_sites() == "a"
+    scenario.wait_for_commits("a")
+    for instance in ("a.1", "a.2", "a.1"):
+        with scenario.cluster.connect(instance) as connection:
+            with pytest.raises(psycopg.errors.DataCorrupted, match="damaged page: site=a page_id="):
+                connection.execute("UPDATE markers SET marker = 'second' WHERE marker_id = 1")
+    scenario.wait_for_commits("a", count=20)
+    assert read_marker(scenario, "b.1") == [(MARKER,)]
+
+
 def test_16_absent_standby_is_sacrificed_past_retention(start_scenario):
     scenario = start_scenario(rate=1000, settings={"redo_retention": "64MiB", **FREQUENT_CHECKPOINTS})
     scenario.run_dev("kill", "c")
