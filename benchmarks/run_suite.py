@@ -27,8 +27,8 @@ from harness.postgres import DEBIAN_BIN_DIRECTORY
 
 SYSTEM_NAMES = ("redoguard", "baseline", "postgresql")
 # Redo appends are slower until segments are recycled, which begins after about this many payments.
-WARMUP_PAYMENT_COUNT = 360_000
-MIN_WARMUP, CLOSED_LOOP_WARMUP, MAX_WARMUP = 3, 5, 8
+WARMUP_PAYMENT_COUNT = 600_000
+MIN_WARMUP, CLOSED_LOOP_WARMUP = 3, 7
 CLOSED_LOOP_CONNECTION_COUNT = 1000
 POSTGRESQL_CONNECTION_COUNT = 256
 CASE_TABLES = [
@@ -122,7 +122,7 @@ class Suite:
         arguments, case, rate = self.arguments, request.case, request.rate
         is_postgresql = request.system_name == "postgresql"
         can_share = case.can_share_cluster and (arguments.shared_cluster or is_postgresql)
-        warmup = MIN_WARMUP
+        warmup: float = MIN_WARMUP
         if self.system and can_share and self.cluster_key == request.get_cluster_key():
             with self.system.connect() as connection:
                 connection.execute(f"DROP TABLE IF EXISTS {', '.join(CASE_TABLES)}")
@@ -132,11 +132,8 @@ class Suite:
             self.system_stack.close()
             self.system = self.system_stack.enter_context(self.start_system(request))
             if not is_postgresql:
-                warmup = (
-                    min(max(WARMUP_PAYMENT_COUNT // rate, MIN_WARMUP), MAX_WARMUP)
-                    if rate
-                    else CLOSED_LOOP_WARMUP
-                )
+                recycling_time = WARMUP_PAYMENT_COUNT // rate if rate else CLOSED_LOOP_WARMUP
+                warmup = min(max(recycling_time, MIN_WARMUP), case.max_warmup)
         self.cluster_key = request.get_cluster_key() if can_share else None
         if is_postgresql:
             connection_count = min(
@@ -209,7 +206,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--accounts", type=int, default=10_000_000, help="default: %(default)s")
     parser.add_argument("--duration", type=float, help="measured seconds; default: the case's")
-    parser.add_argument("--warmup", type=float, help=f"seconds; default: {MIN_WARMUP} to {MAX_WARMUP}")
+    parser.add_argument("--warmup", type=float, help="seconds; default: 3 to 10")
     parser.add_argument("--connections", type=int, help="default: from the case and the rate")
     parser.add_argument("--series", action="store_true", help="also print commits:p99_ms for each 100 ms")
     parser.add_argument("--bench-options", default="", help="further NAME VALUE pairs for `redoguard bench`")

@@ -17,7 +17,7 @@ SMALL_CACHE = "--cache-size 64MiB"
 STORAGE_KILLED = Fault(((1, "dev kill a.storage"),), moves_primary=True)
 
 make_workload_case = functools.partial(Case, measure_payments)
-make_isolated_case = functools.partial(Case, can_share_cluster=False, runs_on_postgresql=False)
+make_isolated_case = functools.partial(Case, can_share_cluster=False, runs_on_postgresql=False, max_warmup=4)
 
 
 def make_failover_case(*steps: tuple[float, str], duration: float = 8) -> Case:
@@ -80,7 +80,7 @@ CASES: dict[str, Case] = {
     "site-cut": make_failover_case((1, "dev link a b --cut"), (1, "dev link a c --cut")),
     "switchover": make_isolated_case(Fault(((1, "switchover --to b"),), moves_primary=True)),
     "link-late": make_isolated_case(
-        Fault(((0.2, "dev link {target} b --rtt 300ms"),), add_instance_figures), duration=8
+        Fault(((0.2, "dev link {target} b --rtt 300ms"),), add_instance_figures), duration=8, max_warmup=10
     ),
     "instance-killed": make_instance_case((1, "dev kill {target}")),
     "applier-killed": make_instance_case((1, "dev kill {target}"), targets_applier=True),
@@ -98,7 +98,7 @@ CASES: dict[str, Case] = {
     },
     "hot-account": make_workload_case("--accounts 300 --distribution uniform --hot-account-share 0.45"),
     "moving-hot-set": make_workload_case("--hot-set-period 1s"),
-    "interactive": make_workload_case("--style interactive"),
+    "interactive": make_workload_case("--style interactive --transaction-timeout 30s", connection_count=256),
     "bursts": Case(
         measure_bursts,
         "--burst-factor 3 --burst-duration 1s --burst-period 4s",

@@ -17,6 +17,8 @@ class Case:
     measure: Callable[["Run"], Report]
     bench_options: str = ""
     duration: float = 5
+    # Lower for cases whose figures do not depend on the last millisecond of latency.
+    max_warmup: float = 10
     # By Little's law, the connections must cover rate * latency.
     rate_per_connection: int = 40
     connection_count: int | None = None
