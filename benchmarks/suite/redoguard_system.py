@@ -57,8 +57,8 @@ class RedoGuardSystem(System):
         The highest is an applier's.
         """
         processes = self.cluster.list_processes()
-        pids = filter(None, (processes[endpoint.name]["pid"] for endpoint in self.endpoints))
-        statuses = (Path(f"/proc/{pid}/status").read_text() for pid in pids)
+        pids = [processes[endpoint.name]["pid"] for endpoint in self.endpoints]
+        statuses = (Path(f"/proc/{pid}/status").read_text() for pid in pids if pid)
         sizes = [int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) * 1024 for status in statuses]
         return max(sizes), statistics.median_low(sizes)
 
