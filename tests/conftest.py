@@ -14,8 +14,8 @@ from harness import REPOSITORY_DIRECTORY, Cluster, PostgresServer
 from harness.cluster import run_cluster
 from harness.postgres import run_postgres
 
-SANITIZER_REPORT = re.compile(
-    r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:).*$", re.MULTILINE
+CRASH_REPORT = re.compile(
+    r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:|check failed:).*$", re.MULTILINE
 )
 # As in run_process_tests of scripts/common.sh.
 CORES_PER_CLUSTER = 5
@@ -48,7 +48,7 @@ def create_output_directory(name: str) -> Iterator[Path]:
     reports = [
         f"{log}: {line}"
         for log in directory.glob("*/logs/*.log")
-        for line in SANITIZER_REPORT.findall(log.read_text(errors="replace"))
+        for line in CRASH_REPORT.findall(log.read_text(errors="replace"))
     ]
     assert not reports
     if len(failed_tests) == initial_failure_count:

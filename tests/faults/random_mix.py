@@ -98,6 +98,16 @@ OVERLAPPING_FAULTS: list[Fault] = [
 ]
 
 
+def restart_stopped_services(scenario: Scenario) -> None:
+    """A storage service exits some time after a disk error. No fault makes an instance exit by itself."""
+    for name, entry in scenario.cluster.list_processes().items():
+        if entry["state"] == "stopped":
+            log = scenario.cluster.read_log(name)
+            has_crashed = name in scenario.cluster.endpoints or "check failed:" in log
+            assert not has_crashed, f"{name} has crashed: {log[-2000:]}"
+            scenario.run_dev("start", name)
+
+
 def run_episode(scenario: Scenario, generator: random.Random) -> list[str]:
     """Up to three overlapping faults, or one destroyed disk: with a second fault, that may need a
     forced promotion.
@@ -113,11 +123,7 @@ def run_episode(scenario: Scenario, generator: random.Random) -> list[str]:
     for repair in repairs:
         repair()
         scenario.keep_fault(generator.uniform(0, 0.5))
-    # A storage service exits some milliseconds after a disk error.
-    scenario.keep_fault(0.1)
-    for site in SITES:
-        scenario.run_dev("start", site)
-    primary = scenario.recover_sites()
+    primary = scenario.recover_sites(functools.partial(restart_stopped_services, scenario))
     scenario.wait_for_commits(primary, count=1)
     return [fault.__name__ for fault in faults]
 

@@ -181,10 +181,11 @@ class Scenario:
         self.run_dev("kill", site)
         self.set_disk_faults(site)
 
-    def recover_sites(self) -> str:
+    def recover_sites(self, prepare_attempt: Callable[[], None] = lambda: None) -> str:
         """Runs the command that each site's status calls for until all sites serve; returns the primary."""
 
         def advance_recovery() -> str:
+            prepare_attempt()
             status = self.cluster.get_status()
             for site, site_status in status["sites"].items():
                 if site_status["role"] == "deposed":

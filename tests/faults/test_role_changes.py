@@ -149,7 +149,7 @@ def test_18_seed_finishes_after_a_kill_at_each_step(start_scenario):
         scenario.run_dev("destroy", "c.storage")
         scenario.run_dev("start", "c.storage")
         kill_command_at(scenario, "c", ["seed", "c"], point)
-        assert scenario.get_site_status("c")["needs_seed"]
+        scenario.wait_for_status(lambda status: status["sites"]["c"]["needs_seed"], "needs_seed on c")
         with pytest.raises(psycopg.OperationalError), scenario.cluster.connect("c.1") as connection:
             connection.execute("SELECT count(*) FROM accounts")
         scenario.run_command("seed", "c")
@@ -186,7 +186,8 @@ def test_18_rejoin_finishes_after_a_kill_at_each_step(start_scenario, output_dir
     kill_command_at(scenario, "a", arguments, PausePoint("before", "ReadFrames"))
     kill_command_at(scenario, "a", arguments, PausePoint("before", "UpdateSiteRecord"))
     exported_text = export_file.read_text()
-    assert exported_text and scenario.get_site_status("a")["role"] == "deposed"
+    assert exported_text
+    scenario.wait_for_status(lambda status: status["sites"]["a"]["role"] == "deposed", "role=deposed on a")
     # Once the command has recorded its export, the site's coordinator drops the redo.
     truncation = PausePoint("after", "TruncateThreads")
     kill_command_at(scenario, "a", arguments, truncation, is_instance_request=True)
