@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "disk/ring.h"
 #include "disk/uring_disk.h"
 #include "io/io_runtime.h"
 #include "io/test_cluster.h"
@@ -93,6 +94,20 @@ TEST_P(DirectDiskTest, LocksDirectoryUntilDestroyed) {
   EXPECT_EQ(open_uring_disk(directory).error().code, ErrorCode::kConflict);
   disk.reset();
   EXPECT_TRUE(open_uring_disk(directory));
+}
+
+TEST(RingTest, KeepsDirectoryLockedAfterItsDescriptorIsClosed) {
+  TestCluster cluster;
+  const std::filesystem::path path = cluster.get_config().credentials.directory.parent_path() / "data";
+  const std::unique_ptr<Directory> directory = Directory::open_directory(path).value();
+  auto ring = Ring::create_ring(*directory, {});
+  if (!ring) GTEST_SKIP() << ring.error().message;
+  // Drops the descriptor's reference to the lock, as the end of a process does.
+  const FileDescriptor unlocked(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_GE(dup2(unlocked.get_value(), directory->get_lock_descriptor()), 0);
+  EXPECT_FALSE(Directory::open_directory(path));
+  ring->reset();
+  EXPECT_TRUE(Directory::open_directory(path));
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, DirectDiskTest,

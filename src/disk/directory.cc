@@ -6,10 +6,15 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <thread>
+
 namespace redoguard {
 namespace {
 
 constexpr size_t kMaxOpenFileCount = 512;
+// The io_uring of a process that has ended holds the lock until the kernel has finished its requests.
+constexpr Duration kLockTimeout = 3s;
+constexpr Duration kLockRetryInterval = 5ms;
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 
 }  // namespace
@@ -31,9 +36,12 @@ Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesyst
                       error ? error.message() : std::system_category().message(errno));
   }
   auto directory = std::make_unique<Directory>(path, descriptor);
-  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+  for (Duration waited{}; flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryInterval) {
     if (errno != EWOULDBLOCK) return directory->make_system_error("flock", ".", errno);
-    return make_error(ErrorCode::kConflict, "another storage process uses directory={}", path.string());
+    if (waited >= kLockTimeout) {
+      return make_error(ErrorCode::kConflict, "another storage process uses directory={}", path.string());
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
   }
   // The directory's own name, and names that a killed process created, may not be durable yet.
   const FileDescriptor parent(openat(descriptor, "..", kDirectoryFlags));

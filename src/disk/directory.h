@@ -28,6 +28,8 @@ class Directory {
   [[nodiscard]] static Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path);
   Directory(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
 
+  // The lock lasts as long as any reference to this open file.
+  [[nodiscard]] int get_lock_descriptor() const { return descriptor_.get_value(); }
   // Opens for direct I/O, where the file system supports it.
   [[nodiscard]] Result<std::shared_ptr<FileDescriptor>> open_file(const std::string& name);
   // `read_buffer` receives the bytes of kRead.

@@ -32,8 +32,15 @@ Ring::Ring(Directory& directory, JobHandler run_blocking)
 
 Result<std::unique_ptr<Ring>> Ring::create_ring(Directory& directory, JobHandler run_blocking) {
   auto ring = std::make_unique<Ring>(directory, std::move(run_blocking));
-  const int error_number =
+  int error_number =
       ring->wakeup_.get_value() < 0 ? errno : -io_uring_queue_init(kRingEntryCount, &ring->ring_, 0);
+  if (error_number == 0) {
+    // Submitted writes outlive a killed process. The ring keeps the directory locked until they have ended;
+    // otherwise one could overwrite what the next process has written.
+    const int lock_descriptor = directory.get_lock_descriptor();
+    error_number = -io_uring_register_files(&ring->ring_, &lock_descriptor, 1);
+    if (error_number != 0) io_uring_queue_exit(&ring->ring_);
+  }
   if (error_number != 0) {
     return make_error(ErrorCode::kUnavailable, "io_uring is unavailable: {}",
                       std::system_category().message(error_number));
