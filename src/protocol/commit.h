@@ -31,6 +31,11 @@ class PageAccess {
   virtual void record_row_access(uint64_t /*tree_stamp*/, ByteSpan /*key*/) {}
   // The caller will probably read these pages next. Never makes the execution incomplete.
   virtual void prefetch_pages(std::span<const PageId> /*page_ids*/) {}
+  // Advisory: others read this page, which the transaction has written, as a hint and should get its new
+  // version.
+  virtual void report_changed_hint(PageId /*page_id*/) {}
+  // Advisory: the new page `sibling_id` takes over part of the accesses to `page_id`. Both have been written.
+  virtual void report_split(PageId /*page_id*/, PageId /*sibling_id*/) {}
   // Allows pages to be dropped from memory. After a call that returns true, only pointers obtained since the
   // previous such call stay valid.
   virtual bool release_pages() { return false; }

@@ -39,6 +39,8 @@ class RecordingPageAccess final : public PageAccess {
   }
   void append_annotation(ByteSpan bytes) override { pages_.append_annotation(bytes); }
   void prefetch_pages(std::span<const PageId> page_ids) override { pages_.prefetch_pages(page_ids); }
+  void report_changed_hint(PageId page_id) override { pages_.report_changed_hint(page_id); }
+  void report_split(PageId page_id, PageId sibling_id) override { pages_.report_split(page_id, sibling_id); }
   bool release_pages() override { return pages_.release_pages(); }
   [[nodiscard]] bool is_incomplete() const override { return pages_.is_incomplete(); }
   [[nodiscard]] ThreadIndex get_thread() const override { return pages_.get_thread(); }

@@ -131,6 +131,12 @@ class PathEditor {
     }
     const PageId sibling_id = sibling->get_page_id();
     parent->editor.insert_entry(parent->index + 1, {point.separator, get_object_bytes(sibling_id)});
+    pages_.report_split(node.editor.get_page_id(), sibling_id);
+    pages_.report_changed_hint(parent->editor.get_page_id());
+    if (content.level != 0) {
+      pages_.report_changed_hint(node.editor.get_page_id());
+      pages_.report_changed_hint(sibling_id);
+    }
     return true;
   }
 
@@ -162,6 +168,8 @@ class PathEditor {
     left->write_content(merged);
     parent->editor.erase_entry(right_index);
     allocator->free_page(right_id);
+    pages_.report_changed_hint(parent->editor.get_page_id());
+    if (merged.level != 0) pages_.report_changed_hint(left->get_page_id());
     return true;
   }
 
@@ -201,6 +209,8 @@ class PathEditor {
     pages_.write_bytes(child_id, 0, {root.get_page().body, kPageBodySize});
     write_field(pages_, child_id, 0, PageType::kNode);
     root.write_content({tree_.stamp, level, {}, std::nullopt, {{{}, get_object_bytes(child_id)}}});
+    pages_.report_split(tree_.root, child_id);
+    pages_.report_changed_hint(tree_.root);
     return true;
   }
 

@@ -171,7 +171,7 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
   if (const uint64_t wait_id = executor_.get_wait_id(); wait_id != 0) {
     suspend_program(transaction, wait_id);
   } else {
-    finish_run(transaction, should_commit, thread);
+    finish_run(transaction, should_commit, ownership, thread);
   }
   transaction.is_abandoned = true;
   for (WriterPage* page : execution_.get_used_pages()) {
@@ -216,7 +216,8 @@ void CommitScheduler::expire_suspended_programs(TimePoint time) {
   }
 }
 
-void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread) {
+void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_commit, PageOwnership& ownership,
+                                 ThreadWriter& thread) {
   CommitResult result{
       should_commit ? CommitOutcome::kCommitted : CommitOutcome::kRolledBack, {}, std::move(output_)};
   const uint64_t record_size = should_commit && execution_.has_changes() ? execution_.prepare_record() : 0;
@@ -229,6 +230,7 @@ void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_com
   if (record_size > 0 && record_size <= kMaxRecordSize) {
     result.scn = clock_.issue_scn(execution_.get_thread());
     execution_.commit_changes(result.scn, thread.reserve_record(record_size));
+    publish_restructuring(ownership);
     ++statistics_.commit_count;
     statistics_.redo_size += record_size;
   } else {
@@ -246,6 +248,13 @@ void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_com
   replies_.add_reply(
       dependencies, deadline,
       {{std::move(transaction.callback), transaction.origin, transaction.forward_id}, std::move(result)});
+}
+
+void CommitScheduler::publish_restructuring(PageOwnership& ownership) {
+  for (const auto& [page_id, sibling_id] : execution_.get_splits()) {
+    contention_.record_split(*ownership.find_page(page_id), *ownership.find_page(sibling_id), batch_time_);
+  }
+  for (const PageId page_id : execution_.get_changed_hints()) ownership.publish_hint(page_id);
 }
 
 bool CommitScheduler::may_forward(const WriterTransaction& transaction) const {

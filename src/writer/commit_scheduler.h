@@ -79,7 +79,9 @@ class CommitScheduler {
   bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
-  void finish_run(WriterTransaction& transaction, bool should_commit, ThreadWriter& thread);
+  void finish_run(WriterTransaction& transaction, bool should_commit, PageOwnership& ownership,
+                  ThreadWriter& thread);
+  void publish_restructuring(PageOwnership& ownership);
   void suspend_program(WriterTransaction& transaction, uint64_t wait_id);
   void resume_programs();
   void expire_suspended_programs(TimePoint time);

@@ -20,9 +20,15 @@ class ContentionTracker {
     const Duration interval = settings_.contention_interval;
     page.contention_horizon =
         std::clamp(page.contention_horizon + interval, now + interval, now + kCapacity * interval);
-    if (page.contention_horizon - now < kThreshold * interval || now < page.next_announcement_time) return;
-    page.next_announcement_time = now + settings_.contention_lifetime / 3;
-    announce_page(page.page_id, now, settings_.contention_lifetime);
+    announce_if_contended(page, now);
+  }
+
+  // Otherwise each new last leaf of an increasing key would move between instances until it is found
+  // contended.
+  void record_split(const WriterPage& page, WriterPage& sibling, TimePoint now) {
+    sibling.last_origin = page.last_origin;
+    sibling.contention_horizon = page.contention_horizon;
+    announce_if_contended(sibling, now);
   }
 
   void announce_page(PageId page_id, TimePoint now, Duration lifetime) {
@@ -40,6 +46,14 @@ class ContentionTracker {
  private:
   static constexpr int kThreshold = 6;
   static constexpr int kCapacity = 24;
+
+  void announce_if_contended(WriterPage& page, TimePoint now) {
+    if (page.contention_horizon < now + kThreshold * settings_.contention_interval ||
+        now < page.next_announcement_time)
+      return;
+    page.next_announcement_time = now + settings_.contention_lifetime / 3;
+    announce_page(page.page_id, now, settings_.contention_lifetime);
+  }
 
   const WriterSettings& settings_;
   PeerGroup& peers_;

@@ -8,6 +8,7 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxRetainedPageCount = 1024;
+constexpr size_t kMaxReportedPageCount = 16;
 
 // Sorts the ranges and joins those for which one header costs less than two. Returns their encoded size.
 uint32_t merge_ranges(std::vector<ByteRangeHeader>& ranges) {
@@ -35,6 +36,8 @@ void Execution::start_run(PageOwnership& ownership) {
   dependencies_ = {};
   used_pages_.clear();
   missing_pages_.clear();
+  changed_hints_.clear();
+  splits_.clear();
 }
 
 void Execution::record_use(WriterPage& page) {
@@ -111,6 +114,16 @@ void Execution::write_bytes(PageId page_id, size_t offset, ByteSpan bytes) {
   }
   std::memmove(destination, bytes.data(), bytes.size());
   last_written_->ranges.push_back({static_cast<uint16_t>(offset), static_cast<uint16_t>(bytes.size())});
+}
+
+void Execution::report_changed_hint(PageId page_id) {
+  if (changed_hints_.size() < kMaxReportedPageCount && std::ranges::count(changed_hints_, page_id) == 0) {
+    changed_hints_.push_back(page_id);
+  }
+}
+
+void Execution::report_split(PageId page_id, PageId sibling_id) {
+  if (splits_.size() < kMaxReportedPageCount) splits_.push_back({page_id, sibling_id});
 }
 
 void Execution::roll_back_changes() {

@@ -8,6 +8,11 @@ namespace redoguard {
 // reused, so that a run allocates nothing but new pages.
 class Execution final : public PageAccess {
  public:
+  struct Split {
+    PageId page_id;
+    PageId sibling_id;
+  };
+
   Execution(EventLoop& loop, ThreadIndex thread, ThreadIndex thread_count)
       : loop_(loop), thread_(thread), thread_count_(thread_count) {}
 
@@ -23,6 +28,9 @@ class Execution final : public PageAccess {
   [[nodiscard]] const ScnVector& get_dependencies() const { return dependencies_; }
   [[nodiscard]] std::span<WriterPage* const> get_used_pages() const { return used_pages_; }
   [[nodiscard]] std::span<const PageId> get_missing_pages() const { return missing_pages_; }
+  // These two list only the first few of a large transaction.
+  [[nodiscard]] std::span<const PageId> get_changed_hints() const { return changed_hints_; }
+  [[nodiscard]] std::span<const Split> get_splits() const { return splits_; }
 
   const Page* read_page(PageId page_id) override;
   const Page* read_hint(PageId page_id) override;
@@ -30,6 +38,8 @@ class Execution final : public PageAccess {
   const Page* format_page(PageId page_id) override;
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
   void append_annotation(ByteSpan bytes) override { annotation_.append(bytes); }
+  void report_changed_hint(PageId page_id) override;
+  void report_split(PageId page_id, PageId sibling_id) override;
   [[nodiscard]] bool is_incomplete() const override { return !missing_pages_.empty(); }
   [[nodiscard]] ThreadIndex get_thread() const override { return thread_; }
   [[nodiscard]] ThreadIndex get_thread_count() const override { return thread_count_; }
@@ -60,6 +70,8 @@ class Execution final : public PageAccess {
   ScnVector dependencies_;
   std::vector<WriterPage*> used_pages_;
   std::vector<PageId> missing_pages_;
+  std::vector<PageId> changed_hints_;
+  std::vector<Split> splits_;
   std::vector<WrittenPage> written_pages_;  // Entries past written_count_ only keep their capacity.
   size_t written_count_ = 0;
   WrittenPage* last_written_ = nullptr;

@@ -1,5 +1,7 @@
 #include "writer/page_ownership.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/check.h"
 
 namespace redoguard {
@@ -11,6 +13,12 @@ constexpr Duration kLoadRetryDelay = 10ms;
 constexpr size_t kEvictionStepCount = 1024;
 
 using State = WriterPage::State;
+
+std::shared_ptr<Page> copy_page(const char* content) {
+  std::shared_ptr<Page> page = allocate_page();
+  std::memcpy(static_cast<void*>(page.get()), content, kPageSize);
+  return page;
+}
 
 }  // namespace
 
@@ -119,6 +127,36 @@ void PageOwnership::process_message(const ReleasePage& message) {
   }
 }
 
+void PageOwnership::process_message(const ReplaceHint& message) {
+  REDOGUARD_CHECK(message.page.size() == kPageSize, "page_id={} size={}", message.page_id,
+                  message.page.size());
+  WriterPage& page = get_or_create_page(message.page_id);
+  // Successive owners send over different connections, so an older version can arrive later.
+  const Scn scn = load_unaligned<PageHeader>(message.page.data()).scn;
+  if (page.state == State::kOwned || (page.content && page.content->header.scn >= scn)) return;
+  page.content = copy_page(message.page.data());
+  page.is_hint = true;
+}
+
+void PageOwnership::publish_hint(PageId page_id) {
+  WriterPage& page = *find_page(page_id);
+  page.is_hint = true;
+  unsent_hints_.push_back({page_id, copy_page(get_object_bytes(*page.content).data())});
+}
+
+void PageOwnership::send_durable_hints() {
+  const auto end = std::ranges::find_if(
+      unsent_hints_, [this](const UnsentHint& hint) { return hint.content->header.scn > durable_scn_; });
+  // Only the newest version of each page.
+  absl::flat_hash_set<PageId> sent_pages;
+  for (auto hint = std::make_reverse_iterator(end); hint != unsent_hints_.rend(); ++hint) {
+    if (!sent_pages.insert(hint->page_id).second) continue;
+    peers_.broadcast_message(
+        ReplaceHint{{}, hint->page_id, {hint->content, get_object_bytes(*hint->content)}});
+  }
+  unsent_hints_.erase(unsent_hints_.begin(), end);
+}
+
 void PageOwnership::start_load(WriterPage& page) {
   page.state = State::kLoading;
   unsent_loads_.push_back(page.page_id);
@@ -154,8 +192,7 @@ void PageOwnership::load_pages(std::vector<PageId> page_ids) {
 
 void PageOwnership::install_content(WriterPage& page, const char* content, const ScnVector& dependencies) {
   // A new buffer, because the network may still be reading the old one.
-  page.content = allocate_page();
-  std::memcpy(static_cast<void*>(page.content.get()), content, kPageSize);
+  page.content = copy_page(content);
   page.dependencies = dependencies;
   page.state = State::kOwned;
   on_arrival_(page);
@@ -188,6 +225,8 @@ void PageOwnership::transfer_if_possible(WriterPage& page) {
 
 void PageOwnership::advance_durable_scn(Scn scn) {
   durable_scn_ = scn;
+  // Before the transfers, so that a split leaf arrives after its new parent.
+  send_durable_hints();
   for (WriterPage* page : std::exchange(pages_awaiting_flush_, {})) {
     page->is_awaiting_flush = false;
     transfer_if_possible(*page);

@@ -37,6 +37,8 @@ class PageOwnership {
   // Returns the page, possibly without content, if it is held or can be taken without a message.
   [[nodiscard]] WriterPage* claim_page(PageId page_id);
   void unpin_page(WriterPage& page);
+  // Sends the present version of an owned page to the other instances, as a hint, once it is durable.
+  void publish_hint(PageId page_id);
 
   // The own thread is durable up to `scn`.
   void advance_durable_scn(Scn scn);
@@ -49,8 +51,14 @@ class PageOwnership {
   void process_message(const TransferPage& message);
   void process_message(const GrantPage& message);
   void process_message(const ReleasePage& message);
+  void process_message(const ReplaceHint& message);
 
  private:
+  struct UnsentHint {
+    PageId page_id;
+    std::shared_ptr<const Page> content;
+  };
+
   template <typename T>
   void deliver_message(InstanceId instance, T message);
   WriterPage& get_or_create_page(PageId page_id);
@@ -58,6 +66,7 @@ class PageOwnership {
   void load_pages(std::vector<PageId> page_ids);
   void install_content(WriterPage& page, const char* content, const ScnVector& dependencies);
   void report_damage(WriterPage& page, const Error& damage);
+  void send_durable_hints();
   void transfer_if_possible(WriterPage& page);
 
   EventLoop& loop_;
@@ -74,6 +83,7 @@ class PageOwnership {
   std::deque<WriterPage*> eviction_queue_;  // Every page once, in second-chance order.
   absl::flat_hash_map<PageId, Tenure> directory_;
   std::vector<WriterPage*> pages_awaiting_flush_;
+  std::vector<UnsentHint> unsent_hints_;  // In SCN order. Their redo is not durable yet.
   std::vector<PageId> unsent_loads_;
   std::vector<PageId> failed_loads_;
   std::unique_ptr<Timer> retry_timer_;

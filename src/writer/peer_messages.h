@@ -75,6 +75,14 @@ struct AnnounceContention {
   Duration lifetime{};
 };
 
+// Owner to all, once the change is durable. It conveys no ownership and no dependency.
+struct ReplaceHint {
+  static constexpr uint16_t kType = 318;
+  PeerHeader header;
+  PageId page_id;
+  SharedBytes page;
+};
+
 // Unlike the messages above, these two stay valid across membership changes.
 struct ForwardProgram {
   static constexpr uint16_t kType = 316;

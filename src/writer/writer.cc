@@ -14,7 +14,7 @@ Writer::Writer(Runtime& runtime, InstanceIdentity identity, WriterSettings setti
       server_(loop_, Service::kWriter),
       read_gate_(loop_, settings_, clock_) {
   handle_peer_messages<PeerState, RequestPage, TransferPage, GrantPage, ReleasePage, AnnounceContention,
-                       ForwardProgram, ForwardedResult, RelayFrames, RelayedAcknowledgement>();
+                       ReplaceHint, ForwardProgram, ForwardedResult, RelayFrames, RelayedAcknowledgement>();
   server_.handle_request<GetWriterStatus>([this](GetWriterStatus, auto responder) {
     if (active_) return server_.send_response(responder, active_->get_status());
     server_.send_response(responder, make_error(ErrorCode::kUnavailable, "{}", get_refusal().output));
