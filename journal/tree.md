@@ -40,3 +40,9 @@ The read-modify-write looked like a chain of cache misses in the slot array. Int
 the first and last slot gave 1,607 and 1,593 ns against 1,500 ns for bisection with prefetching. Transparent huge pages gave
 1,484 and 1,658 ns against 1,563 and 1,555 ns. Neither was kept. The first touch of each page costs as much as the search in
 it, so the next thing to try is to prefetch the leaves of a whole batch of programs.
+
+## A range delete found 8 missing leaves per execution
+
+A DELETE of 100,000 rows whose 1,550 pages another instance owned took 12.4 s and 196 executions on the writer, while payments
+waited for up to 5.9 s (8 cores). A cursor skips missing leaves in proportion to the leaves that it has finished, but a delete
+removes each leaf before the cursor sees its end, so that count stayed 0. Counting those leaves brought the statement to at most 0.57 s.

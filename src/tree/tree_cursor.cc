@@ -65,6 +65,8 @@ std::optional<ByteSpan> TreeCursor::read_value() {
 void TreeCursor::seek_leaf() {
   leaf_ = nullptr;
   if (std::exchange(is_key_in_range_, false)) {
+    // If the caller erased the last row, the leaf is gone and advance_row never sees its end.
+    if (begin_index_ == end_index_) ++finished_leaf_count_;
     if (is_forward()) {
       range_.lower.assign(key_).push_back('\0');
     } else {

@@ -212,6 +212,20 @@ TEST_F(TreeStoreTest, ScanSkipsMissingLeavesAndRequestsThemAll) {
   EXPECT_EQ(snapshot.get_missing_pages(), expected_pages);
 }
 
+TEST_F(TreeStoreTest, RangeDeleteFindsItsMissingLeavesInFewExecutions) {
+  insert_rows(0, 30'000, 100);
+  pages_.get_settings().missing_probability = 1;
+  const size_t initial_execution_count = pages_.get_execution_count();
+  run_transaction([&] {
+    TreeCursor cursor(store_, tree_, {});
+    while (cursor.advance_row()) store_.erase_row(tree_, cursor.get_key());
+  });
+  // The rows fill about 450 leaves.
+  EXPECT_LE(pages_.get_execution_count() - initial_execution_count, 15);
+  SnapshotPageAccess snapshot = open_snapshot();
+  EXPECT_EQ(count_rows(snapshot), 0);
+}
+
 TEST_F(TreeStoreTest, SnapshotDependsOnlyOnTheLeavesThatItReads) {
   insert_rows(0, 1000, 100);
   run_transaction([&] { store_.put_row(tree_, make_key(0), "first"); }, 1);
