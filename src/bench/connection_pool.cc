@@ -128,7 +128,7 @@ const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint dea
     timerfd_settime(timer_descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
   }
   std::array<epoll_event, 128> events;
-  const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), -1);
+  const int event_count = poller_.wait_for_epoll(epoll_descriptor_, events, -1);
   ready_slots_.clear();
   for (int index = 0; index < event_count; ++index) {
     if (events[index].data.ptr != nullptr)

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/thread_setup.h"
 #include "bench/payment_session.h"
 
 namespace redoguard::bench {
@@ -60,6 +61,8 @@ class ConnectionPool {
   [[nodiscard]] std::deque<SessionSlot>& get_slots() { return slots_; }
 
  private:
+  static constexpr size_t kMinPollingCoreCount = 24;
+
   struct EndpointSessions {
     std::atomic<uint32_t> connection_count = 0;
     bool is_selected = false;
@@ -72,6 +75,8 @@ class ConnectionPool {
   SessionContext context_;
   int epoll_descriptor_;
   int timer_descriptor_;
+  // On a small machine, polling would take the cores of local servers.
+  BusyPoller poller_{list_allowed_cores().size() >= kMinPollingCoreCount};
   TimePoint timer_deadline_;
   std::deque<SessionSlot> slots_;
   std::vector<SessionSlot*> free_slots_;

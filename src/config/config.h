@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/thread_setup.h"
 #include "base/time.h"
 #include "protocol/cluster.h"
 
@@ -27,6 +28,7 @@ struct StorageConfig {
   std::string host;
   uint16_t port = 0;
   std::filesystem::path data_directory;
+  DedicatedCores dedicated_cores;
 };
 
 struct InstanceConfig {
@@ -34,6 +36,7 @@ struct InstanceConfig {
   uint16_t port = 0;  // All internal services.
   uint16_t postgres_port = 0;
   uint16_t http_port = 0;  // Metrics and health checks.
+  DedicatedCores dedicated_cores;
 };
 
 struct SiteConfig {

@@ -69,6 +69,7 @@ class ConfigParser {
       read_host(storage, "host", site.storage.host);
       read_port(storage, "port", site.storage.host, site.storage.port);
       read_data_directory(storage, site.storage.host, site.storage.data_directory);
+      read_dedicated_cores(storage, {"storage", "durable-write"}, site.storage.dedicated_cores);
     });
     reader.read_table("etcd", [&](const auto&, TableReader& member) { read_etcd_member(name, member); });
     reader.read_table_array("instances", [&](const auto&, TableReader& entry) {
@@ -78,10 +79,33 @@ class ConfigParser {
       read_port(entry, "port", instance.host, instance.port);
       read_port(entry, "postgres_port", instance.host, instance.postgres_port);
       read_port(entry, "http_port", instance.host, instance.http_port);
+      read_dedicated_cores(entry, list_instance_threads(), instance.dedicated_cores);
     });
     if (site.instances.empty() || site.instances.size() > kMaxThreadCount) {
       reader.reject_value("instances", fmt::format("expected 1 to {} instances", kMaxThreadCount));
     }
+  }
+
+  [[nodiscard]] std::vector<std::string> list_instance_threads() const {
+    std::vector<std::string> names = {"writer", "receiver"};
+    for (uint32_t index = 0; index < config_.network_threads; ++index) {
+      names.push_back(fmt::format("network-{}", index));
+    }
+    for (uint32_t index = 0; index < config_.session_threads; ++index) {
+      names.push_back(fmt::format("session-{}", index));
+    }
+    return names;
+  }
+
+  static void read_dedicated_cores(TableReader& process, const std::vector<std::string>& thread_names,
+                                   DedicatedCores& cores) {
+    process.read_table("dedicated_cores", [&](const auto&, TableReader& reader) {
+      for (const std::string& name : thread_names) {
+        int64_t core = -1;
+        reader.read_integer(name, core, 0, kMaxCoreNumber);
+        if (core >= 0) cores[name] = core;
+      }
+    });
   }
 
   void read_witness(const std::string& name, TableReader& reader) {

@@ -1,6 +1,6 @@
 #include "dev/cluster_layout.h"
 
-#include <sched.h>
+#include <absl/strings/str_join.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -43,10 +43,10 @@ std::string format_settings(const ClusterLayout& layout, const MachineSize& mach
       {"initial_primary", "a"},
       {"initial_synchronous_standby", "b"},
       {"cache_size", format_exact_size(round_up(cache_size, 64 * kMebibyte))},
-      {"redo_retention", "4GiB"},
-      {"session_threads", std::to_string(std::clamp(machine.core_count / 10, 1U, 8U))},
+      {"redo_retention", "8GiB"},
+      {"session_threads", std::to_string(std::clamp(machine.core_count / 16, 1U, 8U))},
       {"apply_threads", std::to_string(std::clamp(machine.core_count / 8, 1U, 8U))},
-      {"network_threads", std::to_string(std::min(machine.core_count / 12, 2U))},
+      {"network_threads", std::to_string(std::min(machine.core_count / 24, 2U))},
       {"client_tls", "false"}};
   for (const auto& [key, value] : layout.settings) settings[key] = value;
   std::string text;
@@ -55,6 +55,12 @@ std::string format_settings(const ClusterLayout& layout, const MachineSize& mach
     text += fmt::format("{} = {}{}{}\n", key, quote, value, quote);
   }
   return text;
+}
+
+std::string format_dedicated_cores(const CorePlan& plan, const std::string& process) {
+  const DedicatedCores cores = plan.get_dedicated_cores(process);
+  if (cores.empty()) return {};
+  return fmt::format(", dedicated_cores = {{ {} }}", absl::StrJoin(cores, ", ", absl::PairFormatter(" = ")));
 }
 
 std::string format_routes(const ClusterLayout& layout) {
@@ -86,9 +92,7 @@ void ClusterLayout::change_setting(const std::string& key, const std::string& va
 }
 
 MachineSize measure_machine() {
-  cpu_set_t cores;
-  const bool has_affinity = sched_getaffinity(0, sizeof(cores), &cores) == 0;
-  MachineSize machine{static_cast<uint32_t>(has_affinity ? CPU_COUNT(&cores) : sysconf(_SC_NPROCESSORS_ONLN)),
+  MachineSize machine{static_cast<uint32_t>(list_allowed_cores().size()),
                       static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE))};
   if (uint64_t quota = 0, period = 0;
       std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period != 0) {
@@ -100,7 +104,8 @@ MachineSize measure_machine() {
   return machine;
 }
 
-Result<std::string> format_config_file(const ClusterLayout& layout, const MachineSize& machine) {
+Result<std::string> format_config_file(const ClusterLayout& layout, const MachineSize& machine,
+                                       const CorePlan& core_plan) {
   std::string text =
       "# Written by `redoguard dev up`.\n" + format_settings(layout, machine) + format_routes(layout);
   uint32_t next_port = layout.base_port;
@@ -113,12 +118,14 @@ Result<std::string> format_config_file(const ClusterLayout& layout, const Machin
       const uint32_t count = get_instance_count(layout, index);
       const uint32_t first_port = allocate_ports(3 * count);
       for (uint32_t port = first_port; port < first_port + count; ++port) {
-        text += fmt::format("  {{ host = \"127.0.0.1\", postgres_port = {}, http_port = {}, port = {} }},\n",
-                            port, port + count, port + 2 * count);
+        text +=
+            fmt::format("  {{ host = \"127.0.0.1\", postgres_port = {}, http_port = {}, port = {}{} }},\n",
+                        port, port + count, port + 2 * count,
+                        format_dedicated_cores(core_plan, fmt::format("{}.{}", name, port - first_port + 1)));
       }
-      text +=
-          fmt::format("]\nstorage = {{ host = \"127.0.0.1\", port = {}, data_directory = \"{}.storage\" }}\n",
-                      allocate_ports(1), name);
+      text += fmt::format(
+          "]\nstorage = {{ host = \"127.0.0.1\", port = {}, data_directory = \"{}.storage\"{} }}\n",
+          allocate_ports(1), name, format_dedicated_cores(core_plan, name + ".storage"));
     }
     text += index < kSites.size() ? fmt::format("\n[sites.{}.etcd]\n", name)
                                   : fmt::format("\n[witnesses.{}]\n", name);

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "dev/core_plan.h"
 #include "dev/link_table.h"
 
 namespace redoguard {
@@ -17,6 +18,7 @@ struct ClusterLayout {
   Duration synchronous_round_trip = 2ms;
   Duration asynchronous_round_trip = 30ms;
   bool proxies_local_links = false;
+  bool shares_all_cores = false;
   std::vector<std::array<std::string, 2>> settings;  // Top-level keys of the configuration file, with values.
 
   void change_setting(const std::string& key, const std::string& value);
@@ -29,7 +31,8 @@ struct MachineSize {
 
 // Respects the CPU affinity and the limits of the control group.
 [[nodiscard]] MachineSize measure_machine();
-[[nodiscard]] Result<std::string> format_config_file(const ClusterLayout& layout, const MachineSize& machine);
+[[nodiscard]] Result<std::string> format_config_file(const ClusterLayout& layout, const MachineSize& machine,
+                                                     const CorePlan& core_plan = {});
 [[nodiscard]] LinkTable make_link_table(const ClusterLayout& layout);
 
 }  // namespace redoguard

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "config/config.h"
 
 namespace redoguard {
@@ -35,6 +37,21 @@ TEST(ClusterLayoutTest, SizesToTheMachineUnlessOverridden) {
   layout.change_setting("assisted_shipping", "false");
   EXPECT_EQ(make_config(layout).cache_size, 64 * kMebibyte);
   EXPECT_FALSE(make_config(layout).assisted_shipping);
+}
+
+TEST(ClusterLayoutTest, DedicatesCoresOnlyOnALargeMachine) {
+  std::vector<uint32_t> cores(32);
+  std::iota(cores.begin(), cores.end(), 8);
+  const CorePlan plan = plan_cores(cores, {4, 2, 1});
+  const Config config =
+      parse_config(format_config_file({}, {32, 128 * kGibibyte}, plan).value(), "/redoguard.toml").value();
+  const DedicatedCores expected_cores = {
+      {"writer", 8}, {"network-0", 9}, {"session-0", 10}, {"session-1", 11}, {"receiver", 24}};
+  EXPECT_EQ(config.sites[0].instances[0].dedicated_cores, expected_cores);
+  EXPECT_TRUE(config.sites[2].storage.dedicated_cores.empty());
+  EXPECT_EQ(plan.shared_cores, std::vector(cores.begin() + 21, cores.end()));
+  EXPECT_TRUE(plan_cores(cores, {8, 2, 1}).entries.empty());
+  EXPECT_TRUE(plan_cores({0, 1}, {1, 1, 0}).shared_cores.empty());
 }
 
 }  // namespace

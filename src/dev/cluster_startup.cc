@@ -35,6 +35,19 @@ Result<> check_unchanged(const ClusterDirectory& files, const ClusterLayout& sto
   });
 }
 
+// The thread counts are those of the configuration file, where --set may have changed them.
+Result<CorePlan> make_core_plan(const ClusterDirectory& files, const ClusterLayout& layout) {
+  const MachineSize machine = measure_machine();
+  std::vector<uint32_t> cores = list_allowed_cores();
+  // Under a CPU quota, polling would use it up.
+  if (layout.shares_all_cores || machine.core_count < cores.size()) cores.clear();
+  return format_config_file(layout, machine)
+      .and_then([&](const std::string& text) { return parse_config(text, files.config_file); })
+      .map([&](const Config& config) {
+        return plan_cores(cores, {layout.instance_count, config.session_threads, config.network_threads});
+      });
+}
+
 Result<> write_cluster_files(const ClusterDirectory& files,
                              const std::function<void(ClusterLayout&)>& change_layout) {
   const auto stored_layout = load_state_file<ClusterLayout>(files.layout_file);
@@ -47,11 +60,14 @@ Result<> write_cluster_files(const ClusterDirectory& files,
     return make_error(ErrorCode::kConflict, "{} exists and was not written by `redoguard dev up`",
                       files.config_file.string());
   }
-  const auto text = format_config_file(layout, measure_machine());
+  const auto core_plan = make_core_plan(files, layout);
+  const auto text = core_plan.and_then(
+      [&](const CorePlan& plan) { return format_config_file(layout, measure_machine(), plan); });
   if (!text) return tl::unexpected(text.error());
   return parse_config(*text, files.config_file)
       .and_then([&](const Config&) { return create_private_directory(files.log_directory); })
       .and_then([&] { return create_private_directory(files.state_directory); })
+      .and_then([&] { return write_private_file(files.core_plan_file, encode_value(*core_plan)); })
       .and_then([&] { return write_private_file(files.layout_file, encode_value(layout)); })
       .and_then([&] { return write_private_file(files.config_file, *text); });
 }

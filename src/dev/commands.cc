@@ -62,6 +62,7 @@ struct UpOptions {
     copy_option("--sync-rtt", &ClusterLayout::synchronous_round_trip);
     copy_option("--async-rtt", &ClusterLayout::asynchronous_round_trip);
     copy_option("--proxy-local-links", &ClusterLayout::proxies_local_links);
+    copy_option("--share-cores", &ClusterLayout::shares_all_cores);
     if (command.count("--cache-size") != 0)
       stored.change_setting("cache_size", format_exact_size(cache_size));
     for (const std::string& setting : settings) {
@@ -108,6 +109,8 @@ void register_up_command(CLI::App& dev) {
   add_size_option(command, "--cache-size", options->cache_size, "Per instance; default 1/16 of the memory");
   command.add_flag("--proxy-local-links", layout.proxies_local_links,
                    "Let `dev link` also change links inside a site");
+  command.add_flag("--share-cores", layout.shares_all_cores,
+                   "Dedicate no core to a thread, so that several clusters can run side by side");
   command.add_option("--set", options->settings, "A top-level key of the configuration file")
       ->type_name("KEY=VALUE");
   add_duration_option(command, "--timeout", options->timeout, "How long to wait for a commit");

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "dev/core_plan.h"
 #include "io/blocking_client.h"
 #include "protocol/storage_messages.h"
 
@@ -144,6 +145,12 @@ Result<ProcessList> DevCluster::resolve_target(const std::string& target, bool p
 }
 
 Result<> DevCluster::start_processes(const ProcessList& processes) const {
+  const auto core_plan = load_state_file<CorePlan>(directory_.core_plan_file);
+  if (!core_plan) return tl::unexpected(core_plan.error());
+  // The processes inherit the affinity.
+  if (!core_plan->shared_cores.empty()) {
+    if (auto result = set_allowed_cores(core_plan->shared_cores); !result) return result;
+  }
   for (const ClusterProcess* entry : processes) {
     if (entry->process.get_state() != ProcessState::kStopped) continue;
     const bool is_proxy = entry->name == "proxy";

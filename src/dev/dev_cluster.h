@@ -30,6 +30,7 @@ struct ClusterDirectory {
   std::filesystem::path log_directory = root / "logs";
   std::filesystem::path state_directory = root / "run";
   std::filesystem::path layout_file = state_directory / "layout";
+  std::filesystem::path core_plan_file = state_directory / "cores";
   std::filesystem::path links_file = state_directory / "links";
   std::filesystem::path applied_links_file = state_directory / "links.applied";  // The proxy's version.
   std::filesystem::path ready_file = state_directory / "ready";  // Exists once `dev up` has succeeded.

@@ -1,8 +1,9 @@
 #include "dev/link_proxy.h"
 
-#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <latch>
+
+#include "io/context_thread.h"
 
 namespace redoguard {
 namespace {
@@ -28,11 +29,13 @@ Result<std::unique_ptr<LinkProxy>> LinkProxy::start_proxy(std::vector<ProxyRoute
                         error.code().message());
     }
   }
-  for (uint32_t index = 0; index < thread_count; ++index)
-    start_thread(proxy->workers_.emplace_back(), "proxy");
+  for (uint32_t index = 0; index < thread_count; ++index) {
+    Worker& worker = proxy->workers_.emplace_back();
+    worker.thread = start_context_thread(worker.context, fmt::format("proxy-{}", index));
+  }
   proxy->update_links(std::move(table));
   for (RouteListener& listener : proxy->listeners_) proxy->accept_next(listener);
-  start_thread(proxy->acceptor_, "proxy-acceptor");
+  proxy->acceptor_.thread = start_context_thread(proxy->acceptor_.context, "proxy-acceptor");
   return proxy;
 }
 
@@ -43,14 +46,6 @@ LinkProxy::~LinkProxy() {
   };
   stop_thread(acceptor_);
   for (Worker& worker : workers_) stop_thread(worker);
-}
-
-void LinkProxy::start_thread(Worker& worker, const char* name) {
-  worker.thread = std::thread([&worker, name] {
-    pthread_setname_np(pthread_self(), name);
-    const auto work_guard = asio::make_work_guard(worker.context);
-    worker.context.run();
-  });
 }
 
 void LinkProxy::update_links(LinkTable table) {

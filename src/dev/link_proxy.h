@@ -42,7 +42,6 @@ class LinkProxy {
     asio::ip::tcp::endpoint target_address;
   };
 
-  static void start_thread(Worker& worker, const char* name);
   void accept_next(RouteListener& listener);
   bool accept_client(RouteListener& listener);
 

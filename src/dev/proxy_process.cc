@@ -66,7 +66,12 @@ Result<> run_cluster_proxy(const DevCluster& cluster) {
   const ClusterDirectory& directory = cluster.get_directory();
   auto table = load_state_file<LinkTable>(directory.links_file);
   if (!table) return tl::unexpected(table.error());
-  const auto proxy = LinkProxy::start_proxy(list_routes(cluster), *table, choose_thread_count());
+  const auto core_plan = load_state_file<CorePlan>(directory.core_plan_file);
+  if (!core_plan) return tl::unexpected(core_plan.error());
+  const DedicatedCores cores = core_plan->get_dedicated_cores("proxy");
+  if (auto result = dedicate_cores(cores); !result) return result;
+  const auto proxy = LinkProxy::start_proxy(list_routes(cluster), *table,
+                                            cores.empty() ? choose_thread_count() : cores.size());
   if (!proxy) return tl::unexpected(proxy.error());
   while (true) {
     store_state_file(directory.applied_links_file, encode_value(table->version));

@@ -4,6 +4,7 @@
 #include <asio/thread_pool.hpp>
 #include <map>
 
+#include "base/thread_setup.h"
 #include "disk/buffer_pool.h"
 #include "disk/ring.h"
 #include "disk/uring_disk.h"
@@ -11,8 +12,10 @@
 namespace redoguard {
 namespace {
 
-// Enough for a write of every thread, a batch of page writes, and the operations on names and sizes.
-constexpr size_t kBlockingThreadCount = 24;
+// Enough for a batch of page writes, and the operations on names and sizes.
+constexpr size_t kBlockingThreadCount = 20;
+// One for each redo thread, the tail record and the control record.
+constexpr size_t kDurableWriteThreadCount = kMaxThreadCount + 2;
 
 class DirectDisk final : public Disk {
  public:
@@ -25,6 +28,7 @@ class DirectDisk final : public Disk {
     auto job =
         std::make_unique<DiskJob>(loop, std::move(request), std::move(callback), std::move(read_buffer));
 
+    if (operation == DiskOperation::kWriteDurable) return write_durably(std::move(job));
     Ring* ring = operation <= DiskOperation::kSync ? find_ring(loop) : nullptr;
     if (ring != nullptr) return ring->submit_job(std::move(job));
     run_blocking(std::move(job));
@@ -46,15 +50,27 @@ class DirectDisk final : public Disk {
   }
 
   void run_blocking(std::unique_ptr<DiskJob> job) {
-    asio::post(threads_, [this, job = std::move(job)] {
-      job->complete_job(directory_->execute_request(job->request, job->read_buffer.get()));
+    asio::post(threads_, [this, job = std::move(job)] { execute_job(*job); });
+  }
+
+  // io_uring flushes a direct write in a kernel worker, which takes 5 ms at p99 where a blocking call takes 1
+  // ms.
+  void write_durably(std::unique_ptr<DiskJob> job) {
+    asio::post(durable_write_threads_, [this, job = std::move(job)] {
+      [[maybe_unused]] thread_local const BusyPoller poller = set_up_thread("durable-write");
+      execute_job(*job);
     });
+  }
+
+  void execute_job(DiskJob& job) {
+    job.complete_job(directory_->execute_request(job.request, job.read_buffer.get()));
   }
 
   const std::unique_ptr<Directory> directory_;
   const DiskBackend backend_;
   const std::shared_ptr<BufferPool> buffers_ = std::make_shared<BufferPool>();
   asio::thread_pool threads_{kBlockingThreadCount};
+  asio::thread_pool durable_write_threads_{kDurableWriteThreadCount};
   std::mutex mutex_;
   std::map<const EventLoop*, std::unique_ptr<Ring>> rings_;
 };

@@ -120,7 +120,6 @@ void Ring::start_job(std::unique_ptr<DiskJob> job) {
     io_uring_prep_read(entry, descriptor, job->read_buffer.get(), request.size, request.offset);
   } else {
     io_uring_prep_write(entry, descriptor, request.data.data(), request.data.size(), request.offset);
-    entry->rw_flags = request.operation == kWriteDurable ? RWF_DSYNC : 0;
   }
   io_uring_sqe_set_data(entry, job.release());
   ++in_flight_count_;

@@ -111,9 +111,9 @@ void FiberScheduler::request_stop() {
   mailbox_->apply_change([this] { mailbox_->is_stop_requested = true; });
 }
 
-void FiberScheduler::run_loop() {
+void FiberScheduler::run_loop(BusyPoller poller) {
   while (!is_stopping_ || !fibers_.empty()) {
-    poll_sockets();
+    poll_sockets(poller);
     drain_mailbox();
     const TimePoint now = TimePoint::clock::now();
     for (const auto& [deadline, fiber] : deadlines_) {
@@ -133,7 +133,7 @@ void FiberScheduler::make_ready(Fiber& fiber) {
   if (!std::exchange(fiber.is_ready_, true)) ready_fibers_.push_back(fiber.shared_from_this());
 }
 
-void FiberScheduler::poll_sockets() {
+void FiberScheduler::poll_sockets(BusyPoller& poller) {
   int timeout_ms = 0;
   if (ready_fibers_.empty()) {
     const std::lock_guard lock(mailbox_->mutex);
@@ -147,7 +147,7 @@ void FiberScheduler::poll_sockets() {
         std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(remaining, 0s, 1h)).count());
   }
   std::array<epoll_event, 256> events;
-  const int event_count = epoll_wait(epoll_.get_number(), events.data(), events.size(), timeout_ms);
+  const int event_count = poller.wait_for_epoll(epoll_.get_number(), events, timeout_ms);
   REDOGUARD_CHECK(event_count >= 0 || errno == EINTR, "errno={}", errno);
   for (int index = 0; index < event_count; ++index) {
     auto* socket = static_cast<PolledSocket*>(events[index].data.ptr);

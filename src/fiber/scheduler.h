@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/busy_poller.h"
 #include "base/time.h"
 #include "fiber/coroutine.h"
 #include "fiber/owned_descriptor.h"
@@ -78,7 +79,7 @@ class FiberScheduler {
   // Thread-safe.
   void request_stop();
   // Returns after request_stop, when every fiber has ended.
-  void run_loop();
+  void run_loop(BusyPoller poller = BusyPoller());
   // Must be called from a fiber of this scheduler.
   void wake_all_fibers();
 
@@ -87,7 +88,7 @@ class FiberScheduler {
   friend class PolledSocket;
 
   void make_ready(Fiber& fiber);
-  void poll_sockets();
+  void poll_sockets(BusyPoller& poller);
   void drain_mailbox();
   void run_ready_fibers();
 

@@ -1,10 +1,9 @@
 #include "io/loop_thread.h"
 
-#include <pthread.h>
-
 #include <asio/basic_waitable_timer.hpp>
-#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
+
+#include "io/context_thread.h"
 
 namespace redoguard {
 namespace {
@@ -12,7 +11,6 @@ namespace {
 constexpr Duration kLoadSampleInterval = 10ms;
 constexpr double kBusyUtilization = 0.35;
 constexpr Duration kMaxDelay = 24h * 365;
-constexpr size_t kMaxThreadNameSize = 15;
 
 Duration read_clock(clockid_t clock) {
   timespec time{};
@@ -159,13 +157,7 @@ bool LoopThread::is_busy() {
   return is_busy_;
 }
 
-void LoopThread::start_thread() {
-  thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), name_.substr(0, kMaxThreadNameSize).c_str());
-    const auto work_guard = asio::make_work_guard(context_);
-    context_.run();
-  });
-}
+void LoopThread::start_thread() { thread_ = start_context_thread(context_, name_); }
 
 void LoopThread::stop_thread() {
   context_.stop();

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/thread_setup.h"
 #include "pgwire/client_connection.h"
 #include "pgwire/listener.h"
 #include "pgwire/users.h"
@@ -61,12 +62,12 @@ class ThreadedServer final : public PgwireServer {
       FiberScheduler& scheduler = threads_[index]->scheduler;
       scheduler.post_fiber([this, &scheduler] { monitor_access(scheduler); });
       threads_[index]->thread = std::thread([&scheduler, index] {
-        pthread_setname_np(pthread_self(), fmt::format("session-{}", index).c_str());
+        const BusyPoller poller = set_up_thread(fmt::format("session-{}", index));
         sigset_t signals;
         sigemptyset(&signals);
         sigaddset(&signals, SIGPIPE);
         pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-        scheduler.run_loop();
+        scheduler.run_loop(poller);
       });
     }
   }

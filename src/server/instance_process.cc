@@ -23,9 +23,10 @@ constexpr Duration kLeaveTimeout = 10s;
 
 Result<> run_instance_process(const Config& config, const ProcessName& process) {
   const SignalWaiter signals({SIGTERM, SIGINT});
-  reserve_heap(config.cache_size / 4);
   const auto instance_config = config.find_instance(process);
   if (!instance_config) return tl::unexpected(instance_config.error());
+  if (auto result = dedicate_cores((*instance_config)->dedicated_cores); !result) return result;
+  reserve_heap(config.cache_size / 4);
   const auto runtime = IoRuntime::create_for_process(config, process);
   if (!runtime) return tl::unexpected(runtime.error());
   (*runtime)->offload_sockets("writer");

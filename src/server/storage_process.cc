@@ -13,6 +13,7 @@ namespace redoguard {
 
 Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   const SignalWaiter signals({SIGTERM, SIGINT});
+  if (auto result = dedicate_cores(site.storage.dedicated_cores); !result) return result;
   reserve_heap(std::min(config.cache_size / 8, 512 * kMebibyte));
   const auto runtime = IoRuntime::create_for_process(config, {site.name});
   if (!runtime) return tl::unexpected(runtime.error());

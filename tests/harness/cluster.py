@@ -103,7 +103,7 @@ def run_cluster(
     """
     all_settings: dict[str, object] = {"session_threads": 2, "apply_threads": 2, "network_threads": 1}
     all_settings.update(settings or {})
-    up_arguments = ["--instances", instance_count, "--cache-size", cache_size, *arguments]
+    up_arguments = ["--instances", instance_count, "--cache-size", cache_size, "--share-cores", *arguments]
     for key, value in all_settings.items():
         up_arguments += ["--set", f"{key}={str(value).lower() if isinstance(value, bool) else value}"]
     with reserve_ports() as base_port:

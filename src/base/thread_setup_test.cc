@@ -1,0 +1,47 @@
+#include "base/thread_setup.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace redoguard {
+namespace {
+
+// Counts the polls of one wait whose event takes `wait_time` to arrive.
+int count_polls(BusyPoller& poller, Duration wait_time) {
+  int poll_count = 0;
+  poller.wait_for_event([&] { return ++poll_count > 0 && wait_time == 0s; },
+                        [&] { std::this_thread::sleep_for(wait_time); });
+  return poll_count;
+}
+
+TEST(BusyPollerTest, PollsOnlyWhileEventsAreDense) {
+  BusyPoller poller(true);
+  EXPECT_EQ(count_polls(poller, 0s), 0);
+  while (count_polls(poller, 0s) == 0) {
+  }
+  while (count_polls(poller, 30ms) != 0) {
+  }
+  EXPECT_EQ(count_polls(poller, 30ms), 0);
+}
+
+TEST(ThreadSetupTest, KeepsOtherThreadsOffADedicatedCore) {
+  const std::vector<uint32_t> cores = list_allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "needs two cores";
+  std::jthread([&] {
+    ASSERT_TRUE(dedicate_cores({{"dedicated", cores.front()}}));
+    set_up_thread("other");
+    EXPECT_EQ(list_allowed_cores(), std::vector(cores.begin() + 1, cores.end()));
+    set_up_thread("dedicated");
+    EXPECT_EQ(list_allowed_cores(), std::vector{cores.front()});
+  }).join();
+}
+
+TEST(ThreadSetupTest, RefusesAnAbsentCore) {
+  const Result<> result = dedicate_cores({{"writer", kMaxCoreNumber}});
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(result.error().message.starts_with("dedicated_cores.writer")) << result.error().message;
+}
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,52 @@
+#include "dev/core_plan.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint32_t kMinSharedCoreCount = 10;
+constexpr uint32_t kProxyThreadCount = 2;
+
+}  // namespace
+
+DedicatedCores CorePlan::get_dedicated_cores(const std::string& process) const {
+  DedicatedCores cores;
+  for (const Entry& entry : entries) {
+    if (entry.process == process) cores[entry.thread] = entry.core;
+  }
+  return cores;
+}
+
+CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& counts) {
+  CorePlan plan;
+  size_t used_count = 0;
+  // The listed threads share one core, because they are not busy at the same time.
+  const auto dedicate_core = [&](const std::vector<std::string>& processes, const auto&... threads) {
+    if (used_count++ >= cores.size()) return;
+    for (const std::string& process : processes)
+      (plan.entries.push_back({process, threads, cores[used_count - 1]}), ...);
+  };
+  std::vector<std::string> all_instances;
+  for (uint32_t id = 1; id <= counts.instance_count; ++id) {
+    const std::vector<std::string> instances = {fmt::format("a.{}", id), fmt::format("b.{}", id)};
+    all_instances.insert(all_instances.end(), instances.begin(), instances.end());
+    dedicate_core(instances, "writer");
+    for (uint32_t index = 0; index < counts.network_thread_count; ++index) {
+      dedicate_core(instances, fmt::format("network-{}", index));
+    }
+    // Sessions of site b run reads while site a commits.
+    for (uint32_t index = 0; index < counts.session_thread_count; ++index) {
+      dedicate_core({instances[0]}, fmt::format("session-{}", index));
+    }
+  }
+  dedicate_core(all_instances, "receiver");
+  dedicate_core({"a.storage"}, "storage", "durable-write");
+  dedicate_core({"b.storage"}, "storage", "durable-write");
+  for (uint32_t index = 0; index < kProxyThreadCount; ++index) {
+    dedicate_core({"proxy"}, fmt::format("proxy-{}", index));
+  }
+  if (used_count + kMinSharedCoreCount > cores.size()) return {};
+  plan.shared_cores.assign(cores.begin() + used_count, cores.end());
+  return plan;
+}
+
+}  // namespace redoguard
