@@ -124,15 +124,14 @@ class Applier::Implementation {
         loop_, workers_, settings_, identity_.site, *view_, start,
         ApplySession::Callbacks{std::bind_front(&Implementation::publish_commit_point, this),
                                 [this](const std::string& failure) { fail_waiting_queries(failure); },
-                                std::bind_front(&Implementation::is_commit_point_awaited, this)});
+                                [this] { return !waiting_queries_.empty() || has_waiting_readers(); }});
     is_serving_ = true;
     session_->offer_frames({.protected_scn = early_protected_scn_});
   }
 
   // A read on a primary waits for the newest commit; one on a standby takes the commit point that it finds.
-  [[nodiscard]] bool is_commit_point_awaited() const {
-    return !waiting_queries_.empty() ||
-           (view_->record.role == SiteRole::kPrimary && publisher_.is_listing_pages());
+  [[nodiscard]] bool has_waiting_readers() const {
+    return view_->record.role == SiteRole::kPrimary && publisher_.is_listing_pages();
   }
 
   // Ends everything that belongs to the current token and epoch.
@@ -150,7 +149,12 @@ class Applier::Implementation {
     if (!session_) return read_recovery_start();
     session_->handle_tick();
     publisher_.update_subscribers();
-    const ApplyProgress progress = session_->get_status().progress;
+    report_progress();
+  }
+
+  void report_progress() {
+    ApplyProgress progress = session_->get_status().progress;
+    progress.may_delay_offers = !has_waiting_readers();
     for (auto& [peer, sent_progress] : offering_peers_) {
       if (sent_progress == progress || server_.get_queued_size(peer) > kMebibyte) continue;
       sent_progress = progress;
@@ -207,7 +211,9 @@ class Applier::Implementation {
     if (!is_addressee(request)) return server_.send_response(responder, tl::unexpected(make_role_error()));
     server_.send_response(responder, EmptyResponse{});
     publisher_.add_subscriber(responder.peer, request.lists_pages);
-    if (is_serving_) session_->schedule_merge();
+    if (!is_serving_) return;
+    session_->schedule_merge();
+    report_progress();
   }
 
   void handle_request(GetApplierStatus /*request*/, Responder<GetApplierStatus> responder) {

@@ -246,6 +246,7 @@ void ApplySession::finish_batches() {
   if (applied_.scn < recovery_end_scn_) return;
   if (!std::exchange(has_commit_point_, true)) {
     spdlog::info("apply reached its first commit point: scn={} applied_size={}", applied_.scn, applied_size_);
+    workers_.visit_shards(&ApplyShard::finish_recovery);
   }
   callbacks_.on_published(finished);
 }

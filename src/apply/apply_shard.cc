@@ -44,6 +44,11 @@ void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_
   schedule_slice();
 }
 
+void ApplyShard::finish_recovery() {
+  loader_.enable_queue();
+  schedule_slice();
+}
+
 // A posted task, unlike a timer, runs after the requests that other threads have posted meanwhile.
 void ApplyShard::schedule_slice() {
   if (std::exchange(*is_slice_scheduled_, true)) return;
@@ -68,7 +73,10 @@ bool ApplyShard::apply_changes() {
     ApplyBatch& batch = *batches_.front();
     const std::vector<ChangeReference>& changes = batch.changes[worker_index_];
     prefetch_memory(changes);
-    if (!process_change(changes[next_change_index_])) return false;
+    if (!process_change(changes[next_change_index_])) {
+      loader_.enable_queue();
+      return false;
+    }
     if (++next_change_index_ < changes.size()) continue;
     next_change_index_ = 0;
     writer_.advance_redo_clock(batch.merged_size, handoff_buffer_.get_total_size());
@@ -153,7 +161,8 @@ void ApplyShard::prefetch_memory(const std::vector<ChangeReference>& changes) co
     __builtin_prefetch(changes[index].change + sizeof(PageChangeHeader));
     if (changes[index].record != nullptr) __builtin_prefetch(changes[index].get_dependencies());
   }
-  if (const size_t index = next_change_index_ + kStageDistance; index < changes.size()) {
+  if (const size_t index = next_change_index_ + kStageDistance;
+      index < changes.size() && loader_.is_queue_enabled()) {
     cache_.prefetch_page_bytes(changes[index].page_id, changes[index].get_change().ranges);
   }
 }

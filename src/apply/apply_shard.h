@@ -21,6 +21,8 @@ class ApplyShard {
 
   void add_batch(std::shared_ptr<ApplyBatch> batch);
   void add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes);
+  // Call at the first commit point.
+  void finish_recovery();
   [[nodiscard]] PageWriter& get_page_writer() { return writer_; }
   [[nodiscard]] HandoffBuffer& get_handoff_buffer() { return handoff_buffer_; }
   [[nodiscard]] WriteProgress get_write_progress() const;

@@ -44,7 +44,7 @@ void PageLoader::send_reads() {
     std::ranges::sort(unsent_pages_, {}, &CachedPage::page_id);
     send_read(std::exchange(unsent_pages_, {}), false);
   }
-  if (!is_reading_queued_pages_ && !queued_pages_.empty()) send_queued_reads();
+  if (is_queue_enabled_ && !is_reading_queued_pages_ && !queued_pages_.empty()) send_queued_reads();
 }
 
 void PageLoader::send_queued_reads() {

@@ -26,6 +26,9 @@ class PageLoader {
   // Requires can_load_page. The read of the queued `page` starts with send_reads at the latest.
   void load_page(CachedPage& page);
   void send_reads();
+  // Until this call, queued pages are not read, which leaves the disk to the redo of the recovery.
+  void enable_queue() { is_queue_enabled_ = true; }
+  [[nodiscard]] bool is_queue_enabled() const { return is_queue_enabled_; }
   // Reads a page that may be cached, without changing the cache. `callback` gets nullptr unless the stored
   // page is valid.
   void read_stored_page(PageId page_id, std::function<void(const char*)> callback);
@@ -50,6 +53,7 @@ class PageLoader {
   std::vector<CachedPage*> unsent_pages_;
   absl::btree_map<PageId, CachedPage*> queued_pages_;
   PageId next_queued_page_id_;
+  bool is_queue_enabled_ = false;
   bool is_reading_queued_pages_ = false;
   std::vector<std::pair<std::vector<CachedPage*>, bool>> failed_reads_;  // The arguments of send_read.
   bool has_read_failed_ = false;

@@ -32,6 +32,7 @@ struct ApplyProgress {
   // applied must not throttle commits, and checkpoint_age_size bounds it.
   uint64_t backlog_size = 0;
   uint64_t checkpoint_age_size = 0;  // Durable redo bytes after the checkpoint.
+  bool may_delay_offers = false;     // No reader waits for the newest commit. A change is reported at once.
 
   friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
 };

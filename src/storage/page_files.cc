@@ -12,6 +12,7 @@ constexpr const char* kDoubleWriteFileName = "double-write";
 constexpr std::string_view kDataFilePrefix = "data-";
 constexpr size_t kMaxReadCount = 32;  // In flight per request.
 constexpr size_t kMaxReadPageCount = 64;
+constexpr uint64_t kGrowthDivisor = 32;
 
 // The double-write file is an envelope with one entry per page. A torn page differs from its new version only
 // in the lines that the write changed, so the other lines need no copy.
@@ -106,14 +107,16 @@ PageId PageFiles::get_page_limit() const {
 }
 
 Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
-  Bytes pages(page_ids.size() * kPageSize, '\0');
+  Bytes pages;
+  pages.reserve(page_ids.size() * kPageSize);
   std::deque<std::pair<size_t, Future<SharedBytes>>> reads;
   for (size_t index = 0; index < page_ids.size() || !reads.empty();) {
     if (index == page_ids.size() || reads.size() == kMaxReadCount) {
       const auto read = std::move(reads.front());
       reads.pop_front();
       const SharedBytes bytes = co_await read.second;
-      std::ranges::copy(bytes.get_span(), pages.data() + read.first * kPageSize);
+      pages.resize(read.first * kPageSize);
+      pages += bytes.get_span();
       continue;
     }
     const PageId first = page_ids[index];
@@ -130,6 +133,8 @@ Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
     }
     index += count;
   }
+  // Pages beyond the files are zero.
+  pages.resize(page_ids.size() * kPageSize);
   co_return pages;
 }
 
@@ -199,8 +204,9 @@ Task<bool> PageFiles::write_pages(const PageBatch& batch) {
     }
     const uint64_t end = writes.back().offset + writes.back().size;
     if (file_sizes_.contains(index) && file_sizes_[index] >= end) continue;
-    const uint64_t size =
-        std::min(round_up(end, settings_.data_file_growth_size), file_page_count_ * kPageSize);
+    // Each resize costs a flush of the file's metadata, so a larger file grows in larger steps.
+    const uint64_t size = std::min(round_up(end + end / kGrowthDivisor, settings_.data_file_growth_size),
+                                   file_page_count_ * kPageSize);
     const bool is_resized = co_await disk_.resize_file(name, size);
     if (!is_resized) co_return false;
     file_sizes_[index] = size;
