@@ -33,7 +33,6 @@ struct BenchmarkOptions {
   int append_interval_us = 500;
   uint64_t max_data_size = kGibibyte;
   bool uses_threads = false;
-  bool may_pages_wait = true;
   StorageSettings settings;
 };
 
@@ -120,8 +119,7 @@ class BenchmarkSite {
     while (pending_page_write_count_ < kMaxPendingPageWriteCount) {
       const bool is_random = new_page_count_ != 0 && random_page_count_ < options_.random_page_rate * seconds;
       if (!is_random && new_page_count_ * kPageSize >= options_.page_rate * 1e6 * seconds) break;
-      WritePages request{
-          .token = view_.applier.token, .may_tear = !is_random, .may_wait = options_.may_pages_wait};
+      WritePages request{view_.applier.token, !is_random};
       Bytes pages(kExtentPageCount * kPageSize, 'p');
       for (size_t index = 0; index < kExtentPageCount; ++index) {
         const PageId page_id{is_random
@@ -215,7 +213,6 @@ int main(int argument_count, char** arguments) {
   application.add_option("--random-page-rate", options.random_page_rate, "Overwritten pages/s per site");
   application.add_option("--append-interval-us", options.append_interval_us)->check(CLI::PositiveNumber);
   application.add_flag("--blocking-calls", options.uses_threads, "Use threads instead of io_uring");
-  application.add_option("--pages-may-wait", options.may_pages_wait, "Let page writes share flushes");
   application.add_option("--min-retained-redo-size", settings.min_retained_redo_size);
   application.add_option("--page-write-quantum-size", settings.page_write_quantum_size);
   application.add_option("--max-page-write-size", settings.max_page_write_size)->check(CLI::PositiveNumber);

@@ -161,7 +161,6 @@ struct WritePages {
   SharedBytes pages;  // Sealed.
   // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
   std::vector<LineMask> changed_lines;
-  bool may_wait = false;  // Storage may hold the request for a moment, to flush it together with others.
 };
 
 // `token` as in WritePages. Page writes of earlier appliers have ended before the response.

@@ -24,13 +24,11 @@ Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
 
 PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
                      std::function<void(PageStatus)> on_status)
-    : loop_(disk.get_loop()),
-      settings_(settings),
+    : settings_(settings),
       on_status_(std::move(on_status)),
       files_(disk, settings),
       handoff_log_(settings.max_handoff_log_size),
-      batch_timer_(loop_.create_timer([this] { start_writes(); })),
-      write_finished_(loop_) {}
+      write_finished_(disk.get_loop()) {}
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
   database_id_ = database_id;
@@ -46,8 +44,6 @@ void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId databas
 
 Task<> PageStore::wait_for_writes() {
   const uint64_t accepted_write_count = finished_write_count_ + writes_.size();
-  urgent_write_count_ = accepted_write_count;
-  start_writes();
   while (finished_write_count_ < accepted_write_count) co_await write_finished_.wait_for_notification();
 }
 
@@ -178,29 +174,13 @@ void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> 
     return callback(tl::unexpected(validity.error()));
   handoff_log_.discard_unless_open();
   queued_size_ += request.pages.size();
-  if (!request.may_wait) urgent_write_count_ = finished_write_count_ + writes_.size() + 1;
   writes_.push_back({std::move(request), std::move(callback)});
-  start_writes();
-}
-
-bool PageStore::is_batch_due() {
-  if (writes_.empty()) return false;
-  const Duration delay = last_batch_time_ + settings_.page_batch_interval - loop_.get_time();
-  if (delay <= 0s || finished_write_count_ < urgent_write_count_ ||
-      queued_size_ >= settings_.page_batch_size / 2)
-    return true;
-  if (!batch_timer_->is_scheduled()) batch_timer_->start_after(delay);
-  return false;
-}
-
-void PageStore::start_writes() {
-  if (!is_writing_ && is_batch_due()) tasks_.start_task(run_writes());
+  if (!is_writing_) tasks_.start_task(run_writes());
 }
 
 Task<> PageStore::run_writes() {
   is_writing_ = true;
-  while (is_batch_due()) {
-    last_batch_time_ = loop_.get_time();
+  while (!writes_.empty()) {
     // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
     const bool is_retry = !unfinished_batch_.empty();
     files_.set_backlog(queued_size_ > 2 * settings_.page_batch_size);

@@ -54,9 +54,6 @@ class PageStore {
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
   Task<> run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback);
-  // Starts the timer if the queued writes may still wait.
-  bool is_batch_due();
-  void start_writes();
   Task<> run_writes();
   Task<> start_batch();
   Task<bool> finish_batch();
@@ -65,7 +62,6 @@ class PageStore {
   void invalidate_outdated_pages(const PendingRead& read, Bytes& pages);
   void report_status();
 
-  EventLoop& loop_;
   const StorageSettings& settings_;
   std::function<void(PageStatus)> on_status_;
   PageFiles files_;
@@ -76,9 +72,6 @@ class PageStore {
   std::deque<PendingWrite> writes_;
   uint64_t queued_size_ = 0;
   uint64_t finished_write_count_ = 0;
-  uint64_t urgent_write_count_ = 0;  // No batch waits until finished_write_count_ has reached it.
-  TimePoint last_batch_time_;
-  std::unique_ptr<Timer> batch_timer_;
   bool is_writing_ = false;
   // The pages that are being written in place, or that a full disk may have left torn.
   PageBatch unfinished_batch_;

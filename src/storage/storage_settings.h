@@ -35,8 +35,6 @@ struct StorageSettings {
   uint64_t max_redo_write_size = 2 * kMebibyte;
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
-  // Writes that may wait start a batch this often, or when half a batch is queued.
-  Duration page_batch_interval = 20ms;
   // Adjacent pages are written together up to this size. Without a backlog, a quarter of this limit and of
   // the next two applies.
   uint64_t page_write_quantum_size = 512 * kKibibyte;
