@@ -48,6 +48,7 @@ void ApplySession::submit_handoff_log(const RecoveryStart& start) {
     const Scn written_scn = std::max(start.checkpoint.scn, start.segments.back().written_scn);
     if (segment.scn <= start.checkpoint.scn) continue;
     merged_ = {segment.scn, segment.starts};
+    expected_change_count_ = segment.changes.size() / kMinListedChangeSize / workers_.get_worker_count();
     const auto batch = std::make_shared<ApplyBatch>();
     batch->changes.resize(workers_.get_worker_count());
     batch->buffers.push_back(segment.changes);
@@ -246,7 +247,7 @@ void ApplySession::finish_batches() {
   if (applied_.scn < recovery_end_scn_) return;
   if (!std::exchange(has_commit_point_, true)) {
     spdlog::info("apply reached its first commit point: scn={} applied_size={}", applied_.scn, applied_size_);
-    workers_.visit_shards(&ApplyShard::finish_recovery);
+    workers_.visit_shards(&ApplyShard::resume_background_io);
   }
   callbacks_.on_published(finished);
 }

@@ -3,6 +3,8 @@
 namespace redoguard {
 namespace {
 
+constexpr uint64_t kLongRecoveryDivisor = 8;
+
 void add_changed_lines(LineMask& lines, const PageChange& change) {
   if (change.header.is_format != 0) lines = LineMask::make_full();
   for (ByteSpan ranges = change.ranges; !ranges.empty();) {
@@ -44,8 +46,8 @@ void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_
   schedule_slice();
 }
 
-void ApplyShard::finish_recovery() {
-  loader_.enable_queue();
+void ApplyShard::resume_background_io() {
+  is_background_io_paused_ = false;
   schedule_slice();
 }
 
@@ -63,7 +65,10 @@ void ApplyShard::run_slice() {
   const bool can_apply_more = apply_changes();
   const bool can_answer_more = queries_.process_queries();
   loader_.send_reads();
-  writer_.write_due_pages();
+  if (!is_background_io_paused_) {
+    loader_.send_queued_reads();
+    writer_.write_due_pages();
+  }
   if (can_apply_more || can_answer_more) schedule_slice();
 }
 
@@ -74,11 +79,13 @@ bool ApplyShard::apply_changes() {
     const std::vector<ChangeReference>& changes = batch.changes[worker_index_];
     prefetch_memory(changes);
     if (!process_change(changes[next_change_index_])) {
-      loader_.enable_queue();
+      is_background_io_paused_ = false;
       return false;
     }
     if (++next_change_index_ < changes.size()) continue;
     next_change_index_ = 0;
+    if (batch.merged_size > context_.settings.checkpoint_redo_size / kLongRecoveryDivisor)
+      is_background_io_paused_ = false;
     writer_.advance_redo_clock(batch.merged_size, handoff_buffer_.get_total_size());
     if (--batch.unfinished_worker_count == 0) context_.on_batch_applied();
     batches_.pop_front();
@@ -155,16 +162,16 @@ bool ApplyShard::apply_change(CachedPage& cached, const PageChange& change, Scn 
 // A change touches the redo, the index, a slot and a page, each of which is usually a processor cache miss.
 void ApplyShard::prefetch_memory(const std::vector<ChangeReference>& changes) const {
   constexpr size_t kStageDistance = 4;
-  if (const size_t index = next_change_index_ + 2 * kStageDistance; index < changes.size()) {
+  if (const size_t index = next_change_index_ + 3 * kStageDistance; index < changes.size()) {
     cache_.prefetch_index_entry(changes[index].page_id);
     __builtin_prefetch(changes[index].change);
     __builtin_prefetch(changes[index].change + sizeof(PageChangeHeader));
     if (changes[index].record != nullptr) __builtin_prefetch(changes[index].get_dependencies());
   }
-  if (const size_t index = next_change_index_ + kStageDistance;
-      index < changes.size() && loader_.is_queue_enabled()) {
+  if (const size_t index = next_change_index_ + 2 * kStageDistance; index < changes.size())
+    cache_.prefetch_slot(changes[index].page_id);
+  if (const size_t index = next_change_index_ + kStageDistance; index < changes.size())
     cache_.prefetch_page_bytes(changes[index].page_id, changes[index].get_change().ranges);
-  }
 }
 
 void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, Scn scn) {

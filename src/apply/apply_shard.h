@@ -22,7 +22,7 @@ class ApplyShard {
   void add_batch(std::shared_ptr<ApplyBatch> batch);
   void add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes);
   // Call at the first commit point.
-  void finish_recovery();
+  void resume_background_io();
   [[nodiscard]] PageWriter& get_page_writer() { return writer_; }
   [[nodiscard]] HandoffBuffer& get_handoff_buffer() { return handoff_buffer_; }
   [[nodiscard]] WriteProgress get_write_progress() const;
@@ -57,6 +57,9 @@ class ApplyShard {
   std::deque<std::shared_ptr<ApplyBatch>> batches_;
   size_t next_change_index_ = 0;  // In batches_.front().
   bool has_failed_ = false;
+  // Page writes and queued reads would delay the first commit point, for which the writers wait. They start
+  // earlier if apply waits for them or the recovery is long.
+  bool is_background_io_paused_ = true;
   // Owned by nothing else; a posted slice holds a weak reference.
   std::shared_ptr<bool> is_slice_scheduled_ = std::make_shared<bool>(false);
 };

@@ -6,13 +6,15 @@
 
 namespace redoguard {
 
+inline constexpr size_t kMinListedChangeSize = sizeof(Scn) + sizeof(PageChangeHeader);
+
 inline void append_listed_change(Bytes& list, Scn scn, const PageChange& change) {
   const size_t offset = list.size();
-  list.resize(offset + sizeof(scn) + sizeof(change.header) + change.ranges.size());
+  list.resize(offset + kMinListedChangeSize + change.ranges.size());
   char* output = list.data() + offset;
   store_unaligned(output, scn);
   store_unaligned(output + sizeof(scn), change.header);
-  std::ranges::copy(change.ranges, output + sizeof(scn) + sizeof(change.header));
+  std::ranges::copy(change.ranges, output + kMinListedChangeSize);
 }
 
 struct ListedChange {

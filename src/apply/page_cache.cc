@@ -18,15 +18,21 @@ PageCache::PageCache(size_t size, VersionHistory& history)
   slots_.reserve(get_capacity());
 }
 
+void PageCache::prefetch_slot(PageId page_id) const {
+  constexpr size_t kCacheLineSize = 64;
+  const auto* slot = reinterpret_cast<const char*>(find_page(page_id));
+  if (slot == nullptr) return;
+  for (size_t offset = 0; offset < sizeof(CachedPage); offset += kCacheLineSize)
+    __builtin_prefetch(slot + offset);
+}
+
 void PageCache::prefetch_page_bytes(PageId page_id, ByteSpan ranges) const {
   const CachedPage* slot = find_page(page_id);
   if (slot == nullptr) return;
-  __builtin_prefetch(slot);
-  __builtin_prefetch(&slot->metadata);
-  __builtin_prefetch(&slot->metadata.history);
-  const Page* page = get_slot_page(*slot);
-  __builtin_prefetch(page);
-  while (!ranges.empty()) __builtin_prefetch(page->body + take_byte_range(ranges).offset);
+  if (slot->state == PageState::kLoading)
+    return __builtin_prefetch(slot->deferred_changes.data() + slot->deferred_changes.size());
+  __builtin_prefetch(slot->page);
+  while (!ranges.empty()) __builtin_prefetch(slot->page->body + take_byte_range(ranges).offset);
 }
 
 CachedPage& PageCache::insert_page(PageId page_id) {

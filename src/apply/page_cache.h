@@ -44,8 +44,9 @@ class PageCache {
     const auto entry = index_.find(page_id);
     return entry == index_.end() ? nullptr : entry->second;
   }
-  // Processor cache hints; call the second one a few changes after the first.
+  // Processor cache hints; call each a few changes after the previous one.
   void prefetch_index_entry(PageId page_id) const { index_.prefetch(page_id); }
+  void prefetch_slot(PageId page_id) const;
   void prefetch_page_bytes(PageId page_id, ByteSpan ranges) const;
   // `page_id` must not be cached. The slot is kLoading, has arbitrary content, and continues the page's
   // history.

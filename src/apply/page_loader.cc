@@ -40,14 +40,13 @@ void PageLoader::load_page(CachedPage& page) {
 }
 
 void PageLoader::send_reads() {
-  if (!unsent_pages_.empty()) {
-    std::ranges::sort(unsent_pages_, {}, &CachedPage::page_id);
-    send_read(std::exchange(unsent_pages_, {}), false);
-  }
-  if (is_queue_enabled_ && !is_reading_queued_pages_ && !queued_pages_.empty()) send_queued_reads();
+  if (unsent_pages_.empty()) return;
+  std::ranges::sort(unsent_pages_, {}, &CachedPage::page_id);
+  send_read(std::exchange(unsent_pages_, {}), false);
 }
 
 void PageLoader::send_queued_reads() {
+  if (is_reading_queued_pages_ || queued_pages_.empty()) return;
   std::vector<CachedPage*> pages;
   auto next = queued_pages_.lower_bound(next_queued_page_id_);
   while (!queued_pages_.empty() && pages.size() < context_.settings.io_page_count) {

@@ -26,9 +26,8 @@ class PageLoader {
   // Requires can_load_page. The read of the queued `page` starts with send_reads at the latest.
   void load_page(CachedPage& page);
   void send_reads();
-  // Until this call, queued pages are not read, which leaves the disk to the redo of the recovery.
-  void enable_queue() { is_queue_enabled_ = true; }
-  [[nodiscard]] bool is_queue_enabled() const { return is_queue_enabled_; }
+  // Starts to read queued pages, unless such a read is in flight.
+  void send_queued_reads();
   // Reads a page that may be cached, without changing the cache. `callback` gets nullptr unless the stored
   // page is valid.
   void read_stored_page(PageId page_id, std::function<void(const char*)> callback);
@@ -39,7 +38,6 @@ class PageLoader {
   bool clear_damage(PageId page_id) { return damaged_page_ids_.erase(page_id) != 0; }
 
  private:
-  void send_queued_reads();
   void send_read(std::vector<CachedPage*> pages, bool is_background);
   void install_page(CachedPage& page, ByteSpan image);
 
@@ -53,7 +51,6 @@ class PageLoader {
   std::vector<CachedPage*> unsent_pages_;
   absl::btree_map<PageId, CachedPage*> queued_pages_;
   PageId next_queued_page_id_;
-  bool is_queue_enabled_ = false;
   bool is_reading_queued_pages_ = false;
   std::vector<std::pair<std::vector<CachedPage*>, bool>> failed_reads_;  // The arguments of send_read.
   bool has_read_failed_ = false;
