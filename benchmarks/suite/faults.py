@@ -36,6 +36,7 @@ def add_recovery_figures(report: Report, fault_offset: float) -> None:
 
 
 def add_instance_figures(report: Report, _: str) -> None:
+    del report["figures"]["full_s"], report["figures"]["end_p99"]
     instances = [instance for instance in get_endpoint_reports(report, "a") if instance["latency_ms"]]
     report["figures"] |= {
         "each_p99": format_milliseconds(*(instance["latency_ms"]["p99"] for instance in instances)),

@@ -70,6 +70,9 @@ class RedoGuardSystem(System):
                 f"a checkpoint on {applier}",
             )
 
+    def wait_for_failover_target(self) -> None:
+        wait_until(lambda: self.cluster.get_status()["sites"]["b"]["failover_ready"], "failover_ready on b")
+
     def warm_caches(self) -> None:
         """Reads the accounts on every site, as the appliers of a running cluster have them cached."""
         with ThreadPoolExecutor() as executor:
@@ -142,7 +145,7 @@ class RedoGuardLauncher:
                 else:
                     load_tables(system.get_endpoints("a"), system.environment, f"--accounts {account_count}")
                     system.wait_until_idle()
-                wait_until(lambda: system.cluster.get_status()["sites"]["b"]["failover_ready"], "site b")
+                system.wait_for_failover_target()
                 yield system
         finally:
             shutil.rmtree(directory, ignore_errors=True)

@@ -73,6 +73,11 @@ class TakeoverAtSize:
             if not load.wait_for_report()["passed"]:
                 raise RuntimeError(f"the preload failed its checks; see {run.get_file('.log')}")
         system.wait_until_idle()
+        # The peak memory must not include the buffers that the preload filled.
+        system.cluster.run_dev("down")
+        system.cluster.start_processes()
+        system.warm_caches()
+        system.wait_for_failover_target()
         report = self.fault(run)
         del report["figures"]["end_p99"]
         report["figures"] |= {

@@ -12,7 +12,7 @@ constexpr Duration kMinimumTimerInterval = 100us;
 constexpr Duration kMaintenanceInterval = 5ms;
 // Looking for expired requests reads every slot, so it is frequent only just after a promotion.
 constexpr Duration kExpiryInterval = 50ms;
-constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kRetryDelay = 50ms;
 // Replies are read between batches of new transactions, so that a backlog does not inflate their latency.
 constexpr int kMaxStartBatchSize = 64;
 constexpr size_t kRecentPaymentCount = 4096;
@@ -100,7 +100,9 @@ TimePoint LoadWorker::start_due_transactions(TimePoint now) {
       ++progress_.failed_count;
       continue;
     }
-    SessionSlot* slot = unfinished_count_ < max_unfinished_count_ ? pool_.acquire_session() : nullptr;
+    // Payments that wait to be resolved must not keep new ones from getting their answers during an outage.
+    const bool has_capacity = unfinished_count_ - delayed_retries_.size() < max_unfinished_count_;
+    SessionSlot* slot = has_capacity ? pool_.acquire_session() : nullptr;
     if (slot == nullptr) return TimePoint::max();
     ++unfinished_count_;
     ++started_count;

@@ -1,0 +1,44 @@
+# The load generator and the suite
+
+## CPU time per payment
+
+The generator shares the cores with three sites, and one of its threads saturated near 25,000 payments/s. A profile at 30,000/s
+on 32 cores showed 38 µs per payment:
+
+| Part | Share |
+|---|---|
+| `send`, which on loopback also runs the receiver's TCP input and wakes its thread | 50% |
+| libpq, libc and malloc, mostly cache misses on each connection's buffers and result objects | 20% |
+| `epoll_wait` and `recv` | 17% |
+| Generating the message and the accounts | 3% |
+
+There was already one `send` and one `recv` per payment, and timers did not show. So only the user-space part could go.
+
+| Change | Result (8 cores, saturated, two alternating runs each) | Kept |
+|---|---|---|
+| Write libpq's bytes from one buffer per thread; look for expired requests every 50 ms; one thread per 20,000/s instead of 12,000/s. Measured together | 38.3 and 38.8 µs to 27.1 and 32.0 µs | Yes |
+| An OpenSSL library context for each connecting thread, and more such threads before the load | A run of 4 s on 1,200 connections took 17.5 and 16.7 s in all, now 11.3 and 11.6 s | Yes |
+
+The second was a surprise: during the start, 55% of the process's time was `pthread_rwlock` calls inside SCRAM. The same
+happened after a failover, when the client opened connections to the new primary. `strace` shows equal requests from both versions.
+
+Not tried: io_uring, which saves only the system call entries; and a longer timer interval, which would add to the measured latency.
+
+## A wrong result that the client caused
+
+With the synchronous standby lost, the first answer to some payments came after 4.6 s, although no attempt took more than 1.5 s.
+The payments with an unknown outcome used up the limit of unfinished transactions, so no new one was sent until the standby
+returned. They no longer count while they wait for their next attempt.
+
+## Large transactions beside payments
+
+2,000 payments/s on 8 cores, with a probe around each execution on the writer:
+
+| Statement | On the writer thread | Payments |
+|---|---|---|
+| INSERT of 10,000 literal rows | 88 ms to parse, 9 ms to execute | p99 184 ms, gap 88 ms |
+| COPY of 100,000 rows | 37 to 50 ms | p99 293 ms, gap 139 ms |
+| COPY of 1,000,000 rows | 841 ms | Gap 1.8 s, which began after the execution |
+| DELETE of 100,000 rows | 149 to 165 ms; see [tree.md](tree.md) for the repeated executions | p99 500 ms, gap 164 ms |
+
+Commits on all instances stop during such an execution, because every reply waits for all writers to confirm its SCN.

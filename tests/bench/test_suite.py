@@ -1,0 +1,31 @@
+"""Runs one case of each kind of benchmarks/run_suite.py at a small size."""
+
+import subprocess
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY
+from harness.waiting import TIMEOUT_SCALE
+
+SMALL_CLUSTER = "--cache-size 64MiB --set session_threads=1 --set apply_threads=1 --set network_threads=0"
+
+
+def run_suite(output_directory, *arguments):
+    command = [REPOSITORY_DIRECTORY / "benchmarks" / "run_suite.py", output_directory, *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=600 * TIMEOUT_SCALE)
+
+
+def test_cases_print_one_passing_line_each(output_directory):
+    labels = ["batch-inserts@200x1", "standby-scans@200x1", "apply-100@200x1", "instance-killed@200x3"]
+    options = ["--accounts=1000", "--warmup=0", "--shared-cluster", f"--cluster-options={SMALL_CLUSTER}"]
+    result = run_suite(output_directory, *options, *labels)
+    lines = [line.split() for line in result.stdout.splitlines()]
+    assert [words[0] for words in lines] == labels, result.stderr
+    assert all("PASS" in words for words in lines), result.stdout
+    assert (output_directory / "summary.txt").read_text() == result.stdout
+    assert result.returncode == 0
+
+
+@pytest.mark.parametrize("label", ["zipf", "absent@100", "postgresql:switchover@100", "baseline:zipf@100"])
+def test_invalid_request_is_a_usage_error(output_directory, label):
+    assert run_suite(output_directory, label).returncode == 2
