@@ -174,7 +174,7 @@ class Suite:
             summary, is_passed = format_summary(report), report["passed"]
         except Exception as error:  # The remaining cases still run.
             Path(f"{output_stem}.error").write_text(traceback.format_exc())
-            summary = f"ERROR {type(error).__name__}: {' '.join(str(error).split())}"
+            summary = f"ERROR {type(error).__name__}: {' '.join(str(error).split()):.200}"
         if self.system and (self.system.directory / "logs").exists():
             shutil.copytree(self.system.directory / "logs", f"{output_stem}.servers", dirs_exist_ok=True)
         if not is_passed:

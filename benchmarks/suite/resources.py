@@ -66,12 +66,17 @@ class TakeoverAtSize:
         system = get_redoguard_system(run)
         preload_duration = self.preload_size / PRELOAD_MESSAGE_SIZE / PRELOAD_RATE
         preload = dataclasses.replace(
-            run, rate=PRELOAD_RATE, warmup=0, duration=preload_duration, connection_count=256
+            run,
+            output_stem=run.get_file(".preload"),
+            rate=PRELOAD_RATE,
+            warmup=0,
+            duration=preload_duration,
+            connection_count=256,
         )
         options = f"--message-size {PRELOAD_MESSAGE_SIZE} --max-queue-delay 80s --recovery-timeout 80s"
         with start_load(preload, options) as load:
             if not load.wait_for_report()["passed"]:
-                raise RuntimeError(f"the preload failed its checks; see {run.get_file('.log')}")
+                raise RuntimeError(f"the preload failed its checks; see {preload.get_file('.log')}")
         system.wait_until_idle()
         # The peak memory must not include the buffers that the preload filled.
         system.cluster.run_dev("down")
