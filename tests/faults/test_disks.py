@@ -1,6 +1,7 @@
 """Old, empty, damaged and full disks."""
 
 import json
+import random
 import time
 
 import psycopg
@@ -220,11 +221,13 @@ def test_16_absent_standby_is_sacrificed_past_retention(start_scenario):
     scenario = start_scenario(rate=1000, settings={"redo_retention": "64MiB", **FREQUENT_CHECKPOINTS})
     scenario.run_dev("kill", "c")
     kill_time = time.monotonic()
+    # Incompressible, so that each row writes 1 MiB of redo.
+    content = random.Random(16).randbytes(2**20)
     with scenario.cluster.connect("a.1") as connection:
         connection.execute("CREATE TABLE bulk (bulk_id bigint PRIMARY KEY, content bytea)")
         for _ in range(300):
             connection.execute("TRUNCATE bulk")
-            connection.execute("INSERT INTO bulk VALUES (1, %b)", [bytes(range(256)) * 4096])
+            connection.execute("INSERT INTO bulk VALUES (1, %b)", [content])
     assert scenario.get_write_sqlstates("a", since=kill_time) <= {"40001"}
     scenario.run_dev("start", "c")
     status = scenario.wait_for_status(lambda status: status["sites"]["c"]["needs_seed"], "needs_seed on c")

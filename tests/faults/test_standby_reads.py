@@ -66,8 +66,9 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
     scenario.recorder.idle_instances = {"a.4"}
     cluster = scenario.cluster
     with cluster.connect("a.1") as connection:
+        # char(n) is not compressed, so the table exceeds the caches.
         connection.execute(
-            "CREATE TABLE scanned (row_id bigint PRIMARY KEY, generation int, amount int, filler text)"
+            "CREATE TABLE scanned (row_id bigint PRIMARY KEY, generation int, amount int, filler char(1000))"
         )
     scenario.wait_for_commits("a.1")
     scenario.wait_for_current_reads("b", "c")
