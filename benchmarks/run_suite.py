@@ -27,8 +27,8 @@ from harness.postgres import DEBIAN_BIN_DIRECTORY
 
 SYSTEM_NAMES = ("redoguard", "baseline", "postgresql")
 # Redo appends are slower until segments are recycled, which begins after about this many payments.
-WARMUP_PAYMENT_COUNT = 600_000
-MIN_WARMUP, CLOSED_LOOP_WARMUP = 3, 7
+WARMUP_PAYMENT_COUNT = 900_000
+MIN_WARMUP, CLOSED_LOOP_WARMUP = 3, 10
 CLOSED_LOOP_CONNECTION_COUNT = 1000
 POSTGRESQL_CONNECTION_COUNT = 256
 CASE_TABLES = [
@@ -206,7 +206,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--accounts", type=int, default=10_000_000, help="default: %(default)s")
     parser.add_argument("--duration", type=float, help="measured seconds; default: the case's")
-    parser.add_argument("--warmup", type=float, help="seconds; default: 3 to 10")
+    parser.add_argument("--warmup", type=float, help="seconds; default: 3 to 15")
     parser.add_argument("--connections", type=int, help="default: from the case and the rate")
     parser.add_argument("--series", action="store_true", help="also print commits:p99_ms for each 100 ms")
     parser.add_argument("--bench-options", default="", help="further NAME VALUE pairs for `redoguard bench`")

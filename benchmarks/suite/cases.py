@@ -80,7 +80,7 @@ CASES: dict[str, Case] = {
     "site-cut": make_failover_case((1, "dev link a b --cut"), (1, "dev link a c --cut")),
     "switchover": make_isolated_case(Fault(((1, "switchover --to b"),), moves_primary=True)),
     "link-late": make_isolated_case(
-        Fault(((0.2, "dev link {target} b --rtt 300ms"),), add_instance_figures), duration=8, max_warmup=10
+        Fault(((0.2, "dev link {target} b --rtt 300ms"),), add_instance_figures), duration=8, max_warmup=15
     ),
     "instance-killed": make_instance_case((1, "dev kill {target}")),
     "applier-killed": make_instance_case((1, "dev kill {target}"), targets_applier=True),

@@ -18,7 +18,7 @@ class Case:
     bench_options: str = ""
     duration: float = 5
     # Lower for cases whose figures do not depend on the last millisecond of latency.
-    max_warmup: float = 10
+    max_warmup: float = 15
     # By Little's law, the connections must cover rate * latency.
     rate_per_connection: int = 40
     connection_count: int | None = None

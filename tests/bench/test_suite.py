@@ -7,7 +7,7 @@ import pytest
 from harness import REPOSITORY_DIRECTORY
 from harness.waiting import TIMEOUT_SCALE
 
-SMALL_CLUSTER = "--cache-size 64MiB --set session_threads=1 --set apply_threads=1 --set network_threads=0"
+SMALL_CLUSTER = "--share-cores --cache-size 64MiB --set session_threads=1 --set apply_threads=1"
 
 
 def run_suite(output_directory, *arguments):
