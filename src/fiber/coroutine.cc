@@ -35,6 +35,8 @@ namespace {
 namespace context = boost::context::detail;
 
 constexpr size_t kGuardSize = 64 * kKibibyte;
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kMaxPrefetchSize = 16 * kKibibyte;
 
 thread_local Coroutine* current_coroutine = nullptr;
 REDOGUARD_IF_TSAN(thread_local void* caller_sanitizer_fiber = nullptr;)
@@ -90,6 +92,12 @@ void Coroutine::resume_body() {
   REDOGUARD_IF_TSAN(caller_sanitizer_fiber = outer_fiber);
   REDOGUARD_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
   current_coroutine = caller;
+}
+
+void Coroutine::prefetch_stack() const {
+  const char* begin = static_cast<const char*>(context_);
+  const char* end = std::min<const char*>(begin + kMaxPrefetchSize, stack_ + kStackSize);
+  for (const char* line = begin; line < end; line += kCacheLineSize) __builtin_prefetch(line);
 }
 
 void Coroutine::suspend_current() { current_coroutine->switch_to_caller(); }

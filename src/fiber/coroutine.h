@@ -24,6 +24,8 @@ class Coroutine {
   void resume_body();
   // Returns from the innermost resume_body call of this thread.
   static void suspend_current();
+  // Starts loading the frames of a suspended body into the processor's cache.
+  void prefetch_stack() const;
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:

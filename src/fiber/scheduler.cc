@@ -183,6 +183,7 @@ void FiberScheduler::run_ready_fibers() {
   batch_.swap(ready_fibers_);
   for (const std::shared_ptr<Fiber>& fiber : batch_) {
     if (!fiber->coroutine_) continue;
+    fiber->coroutine_->prefetch_stack();
     fiber->is_ready_ = false;
     current_fiber = fiber.get();
     slice_end_ = TimePoint::clock::now() + kTimeSlice;

@@ -50,6 +50,10 @@ class MessageReader {
 
   [[nodiscard]] uint64_t get_position() const { return base_position_ + read_offset_; }
   [[nodiscard]] bool has_buffered_input() const { return read_offset_ < end_offset_; }
+  // Whether the next message has begun to arrive and has `type`.
+  [[nodiscard]] bool has_buffered_message(char type) const {
+    return has_buffered_input() && buffer_[read_offset_] == type;
+  }
 
  private:
   FrontendMessage read_typed_message(bool is_authenticated);

@@ -113,7 +113,7 @@ void QueryProtocol::run_extended_step(const FrontendMessage& message) {
     const std::string name(read_name(fields));
     const auto row_limit = static_cast<int32_t>(fields.read_uint32());
     fields.check_end();
-    session_.execute_portal(name, std::max(row_limit, 0));
+    session_.execute_portal(name, std::max(row_limit, 0), reader_.has_buffered_message('S'));
   } else if (const auto [is_statement, name] = read_object_reference(fields); message.type == 'D') {
     is_statement ? session_.describe_statement(name) : session_.describe_portal(name);
   } else {

@@ -93,13 +93,17 @@ void Session::execute_query_statement(const sql::ParsedStatement& parsed, bool i
   if (is_last && !coordinator_.is_rewind_pending()) end_round_trip();
 }
 
+bool Session::ends_with_program(const sql::Statement& last_statement) const {
+  if (transaction_.state.block != TransactionBlock::kImplicit)
+    return coordinator_.needs_preview(last_statement);
+  return last_statement.is_write || transaction_.state.has_write;
+}
+
 void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
   const sql::Statement& statement = *parsed.statement;
   const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
-  const bool needs_no_program =
-      is_last && !(is_committed_next && (statement.is_write || transaction_.state.has_write)) &&
-      !coordinator_.needs_preview(statement);
-  if ((is_copy(statement) || needs_no_program) && !coordinator_.stop_deferring()) return;
+  if ((is_copy(statement) || (is_last && !ends_with_program(statement))) && !coordinator_.stop_deferring())
+    return;
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
@@ -235,7 +239,7 @@ void Session::describe_portal(std::string_view name) {
   append_result_description(*portal.prepared, portal.result_formats);
 }
 
-void Session::execute_portal(std::string_view name, uint64_t row_limit) {
+void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_before_sync) {
   Portal& portal = *get_portal(name);
   // A copy, because COMMIT destroys the portal.
   const std::shared_ptr<const sql::Statement> statement = portal.prepared->statement;
@@ -252,8 +256,9 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit) {
   }
   const bool is_started = portal.is_finished || portal.suspended_execution ||
                           portal.deferral_id == coordinator_.get_deferral_id();
-  if ((is_started || is_copy(*statement) || plan->uses_session_functions) && !coordinator_.stop_deferring())
-    return;
+  const bool needs_snapshot = is_started || is_copy(*statement) || plan->uses_session_functions ||
+                              (is_before_sync && !ends_with_program(*statement));
+  if (needs_snapshot && !coordinator_.stop_deferring()) return;
   if (!has_row_description(*plan)) row_limit = 0;
   if (portal.is_finished) {
     if (!has_row_description(*plan)) {

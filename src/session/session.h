@@ -49,7 +49,8 @@ class Session {
   void bind_portal(const BindRequest& request);
   void describe_statement(std::string_view name);
   void describe_portal(std::string_view name);
-  void execute_portal(std::string_view name, uint64_t row_limit);
+  // `is_before_sync` may be false if the next message has not arrived; it only saves a rewind.
+  void execute_portal(std::string_view name, uint64_t row_limit, bool is_before_sync);
   void close_statement(std::string_view name);
   void close_portal(std::string_view name);
   // For Sync: commits an implicit transaction. Returns false if the round was rewound.
@@ -68,6 +69,8 @@ class Session {
   sql::PlanPointer plan_on_snapshot(const sql::Statement& statement, ByteSpan parameter_types);
   sql::PlanPointer plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
                                         ByteSpan parameter_types);
+  // Whether a round trip that ends after `last_statement` submits a commit or a preview.
+  [[nodiscard]] bool ends_with_program(const sql::Statement& last_statement) const;
   void run_query_statement(const sql::ParsedStatement& parsed, bool is_last);
   void start_portal(Portal& portal, uint64_t row_limit);
 
