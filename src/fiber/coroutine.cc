@@ -1,6 +1,7 @@
 #include "fiber/coroutine.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 // boost::context::fiber switches stacks inside its constructor, where the sanitizers cannot be told about it.
 #include <boost/context/detail/fcontext.hpp>
@@ -35,6 +36,8 @@ namespace {
 namespace context = boost::context::detail;
 
 constexpr size_t kGuardSize = 64 * kKibibyte;
+// Covers ordinary statements, which must not take page faults after every trim.
+constexpr size_t kRetainedStackSize = 32 * kKibibyte;
 constexpr size_t kCacheLineSize = 64;
 constexpr size_t kMaxPrefetchSize = 16 * kKibibyte;
 
@@ -98,6 +101,12 @@ void Coroutine::prefetch_stack() const {
   const char* begin = static_cast<const char*>(context_);
   const char* end = std::min<const char*>(begin + kMaxPrefetchSize, stack_ + kStackSize);
   for (const char* line = begin; line < end; line += kCacheLineSize) __builtin_prefetch(line);
+}
+
+void Coroutine::trim_stack() {
+  const size_t used_size = stack_ + kStackSize - static_cast<char*>(context_);
+  const size_t retained_size = round_up(used_size, std::max<size_t>(kRetainedStackSize, getpagesize()));
+  madvise(stack_, kStackSize - retained_size, MADV_DONTNEED);
 }
 
 void Coroutine::suspend_current() { current_coroutine->switch_to_caller(); }

@@ -26,6 +26,8 @@ class Coroutine {
   static void suspend_current();
   // Starts loading the frames of a suspended body into the processor's cache.
   void prefetch_stack() const;
+  // Frees the pages that a suspended body has touched below its current frames, except the first few.
+  void trim_stack();
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:

@@ -15,6 +15,7 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kTimeSlice = 500us;
+constexpr size_t kTrimBatchSize = 8;
 
 thread_local Fiber* current_fiber = nullptr;
 
@@ -129,6 +130,15 @@ void FiberScheduler::wake_all_fibers() {
   for (const std::shared_ptr<Fiber>& fiber : fibers_) make_ready(*fiber);
 }
 
+void FiberScheduler::trim_stacks() {
+  for (size_t count = 0; count < kTrimBatchSize && !trim_queue_.empty(); ++count) {
+    Fiber& fiber = *trim_queue_.front();
+    trim_queue_.pop_front();
+    fiber.trim_position_.reset();
+    if (&fiber != current_fiber && fiber.coroutine_) fiber.coroutine_->trim_stack();
+  }
+}
+
 void FiberScheduler::make_ready(Fiber& fiber) {
   if (!std::exchange(fiber.is_ready_, true)) ready_fibers_.push_back(fiber.shared_from_this());
 }
@@ -190,7 +200,10 @@ void FiberScheduler::run_ready_fibers() {
     fiber->coroutine_->resume_body();
     if (fiber->coroutine_->is_finished()) {
       fiber->coroutine_.reset();
+      if (fiber->trim_position_) trim_queue_.erase(*fiber->trim_position_);
       fibers_.erase(fiber);
+    } else if (!fiber->trim_position_) {
+      fiber->trim_position_ = trim_queue_.insert(trim_queue_.end(), fiber.get());
     }
   }
   current_fiber = nullptr;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -43,6 +44,7 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   std::shared_ptr<FiberMailbox> mailbox_;
   std::optional<Coroutine> coroutine_;  // Empty once the body has returned.
   bool is_ready_ = false;
+  std::optional<std::list<Fiber*>::iterator> trim_position_;
 };
 
 // A non-blocking socket that wakes the fiber which created it. Readiness is edge-triggered: the owner clears
@@ -80,8 +82,10 @@ class FiberScheduler {
   void request_stop();
   // Returns after request_stop, when every fiber has ended.
   void run_loop(BusyPoller poller = BusyPoller());
-  // Must be called from a fiber of this scheduler.
+  // These must be called from a fiber of this scheduler.
   void wake_all_fibers();
+  // Frees the unused stack pages of a few of the fibers that have run since their last turn.
+  void trim_stacks();
 
  private:
   friend class Fiber;
@@ -98,6 +102,7 @@ class FiberScheduler {
   absl::btree_set<std::pair<TimePoint, Fiber*>> deadlines_;
   std::vector<std::shared_ptr<Fiber>> ready_fibers_;
   std::vector<std::shared_ptr<Fiber>> batch_;
+  std::list<Fiber*> trim_queue_;
   TimePoint slice_end_{};
   bool is_stopping_ = false;
 };

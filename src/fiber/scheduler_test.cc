@@ -1,6 +1,8 @@
 #include "fiber/scheduler.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -61,6 +63,39 @@ TEST(FiberTest, StopUnwindsWaitingFiberAndLateCallbackIsHarmless) {
   }
   EXPECT_EQ(resource.use_count(), 1);
   late_callback(1);
+}
+
+// Returns the page at the deep end of a frame of 1 MiB, which is dead on return.
+[[gnu::noinline, gnu::no_sanitize_address]] uintptr_t touch_deep_stack_page() {
+  volatile char frame[kMebibyte];
+  frame[0] = 1;
+  return reinterpret_cast<uintptr_t>(&frame[0]) / getpagesize() * getpagesize();
+}
+
+bool is_page_resident(uintptr_t address) {
+  unsigned char state = 0;
+  EXPECT_EQ(mincore(reinterpret_cast<void*>(address), 1, &state), 0);  // NOLINT(performance-no-int-to-ptr)
+  return (state & 1) != 0;
+}
+
+TEST(FiberTest, TrimFreesDeadFramesAndKeepsLiveOnes) {
+  FiberScheduler scheduler;
+  uintptr_t deep_page = 0;
+  scheduler.post_fiber([&] {
+    volatile char live_frame[100 * kKibibyte];
+    live_frame[0] = 7;
+    deep_page = touch_deep_stack_page();
+    scheduler.post_fiber([&] {
+      EXPECT_TRUE(is_page_resident(deep_page));
+      scheduler.trim_stacks();
+      EXPECT_FALSE(is_page_resident(deep_page));
+      scheduler.wake_all_fibers();
+    });
+    Fiber::get_current().wait_for_wake();
+    EXPECT_EQ(char{live_frame[0]}, 7);
+    scheduler.request_stop();
+  });
+  scheduler.run_loop();
 }
 
 TEST(GeneratorTest, WaitsPausesAndPropagatesExceptions) {

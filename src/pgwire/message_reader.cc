@@ -10,17 +10,11 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kNormalCapacity = 16 * kKibibyte;
-// Up to this size, a connection does not depend on what the others have left of the budget.
-constexpr size_t kMaxUnbudgetedCapacity = 128 * kKibibyte;
 constexpr size_t kLengthSize = sizeof(uint32_t);
 // Query, Parse, Bind, CopyData, CopyFail and FunctionCall.
 constexpr std::string_view kLargeMessageTypes = "QPBdfF";
 
-size_t get_budgeted_size(size_t capacity) { return capacity > kMaxUnbudgetedCapacity ? capacity : 0; }
-
 }  // namespace
-
-MessageReader::~MessageReader() { budget_.used_size -= get_budgeted_size(capacity_); }
 
 ByteSpan MessageReader::read_startup_packet() {
   retained_offset_ = read_offset_;
@@ -78,12 +72,9 @@ void MessageReader::move_to_buffer(size_t capacity) {
   if (capacity == capacity_) {
     std::memmove(buffer_.get(), buffer_.get() + retained_offset_, retained_size);
   } else {
-    const uint64_t growth = get_budgeted_size(capacity) - get_budgeted_size(capacity_);
-    const uint64_t used_size = budget_.used_size += growth;
-    if (used_size > budget_.limit && capacity > kMaxUnbudgetedCapacity) {
-      budget_.used_size -= growth;
+    if (!charge_.set_size(capacity)) {
       terminate_session(sqlstate::kOutOfMemory, "the large messages of all connections exceed {} bytes",
-                        budget_.limit);
+                        charge_.get_limit());
     }
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
     std::copy_n(buffer_.get() + retained_offset_, retained_size, buffer.get());

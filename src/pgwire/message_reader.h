@@ -1,18 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 
-#include "base/bytes.h"
+#include "session/memory_budget.h"
 
 namespace redoguard {
-
-// The total size of the large input buffers of all connections.
-struct InputMemoryBudget {
-  uint64_t limit = 0;
-  std::atomic<uint64_t> used_size = 0;
-};
 
 class InputSource {
  public:
@@ -36,10 +29,7 @@ class MessageReader {
   static constexpr size_t kMaxSmallMessageSize = 10000;
   static constexpr size_t kMaxMessageSize = 128 * kMebibyte;
 
-  MessageReader(InputSource& source, InputMemoryBudget& budget) : source_(source), budget_(budget) {}
-  MessageReader(const MessageReader&) = delete;
-  MessageReader& operator=(const MessageReader&) = delete;
-  ~MessageReader();
+  MessageReader(InputSource& source, MemoryBudget& budget) : source_(source), charge_(budget) {}
 
   // A message without a type byte.
   [[nodiscard]] ByteSpan read_startup_packet();
@@ -62,7 +52,7 @@ class MessageReader {
   void move_to_buffer(size_t capacity);
 
   InputSource& source_;
-  InputMemoryBudget& budget_;
+  MemoryCharge charge_;
   std::unique_ptr<char[]> buffer_;
   size_t capacity_ = 0;
   uint64_t base_position_ = 0;  // Of the buffer's first byte.

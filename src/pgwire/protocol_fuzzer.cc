@@ -130,14 +130,14 @@ void run_phase(uint8_t selector, ByteSpan input, ServerState& server, SessionEnv
 void run_input(uint8_t selector, ByteSpan input) {
   MemoryEngine engine;
   ServerState server{{.users_file = create_users_file()}, engine};
-  SessionEnvironment environment{engine, server.settings.session};
+  SessionEnvironment environment{engine, server.settings.session, server.transaction_budget};
   FiberScheduler scheduler;
   scheduler.post_fiber([&] {
     run_phase(selector, input, server, environment);
     scheduler.request_stop();
   });
   scheduler.run_loop();
-  REDOGUARD_CHECK(server.input_budget.used_size == 0);
+  REDOGUARD_CHECK(server.input_budget.used_size == 0 && server.transaction_budget.used_size == 0);
 }
 
 }  // namespace

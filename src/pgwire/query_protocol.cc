@@ -173,6 +173,8 @@ void QueryProtocol::run_query(ByteSpan body) {
 void QueryProtocol::send_ready_for_query() {
   session_.send_ready_for_query();
   is_ready_for_query_ = true;
+  clear_buffer(bind_request_.parameters, SessionContext::kMaxRetainedBufferSize);
+  clear_buffer(bind_request_.result_formats, SessionContext::kMaxRetainedBufferSize);
 }
 
 std::optional<ByteSpan> QueryProtocol::read_copy_data() {

@@ -22,7 +22,8 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr uint64_t kMaxExcessConnectionCount = 256;
 
 struct SessionThread {
-  SessionThread(Engine& engine, const SessionSettings& settings) : environment{engine, settings} {}
+  explicit SessionThread(ServerState& server)
+      : environment{server.engine, server.settings.session, server.transaction_budget} {}
 
   SessionEnvironment environment;
   std::atomic<uint64_t> connection_count = 0;
@@ -55,12 +56,12 @@ class ThreadedServer final : public PgwireServer {
   ThreadedServer(PgwireSettings settings, Engine& engine, TlsContext tls_context, ListeningSocket listener)
       : state_{std::move(settings), engine, std::move(tls_context)}, listener_(std::move(listener)) {
     for (uint32_t index = 0; index < state_.settings.thread_count; ++index) {
-      threads_.push_back(std::make_unique<SessionThread>(engine, state_.settings.session));
+      threads_.push_back(std::make_unique<SessionThread>(state_));
     }
     threads_.front()->scheduler.post_fiber([this] { accept_clients(); });
     for (size_t index = 0; index < threads_.size(); ++index) {
       FiberScheduler& scheduler = threads_[index]->scheduler;
-      scheduler.post_fiber([this, &scheduler] { monitor_access(scheduler); });
+      scheduler.post_fiber([this, &scheduler] { monitor_sessions(scheduler); });
       threads_[index]->thread = std::thread([&scheduler, index] {
         const BusyPoller poller = set_up_thread(fmt::format("session-{}", index));
         sigset_t signals;
@@ -131,12 +132,14 @@ class ThreadedServer final : public PgwireServer {
         });
   }
 
-  // Wakes the sessions of `scheduler` when they may have to close.
-  void monitor_access(FiberScheduler& scheduler) {
+  // Wakes the sessions of `scheduler` when they may have to close, and frees the stack pages that they no
+  // longer use.
+  void monitor_sessions(FiberScheduler& scheduler) {
     std::pair<uint64_t, bool> previous_condition;
     while (true) {
       const std::pair<uint64_t, bool> condition(state_.engine.get_access().generation, state_.is_draining);
       if (std::exchange(previous_condition, condition) != condition) scheduler.wake_all_fibers();
+      scheduler.trim_stacks();
       Fiber::get_current().wait_for_wake(TimePoint::clock::now() + kMonitorInterval);
     }
   }

@@ -28,6 +28,9 @@ struct PgwireSettings {
   Duration transfer_timeout = 60s;
   // The total of the input buffers that have grown past 128 KiB, over all connections.
   uint64_t large_input_memory_limit = 512 * kMebibyte;
+  // The total of the programs and changed pages of the open transactions that have grown past 128 KiB. The
+  // default admits one transaction of the maximum size.
+  uint64_t large_transaction_memory_limit = 5 * kGibibyte;
   SessionSettings session;
 };
 

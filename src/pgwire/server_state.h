@@ -42,7 +42,8 @@ struct ServerState {
   Engine& engine;
   const TlsContext tls_context;  // nullptr without a certificate.
   const Bytes mock_salt_secret = generate_random_bytes(32);
-  InputMemoryBudget input_budget{.limit = settings.large_input_memory_limit};
+  MemoryBudget input_budget{.limit = settings.large_input_memory_limit};
+  MemoryBudget transaction_budget{.limit = settings.large_transaction_memory_limit};
   CancelRegistry cancel_registry;
   std::atomic<bool> is_draining = false;
   std::atomic<uint64_t> connection_count = 0;

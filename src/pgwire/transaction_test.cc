@@ -226,6 +226,21 @@ TEST_F(TransactionTest, TransactionPastSizeLimitGives54000) {
   EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
 }
 
+TEST_F(TransactionTest, LargeTransactionsShareOneMemoryLimit) {
+  settings_.large_transaction_memory_limit = 300 * kKibibyte;
+  restart_server();
+  std::string large_query = "BEGIN";
+  for (int index = 0; index < 250; ++index) large_query += "; UPDATE accounts SET balance = balance + 1";
+  WireClient first = connect_client();
+  WireClient second = connect_client();
+  EXPECT_THAT(first.run_query(large_query), EndsWith("C(UPDATE 3) Z(T)"));
+  EXPECT_THAT(second.run_query(large_query), EndsWith("E(53200) Z(E)"));
+  change_balance(1);
+  EXPECT_EQ(first.run_query("COMMIT"), "C(COMMIT) Z(I)");
+  EXPECT_THAT(second.run_query("ROLLBACK; " + large_query), EndsWith("C(UPDATE 3) Z(T)"));
+  EXPECT_EQ(read_balances(), "D(351) D(350) D(350)");
+}
+
 TEST_F(TransactionTest, ConcurrentReadModifyWriteLosesNoUpdate) {
   std::vector<std::jthread> threads(4);
   for (std::jthread& thread : threads) {

@@ -1,6 +1,7 @@
 #include "session/program_builder.h"
 
 #include "base/serialization.h"
+#include "session/memory_budget.h"
 #include "sql/sql_error.h"
 
 namespace redoguard {
@@ -9,8 +10,7 @@ namespace {
 // The fixed fields, the digest and the session's answers.
 constexpr size_t kStatementOverhead = 768;
 constexpr size_t kColumnOverhead = 80;
-constexpr size_t kMaxRetainedBufferSize = 32 * kKibibyte;
-constexpr size_t kMaxRetainedStatementCount = 64;
+constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
 
 }  // namespace
 
@@ -36,9 +36,10 @@ void ProgramBuilder::truncate_to(const Position& position) {
 }
 
 void ProgramBuilder::clear_program() {
-  truncate_to({});
-  if (buffer_.capacity() > kMaxRetainedBufferSize) buffer_.shrink_to_fit();
-  if (statements_.capacity() > kMaxRetainedStatementCount) statements_.shrink_to_fit();
+  clear_buffer(buffer_, kMaxRetainedBufferSize);
+  clear_buffer(statements_, kMaxRetainedBufferSize);
+  clear_buffer(signature_, kMaxRetainedBufferSize);
+  statement_size_ = 0;
 }
 
 SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin,

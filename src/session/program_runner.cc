@@ -5,10 +5,13 @@
 #include "base/serialization.h"
 #include "session/backend_messages.h"
 #include "session/errors.h"
+#include "session/memory_budget.h"
 #include "session/result_digest.h"
 
 namespace redoguard {
 namespace {
+
+constexpr size_t kMaxRetainedResultSize = kMebibyte;
 
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
@@ -89,7 +92,8 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
 ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, PageAccess& pages,
                                                      RecordingPageAccess& recorder) {
-  results_.clear();
+  clear_buffer(results_, kMaxRetainedResultSize);
+  clear_buffer(messages_, kMaxRetainedResultSize);
   const ProgramHeader& header = program.header;
   sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
   Decoder decoder(program.statements);

@@ -328,6 +328,7 @@ bool Session::end_round_trip() {
 void Session::send_output() {
   coordinator_.end_round();
   context_.flush_output();
+  clear_buffer(context_.output, SessionContext::kMaxRetainedBufferSize);
 }
 
 void Session::send_ready_for_query() {

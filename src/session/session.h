@@ -36,7 +36,10 @@ class Session {
   template <typename Request>
   bool run_step(uint64_t position, Request&& request) {
     coordinator_.begin_step(position);
-    std::optional<sql::SqlError> error = capture_statement_error(request);
+    std::optional<sql::SqlError> error = capture_statement_error([&] {
+      request();
+      transaction_.charge_memory();
+    });
     const bool has_failed = error && report_error(std::move(*error));
     coordinator_.end_step();
     return !has_failed;

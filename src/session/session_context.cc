@@ -48,8 +48,7 @@ void SessionContext::yield_to_other_sessions() {
 
 void SessionContext::flush_output() {
   client.send_bytes(output);
-  output.clear();
-  if (output.capacity() > 4 * kFlushThreshold) output.shrink_to_fit();
+  clear_buffer(output, 4 * kFlushThreshold);
   completed_output_size = 0;
   ++flush_count;
 }

@@ -5,6 +5,7 @@
 
 #include "fiber/await.h"
 #include "protocol/engine.h"
+#include "session/memory_budget.h"
 #include "session/session_settings.h"
 #include "session/session_variables.h"
 #include "sql/executor.h"
@@ -26,6 +27,7 @@ struct CommitCounters {
 struct SessionEnvironment {
   Engine& engine;
   const SessionSettings& settings;
+  MemoryBudget& transaction_budget;
   CommitCounters counters;
   sql::QueryParser parser;
   sql::PlanCache plans;
@@ -60,6 +62,8 @@ class SessionContext {
  public:
   // Output is sent in pieces of about this size while a large result streams.
   static constexpr size_t kFlushThreshold = 64 * kKibibyte;
+  // What a connection keeps of each reused buffer between round trips.
+  static constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
 
   SessionContext(SessionEnvironment& session_environment, SessionClient& session_client,
                  SessionIdentity session_identity);

@@ -167,6 +167,7 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
     request_.parameters.size += rows.size;
     batch.size += rows.size;
     context_.check_for_cancellation();
+    transaction_.charge_memory();
     if (is_executed && (is_done || batch.size >= kCopyBatchSize)) {
       result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_pages());
       batch = {.offset = batch.offset + batch.size};
@@ -176,11 +177,11 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
 
 void SnapshotExecution::check_for_interrupt() {
   context_.yield_to_other_sessions();
-  if (request_.statement->is_write &&
-      transaction_.snapshot.get_pages().get_private_page_count() > kMaxRecordSize / kPageSize) {
+  if (transaction_.snapshot.get_changed_page_count() > kMaxRecordSize / kPageSize) {
     sql::throw_error(sqlstate::kProgramLimitExceeded,
                      "the pages that the transaction changes exceed {} bytes", kMaxRecordSize);
   }
+  transaction_.charge_memory();
 }
 
 void SnapshotExecution::report_notice(std::string_view code, std::string_view message) {

@@ -7,7 +7,10 @@
 namespace redoguard {
 
 Transaction::Transaction(SessionContext& context)
-    : snapshot(context), program(context.environment.settings.max_program_size), context_(context) {}
+    : snapshot(context),
+      program(context.environment.settings.max_program_size),
+      context_(context),
+      charge_(context.environment.transaction_budget) {}
 
 void Transaction::ensure_started() {
   if (state.block != TransactionBlock::kIdle) return;
@@ -80,10 +83,17 @@ std::string Transaction::get_setting(std::string_view name) const {
   return context_.variables.get_text("default_transaction_isolation");
 }
 
+void Transaction::charge_memory() {
+  if (charge_.set_size(program.get_size() + snapshot.get_changed_page_count() * kPageSize)) return;
+  sql::throw_error(sqlstate::kOutOfMemory, "the large transactions of all connections exceed {} bytes",
+                   charge_.get_limit());
+}
+
 void Transaction::reset_transaction(TransactionBlock next_block) {
   state = {.block = next_block};
   snapshot.release_snapshot();
   program.clear_program();
+  charge_.release_memory();
 }
 
 }  // namespace redoguard

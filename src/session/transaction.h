@@ -42,6 +42,8 @@ class Transaction {
   // As SHOW; also knows the variables that describe the transaction.
   [[nodiscard]] std::string get_setting(std::string_view name) const;
 
+  // Accounts for the program and the changed pages; throws 53200 if all transactions together are too large.
+  void charge_memory();
   // Discards the statements, snapshot and private pages.
   void reset_transaction(TransactionBlock next_block);
 
@@ -51,6 +53,7 @@ class Transaction {
 
  private:
   SessionContext& context_;
+  MemoryCharge charge_;
 };
 
 }  // namespace redoguard

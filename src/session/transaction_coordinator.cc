@@ -334,6 +334,7 @@ void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, 
     }
   }
   output.append(responses, copied_size);
+  clear_buffer(responses, SessionContext::kFlushThreshold);
 }
 
 void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error) {
@@ -375,7 +376,7 @@ void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
 void TransactionCoordinator::end_round() {
   mode_ = Mode::kBetweenRounds;
   rewind_point_.reset();
-  gaps_.clear();
+  clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
   has_deferred_statement_ = false;
   retry_count_ = 0;
   prepared_statements.forget_changes();

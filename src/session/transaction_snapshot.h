@@ -15,6 +15,9 @@ class TransactionSnapshot {
   [[nodiscard]] SnapshotPageAccess& get_pages();
   // Without the transaction's changes. Must be destroyed before release_snapshot.
   [[nodiscard]] std::unique_ptr<SnapshotPageAccess> make_unchanged_pages();
+  [[nodiscard]] size_t get_changed_page_count() const {
+    return pages_ ? pages_->get_private_page_count() : 0;
+  }
   // Opens the snapshot and keeps it until the transaction ends, because a result depends on it.
   Scn pin_snapshot();
   // Waits until this instance has reached `scn`, so that the next snapshot includes it. Returns the SCN
