@@ -14,6 +14,26 @@ void wait_until_deadline(TimePoint deadline) {
   Fiber::get_current().wait_for_wake(deadline);
 }
 
+// A short read has emptied the socket, which saves the call that would return EAGAIN.
+void record_read(PolledSocket& socket, ssize_t size, size_t capacity) {
+  if (size < static_cast<ssize_t>(capacity)) socket.is_readable = socket.is_closed_by_peer;
+}
+
+// A BIO_callback_fn_ex that does the same for OpenSSL's reads. Its callback argument is the PolledSocket.
+long track_tls_reads(BIO* bio, int operation, const char* /*buffer*/, size_t capacity, int /*unused*/,
+                     long /*unused*/, int result, size_t* size) {
+  if ((operation & ~BIO_CB_RETURN) != BIO_CB_READ) return result;
+  PolledSocket& socket = *reinterpret_cast<PolledSocket*>(BIO_get_callback_arg(bio));
+  if ((operation & BIO_CB_RETURN) != 0) {
+    record_read(socket, result > 0 ? static_cast<ssize_t>(*size) : 0, capacity);
+  } else if (!socket.is_readable) {
+    BIO_clear_retry_flags(bio);
+    BIO_set_retry_read(bio);
+    return -1;
+  }
+  return result;
+}
+
 std::string take_tls_error() {
   std::array<char, 256> text{};
   ERR_error_string_n(ERR_get_error(), text.data(), text.size());
@@ -63,8 +83,7 @@ size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
   if (!socket_.is_readable) return 0;
   const ssize_t size = recv(socket_.get_descriptor(), buffer, capacity, 0);
   if (size == 0 || (size < 0 && errno != EAGAIN)) throw ConnectionClosed{};
-  // A short read has emptied the socket, which saves the call that would return EAGAIN.
-  if (size < static_cast<ssize_t>(capacity)) socket_.is_readable = socket_.is_closed_by_peer;
+  record_read(socket_, size, capacity);
   return size < 0 ? 0 : size;
 }
 
@@ -110,6 +129,8 @@ void ClientSocket::start_tls(SSL_CTX& context, uint64_t records_per_key, TimePoi
   records_per_key_ = records_per_key;
   tls_.reset(SSL_new(&context));
   if (!tls_ || SSL_set_fd(tls_.get(), socket_.get_descriptor()) != 1) throw ConnectionClosed{};
+  BIO_set_callback_arg(SSL_get_rbio(tls_.get()), reinterpret_cast<char*>(&socket_));
+  BIO_set_callback_ex(SSL_get_rbio(tls_.get()), track_tls_reads);
   for (int result = SSL_accept(tls_.get()); result != 1; result = SSL_accept(tls_.get())) {
     check_tls_result(result);
     wait_until_deadline(deadline);
