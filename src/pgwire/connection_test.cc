@@ -61,7 +61,7 @@ TEST_F(ConnectionTest, RemoteClientWithoutTlsIsRefusedBeforeAuthentication) {
   WireClient client{OwnedDescriptor(descriptors[0])};
   client.send_bytes(make_startup_packet());
   ServerState server{settings_, engine_};
-  SessionEnvironment environment{engine_, settings_.session};
+  SessionEnvironment environment{engine_, settings_.session, server.transaction_budget};
   FiberScheduler scheduler;
   scheduler.post_fiber([&] {
     serve_connection(server, environment, OwnedDescriptor(descriptors[1]),

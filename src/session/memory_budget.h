@@ -29,7 +29,8 @@ class MemoryCharge {
     if (size <= MemoryBudget::kMaxUnchargedSize) size = 0;
     if (size == charged_size_) return true;
     const uint64_t growth = size - charged_size_;  // Wraps around for a smaller size.
-    if ((budget_.used_size += growth) > budget_.limit && size > charged_size_) {
+    const uint64_t used_size = budget_.used_size += growth;
+    if (used_size > budget_.limit && size > charged_size_) {
       budget_.used_size -= growth;
       return false;
     }

@@ -25,6 +25,7 @@ DATA_STATEMENTS = [
     "DELETE FROM protocol_rows WHERE id = {}",
     "SELECT id, n FROM protocol_rows WHERE id >= {} ORDER BY id",
     "SELECT count(*), sum(n) FROM protocol_rows",
+    "SELECT n FROM protocol_rows WHERE id = {} FOR UPDATE",
     "SELECT 1 AS one",
 ]
 SESSION_STATEMENTS = [
