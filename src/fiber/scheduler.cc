@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <system_error>
 
@@ -29,6 +30,7 @@ struct FiberMailbox {
     std::unique_lock lock(mutex);
     if (is_closed) return;
     change();
+    has_changes.store(true, std::memory_order_relaxed);
     if (!std::exchange(is_loop_sleeping, false)) return;
     lock.unlock();
     eventfd_write(event.get_number(), 1);
@@ -39,6 +41,7 @@ struct FiberMailbox {
   std::mutex mutex;
   std::vector<std::shared_ptr<Fiber>> woken_fibers;
   std::vector<std::function<void()>> new_bodies;
+  std::atomic<bool> has_changes = false;  // Written under the lock; a polling loop reads it without.
   bool is_stop_requested = false;
   bool is_loop_sleeping = false;
   bool is_closed = false;
@@ -143,21 +146,33 @@ void FiberScheduler::make_ready(Fiber& fiber) {
   if (!std::exchange(fiber.is_ready_, true)) ready_fibers_.push_back(fiber.shared_from_this());
 }
 
-void FiberScheduler::poll_sockets(BusyPoller& poller) {
-  int timeout_ms = 0;
-  if (ready_fibers_.empty()) {
+int FiberScheduler::prepare_to_sleep() {
+  if (!ready_fibers_.empty()) return 0;
+  {
     const std::lock_guard lock(mailbox_->mutex);
-    mailbox_->is_loop_sleeping =
-        mailbox_->woken_fibers.empty() && mailbox_->new_bodies.empty() && !mailbox_->is_stop_requested;
-    if (mailbox_->is_loop_sleeping) timeout_ms = -1;
+    mailbox_->is_loop_sleeping = !mailbox_->has_changes && !mailbox_->is_stop_requested;
+    if (!mailbox_->is_loop_sleeping) return 0;
   }
-  if (timeout_ms != 0 && !deadlines_.empty()) {
-    const Duration remaining = deadlines_.begin()->first - TimePoint::clock::now();
-    timeout_ms = static_cast<int>(
-        std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(remaining, 0s, 1h)).count());
-  }
+  if (deadlines_.empty()) return -1;
+  const Duration remaining = deadlines_.begin()->first - TimePoint::clock::now();
+  return static_cast<int>(
+      std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(remaining, 0s, 1h)).count());
+}
+
+void FiberScheduler::poll_sockets(BusyPoller& poller) {
   std::array<epoll_event, 256> events;
-  const int event_count = poller.wait_for_epoll(epoll_.get_number(), events, timeout_ms);
+  int event_count = 0;
+  const auto wait_for_sockets = [&](int timeout_ms) {
+    event_count = epoll_wait(epoll_.get_number(), events.data(), events.size(), timeout_ms);
+  };
+  // While the loop polls it is not marked as sleeping, so a wake-up costs the other thread no system call.
+  poller.wait_for_event(
+      [&] {
+        wait_for_sockets(0);
+        return event_count != 0 || !ready_fibers_.empty() ||
+               mailbox_->has_changes.load(std::memory_order_relaxed);
+      },
+      [&] { wait_for_sockets(prepare_to_sleep()); });
   REDOGUARD_CHECK(event_count >= 0 || errno == EINTR, "errno={}", errno);
   for (int index = 0; index < event_count; ++index) {
     auto* socket = static_cast<PolledSocket*>(events[index].data.ptr);
@@ -174,6 +189,7 @@ void FiberScheduler::drain_mailbox() {
   {
     const std::lock_guard lock(mailbox_->mutex);
     mailbox_->is_loop_sleeping = false;
+    mailbox_->has_changes.store(false, std::memory_order_relaxed);
     is_stopping_ = mailbox_->is_stop_requested;
     batch_.swap(mailbox_->woken_fibers);
     new_bodies.swap(mailbox_->new_bodies);

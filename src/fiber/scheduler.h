@@ -92,6 +92,8 @@ class FiberScheduler {
   friend class PolledSocket;
 
   void make_ready(Fiber& fiber);
+  // Returns the timeout for epoll_wait. Unless it is 0, other threads interrupt that call from now on.
+  int prepare_to_sleep();
   void poll_sockets(BusyPoller& poller);
   void drain_mailbox();
   void run_ready_fibers();

@@ -12,13 +12,13 @@
 namespace redoguard {
 namespace {
 
-void run_fiber(const std::function<void()>& body) {
+void run_fiber(const std::function<void()>& body, BusyPoller poller = BusyPoller()) {
   FiberScheduler scheduler;
   scheduler.post_fiber([&] {
     body();
     scheduler.request_stop();
   });
-  scheduler.run_loop();
+  scheduler.run_loop(poller);
 }
 
 int await_value_from_thread(int value) {
@@ -28,9 +28,13 @@ int await_value_from_thread(int value) {
 }
 
 TEST(FiberTest, CallbackFromAnotherThreadResumesFiber) {
-  run_fiber([] {
-    for (int value = 0; value < 1000; ++value) ASSERT_EQ(await_value_from_thread(value), value);
-  });
+  for (const bool is_polling_enabled : {false, true}) {
+    run_fiber(
+        [] {
+          for (int value = 0; value < 2000; ++value) ASSERT_EQ(await_value_from_thread(value), value);
+        },
+        BusyPoller(is_polling_enabled));
+  }
 }
 
 TEST(FiberTest, BusyFiberYieldsToFiberWithDeadline) {
