@@ -50,7 +50,14 @@ Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs) {
   if (configuration.primary_site == inputs.site || configuration.switchover_target == inputs.site) {
     co_return Duration::zero();
   }
-  const Result<> readiness = check_switchover(inputs.record, inputs.site, inputs.statuses);
+  // The last poll may be from before the primary opened.
+  SiteStatuses statuses = inputs.statuses;
+  if (const auto primary = statuses.find(configuration.primary_site); primary != statuses.end()) {
+    Result<SiteStatus> status =
+        co_await context_.clients.fetch_site_status(primary->first, context_.settings.peer_timeout);
+    if (status) primary->second = std::move(*status);
+  }
+  const Result<> readiness = check_switchover(inputs.record, inputs.site, statuses);
   if (!readiness) co_return tl::unexpected(readiness.error());
   // Opens the connections to the primary's writers while they still commit.
   std::ignore = co_await fetch_idle_primary(inputs);

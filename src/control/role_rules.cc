@@ -262,7 +262,9 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
                           const SiteStatuses& statuses) {
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
   if (record.promotion) return make_refusal("site {} is being promoted", record.promotion->target);
-  if (record.is_detached) return make_refusal("etcd does not hold the configuration record");
+  if (record.is_detached) {
+    return make_error(ErrorCode::kUnavailable, "etcd does not hold the configuration record yet");
+  }
   const SiteStatus& target = statuses.at(site);
   const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
   if (primary == nullptr || !primary->is_open_primary_of(record) || primary->storage.view.members.empty()) {

@@ -147,3 +147,10 @@ def test_status_watch_repeats(shared_cluster):
         lines = [process.stdout.readline() for _ in range(2)]
         process.kill()
     assert [json.loads(line)["primary"] for line in lines] == ["a", "a"]
+
+
+def test_switchovers_succeed_without_a_pause_between_them(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    for site in "ba" * 15:
+        cluster.run_command("switchover", "--to", site)
+    assert cluster.get_status()["epoch"] == 31
