@@ -182,6 +182,33 @@ def test_lost_city(runbook):
         assert exported_ids == [lost_id]
 
 
+def test_destroyed_city(runbook):
+    cluster = runbook.cluster
+    runbook.wait_for_rows("c")
+    for site in "ba":
+        cluster.run_dev("destroy", site)
+    runbook.run_next_block()
+    runbook.insert_row("c")
+
+    cluster.run_dev("kill", "c.etcd")
+    for site in "ab":
+        cluster.run_dev("start", site)
+    runbook.wait_for_status(
+        lambda status: all(status["sites"][site]["role"] == "empty" for site in "ab"), "the new sites"
+    )
+    runbook.run_next_block()
+    runbook.wait_for_status(lambda status: status["etcd_majority"], "an etcd majority")
+    cluster.run_dev("start", "c.etcd")
+    runbook.run_next_block()
+    runbook.wait_for_status(lambda status: status["sites"]["b"]["failover_ready"], "site b to be ready")
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+    # This failover needs the vote of the member of site c.
+    wait_until(lambda: "rejoins as a new member" in cluster.read_log("c.etcd"), "the member of site c")
+    cluster.run_dev("kill", "a")
+    runbook.insert_row("b")
+
+
 def test_rejoin_and_failback(runbook):
     runbook.cluster.run_dev("kill", "a")
     runbook.insert_row("b")
