@@ -40,7 +40,9 @@ struct StoreResponse {
   std::vector<StoredValue> values;  // One for each of `read_keys`.
 };
 
-// Linearizable. Used only on the loop that it was created for. Destroying it drops the pending callbacks.
+// Transactions with writes are linearizable. One without may return an earlier state of all its keys, as etcd
+// 3.4.23 can after a pause. Used only on the loop that it was created for. Destroying it drops the pending
+// callbacks.
 class ConfigurationStore {
  public:
   virtual ~ConfigurationStore() = default;

@@ -1,6 +1,11 @@
 #include "simulated_environment/memory_store.h"
 
 namespace redoguard {
+namespace {
+
+constexpr size_t kMaxOutdatedRevisionCount = 100;
+
+}  // namespace
 
 struct MemoryStore::Request {
   SimulatedLoop& loop;
@@ -88,6 +93,11 @@ void MemoryStore::process_request(const std::shared_ptr<Request>& request) {
                                      [this, request] { process_request(request); });
   }
   StoreResponse response = apply_transaction(request->transaction);
+  if (scheduler_.draw_percent(anomaly_percent_)) {
+    scheduler_.schedule_after(scheduler_.draw_duration(0ms, 500ms),
+                              [this, request] { process_request(request); });
+    if (scheduler_.draw_percent(50)) return;
+  }
   const Link& link = network_.get_link(*member, client);
   if (link.cut_count != 0) return;
   const Duration delay = 2 * link.delay + link.extra_delay + scheduler_.draw_duration(1ms, 4ms);
@@ -102,11 +112,16 @@ StoreResponse MemoryStore::apply_transaction(const StoreTransaction& transaction
     return values_[condition.key].revision == condition.expected_revision;
   });
   if (response.is_applied && !transaction.writes.empty()) {
+    earlier_values_.push_back(values_);
+    if (earlier_values_.size() > kMaxOutdatedRevisionCount) earlier_values_.pop_front();
     ++revision_;
     for (const StoreTransaction::Write& write : transaction.writes)
       values_[write.key] = {write.value, revision_};
   }
-  for (const std::string& key : transaction.read_keys) response.values.push_back(values_[key]);
+  const bool is_outdated =
+      transaction.writes.empty() && !earlier_values_.empty() && scheduler_.draw_percent(anomaly_percent_);
+  Values& values = is_outdated ? earlier_values_[scheduler_.draw_below(earlier_values_.size())] : values_;
+  for (const std::string& key : transaction.read_keys) response.values.push_back(values[key]);
   return response;
 }
 

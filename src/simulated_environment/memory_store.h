@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "runtime/configuration_store.h"
@@ -7,8 +8,9 @@
 
 namespace redoguard {
 
-// A linearizable store with one member per site. A request needs working links to a member that reaches a
-// majority. One that times out may still be applied later.
+// A store with one member per site. A request needs working links to a member that reaches a majority. One
+// that times out may still be applied later. After enable_anomalies, some run twice and some reads are
+// outdated.
 class MemoryStore {
  public:
   MemoryStore(Environment& environment, const std::vector<std::string>& sites);
@@ -19,10 +21,12 @@ class MemoryStore {
   void change_down_count(const std::string& site, int difference) { down_counts_.at(site) += difference; }
   // No member answers for this long, as during an election.
   void start_outage(Duration duration) { outage_end_time_ = scheduler_.get_time() + duration; }
+  void enable_anomalies() { anomaly_percent_ = 3; }
 
  private:
   class Client;
   struct Request;
+  using Values = std::map<std::string, StoredValue>;
 
   [[nodiscard]] bool are_connected(const std::string& first_site, const std::string& second_site);
   [[nodiscard]] std::optional<Host> find_serving_member(const Host& client);
@@ -33,7 +37,9 @@ class MemoryStore {
   Network& network_;
   std::map<std::string, int> down_counts_;
   Duration outage_end_time_{};
-  std::map<std::string, StoredValue> values_;
+  uint32_t anomaly_percent_ = 0;
+  Values values_;
+  std::deque<Values> earlier_values_;
   uint64_t revision_ = 0;
 };
 

@@ -48,6 +48,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
         weights.end(),
         {{&Self::request_forced_failover, 3}, {&Self::request_protection_mode, 3}, {&Self::lose_city, 3}});
   }
+  if (scheduler_.draw_percent(30)) cluster_.get_store().enable_anomalies();
   const uint64_t enabled_percent = scheduler_.draw_element({15, 40, 100});
   while (enabled_faults_.empty()) {
     for (const auto& [fault, weight] : weights) {
