@@ -1,0 +1,108 @@
+# Audit of the claims
+
+A model that had not written the code listed what the four promises, the README and `docs/` claim, and looked for the test of each
+claim. A number is a scenario of `tests/faults`; every scenario runs every `check_*` of `tests/history/checks.py`. "Simulator" is
+`src/simulation`. "Tried" is a single run as a user on an 8-core machine, with no test in the repository. The figures of
+`docs/performance.md` are measurements and are not listed.
+
+## The promises
+
+| Claim | Covered by |
+|---|---|
+| 1. An acknowledged commit is durable on the synchronous standby and survives failover | `check_confirmed_payments_exist`, `check_bench_record`; 2, 4, 6, 7, 15; simulator |
+| It also covers the redo that the commit depends on | 2; mutation `kAcknowledgeOwnStreamOnly` |
+| Without that standby commits are refused, and resume unaided | `check_refused_payments_are_absent`; 8; `test_lost_standby` |
+| Rows and errors reveal only protected commits; a cancel or timeout is never success | `check_read_payments_survive`; 8; `TransactionTest` |
+| An unknown commit is whole or absent, and a retry under its key is safe | `check_final_balances`; 6, 7, 8; `test_examples.py` |
+| Maximum availability records its downgrade first, and the standby is then not promoted | 11; `test_maximum_availability_degrades_and_recovers` |
+| Maximum performance needs no standby, and a failover then needs consent | `test_maximum_performance_commits_without_standbys_and_needs_consent_to_fail_over`; simulator |
+| 2. A read sees the commits up to one SCN, or fails with 72000 | `check_snapshots_are_atomic`, `check_snapshots_share_one_order`, `check_scn_is_commit_order`; 5, 19 |
+| Commit order follows real time across instances; a primary's read is current | `check_snapshots_follow_real_time`, `check_reads_are_fresh`; 20 |
+| An instance never goes backwards, also across its restart | `check_reads_are_monotonic`; 5, 12, 18 |
+| Each standby reports its lag, which grows while it is cut off and is null when unknown | 13; `test_health_checks_follow_the_role_and_the_lag`, `test_status_reports_unknown_figures_as_null`; the simulator's lag check |
+| `max_standby_lag` gives 55000; `wait_for_scn` orders reads | `check_reads_are_fresh`; `StandbyPastMaxLagGives55000`, `WaitForScnPrecedesTheSnapshot` |
+| 3. One site accepts writes, also if the old primary was paused, isolated or restarted | `check_one_site_acknowledges`; 9, 11, 12, 17, 20; simulator |
+| A paused instance is fenced | 10 |
+| 4. The asynchronous standby never promotes itself and loses exactly the reported tail | `check_reported_tail`; 13; `AsynchronousStandbyNeverPromotesItself` |
+| It applies nothing partially or out of order, and follows a promoted synchronous standby | The checks of promise 2 on site c; 14 |
+| `rejoin` exports the dropped transactions first | 13, 18; `test_lost_city`; `RedoExportTest` |
+| An old, empty or damaged disk is detected; a failed flush stops storage | 12, 15; `CrashTest`, `RedoTest` |
+| Wall clocks do not affect safety; without an etcd majority the primary stops and resumes | 20 |
+
+Not covered: monotonic clocks of unequal rate (the simulator's have equal rates), and whether a real disk honours a flush.
+
+## README and docs
+
+| Page | Claim | Covered by |
+|---|---|---|
+| README | The two commands work | The stages `demo`, `unit` and `process` of `.ci/run` |
+| | The commands of "try it yourself" | Tried |
+| | Up to 8 instances | Simulator (1 to 8) |
+| Clients | psql, pgbench, psycopg and pgJDBC work unmodified | `tests/drivers` |
+| | 57P03 at start-up; sessions end on demotion and survive a promotion; SIGTERM drains | `ConnectionTest`; `test_sessions_of_the_old_primary_end_and_those_of_the_new_one_can_write`; `test_monitoring.py` |
+| | SCRAM, read-only users, changes apply at the next login, TLS for remote clients | `ScramTest`, `ConnectionTest`, `TlsTest`, `test_security.py` |
+| | One round trip never gives 40001; only changed results conflict; contended rows queue | `test_psycopg.py`, `TransactionTest`, `reservation_test.cc` |
+| | Each outcome has its SQLSTATE | `EachCommitOutcomeHasItsSqlstateAndNoSuccessTag`, `check_errors_are_documented` |
+| | The table of variables; 10,000 prepared statements | Tried |
+| | Limits on connections, stalls, messages and transactions | `test_limits.py`, `ConnectionTest`, `TransactionPastSizeLimitGives54000`, mostly with lowered limits |
+| SQL | Results, types and SQLSTATEs equal PostgreSQL 15's; the rest gives 0A000 | `tests/sql`, `test_protocol_differential.py` |
+| | Key conditions read part of the table; compression | `KeyConditionsReadFewPages`; `CompressionTest`, `CompressedRowTest` |
+| | COPY reads what PostgreSQL reads | `test_copy_data`, `CopyTest`; the variants below |
+| | Limits | `EnforcesSizeLimits`, `BoundsMemoryOfSortAndGrouping`, `QueryParserTest`; tried: columns, key size, tokens, nesting |
+| Operations | The deployment steps, with the package's contents and without `ca.key` on the servers | `test_deployment.py`, `test_topologies.py` |
+| | Every runbook | `test_runbooks.py` runs its commands |
+| | Refusals, dry runs and exit statuses; interrupted commands finish | `test_role_commands.py`, `test_command_line.py`; 17, 18 |
+| | Automatic failover after a dead, failing or hung disk, a pause or isolation, but not after a cut between a and b | 6, 8, 9 |
+| | With two witnesses, c keeps a majority after the loss of the city | Tried: c stayed a standby, and was promoted without `--sites-off` |
+| | `status` waits at most 0.8 s | Tried: 0.82 to 0.83 s with one, two or three sites paused |
+| | Retention, and a full disk | 16; `test_full_disk` |
+| Configuration | Keys, units and error messages | `ConfigTest`, `UnitsTest`; the variants below |
+| | Other numbers of sites than three; IPv6; host names | `test_topologies.py` (1, 2 and 4 sites) |
+| | Private credentials; authentication of internal ports and etcd | `CredentialsTest`, `AuthenticationTest`, `test_etcd_member.py` |
+| | A restarted etcd member rejoins as a new one | `test_etcd_member.py`; 12 |
+| | `redoguard dev` | `test_dev_cluster.py`, `LinkProxyTest`, `ClusterLayoutTest` |
+| Monitoring | Health checks, metrics and alert rules | `test_monitoring.py`; tried: every documented metric is exported |
+| Formats | Stored data of this version opens | `tests/compatibility`. No test compares the tables of offsets with the code |
+| Architecture | No two directories depend on each other | `scripts/lint layers` |
+
+Not run: the systemd units under systemd (the test runs their command lines), and the largest sizes, such as a record of 3 GiB.
+
+## Findings
+
+| Finding | Fix |
+|---|---|
+| **A lost page write on the primary gave a wrong answer.** A balance of 110 read as 100, and a commit on top of that was acknowledged. Both standbys then stopped, and `status` advised seeding them, which would have erased the only right copies | Storage remembers the checksums that it wrote. For a loss from before its restart, `status` names the primary, `seed` refuses, and a runbook exists |
+| **`rejoin --export` replaced an existing file**, the only copy of an earlier tail. The runbook uses fixed names | It refuses a file with other content |
+| **One more instance than the database has threads stopped all commits** | That instance leaves the site and logs why |
+| No runbook covered a city whose machines never return, so site c stayed without etcd for good | The runbook "Destroyed city" |
+| A switchover right after another one was refused in 80 of 801 attempts, with the advice to fail over | It judges the primary's current status, not the last poll |
+| Restarting every process to renew the certificate caused a failover | Documented |
+| The README said that storage needs io_uring and direct I/O; both have a fallback | Corrected |
+| A clock's failure was said never to allow an acknowledgement; that holds only if the synchronous standby was promoted | `docs/guarantees.md` says so |
+| Test code made `apply`, `snapshot` and `storage` depend on `simulation` and back | `simulated_environment/` |
+
+[dependency-review.md](dependency-review.md) has four more.
+
+**Is a lost page write a broken promise?** The promises cover crashes, pauses and partitions; a disk that reports a write as durable
+and drops it breaks a stated assumption. Complete detection would need a durable map of page SCNs that is flushed before each
+checkpoint, or a read after each write, on the disk that already limits throughput. Neither was built. The table in memory costs no
+I/O and covers the likely case, a page that is evicted and read again. After a restart of storage the wrong answer remains possible.
+
+## Input variants
+
+| Input | Variants | Result |
+|---|---|---|
+| Configuration file | 24 | 19 as expected. 5 are refused with line and cause: bare CR line ends, a Markdown fence, a no-break space, an empty value, an empty file |
+| Users file | 10 | 8 as expected. Bare CR line ends are refused with the line; an empty file has no users |
+| CSV for COPY, beside PostgreSQL 15 | 75 with the original | 67 give the same rows or SQLSTATE. 7 give 0A000 with line and column (dates other than ISO 8601, NaN, Infinity). 1 gives another of its two errors. None gives other rows |
+
+## Edits of fault tests
+
+| Commit | Edit | Verdict |
+|---|---|---|
+| `e2554bd` | Cut links heal later in 11 and 18 | As strict: the standby now really lacks the commits |
+| `c983587` | Only changes of the primary site count as promotions | Stricter |
+| `84abda7` | The operator confirms a restarted site without its peer; the foreign site is emptied before its seed | As strict: no loss is allowed, and the unaided case remains with a paused primary. The refusal of `--discard-data` for a foreign site had no assertion; `e0b0383` adds it |
+| `62cae3b` | 2 judges latency by redo thread | Stricter: the minimum, not the median |
+| `38d84f3` | Named pause points in 5, 7 and 18 | Stricter. Rates up to 1,000/s keep their accounts and connections |
+| `e0b0383` | Scheduling on small machines | No limit or workload changes |
