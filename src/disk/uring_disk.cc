@@ -1,4 +1,4 @@
-// The only symbol of this file is replaced by faulty_disk_main.cc when redoguard_faulty is linked.
+// The only symbol of this file is replaced by fault_injection/faulty_disk.cc when redoguard_faulty is linked.
 
 #include "disk/uring_disk.h"
 

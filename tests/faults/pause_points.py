@@ -1,4 +1,4 @@
-"""Stops a process of redoguard_faulty at a request to storage; src/disk/README.md describes the files."""
+"""Stops a process of redoguard_faulty at a request to storage; see src/fault_injection/README.md."""
 
 import re
 from dataclasses import dataclass
