@@ -68,3 +68,39 @@ Seed 1001 at `80af109` passed 40 rounds in 28.5 minutes: 161 kills, 79 pauses, 8
 site b had snapshot SCNs above 3982336, and after b's disk failed, site c issued that SCN to a new commit. The rows read were right, but
 the SCN was reused. Scenario 9 had shown the same bug, and a new epoch now starts 2^32 above its cut. With that fix (`2744461`), the same seed passed 10 rounds in 6 minutes; a whole
 30-minute run is still to be done.
+
+## A latency assertion that ignored forwarding
+
+Scenario 2 required a median latency of at least 300 ms from a client of the instance behind the late link, and once measured 181 ms.
+An acknowledgement faster than the link would break promise 1, so the first step was to print each payment's latency with the thread
+of its SCN. In 10 runs every commit in the late thread took at least 302 ms. In 8 of them the client's first 1 to 6 payments took 4 to 41 ms,
+all in thread 1: the new payments table had few leaves, all clients contended for them, and the instance forwarded the payments.
+The scenario now requires 300 ms of every commit in the late thread.
+
+## Exact steps
+
+Scenarios 5, 7 and 18 reached the steps of a handoff, promotion and copy only by timing.
+
+| Option | Verdict |
+|---|---|
+| Named hooks in the protocol classes | Needs a second build of all components, or leaves the hooks in the release binary. Not built |
+| Hold messages in the link proxy | The proxy would have to parse the protocol, and cannot stop the sender. Not built |
+| Stop the process at its requests to storage | Chosen. Every step ends in such a request, and one function that `redoguard_faulty` replaces at link time sees them all |
+
+The first list of promotion steps included the request that opens a primary. It never came: a promoted standby keeps its verification.
+
+## Two cores
+
+On 2 virtual cores, scenarios 1 to 3 failed without a relevant fault: commits took 250 ms, and `status` found no site. Each server has its
+own session, Linux shares the CPU equally between sessions, and the checker, the load generator and all commands had one share together.
+One 15 s run each, without faults:
+
+| Scheduling | Checker commits | Median latency of the 8 writers | `status` |
+|---|---|---|---|
+| Unchanged | 592 | 75 to 121 ms | 1.44 s |
+| Own sessions for the load generator and the commands | 781 | 71 to 116 ms | 0.84 s |
+| That, and a higher weight for the checker | 685 | 91 to 174 ms | 1.12 s |
+| Own sessions, and SCHED_BATCH for the servers | 1,073 | 46 to 69 ms | 0.29 s |
+
+`nice` on the servers cannot help, because it acts only within a session. With the last row 78 of 79 tests passed on 2 cores. The other one
+had stopped reaching its retention limit when large values began to be compressed.
