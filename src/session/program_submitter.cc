@@ -63,6 +63,7 @@ ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& bui
         [] { return kNoDeadline; });
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (has_output(result)) has_reservations_ = false;
+      if (result.outcome == CommitOutcome::kCommitted) has_new_conflict_ = false;
       return {std::move(result), std::move(program)};
     }
     builder.restore_parameters(program.get_span());

@@ -104,6 +104,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
   if ((is_copy(statement) || (is_last && !ends_with_program(statement))) && !coordinator_.stop_deferring())
     return;
+  transaction_.state.is_ending = is_committed_next;
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
@@ -259,6 +260,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   const bool needs_snapshot = is_started || is_copy(*statement) || plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
+  transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
   if (!has_row_description(*plan)) row_limit = 0;
   if (portal.is_finished) {
     if (!has_row_description(*plan)) {

@@ -18,6 +18,7 @@ struct TransactionState {
   bool is_on_standby = false;
   bool has_statement = false;
   bool has_write = false;
+  bool is_ending = false;            // The current statement is the last one of an implicit transaction.
   bool is_previewed = false;         // The statements last ran in a preview, and the snapshot is closed.
   std::string_view isolation_level;  // Empty for the default. Every level runs as serializable.
   WallTime start_time{};
@@ -38,7 +39,9 @@ class Transaction {
   void set_read_only(bool is_read_only);
   void set_isolation_level(std::string_view level);
   // Whether a commit may have to run the next statement again.
-  [[nodiscard]] bool may_commit_writes() const { return state.has_write || !state.is_read_only; }
+  [[nodiscard]] bool may_commit_writes() const {
+    return state.has_write || !(state.is_read_only || state.is_ending);
+  }
   // As SHOW; also knows the variables that describe the transaction.
   [[nodiscard]] std::string get_setting(std::string_view name) const;
 
