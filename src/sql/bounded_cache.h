@@ -19,6 +19,8 @@ class BoundedCache {
  public:
   using EntryPointer = std::shared_ptr<const Entry>;
 
+  explicit BoundedCache(size_t generation_size = 8 * kMebibyte) : generation_size_(generation_size) {}
+
   // nullptr if absent.
   EntryPointer find_entry(std::string_view text, std::span<const TypeId> types) {
     const KeyView key{text, {reinterpret_cast<const char*>(types.data()), types.size()}};
@@ -32,8 +34,8 @@ class BoundedCache {
   void store_entry(std::string_view text, std::span<const TypeId> types, EntryPointer entry) {
     const size_t total_size =
         text.size() + types.size() + sizeof(Entry) + entry->memory_size + kEntryOverhead;
-    if (total_size > kGenerationSize) return;
-    if (young_size_ + total_size > kGenerationSize) {
+    if (total_size > generation_size_) return;
+    if (young_size_ + total_size > generation_size_) {
       old_ = std::exchange(young_, {});
       young_size_ = 0;
     }
@@ -43,7 +45,6 @@ class BoundedCache {
   }
 
  private:
-  static constexpr size_t kGenerationSize = 8 * kMebibyte;
   static constexpr size_t kEntryOverhead = 128;
 
   using Key = std::pair<std::string, std::string>;
@@ -57,6 +58,7 @@ class BoundedCache {
     bool operator()(KeyView left, KeyView right) const { return left == right; }
   };
 
+  size_t generation_size_;
   absl::flat_hash_map<Key, EntryPointer, KeyHash, KeyEqual> young_;
   absl::flat_hash_map<Key, EntryPointer, KeyHash, KeyEqual> old_;
   size_t young_size_ = 0;

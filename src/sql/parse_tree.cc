@@ -6,7 +6,9 @@
 #include <pg_query.h>
 
 #include <algorithm>
+#include <mutex>
 
+#include "sql/bounded_cache.h"
 #include "sql/numeric.h"
 #include "sql/scanner.h"
 #include "sql/text.h"
@@ -118,16 +120,32 @@ ParseTree::ParseTree(std::string_view text) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(std::string(text).c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) throw_parse_error(result.error->message);
-  ProtobufCAllocator allocator{
-      [](void* memory, size_t size) {
-        return static_cast<std::pmr::monotonic_buffer_resource*>(memory)->allocate(size + 1);
-      },
-      [](void* /*memory*/, void* /*pointer*/) {}, &memory_};
+  ProtobufCAllocator allocator{[](void* owner, size_t size) {
+                                 auto* tree = static_cast<ParseTree*>(owner);
+                                 tree->memory_size += round_up(size + 1, alignof(std::max_align_t));
+                                 return tree->memory_.allocate(size + 1);
+                               },
+                               [](void* /*owner*/, void* /*pointer*/) {}, this};
   const PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
       &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
   if (tree == nullptr || tree->n_stmts != 1)
     throw_error(sqlstate::kSyntaxError, "expected exactly one statement");
   root_ = tree->stmts[0]->stmt;
+}
+
+std::shared_ptr<const ParseTree> get_parse_tree(std::string_view text) {
+  // A shorter statement parses in well under a millisecond.
+  constexpr size_t kMinSharedTextSize = kKibibyte;
+  static std::mutex mutex;
+  static BoundedCache<ParseTree> shared_trees(32 * kMebibyte);
+  if (text.size() < kMinSharedTextSize) return std::make_shared<const ParseTree>(text);
+  std::unique_lock lock(mutex);
+  if (auto tree = shared_trees.find_entry(text, {})) return tree;
+  lock.unlock();
+  auto tree = std::make_shared<const ParseTree>(text);
+  lock.lock();
+  shared_trees.store_entry(text, {}, tree);
+  return tree;
 }
 
 void require_only_fields(const ProtobufCMessage& message,

@@ -5,6 +5,7 @@
 #include <pg_query/pg_query.pb-c.h>
 
 #include <initializer_list>
+#include <memory>
 #include <memory_resource>
 #include <span>
 #include <string>
@@ -23,10 +24,16 @@ class ParseTree {
   explicit ParseTree(std::string_view text);
   [[nodiscard]] const Node& get_root() const { return *root_; }
 
+  size_t memory_size = 0;
+
  private:
   std::pmr::monotonic_buffer_resource memory_;
   const Node* root_ = nullptr;
 };
+
+// Like the constructor, but the trees of recent long statements are shared by all threads of the process. So
+// a writer plans a statement that a session has classified without parsing it again.
+[[nodiscard]] std::shared_ptr<const ParseTree> get_parse_tree(std::string_view text);
 
 // Throws 0A000 if a field of `message` outside `handled_fields` differs from its default. Every consumer of a
 // message calls this, so that no clause is ignored.

@@ -58,8 +58,8 @@ void plan_schema_change(Planner& planner, const Node& node, std::string_view tex
 }
 
 PlanPointer make_plan(Planner& planner, std::string_view text) {
-  const ParseTree tree(text);
-  const Node& node = tree.get_root();
+  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
+  const Node& node = tree->get_root();
   StatementKind& kind = planner.plan.kind;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:

@@ -142,10 +142,10 @@ std::shared_ptr<const Statement> QueryParser::parse_prepared_statement(std::stri
 std::shared_ptr<const Statement> QueryParser::get_statement(std::string_view text,
                                                             std::span<const TypeId> literal_types) {
   if (auto cached = cache_.find_entry(text, literal_types)) return cached;
-  const ParseTree tree(text);
+  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
   auto statement = std::make_shared<Statement>();
   try {
-    *statement = classify_statement(tree.get_root());
+    *statement = classify_statement(tree->get_root());
   } catch (const UnsupportedError& error) {
     // Unlike a syntax error, this does not prevent the earlier statements of the query from running.
     statement->name = error.construct;

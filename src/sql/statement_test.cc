@@ -2,6 +2,9 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 
+#include <future>
+
+#include "sql/parse_tree.h"
 #include "sql/scanner.h"
 #include "sql/test_database.h"
 
@@ -98,6 +101,14 @@ void* run_nested_statements(void* /*argument*/) {
     EXPECT_EQ(code, "54001") << prefix << operand << suffix;
   }
   return nullptr;
+}
+
+TEST(QueryParserTest, ThreadsShareTheParseTreeOfALongStatement) {
+  const std::string text = "INSERT INTO t VALUES (1)" + repeat_text(", (1)", 1000);
+  const std::shared_ptr<const ParseTree> expected_tree = get_parse_tree(text);
+  EXPECT_EQ(std::async(std::launch::async, get_parse_tree, text).get(), expected_tree);
+  EXPECT_NE(get_parse_tree(text + ", (2)"), expected_tree);
+  EXPECT_GT(expected_tree->memory_size, text.size());
 }
 
 TEST(QueryParserTest, DeepestAcceptedStatementsFitTheRequiredStack) {
