@@ -25,6 +25,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
       pages.read_page(page_id);
       recorder.get_needed_keys().push_back(get_leaf_key(page_id));
     }
+    if (runner_.request_row_leaves(*program, pages) && pages.is_incomplete()) return false;
     ProgramRunner::Outcome outcome = runner_.run_statements(*program, pages, recorder);
     if (pages.is_incomplete()) return false;
     if (outcome.status == ProgramStatus::kCompleted) {

@@ -90,6 +90,30 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
 }  // namespace
 
+bool ProgramRunner::request_row_leaves(const DecodedProgram& program, PageAccess& pages) {
+  const ProgramHeader& header = program.header;
+  if (header.statement_count > kMaxRequestedRowCount) return false;
+  sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
+  Decoder decoder(program.statements);
+  std::array<RowAddress, kMaxRequestedRowCount> rows;
+  size_t row_count = 0;
+  for (uint32_t index = 0; index < header.statement_count; ++index) {
+    ProgramStatement statement;
+    if (!read_statement(program, decoder, statement, context)) return false;
+    if (statement.action == StatementAction::kDescribe) continue;
+    const sql::PlanPointer plan =
+        plans_.find_plan(statement.text, get_types(statement.parameter_types), pages);
+    if (!plan) return false;
+    const ByteSpan parameters =
+        program.parameters.substr(statement.parameters.offset, statement.parameters.size);
+    Bytes& key = row_keys_[row_count];
+    const std::optional<TreeId> tree = executor_.compute_row_key(*plan, parameters, context, key);
+    if (!tree) return false;
+    rows[row_count++] = {*tree, key, plan->kind == sql::StatementKind::kInsert};
+  }
+  return request_leaves(pages, std::span(rows).first(row_count));
+}
+
 ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, PageAccess& pages,
                                                      RecordingPageAccess& recorder) {
   clear_buffer(results_, kMaxRetainedResultSize);
@@ -100,13 +124,8 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   Outcome outcome{ProgramStatus::kCompleted};
   for (uint32_t index = 0; index < header.statement_count; ++index) {
     ProgramStatement statement;
-    decoder.read_value(statement);
+    if (!read_statement(program, decoder, statement, context)) return {ProgramStatus::kMalformed};
     const ParameterRange range = statement.parameters;
-    if (decoder.is_truncated() || uint64_t{range.offset} + range.size > program.parameters.size() ||
-        !select_time_zone(statement.time_zone)) {
-      return {ProgramStatus::kMalformed};
-    }
-    context.time_zone = time_zone_;
     outcome.statement_index = index;
     outcome.status = ProgramStatus::kNeedsSession;
     sql::PlanPointer plan;
@@ -132,6 +151,18 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   }
   outcome.row_sequence = context.row_sequence;
   return outcome;
+}
+
+bool ProgramRunner::read_statement(const DecodedProgram& program, Decoder& decoder,
+                                   ProgramStatement& statement, sql::ExecutionContext& context) {
+  decoder.read_value(statement);
+  const ParameterRange range = statement.parameters;
+  if (decoder.is_truncated() || uint64_t{range.offset} + range.size > program.parameters.size() ||
+      !select_time_zone(statement.time_zone)) {
+    return false;
+  }
+  context.time_zone = time_zone_;
+  return true;
 }
 
 bool ProgramRunner::select_time_zone(std::string_view name) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "base/serialization.h"
 #include "session/recording_page_access.h"
 #include "sql/executor.h"
 #include "sql/sql_error.h"
+#include "tree/leaf_request.h"
 
 namespace redoguard {
 
@@ -19,6 +21,9 @@ class ProgramRunner {
 
   explicit ProgramRunner(sql::PlanCache& plans) : plans_(plans) {}
 
+  // If each statement of a short program accesses one row by its key, reads the leaves of those rows. That
+  // costs a fraction of run_statements. Returns true if that would probably find no other missing page.
+  [[nodiscard]] bool request_row_leaves(const DecodedProgram& program, PageAccess& pages);
   // `recorder` wraps `pages`. The outcome is meaningless if pages.is_incomplete().
   [[nodiscard]] Outcome run_statements(const DecodedProgram& program, PageAccess& pages,
                                        RecordingPageAccess& recorder);
@@ -26,6 +31,9 @@ class ProgramRunner {
   [[nodiscard]] ByteSpan get_results() const { return results_; }
 
  private:
+  // Returns false if the statement is malformed. Sets the time zone of `context`.
+  bool read_statement(const DecodedProgram& program, Decoder& decoder, ProgramStatement& statement,
+                      sql::ExecutionContext& context);
   bool select_time_zone(std::string_view name);
   bool has_signature(const sql::Plan& plan, ByteSpan signature);
   ProgramStatus run_plan(const ProgramStatement& statement, const sql::Plan& plan, ByteSpan parameters,
@@ -37,6 +45,7 @@ class ProgramRunner {
   sql::TimeZone time_zone_;
   Bytes messages_;
   Bytes results_;
+  std::array<Bytes, kMaxRequestedRowCount> row_keys_;
 };
 
 }  // namespace redoguard

@@ -19,7 +19,8 @@ class BoundedCache {
  public:
   using EntryPointer = std::shared_ptr<const Entry>;
 
-  explicit BoundedCache(size_t generation_size = 8 * kMebibyte) : generation_size_(generation_size) {}
+  BoundedCache() = default;
+  explicit BoundedCache(size_t generation_size) : generation_size_(generation_size) {}
 
   // nullptr if absent.
   EntryPointer find_entry(std::string_view text, std::span<const TypeId> types) {
@@ -58,7 +59,7 @@ class BoundedCache {
     bool operator()(KeyView left, KeyView right) const { return left == right; }
   };
 
-  size_t generation_size_;
+  size_t generation_size_ = 8 * kMebibyte;
   absl::flat_hash_map<Key, EntryPointer, KeyHash, KeyEqual> young_;
   absl::flat_hash_map<Key, EntryPointer, KeyHash, KeyEqual> old_;
   size_t young_size_ = 0;

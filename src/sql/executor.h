@@ -4,6 +4,7 @@
 
 #include "sql/execution_context.h"
 #include "sql/plan.h"
+#include "tree/tree_id.h"
 
 namespace redoguard::sql {
 
@@ -21,6 +22,10 @@ class Executor {
   // transaction's writes. If pages.is_incomplete(), the result or SqlError is meaningless.
   uint64_t execute_plan(const Plan& plan, ByteSpan parameters, PageAccess& pages, ExecutionContext& context,
                         RowSink& sink);
+  // If `plan` accesses one row by its key, computes that key without reading a page and returns the row's
+  // tree. Returns nullopt for other plans, and instead of an SqlError.
+  [[nodiscard]] std::optional<TreeId> compute_row_key(const Plan& plan, ByteSpan parameters,
+                                                      const ExecutionContext& context, Bytes& key);
 
  private:
   std::unique_ptr<ExecutionBuffers> buffers_;

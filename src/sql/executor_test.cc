@@ -69,6 +69,33 @@ TEST_F(ExecutorTest, RunsPayment) {
   EXPECT_EQ(database_.get_error_code("INSERT INTO payments VALUES (8, 1, 3, 1)"), "23502");
 }
 
+TEST_F(ExecutorTest, ComputesTheKeyOnlyOfAStatementOnOneRow) {
+  database_.run_query(
+      "CREATE TABLE t (a int, b text DEFAULT 'x', c int, PRIMARY KEY (b, a)); CREATE TABLE u (a int)");
+  const auto compute_key = [&](std::string_view query) -> std::optional<Bytes> {
+    const ParsedStatement parsed = database_.parser.parse_simple_query(query).at(0);
+    const PlanPointer plan =
+        database_.plans.get_plan(parsed.statement->text, parsed.statement->literal_types, database_.pages);
+    Bytes key;
+    if (!database_.executor.compute_row_key(*plan, parsed.literals, {}, key)) return std::nullopt;
+    return key;
+  };
+  database_.run_query("INSERT INTO t VALUES (7, 'x')");
+  const Bytes expected_key = get_last_changes().at(0).key;
+  for (const char* query :
+       {"INSERT INTO t VALUES (7)", "INSERT INTO t (c, b, a) VALUES (1, DEFAULT, 3 + 4)",
+        "UPDATE t SET c = 1 WHERE a = 7 AND b = 'x'", "DELETE FROM t WHERE b = 'x' AND a = '7'",
+        "SELECT c FROM t WHERE a = 7 AND b = 'x' AND c > 0"}) {
+    EXPECT_EQ(compute_key(query), expected_key) << query;
+  }
+  for (const char* query :
+       {"INSERT INTO t VALUES (7), (8)", "INSERT INTO t DEFAULT VALUES", "INSERT INTO t VALUES (1 / 0)",
+        "INSERT INTO u VALUES (7)", "UPDATE t SET c = 1 WHERE b = 'x'", "COPY t FROM STDIN",
+        "SELECT c FROM t WHERE a IN (7, 8) AND b = 'x'", "SELECT 1", "DROP TABLE t"}) {
+    EXPECT_EQ(compute_key(query), std::nullopt) << query;
+  }
+}
+
 TEST_F(ExecutorTest, TwoPaymentRowsFitOnePage) {
   database_.run_query("INSERT INTO payments VALUES (1, 2, 3, 4, DEFAULT, repeat('x', 4000))");
   const RowChange change = get_last_changes().at(0);

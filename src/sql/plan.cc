@@ -96,10 +96,17 @@ bool is_plan_valid(const Plan& plan, PageAccess& pages) {
   return !plan.reads_table || TreeStore(pages).get_catalog_stamp() == plan.catalog_stamp;
 }
 
+PlanPointer PlanCache::find_plan(std::string_view text, std::span<const TypeId> parameter_types,
+                                 PageAccess& pages) {
+  PlanPointer plan = plans_.find_entry(text, parameter_types);
+  if (plan != nullptr && !is_plan_valid(*plan, pages)) plan.reset();
+  return plan;
+}
+
 PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                 PageAccess& pages) {
-  PlanPointer plan = plans_.find_entry(text, parameter_types);
-  if (plan != nullptr && is_plan_valid(*plan, pages)) return plan;
+  PlanPointer plan = find_plan(text, parameter_types, pages);
+  if (plan != nullptr) return plan;
   Planner planner(parameter_types, pages, tables_);
   plan = make_plan(planner, text);
   // After a missing page, the stamp may not describe the catalog: a schema change may have been partly

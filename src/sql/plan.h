@@ -51,6 +51,9 @@ class PlanCache {
   // pages.is_incomplete().
   [[nodiscard]] PlanPointer get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                      PageAccess& pages);
+  // The cached plan if it is valid for `pages`, otherwise nullptr.
+  [[nodiscard]] PlanPointer find_plan(std::string_view text, std::span<const TypeId> parameter_types,
+                                      PageAccess& pages);
 
  private:
   BoundedCache<Plan> plans_;

@@ -34,6 +34,7 @@ NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& s
     if (page == nullptr) return location;
 
     const Node node(*page);
+    node.prefetch_slots();
     const size_t node_level = node.get_level();
     if (is_page_of_tree(*page, page_id, PageType::kNode, tree) && node_level < kMaxTreeHeight &&
         (parent == nullptr || static_cast<int>(node_level) == expected_level) &&

@@ -1,6 +1,7 @@
 #include "tree/node.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace redoguard {
 namespace {
@@ -9,6 +10,8 @@ constexpr size_t kHeadSize = 6;
 constexpr Slot kOffsetMask = 0xFFFF;
 // Equal bytes between two changes are logged too, unless a second byte range would be shorter.
 constexpr size_t kMaxLoggedGapSize = 8;
+// The header and the slots of a full node with short entries. Reading the count first would cost a miss.
+constexpr size_t kPrefetchedNodeSize = 2304;
 
 Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
   const size_t size = std::min(key.size() - std::min(key.size(), prefix_size), kHeadSize);
@@ -63,27 +66,52 @@ NodeContent Node::get_content() const {
   return content;
 }
 
-SearchResult Node::find_lower_bound(ByteSpan key) const {
+size_t Node::find_first_slot(Slot head) const {
   size_t begin = get_first_key_index();
+  if (get_entry_count() <= begin) return begin;
+  size_t count = get_entry_count() - begin;
+  // Without a branch on the comparison, which would be mispredicted half of the time.
+  while (count > 1) {
+    const size_t half = count / 2;
+    begin += half * static_cast<size_t>(load_field<Slot>(*page_, get_slot_offset(begin + half - 1)) < head);
+    count -= half;
+  }
+  return begin + static_cast<size_t>(load_field<Slot>(*page_, get_slot_offset(begin)) < head);
+}
+
+SearchResult Node::find_lower_bound(ByteSpan key) const {
   size_t end = get_entry_count();
   const ByteSpan prefix = get_prefix();
-  if (!key.starts_with(prefix)) return {key < prefix ? begin : end};
+  if (!key.starts_with(prefix)) return {key < prefix ? get_first_key_index() : end};
   const Slot head = make_slot(key, prefix.size(), 0);
+  size_t begin = find_first_slot(head);
+  const auto has_equal_head = [&](size_t index) {
+    return (load_field<Slot>(*page_, get_slot_offset(index)) & ~kOffsetMask) == head;
+  };
+  if (begin == end || !has_equal_head(begin)) return {begin};
+  // No entry has the offset kOffsetMask. Most heads are unique.
+  end = begin + 1 < end && has_equal_head(begin + 1) ? find_first_slot(head | kOffsetMask) : begin + 1;
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
-    __builtin_prefetch(page_->body + get_slot_offset((begin + middle) / 2));
-    __builtin_prefetch(page_->body + get_slot_offset((middle + end) / 2));
-    const auto slot = load_field<Slot>(*page_, get_slot_offset(middle));
-    bool is_less = slot < head;
-    if ((slot & ~kOffsetMask) == head) {
-      const int order = load_entry(slot & kOffsetMask).key.compare(key);
-      if (order == 0) return {middle, true};
-      is_less = order < 0;
-    }
-    begin = is_less ? middle + 1 : begin;
-    end = is_less ? end : middle;
+    const int order = get_entry(middle).key.compare(key);
+    if (order == 0) return {middle, true};
+    begin = order < 0 ? middle + 1 : begin;
+    end = order < 0 ? end : middle;
   }
   return {begin};
+}
+
+void Node::prefetch_slots() const { prefetch_bytes({page_->body, kPrefetchedNodeSize}); }
+
+void Node::prefetch_entries(ByteSpan key) const {
+  const size_t index = find_first_slot(make_slot(key, get_prefix().size(), 0));
+  if (index < get_entry_count()) {
+    __builtin_prefetch(page_->body + get_entry_offset(index));
+  } else {
+    __builtin_prefetch(page_->body + load_size(offsetof(NodeHeader, upper_fence_offset)));
+  }
+  // The child's entry in an inner node, or the space for a new entry in a leaf.
+  __builtin_prefetch(page_->body + (get_level() == 0 ? get_heap_offset() - 1 : get_entry_offset(index - 1)));
 }
 
 SearchResult Node::search_key(const SearchKey& search) const {

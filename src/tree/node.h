@@ -22,9 +22,7 @@ struct NodeHeader {
   uint16_t heap_size;
   uint8_t prefix_size;  // All keys start with this many bytes of `prefix`.
   char prefix[27];
-  // Advisory bytes of the transaction layer. The tree never reads them, and zeroes them when it rewrites a
-  // node.
-  char reservation[16];
+  char padding[16];
 };
 
 struct EntryHeader {
@@ -89,6 +87,9 @@ class Node {
   }
   [[nodiscard]] NodeContent get_content() const;
   [[nodiscard]] SearchResult search_key(const SearchKey& search) const;
+  // These start the cache misses of a later search: first those of any key, then those of `key`.
+  void prefetch_slots() const;
+  void prefetch_entries(ByteSpan key) const;
 
  protected:
   static constexpr size_t get_slot_offset(size_t index) { return sizeof(NodeHeader) + index * sizeof(Slot); }
@@ -108,6 +109,8 @@ class Node {
   }
 
  private:
+  // The index of the first slot whose key bytes are not less than those of `head`. It reads no entry.
+  [[nodiscard]] size_t find_first_slot(Slot head) const;
   [[nodiscard]] SearchResult find_lower_bound(ByteSpan key) const;
 
   const Page* page_;

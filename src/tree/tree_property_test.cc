@@ -3,6 +3,7 @@
 #include <map>
 
 #include "tree/annotation.h"
+#include "tree/leaf_request.h"
 #include "tree/memory_pages.h"
 #include "tree/tree_cursor.h"
 
@@ -147,6 +148,9 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
     apply_annotation(pages_.run_transaction(draw_below(pages_.get_thread_count()), [&] {
       store_.attach_pages(pages_);
       actual_results.clear();
+      std::vector<RowAddress> rows;
+      for (const Operation& operation : operations) rows.push_back({tree_, operation.key});
+      if (operations.size() % 2 == 0 && request_leaves(pages_, rows) && pages_.is_incomplete()) return;
       for (const Operation& operation : operations) actual_results.push_back(apply_to_tree(operation));
     }));
     for (size_t index = 0; index < operations.size(); ++index) {

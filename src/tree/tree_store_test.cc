@@ -6,6 +6,7 @@
 
 #include "tree/annotation.h"
 #include "tree/descent.h"
+#include "tree/leaf_request.h"
 #include "tree/memory_pages.h"
 #include "tree/page_allocator.h"
 #include "tree/snapshot_page_access.h"
@@ -224,6 +225,35 @@ TEST_F(TreeStoreTest, RangeDeleteFindsItsMissingLeavesInFewExecutions) {
   EXPECT_LE(pages_.get_execution_count() - initial_execution_count, 15);
   SnapshotPageAccess snapshot = open_snapshot();
   EXPECT_EQ(count_rows(snapshot), 0);
+}
+
+TEST_F(TreeStoreTest, LeafRequestFindsEveryMissingLeaf) {
+  insert_rows(0, 20'000, 100);
+  filter_page_ = [](PageId, SnapshotPage& page) { return Node(page.page).get_level() != 0; };
+  const std::array keys{make_key(0), make_key(9'000), make_key(19'999)};
+  std::vector<RowAddress> rows;
+  std::vector<PageId> expected_pages;
+  for (const Bytes& key : keys) {
+    rows.push_back({tree_, key});
+    expected_pages.push_back(find_node(pages_, tree_, {key}).page_id);
+  }
+  SnapshotPageAccess snapshot = open_snapshot();
+  EXPECT_TRUE(request_leaves(snapshot, rows));
+  EXPECT_EQ(snapshot.get_missing_pages(), expected_pages);
+}
+
+TEST_F(TreeStoreTest, LeafRequestPredictsEverySplit) {
+  insert_rows(0, 1, 20);
+  size_t prediction_count = 0;
+  for (uint64_t number = 1; number < 2000; ++number) {
+    const Bytes key = make_key(number);
+    const bool is_split_predicted = !request_leaves(pages_, std::array{RowAddress{tree_, key, true}});
+    const size_t page_count = pages_.get_committed_page_count();
+    insert_rows(number, 1, 20);
+    EXPECT_TRUE(is_split_predicted || pages_.get_committed_page_count() == page_count) << "number=" << number;
+    prediction_count += is_split_predicted ? 1 : 0;
+  }
+  EXPECT_LT(prediction_count, 40);
 }
 
 TEST_F(TreeStoreTest, SnapshotDependsOnlyOnTheLeavesThatItReads) {

@@ -1,6 +1,7 @@
 #include "writer/commit_scheduler.h"
 
 #include "base/mutation.h"
+#include "base/prefetch.h"
 
 namespace redoguard {
 namespace {
@@ -139,6 +140,8 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
   for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
     WriterTransaction& transaction = *ready_queue_.front();
     ready_queue_.pop_front();
+    // Another thread wrote the next program, so it is not in this core's cache.
+    if (!ready_queue_.empty()) prefetch_bytes(ready_queue_.front()->program.get_span().substr(0, kPageSize));
     if (!transaction.is_abandoned) {
       if (!pin_needed_pages(transaction, ownership)) continue;
       run_transaction(transaction, ownership, thread);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/mutation.h"
+#include "base/prefetch.h"
 #include "redo/record.h"
 
 namespace redoguard {
@@ -173,6 +174,9 @@ void Execution::commit_changes(Scn scn, Bytes& frame) {
     written.replaced_content.reset();
   }
   frame.append(annotation_);
+  // The next record probably has a similar size.
+  prefetch_bytes(
+      {frame.data() + frame.size(), std::min({frame.capacity() - frame.size(), record_size_, kPageSize})});
   finish_run();
 }
 

@@ -38,6 +38,7 @@ class Execution final : public PageAccess {
   const Page* format_page(PageId page_id) override;
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
   void append_annotation(ByteSpan bytes) override { annotation_.append(bytes); }
+  void prefetch_pages(std::span<const PageId> page_ids) override { ownership_->prefetch_entries(page_ids); }
   void report_changed_hint(PageId page_id) override;
   void report_split(PageId page_id, PageId sibling_id) override;
   [[nodiscard]] bool is_incomplete() const override { return !missing_pages_.empty(); }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace redoguard {
 namespace {
@@ -58,6 +59,14 @@ WriterPage& PageOwnership::get_or_create_page(PageId page_id) {
     eviction_queue_.push_back(page.get());
   }
   return *page;
+}
+
+void PageOwnership::prefetch_entries(std::span<const PageId> page_ids) {
+  for (const PageId page_id : page_ids) pages_.prefetch(page_id);
+  for (const PageId page_id : page_ids) {
+    if (const WriterPage* page = find_page(page_id))
+      prefetch_bytes({reinterpret_cast<const char*>(page), sizeof(*page)});
+  }
 }
 
 WriterPage& PageOwnership::request_page(PageId page_id) {

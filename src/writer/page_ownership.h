@@ -31,6 +31,8 @@ class PageOwnership {
     const auto page = pages_.find(page_id);
     return page == pages_.end() ? nullptr : page->second.get();
   }
+  // Overlaps the cache misses of find_page and of the first use of these pages.
+  void prefetch_entries(std::span<const PageId> page_ids);
   // Starts to acquire the page unless it is here or on its way. A page that is about to leave is requested
   // again only if it has waiters by then.
   WriterPage& request_page(PageId page_id);

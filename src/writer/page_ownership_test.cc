@@ -1,0 +1,86 @@
+#include "writer/page_ownership.h"
+
+#include <gtest/gtest.h>
+
+#include "simulated_environment/environment.h"
+
+namespace redoguard {
+namespace {
+
+constexpr PageId kPageId{5};  // Its home is instance 1.
+
+SiteView make_view() {
+  SiteView view;
+  view.members = view.thread_writers = {{{1}, {1}}, {{2}, {2}}};
+  return view;
+}
+
+// The ownership of one instance, which receives only hints.
+struct TestInstance {
+  TestInstance(Environment& environment, InstanceId instance)
+      : identity{.site = "a", .instance = instance},
+        loop(environment.create_process({"a", instance}).create_loop("writer")) {
+    peers.change_membership(make_view());
+    server.handle_notification<ReplaceHint>([this](const ReplaceHint& message, PeerId) {
+      ++received_count;
+      ownership.process_message(message);
+    });
+  }
+
+  InstanceIdentity identity;
+  EventLoop& loop;
+  WriterSettings settings;
+  ScnClock clock;
+  PeerGroup peers{loop, identity, settings, clock};
+  PageOwnership ownership{loop, "a", make_view(), settings, peers, {}, {}};
+  RpcServer server{loop, Service::kWriter};
+  size_t received_count = 0;
+};
+
+class HintTest : public testing::Test {
+ protected:
+  HintTest() { owned_page_.content = std::make_shared<Page>(); }
+
+  void publish_version(uint64_t scn) {
+    owned_page_.content->header.scn = {scn};
+    owner_.ownership.publish_hint(kPageId);
+  }
+
+  void advance_durable_scn(uint64_t scn) {
+    owner_.ownership.advance_durable_scn({scn});
+    environment_.get_scheduler().run_for(1s);
+  }
+
+  static ReplaceHint make_hint(uint64_t scn) {
+    return {{}, kPageId, SharedBytes(Bytes(get_object_bytes(Page{{.scn = {scn}}})))};
+  }
+
+  Environment environment_{1};
+  TestInstance owner_{environment_, {1}};
+  TestInstance reader_{environment_, {2}};
+  WriterPage& owned_page_ = *owner_.ownership.claim_page(kPageId);
+};
+
+TEST_F(HintTest, SendsOnlyTheNewestDurableVersion) {
+  for (const uint64_t scn : {10, 20, 30}) publish_version(scn);
+  advance_durable_scn(9);
+  EXPECT_EQ(reader_.received_count, 0);
+  advance_durable_scn(29);
+  ASSERT_EQ(reader_.received_count, 1);
+  const WriterPage& hint = *reader_.ownership.find_page(kPageId);
+  EXPECT_EQ(hint.content->header.scn, Scn{20});
+  EXPECT_FALSE(hint.is_readable());
+  advance_durable_scn(30);
+  EXPECT_EQ(hint.content->header.scn, Scn{30});
+}
+
+TEST_F(HintTest, ReplacesNeitherANewerHintNorAnOwnedPage) {
+  reader_.ownership.process_message(make_hint(20));
+  reader_.ownership.process_message(make_hint(10));
+  EXPECT_EQ(reader_.ownership.find_page(kPageId)->content->header.scn, Scn{20});
+  owner_.ownership.process_message(make_hint(20));
+  EXPECT_EQ(owned_page_.content->header.scn, Scn{});
+}
+
+}  // namespace
+}  // namespace redoguard
