@@ -17,7 +17,7 @@ from typing import ContextManager
 
 from suite.cases import CASES  # Importing the package makes `harness` importable.
 from suite.model import Case, Report, Run, System
-from suite.payments import get_measured_intervals
+from suite.payments import get_measured_intervals, run_preload
 from suite.postgresql_system import start_postgresql
 from suite.redoguard_system import RedoGuardLauncher
 
@@ -28,7 +28,8 @@ from harness.postgres import DEBIAN_BIN_DIRECTORY
 SYSTEM_NAMES = ("redoguard", "baseline", "postgresql")
 # Redo appends are slower until segments are recycled, which begins after about this many payments.
 WARMUP_PAYMENT_COUNT = 900_000
-MIN_WARMUP, CLOSED_LOOP_WARMUP = 3, 10
+PRELOAD_RATE = 60_000
+MIN_WARMUP, CLOSED_LOOP_WARMUP = 2, 10
 CLOSED_LOOP_CONNECTION_COUNT = 1000
 POSTGRESQL_CONNECTION_COUNT = 256
 CASE_TABLES = [
@@ -71,6 +72,12 @@ def parse_request(label: str) -> Request:
     if system_name == "postgresql" and not CASES[name].runs_on_postgresql:
         raise argparse.ArgumentTypeError(f"the case {name} does not apply to PostgreSQL")
     return Request(label, system_name or "redoguard", CASES[name], int(rate), int(duration or 0) or None)
+
+
+def reset_tables(system: System) -> None:
+    with system.connect() as connection:
+        connection.execute(f"DROP TABLE IF EXISTS {', '.join(CASE_TABLES)}")
+    system.wait_until_idle()
 
 
 def read_steal_time() -> float:
@@ -122,18 +129,18 @@ class Suite:
         arguments, case, rate = self.arguments, request.case, request.rate
         is_postgresql = request.system_name == "postgresql"
         can_share = case.can_share_cluster and (arguments.shared_cluster or is_postgresql)
-        warmup: float = MIN_WARMUP
         if self.system and can_share and self.cluster_key == request.get_cluster_key():
-            with self.system.connect() as connection:
-                connection.execute(f"DROP TABLE IF EXISTS {', '.join(CASE_TABLES)}")
-            self.system.wait_until_idle()
+            is_warm = True
+            reset_tables(self.system)
         else:
+            is_warm = is_postgresql
             self.system = None
             self.system_stack.close()
             self.system = self.system_stack.enter_context(self.start_system(request))
-            if not is_postgresql:
-                recycling_time = WARMUP_PAYMENT_COUNT // rate if rate else CLOSED_LOOP_WARMUP
-                warmup = min(max(recycling_time, MIN_WARMUP), case.max_warmup)
+        recycling_time = WARMUP_PAYMENT_COUNT // rate if rate else CLOSED_LOOP_WARMUP
+        warmup = (
+            MIN_WARMUP if is_warm or arguments.rest else max(min(recycling_time, case.max_warmup), MIN_WARMUP)
+        )
         self.cluster_key = request.get_cluster_key() if can_share else None
         if is_postgresql:
             connection_count = min(
@@ -144,7 +151,7 @@ class Suite:
                 max(rate // case.rate_per_connection, 64) if rate else CLOSED_LOOP_CONNECTION_COUNT
             )
         account_count = arguments.accounts // case.account_divisor
-        return Run(
+        run = Run(
             case,
             self.system,
             rate,
@@ -154,6 +161,12 @@ class Suite:
             f"--accounts {account_count} {case.bench_options} {arguments.bench_options}",
             output_stem,
         )
+        if arguments.rest and not is_warm:
+            options = "--connections 1500 --max-queue-delay 1s"
+            run_preload(run, PRELOAD_RATE, WARMUP_PAYMENT_COUNT / PRELOAD_RATE, options)
+            reset_tables(self.system)
+        time.sleep(arguments.rest)
+        return run
 
     def run_request(self, request: Request) -> bool:
         """Prints the summary line, and returns whether the case passed its checks."""
@@ -206,7 +219,10 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--accounts", type=int, default=10_000_000, help="default: %(default)s")
     parser.add_argument("--duration", type=float, help="measured seconds; default: the case's")
-    parser.add_argument("--warmup", type=float, help="seconds; default: 3 to 15")
+    parser.add_argument("--warmup", type=float, help="seconds; default: 2 to 15")
+    parser.add_argument(
+        "--rest", type=float, default=0, help="idle seconds before each case, after a preload"
+    )
     parser.add_argument("--connections", type=int, help="default: from the case and the rate")
     parser.add_argument("--series", action="store_true", help="also print commits:p99_ms for each 100 ms")
     parser.add_argument("--bench-options", default="", help="further NAME VALUE pairs for `redoguard bench`")

@@ -1,6 +1,7 @@
 """Runs `redoguard bench`."""
 
 import contextlib
+import dataclasses
 import itertools
 import json
 import subprocess
@@ -10,6 +11,7 @@ from typing import Iterable, Iterator, Mapping
 from harness import Endpoint, get_binary_path, wait_until
 from harness.program import get_clean_environment
 
+from suite.disk_monitor import DiskMonitor
 from suite.model import Report, Run
 
 # Seconds that connecting, or the last answers and the verification, may take.
@@ -38,6 +40,8 @@ class PaymentLoad:
         self.process = process
         self.measured_start_time = time.monotonic() + run.warmup
         self.end_time = self.measured_start_time + run.duration
+        self.disk_monitor = DiskMonitor(run.system.directory, self.measured_start_time, run.duration)
+        self.disk_monitor.start()
 
     def sleep_until(self, offset: float) -> None:
         """`offset` is in seconds after the warm-up."""
@@ -52,6 +56,7 @@ class PaymentLoad:
         names = {endpoint.address: endpoint.name for endpoint in self.run.system.endpoints}
         for endpoint in report["endpoints"]:
             endpoint["name"] = names[endpoint["address"]]
+        report["disk_mb_per_second"] = self.disk_monitor.get_rates()
         report["figures"] = format_common_figures(report)
         return report
 
@@ -114,6 +119,8 @@ def format_common_figures(report: Report) -> dict[str, str]:
         "lag": format_milliseconds(*(max(lags) for lags in lags_by_site if lags)),
         "gap": f"{report['longest_gap_ms']:.0f}",
     }
+    if disk_rates := report["disk_mb_per_second"]:
+        figures["disk"] = f"{sum(disk_rates) // len(disk_rates)}/{min(disk_rates)}"
     counts = report["payments"]
     return figures | {name: str(counts[name]) for name in ("refused", "dropped", "unknown") if counts[name]}
 
@@ -129,6 +136,16 @@ def compute_window_rates(report: Report) -> list[int]:
     return [end - start for start, end in zip(totals, totals[INTERVALS_PER_SECOND:])]
 
 
+def run_preload(run: Run, rate: int, duration: float, options: str) -> None:
+    """Runs and verifies a load that is not measured."""
+    preload = dataclasses.replace(
+        run, output_stem=run.get_file(".preload"), rate=rate, warmup=0, duration=duration
+    )
+    with start_load(preload, options) as load:
+        if not load.wait_for_report()["passed"]:
+            raise RuntimeError(f"the preload failed its checks; see {preload.get_file('.log')}")
+
+
 def measure_payments(run: Run) -> Report:
     with start_load(run) as load:
         report = load.wait_for_report()
@@ -138,7 +155,8 @@ def measure_payments(run: Run) -> Report:
         figures["lookup_ms"] = format_milliseconds(latency["p50"], latency["p99"])
     if report["payments"]["max_attempts"] > 1:
         figures["attempts"] = str(report["payments"]["max_attempts"])
-    figures["client"] = f"{report['client_cores']:.1f}"
+    if report["send_delay_ms"]:
+        figures["send_p99"] = format_milliseconds(report["send_delay_ms"]["p99"])
     return report
 
 

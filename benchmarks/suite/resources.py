@@ -1,11 +1,10 @@
 """Payments with figures on memory, disk space and data size."""
 
-import dataclasses
 from dataclasses import dataclass
 
 from suite.faults import Fault
 from suite.model import Report, Run, measure_disk_size
-from suite.payments import compute_window_rates, measure_payments, start_load
+from suite.payments import compute_window_rates, measure_payments, run_preload, start_load
 from suite.redoguard_system import RedoGuardSystem, get_redoguard_system
 
 DISK_SAMPLE_INTERVAL = 5
@@ -65,18 +64,8 @@ class TakeoverAtSize:
     def __call__(self, run: Run) -> Report:
         system = get_redoguard_system(run)
         preload_duration = self.preload_size / PRELOAD_MESSAGE_SIZE / PRELOAD_RATE
-        preload = dataclasses.replace(
-            run,
-            output_stem=run.get_file(".preload"),
-            rate=PRELOAD_RATE,
-            warmup=0,
-            duration=preload_duration,
-            connection_count=256,
-        )
         options = f"--message-size {PRELOAD_MESSAGE_SIZE} --max-queue-delay 80s --recovery-timeout 80s"
-        with start_load(preload, options) as load:
-            if not load.wait_for_report()["passed"]:
-                raise RuntimeError(f"the preload failed its checks; see {preload.get_file('.log')}")
+        run_preload(run, PRELOAD_RATE, preload_duration, f"{options} --connections 256")
         system.wait_until_idle()
         # The peak memory must not include the buffers that the preload filled.
         system.cluster.run_dev("down")
