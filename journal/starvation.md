@@ -5,31 +5,71 @@
 Validation at commit lets a transaction win only if its row does not change between its snapshot and its commit. A client that
 is slower than the row's update rate never wins, and among equal clients some lose hundreds of times.
 
-Workload: pgbench on four instances for 5 s, one row, unlimited retries. "Interactive" reads the row and writes the value plus
-one; "blind" is `SET n = n + 1`; the slow client pauses 10 ms between its read and its write. One run each, on a machine with a
-load average above 70, so the rates are rough and the counts are the result.
+## The limit
+
+The next client computes its write from the value that it has read, and that value may reach it only when the previous commit is
+protected. So one row serves one read-then-write transaction per commit latency, whatever the locking. PostgreSQL has the same
+limit, because it holds the row lock across the standby round trip. With Zipf 0.99 over 10 million accounts the busiest one is in
+11% of payments, so twice PostgreSQL's 2,300/s needs 500 commits per second on that row: one per 2 ms, which is the link's round
+trip without any flush. We first took that goal for a matter of design. It needs unprotected values to reach clients.
+
+## Design 1: reservations in the leaf (commit `ed08099`)
+
+After two failures, BEGIN wrote a reservation into 16 header bytes of each conflicting leaf. That needed no page traffic, because
+whoever writes a row owns its leaf. The leaf named its oldest waiter, and the others polled with a growing delay.
+
+pgbench on four instances for 5 s, one row; one run each with a load average above 70:
 
 | Design | 32 interactive | 200 interactive | 32 blind and 1 slow |
 |---|---|---|---|
 | Validation only | 107/s; 3 clients never commit; 291 retries | 89/s; 89 never commit; 265 retries | 2,793/s; the slow client never commits |
-| Reservations, the older takes over | 54/s; all commit; 13 retries | 64/s; all commit; 29 retries | The clients stopped early; cause not found |
-| Reservations with a successor | 60/s; all commit 9 to 12 times; 2 retries | 101/s; all commit; 2 retries | 2,094/s; the slow client commits 55 times with 2 retries |
+| The older waiter takes over | 54/s; all commit; 13 retries | 64/s; all commit; 29 retries | The clients stopped early; cause not found |
+| Hand-over to a successor | 60/s; all commit 9 to 12 times; 2 retries | 101/s; all commit; 2 retries | 2,094/s; the slow client commits 55 times with 2 retries |
 
-Retries are the most that one committed transaction needed.
+It failed on Zipf payments with 1,000 clients (541/s, p99 24 s, 34 attempts), for these reasons:
 
-## Where a reservation lives
+- A turn cost a protected commit for the reservation, a snapshot, the real commit, and a poll interval.
+- A reservation covered only the leaf of the first failing statement, so a holder often lost on its second account.
+- All rows of a leaf waited for each other, and all waiters polled the writer.
 
-- **In the executor's memory** fails when the slow client is on another instance than the busy writers and the page is not
-  contended enough to be forwarded. It would need a broadcast for every reservation and release.
-- **In the guard pages, or in a lock table,** makes every commit depend on pages that all instances change.
-- **In the leaf** (16 header bytes) costs no page traffic, because whoever writes a row already owns its leaf. The price is
-  granularity: the other rows of the leaf wait too.
+## Design 2: a queue in memory, and reads on current pages
 
-## Who goes next
+We had rejected the executor's memory because writers on another instance would not see it. Forwarding solves that: programs with
+reservations run on the forwarding target, and a retry announces its pages as contended, which sends their writers there too.
 
-Priority is the start of the first attempt. In the first version an older waiter replaced a younger holder. That is fair, but each
-replacement wasted the holder's attempt, which a client with a retry limit would notice. Now the leaf names its oldest waiter and
-the release hands it over. An older commit still passes a younger reservation, so waits cannot form a cycle.
+- **The read is a program.** It waits in the writer, runs right after the previous commit, and is answered together with it.
+  A snapshot would have to be published and fetched first.
+- **A round trip gets all its rows at once,** and passes older requests that wait for another row. In strict arrival order, one
+  request for the two busiest rows would stop the second row for the whole queue of the first. Not built.
+- **Commits go before queued reads,** because they hold a row for no time. A grant blocks them only once its row has been read.
+- **Any preview that does not complete is repeated on a snapshot.** So errors, conflicts and outages have no second code path.
 
-A reservation costs one more commit per transaction, so it is taken only after two consecutive failures. Waiters poll with a
-growing delay; a queue in the writer would remove that load, but would have to follow the page between instances.
+All figures are from one 8-core machine that ran all sites and the clients. A single client's commit took 5.0 ms there, and
+3.3 ms on PostgreSQL 15. Zipf payments with `FOR UPDATE` on 1,000,000 accounts, closed loop, 5 or 6 s, alternately:
+
+| Clients | Design 1 | Design 2 | PostgreSQL 15 |
+|---|---|---|---|
+| 256: payments/s | 555; 585; 645 | 1,375; 1,396; 1,530 | 1,405; 1,554; 1,595 |
+| 256: longest latency, s | 4.4; 3.7; 3.9 | 1.5; 1.6; 1.4 | 5.3; 5.5; 5.1 |
+| 256: most attempts | 21; 28; 9 | 1 | 1 |
+| 1,000 (one run) | 359/s; 13.9 s; 30 attempts | 1,491/s; 5.4 s; 1 attempt | Not run |
+| 400, uniform keys (one run) | 10,105/s | 13,429/s | Not run |
+
+The busiest of 1,000,000 accounts is in 12.6% of payments, so 1,500/s is one turn per 5.3 ms: the limit above. The remaining
+latency is the queue itself. With a client timeout of 5 s, 1,000 clients therefore still time out and resend.
+
+pgbench on four instances for 5 s, one run each. Retries are the most that one transaction needed.
+
+| Clients | Design 1 | Design 2 |
+|---|---|---|
+| 32 read one row and write it | 120/s; 2 retries | 200/s; 1 retry; each commits 31 times or more |
+| 200 of those | 117/s; 3 retries | 214/s; 1 retry |
+| 200 with `FOR UPDATE` | 105/s; 3 retries | 203/s; no retry |
+| 32 run `n = n + 1`; one pauses 10 ms between read and write | 3,799/s; 81 slow commits | 4,032/s; 125 slow commits |
+| 32 run `n = n + 1`; 32 use `FOR UPDATE` | 715 and 572 commits | 25,855 and 872 commits |
+| 64 lock two of 20 rows in random order, one statement per round trip | 107/s | 505/s; 1 retry |
+
+## Costs
+
+Every `FOR UPDATE` transaction runs on one writer thread, also without contention, and each round trip repeats the earlier
+statements. On 8 cores that was still cheaper than snapshots; where it stops scaling on a larger machine was not measured.
