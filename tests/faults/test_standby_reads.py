@@ -91,8 +91,8 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
             wait_until(has_scanned_five_generations, "scans of the fifth generation", timeout=180)
         finally:
             stop_event.set()
+            cluster.log_event(str(outcomes))
     for client in clients:
         client.result()
-    cluster.log_event(str(outcomes))
     scenario.resume_load()
     scenario.check_promises("a", "bc")
