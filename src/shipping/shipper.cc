@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kReadTimeout = 120s;
 constexpr Duration kReadRetryDelay = 200ms;
 constexpr int kRelayKeepaliveCount = 10;
+// Probes wait behind a message of this size. Changing the route would only send the message again.
+constexpr uint64_t kLargeMessageSize = 8 * kMebibyte;
+constexpr Duration kLargeMessageTransferTime = 200ms;
 
 }  // namespace
 
@@ -76,6 +79,10 @@ void Shipper::send_frames(ThreadIndex thread, Cursor& cursor, SharedBytes frames
   cursor.sent_offset.value += message.frames.size();
   cursor.last_send_time = loop_.get_time();
   if (!message.frames.empty()) cursor.is_recycled = false;
+  route_change_time_ =
+      std::max(route_change_time_,
+               cursor.last_send_time +
+                   static_cast<int>(message.frames.size() / kLargeMessageSize) * kLargeMessageTransferTime);
   if (is_mutation_enabled(Mutation::kShipPartialRecord) && loop_.generate_random() % 4 == 0) {
     message.frames = message.frames.get_slice(0, sizeof(FrameHeader) + 1);
   }
@@ -89,7 +96,10 @@ void Shipper::maintain_link(std::span<const PeerLinkDelay> peer_delays) {
   const TimePoint now = loop_.get_time();
   const InstanceId previous_assistant = route_.get_assistant();
   link_.probe_connections();
-  route_.update_route(now, link_.get_delay(), peer_delays);
+  const bool is_route_up = previous_assistant == InstanceId{}
+                               ? link_.get_delay().has_value()
+                               : host_.find_peer_client(previous_assistant) != nullptr;
+  if (now >= route_change_time_ || !is_route_up) route_.update_route(now, link_.get_delay(), peer_delays);
   if (route_.get_assistant() != previous_assistant) {
     spdlog::info("shipping route changed: standby={} shipper={}", site_,
                  route_.get_assistant() == InstanceId{} ? instance_ : route_.get_assistant());

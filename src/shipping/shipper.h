@@ -71,6 +71,7 @@ class Shipper {
   std::map<ThreadIndex, Cursor> cursors_;
   Acknowledgement acknowledgement_;
   TimePoint acknowledgement_time_;
+  TimePoint route_change_time_;  // A working route is kept until then.
   bool has_other_history_ = false;
   std::map<InstanceId, TimePoint> relay_deadlines_;  // The peers that get this link's acknowledgements.
 };

@@ -19,6 +19,7 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
   if (receiver_ == &endpoint) receiver_ = nullptr;
   RpcClient& client = endpoint.client.emplace(loop_, endpoint.address);
   client.handle_notification<LinkProbeReply>([this, &endpoint](LinkProbeReply) {
+    discount_stall();
     endpoint.last_message_time = loop_.get_time();
     endpoint.round_trip = endpoint.last_message_time - endpoint.probe_time;
     endpoint.is_probe_pending = false;
@@ -37,13 +38,21 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
   client.send_notification(LinkProbe{});
 }
 
-void StandbyLink::probe_connections() {
+// Time in which this loop was stalled says nothing about the link.
+void StandbyLink::discount_stall() {
   const TimePoint now = loop_.get_time();
-  // Silence while this loop was stalled says nothing about the link.
-  const bool was_stalled = now - last_call_time_ > settings_.link_timeout / 4;
-  last_call_time_ = now;
+  const Duration stall = now - std::exchange(last_call_time_, now);
+  if (stall <= settings_.late_link_margin) return;
   for (Endpoint& endpoint : endpoints_) {
-    if (was_stalled) endpoint.last_message_time = now;
+    endpoint.last_message_time = std::min(endpoint.last_message_time + stall, now);
+    endpoint.probe_time = std::min(endpoint.probe_time + stall, now);
+  }
+}
+
+void StandbyLink::probe_connections() {
+  discount_stall();
+  const TimePoint now = loop_.get_time();
+  for (Endpoint& endpoint : endpoints_) {
     const bool is_probe_due =
         &endpoint == receiver_ || now - endpoint.probe_time >= settings_.idle_probe_interval;
     if (endpoint.client->has_connection() ? now - endpoint.last_message_time > settings_.link_timeout

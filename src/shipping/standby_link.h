@@ -29,6 +29,7 @@ class StandbyLink {
     std::optional<Duration> round_trip;
   };
 
+  void discount_stall();
   void connect_endpoint(Endpoint& endpoint);
 
   EventLoop& loop_;
