@@ -7,6 +7,7 @@
 #include <future>
 #include <random>
 
+#include "base/thread_setup.h"
 #include "bench/report.h"
 #include "bench/schema.h"
 
@@ -117,6 +118,16 @@ void print_progress(RunState& state, Workers& workers) {
   }
 }
 
+std::string format_load_thread_name(uint32_t index) { return fmt::format("load-{}", index); }
+
+Result<> dedicate_load_cores(const BenchSettings& settings) {
+  DedicatedCores cores;
+  for (uint32_t index = 0; index < settings.thread_count && !settings.cores.empty(); ++index) {
+    cores[format_load_thread_name(index)] = settings.cores[index % settings.cores.size()];
+  }
+  return dedicate_cores(cores);
+}
+
 RunMeasurements run_load(RunState& state) {
   const BenchSettings& settings = state.settings;
   Workers workers;
@@ -125,7 +136,10 @@ RunMeasurements run_load(RunState& state) {
   for (uint32_t index = 0; index < settings.thread_count; ++index) {
     LoadWorker& worker = workers.emplace_back(state, index);
     pools.push_back(&worker.get_pool());
-    results.push_back(std::async(std::launch::async, &LoadWorker::run_load, &worker));
+    results.push_back(std::async(std::launch::async, [&worker, index] {
+      worker.get_pool().set_poller(set_up_thread(format_load_thread_name(index)));
+      return worker.run_load();
+    }));
   }
   const HeartbeatWriter heartbeat_writer(state);
   std::deque<EndpointMonitor> monitors;
@@ -161,6 +175,7 @@ RunMeasurements run_load(RunState& state) {
 
 Result<bool> run_benchmark(BenchSettings settings) {
   resolve_defaults(settings);
+  if (const Result<> result = dedicate_load_cores(settings); !result) return tl::unexpected(result.error());
   std::ofstream record_file;
   const auto make_record_error = [&] {
     return make_error(ErrorCode::kIoError, "cannot write --record={}: {}", settings.record_path,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/thread_setup.h"
 #include "bench/benchmark.h"
 #include "config/command.h"
 
@@ -100,6 +101,10 @@ void add_load_options(CLI::App& command, BenchSettings& settings) {
       ->check(CLI::Range(0, 2000));
   command.add_option("--threads", settings.thread_count, "Load threads; default rate/20000, at most 10")
       ->check(CLI::Range(1, 64));
+  command.add_option("--cores", settings.cores, "Cores that only the load threads use; they then poll")
+      ->delimiter(',')
+      ->check(CLI::Range(0U, kMaxCoreNumber))
+      ->envname("REDOGUARD_BENCH_CORES");
   command.add_option("--seed", settings.seed, "Seed of arrivals, accounts and messages; default random");
   add_duration_option(command, "--transaction-timeout", settings.transaction_timeout,
                       "After this, close the connection and send the payment again under the same key");

@@ -4,7 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "base/thread_setup.h"
+#include "base/busy_poller.h"
 #include "bench/payment_session.h"
 
 namespace redoguard::bench {
@@ -43,6 +43,8 @@ class ConnectionPool {
     return endpoints_[endpoint_index].connection_count;
   }
 
+  // Called on the load thread.
+  void set_poller(const BusyPoller& poller) { poller_ = poller; }
   // Adopts added connections and prepares the statements on those whose endpoint is a primary.
   void activate_connections(TimePoint now);
   // While some primary endpoint answers its probes and has not just refused a transaction, only such
@@ -61,8 +63,6 @@ class ConnectionPool {
   [[nodiscard]] std::deque<SessionSlot>& get_slots() { return slots_; }
 
  private:
-  static constexpr size_t kMinPollingCoreCount = 24;
-
   struct EndpointSessions {
     std::atomic<uint32_t> connection_count = 0;
     bool is_selected = false;
@@ -75,8 +75,7 @@ class ConnectionPool {
   SessionContext context_;
   int epoll_descriptor_;
   int timer_descriptor_;
-  // On a small machine, polling would take the cores of local servers.
-  BusyPoller poller_{list_allowed_cores().size() >= kMinPollingCoreCount};
+  BusyPoller poller_;
   TimePoint timer_deadline_;
   std::deque<SessionSlot> slots_;
   std::vector<SessionSlot*> free_slots_;

@@ -21,6 +21,7 @@ struct BenchSettings {
   uint32_t connection_count = 0;      // 0: derived from `rate`.
   int standby_connection_count = -1;  // Negative: derived from `connection_count`.
   uint32_t thread_count = 0;          // 0: derived from `rate`.
+  std::vector<uint32_t> cores;        // For the load threads alone.
   uint64_t seed = 0;                  // 0: random.
 
   uint32_t account_count = 10'000'000;

@@ -87,7 +87,7 @@ class ConfigParser {
   }
 
   [[nodiscard]] std::vector<std::string> list_instance_threads() const {
-    std::vector<std::string> names = {"writer", "receiver"};
+    std::vector<std::string> names = {"writer", "receiver", "apply"};
     for (uint32_t index = 0; index < config_.network_threads; ++index) {
       names.push_back(fmt::format("network-{}", index));
     }

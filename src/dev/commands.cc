@@ -129,6 +129,10 @@ Result<> print_environment(const DevCluster& cluster) {
     for (const SiteConfig& site : config.sites) {
       print_export("SITE_" + absl::AsciiStrToUpper(site.name), format_site_endpoints(site));
     }
+    const auto core_plan = load_state_file<CorePlan>(cluster.get_directory().core_plan_file);
+    if (core_plan && !core_plan->client_cores.empty()) {
+      print_export("REDOGUARD_BENCH_CORES", absl::StrJoin(core_plan->client_cores, ","));
+    }
   });
 }
 

@@ -3,7 +3,8 @@
 namespace redoguard {
 namespace {
 
-constexpr uint32_t kMinSharedCoreCount = 10;
+constexpr uint32_t kMinSharedCoreCount = 7;
+constexpr uint32_t kClientCoreCount = 3;
 constexpr uint32_t kProxyThreadCount = 2;
 
 }  // namespace
@@ -44,8 +45,10 @@ CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& coun
   for (uint32_t index = 0; index < kProxyThreadCount; ++index) {
     dedicate_core({"proxy"}, fmt::format("proxy-{}", index));
   }
-  if (used_count + kMinSharedCoreCount > cores.size()) return {};
-  plan.shared_cores.assign(cores.begin() + used_count, cores.end());
+  if (used_count + kClientCoreCount + kMinSharedCoreCount > cores.size()) return {};
+  const auto first_shared_core = cores.begin() + used_count + kClientCoreCount;
+  plan.client_cores.assign(cores.begin() + used_count, first_shared_core);
+  plan.shared_cores.assign(first_shared_core, cores.end());
   return plan;
 }
 

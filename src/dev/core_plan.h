@@ -13,6 +13,7 @@ struct CorePlan {
     uint32_t core = 0;
   };
   std::vector<Entry> entries;
+  std::vector<uint32_t> client_cores;
   std::vector<uint32_t> shared_cores;  // Empty if no core is dedicated.
 
   [[nodiscard]] DedicatedCores get_dedicated_cores(const std::string& process) const;
@@ -24,7 +25,7 @@ struct ThreadCounts {
   uint32_t network_thread_count = 0;
 };
 
-// Dedicates nothing unless enough of `cores` remain for apply, page writes, site c and a client.
+// Dedicates nothing unless enough of `cores` remain for apply, page writes and site c.
 [[nodiscard]] CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& counts);
 
 }  // namespace redoguard
