@@ -33,6 +33,8 @@ void resolve_defaults(BenchSettings& settings) {
   if (settings.standby_connection_count < 0) {
     settings.standby_connection_count = static_cast<int>((settings.connection_count + 7) / 8);
   }
+  if (settings.thread_count == 0)
+    settings.thread_count = std::min<size_t>(settings.cores.size(), settings.connection_count);
   if (settings.thread_count == 0) {
     const double thread_count =
         settings.rate == 0 ? settings.connection_count / 256.0 : peak_rate / kRatePerThread;

@@ -99,7 +99,9 @@ void add_load_options(CLI::App& command, BenchSettings& settings) {
       .add_option("--standby-connections", settings.standby_connection_count,
                   "Idle connections to each standby endpoint, ready for a failover; default connections/8")
       ->check(CLI::Range(0, 2000));
-  command.add_option("--threads", settings.thread_count, "Load threads; default rate/20000, at most 10")
+  command
+      .add_option("--threads", settings.thread_count,
+                  "Load threads; default one for each of --cores, or rate/20000 and at most 10")
       ->check(CLI::Range(1, 64));
   command.add_option("--cores", settings.cores, "Cores that only the load threads use; they then poll")
       ->delimiter(',')

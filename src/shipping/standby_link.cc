@@ -42,7 +42,7 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
 void StandbyLink::discount_stall() {
   const TimePoint now = loop_.get_time();
   const Duration stall = now - std::exchange(last_call_time_, now);
-  if (stall <= settings_.late_link_margin) return;
+  if (stall <= settings_.stall_threshold) return;
   for (Endpoint& endpoint : endpoints_) {
     endpoint.last_message_time = std::min(endpoint.last_message_time + stall, now);
     endpoint.probe_time = std::min(endpoint.probe_time + stall, now);

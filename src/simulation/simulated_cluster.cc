@@ -58,6 +58,7 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);
+  shipping.stall_threshold = 60ms;
   shipping.keepalive_interval = 50ms;
   shipping.idle_probe_interval = 100ms;
   shipping.window_size = scheduler.draw_element({256, 4096}) * kKibibyte;

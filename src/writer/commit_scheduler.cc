@@ -7,7 +7,7 @@ namespace redoguard {
 namespace {
 
 // Between batches the loop serves page requests, storage responses and acknowledgements.
-constexpr size_t kBatchTransactionCount = 32;
+constexpr size_t kBatchTransactionCount = 8;
 // After this many runs a transaction keeps the pages of earlier runs too, so that its page set converges.
 constexpr uint32_t kAccumulatingRunCount = 3;
 // A transaction is large if it needs this many pages and this fraction of the cache.
