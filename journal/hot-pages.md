@@ -32,7 +32,18 @@ page's transactions alternates, which forwarding does not change.
 A threshold of 25 alternations per second instead of 100, tried together with two frames in flight, was worse: it did not hold
 35,000/s, which the default did. The two changes were not measured apart.
 
-## Open
+## Pages that have just become hot
 
-New connections insert next to each other until each has a leaf of its own. During those seconds the 1% of transactions that
-split a leaf need several rounds of page requests and take 20 to 100 ms at the median; later they take 3 to 4 ms.
+Every run began with a stall. All connections insert into one leaf at first, and the tracker needs several completed transfers to
+notice, while the transactions that already wait keep the page moving. Now four waiters for a page that another instance wants
+mark it contended, and waiting transactions are forwarded as soon as one of their pages is. On 8 cores, one run per figure:
+
+| Case | Before | After |
+|---|---|---|
+| Worst p99 of 100 ms in the first second at 10,000/s: default, text, increasing keys | 108, 93, 95 ms | 85, 36, 35 ms |
+| Hot set that moves every second, 12,000/s: p99 | 88.5; 25.5 ms | 30.0; 23.5 ms |
+| The same: longest commit | 318; 81 ms | 57; 51 ms |
+
+Sending changed inner pages to all writers ([tree.md](tree.md#outdated-hints)) had already shortened that stall, on an earlier
+commit: from 450 to 262 ms for the default and from 378 to 235 ms for increasing keys, but not for text keys (325 and 342 ms).
+The cause of the remaining 85 ms is not known.

@@ -149,6 +149,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
       store_.attach_pages(pages_);
       actual_results.clear();
       std::vector<RowAddress> rows;
+      rows.reserve(operations.size());
       for (const Operation& operation : operations) rows.push_back({tree_, operation.key});
       if (operations.size() % 2 == 0 && request_leaves(pages_, rows) && pages_.is_incomplete()) return;
       for (const Operation& operation : operations) actual_results.push_back(apply_to_tree(operation));

@@ -121,6 +121,7 @@ bool CommitScheduler::pin_needed_pages(WriterTransaction& transaction, PageOwner
     WriterPage& page = ownership.request_page(transaction.needed_pages[transaction.pinned_count]);
     if (!page.is_readable() || page.successor != InstanceId{}) {
       page.waiters.push_back(&transaction);
+      contention_.record_wait(page, batch_time_);
       return false;
     }
     ++page.pin_count;
@@ -136,6 +137,7 @@ void CommitScheduler::unpin_pages(WriterTransaction& transaction, PageOwnership&
 
 bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
   batch_time_ = loop_.get_time();
+  if (contention_.take_new_page_flag()) forward_waiting_programs(ownership);
   resume_programs();
   for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
     WriterTransaction& transaction = *ready_queue_.front();
@@ -268,6 +270,21 @@ bool CommitScheduler::needs_contended_page() const {
   const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
   return std::ranges::any_of(execution_.get_missing_pages(), is_contended) ||
          std::ranges::any_of(execution_.get_used_pages(), is_contended, &WriterPage::page_id);
+}
+
+// Transactions that began to wait before their page was found contended would keep it moving.
+void CommitScheduler::forward_waiting_programs(PageOwnership& ownership) {
+  if (peers_.get_forwarding_target() == peers_.get_instance()) return;
+  const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
+  for (WriterTransaction& transaction : transactions_) {
+    const bool is_waiting = transaction.pinned_count < transaction.needed_pages.size();
+    if (is_waiting && transaction.may_forward && !transaction.is_abandoned && !transaction.is_large &&
+        std::ranges::any_of(transaction.needed_pages, is_contended)) {
+      forward_program(transaction);
+      has_abandoned_transactions_ = true;
+    }
+  }
+  drop_abandoned_transactions(ownership);
 }
 
 void CommitScheduler::forward_program(WriterTransaction& transaction) {

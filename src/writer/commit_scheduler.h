@@ -87,6 +87,7 @@ class CommitScheduler {
   void expire_suspended_programs(TimePoint time);
   [[nodiscard]] bool may_forward(const WriterTransaction& transaction) const;
   [[nodiscard]] bool needs_contended_page() const;
+  void forward_waiting_programs(PageOwnership& ownership);
   void forward_program(WriterTransaction& transaction);
   void request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void send_result(Recipient& recipient, std::optional<CommitResult> result);

@@ -31,13 +31,26 @@ class ContentionTracker {
     announce_if_contended(sibling, now);
   }
 
+  // A page that many transactions wait for moves too slowly to count alternations. A queue for it here while
+  // another instance wants it too is evidence enough.
+  void record_wait(WriterPage& page, TimePoint now) {
+    if (page.waiters.size() < kContendedWaiterCount || page.successor == InstanceId{}) return;
+    page.contention_horizon =
+        std::max(page.contention_horizon, now + 2 * kThreshold * settings_.contention_interval);
+    announce_if_contended(page, now);
+  }
+
   void announce_page(PageId page_id, TimePoint now, Duration lifetime) {
     mark_contended(page_id, now + lifetime);
     peers_.broadcast_message(AnnounceContention{{}, page_id, lifetime});
   }
   void mark_contended(PageId page_id, TimePoint deadline) {
-    deadlines_[page_id] = std::max(deadlines_[page_id], deadline);
+    const auto [entry, is_new] = deadlines_.try_emplace(page_id, deadline);
+    entry->second = std::max(entry->second, deadline);
+    has_new_page_ |= is_new;
   }
+  // Whether a page has become contended since the last call.
+  [[nodiscard]] bool take_new_page_flag() { return std::exchange(has_new_page_, false); }
   [[nodiscard]] bool is_contended(PageId page_id) const { return deadlines_.contains(page_id); }
   void expire_pages(TimePoint now) {
     absl::erase_if(deadlines_, [now](const auto& entry) { return entry.second < now; });
@@ -46,6 +59,7 @@ class ContentionTracker {
  private:
   static constexpr int kThreshold = 6;
   static constexpr int kCapacity = 24;
+  static constexpr size_t kContendedWaiterCount = 4;
 
   void announce_if_contended(WriterPage& page, TimePoint now) {
     if (page.contention_horizon < now + kThreshold * settings_.contention_interval ||
@@ -58,6 +72,7 @@ class ContentionTracker {
   const WriterSettings& settings_;
   PeerGroup& peers_;
   absl::flat_hash_map<PageId, TimePoint> deadlines_;
+  bool has_new_page_ = false;
 };
 
 }  // namespace redoguard
