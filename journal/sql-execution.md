@@ -51,3 +51,9 @@ transaction's pins filled the writer's cache, which evicted the inner nodes, so 
 - Wrong guess: that libpg_query has exactly PostgreSQL's grammar. It accepts `DATE $1`, so the binder rejects that itself, and
   it does not continue a string literal across a comment.
 - Variants of a CSV file (line ends, headers, quoting, number and date forms) showed that empty input passed `HEADER MATCH`.
+
+## Long statements
+
+An INSERT of 10,000 rows took 80 ms to parse in its session and 88 ms again on the writer, where it stops all replies. With parse
+trees shared between threads, the writer's first run of such a statement took 11 to 12 ms on 8 cores, and later ones 4.3 ms. The
+session still needs 77 to 89 ms for a new statement shape.

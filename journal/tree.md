@@ -46,3 +46,43 @@ it, so the next thing to try is to prefetch the leaves of a whole batch of progr
 A DELETE of 100,000 rows whose 1,550 pages another instance owned took 12.4 s and 196 executions on the writer, while payments
 waited for up to 5.9 s (8 cores). A cursor skips missing leaves in proportion to the leaves that it has finished, but a delete
 removes each leaf before the cursor sees its end, so that count stayed 0. Counting those leaves brought the statement to at most 0.57 s.
+
+## Cache misses on the writer
+
+In a profile of the forwarding target's writer (8 cores, default workload) the programs took 31% of the thread and socket calls
+39%. Finding leaves was almost half of the programs' time: per level, a chain of misses in the page table, the page's descriptor,
+the slots and the entry.
+
+A throwaway driver ran payment programs through the writer's `Execution` on 10,000,000 skewed accounts. The variants alternated
+every 2,000 payments in one process, because the machine's speed varied by 40% between processes. Medians in ns:
+
+| Prefetch, each by itself | None | A node's slots | Page table bucket | Redo frame | Next program | All |
+|---|---|---|---|---|---|---|
+| Complete run | 10,972 | 10,393 | 10,513 | 10,786 | 10,398 | 9,470 |
+
+`request_leaves` then moved the descents in front of the statements and interleaved them. Both columns search without branches:
+
+| Run | No prefetch | Slots, frame, program | And `request_leaves` |
+|---|---|---|---|
+| Complete | 7,256 | 5,741 | 5,997 |
+| Finds missing account leaves | 3,855 | 3,151 | 1,643 |
+
+I expected the interleaving to speed up complete runs too; computing keys and descending twice costs what it saves. It stays
+because most transactions have an incomplete run. A program whose leaf is nearly full still runs, so that it finds the parent in
+the same round. In a closed loop on 8 cores, the target's writer thread used 35.8 and 38.4 µs per commit without `request_leaves`,
+and 33.4 and 35.5 µs with it.
+
+## Outdated hints
+
+An instance learned of another's split by acquiring the old leaf, the parent and the new leaf in turn. Now the writer that splits
+sends the parent to all others, and the new leaf inherits the old one's contention. Transactions with four or more runs on one
+instance that is not the forwarding target, in 2 s of a closed loop on 8 cores with 1,000 connections:
+
+| Keys | Before | After | Payments/s before, after |
+|---|---|---|---|
+| Default | 14 of 6,884 | 0 of 6,659 | 26,728; 25,261 |
+| Text | 42 of 7,099 | 5 of 7,026 | 25,034; 25,068 |
+
+These are single runs, and the rate did not rise. Increasing keys ran at 29,126 and 30,282/s. With 300 connections and a fresh
+cluster for each shape, the default, UUID, text and composite keys all ran at 17,153 to 17,695/s before this change, so the earlier
+gap between UUID and text keys did not reproduce on 8 cores.
