@@ -42,3 +42,15 @@ returned. They no longer count while they wait for their next attempt.
 | DELETE of 100,000 rows | 149 to 165 ms; see [tree.md](tree.md) for the repeated executions | p99 500 ms, gap 164 ms |
 
 Commits on all instances stop during such an execution, because every reply waits for all writers to confirm its SCN.
+
+## Keeping the suite short and fair
+
+- Loading 10,000,000 accounts took 20 s on 8 cores, so clusters start from a copy of a loaded one.
+- A backlog needs redo that is on a standby's disk but not applied. Stopping the standby would measure its link too. Cutting off one idle
+  thread lets the other three arrive while the merge waits.
+- An instance that is cut off from the synchronous standby has only its commits in flight unsent, however long the cut lasts. So one case
+  cuts that link and another the link to the asynchronous standby. Both showed 2.0 s of unsent redo, and gaps of 267 and 256 ms at 8,000/s.
+- PostgreSQL's first backlog of 100-character payments had 5.8 KB of WAL per payment, nearly all of it page images after the checkpoint
+  between cases. The suite now touches every account page after that checkpoint, which left 0.6 KB.
+- Peak memory first seemed to double with ten times the data (406 to 804 MiB). The preload had filled the bounded redo buffers. With
+  a restart after the preload, the larger size peaks at 345 MiB.
