@@ -113,7 +113,14 @@ Task<Result<>> SiteCopier::update_target(Copy& copy, SiteRole role, const Cluste
 Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
   const SiteStatus& target = copy.target;
   if (!target.is_empty() && !copy.options.discards_data) {
-    if (!is_contained_in(target, copy.source, copy.record)) {
+    // copy.source may be older than the target's status, and then lacks the redo that was shipped meanwhile.
+    const Result<SiteStatus> source = co_await context_.clients.fetch_site_status(
+        copy.record.configuration.primary_site, context_.get_request_timeout());
+    if (!source) co_return tl::unexpected(source.error());
+    if (!source->is_open_primary_of(copy.record)) {
+      co_return make_error(ErrorCode::kUnavailable, "the primary changed before the copy");
+    }
+    if (!is_contained_in(target, *source, copy.record)) {
       co_return make_error(
           ErrorCode::kConflict,
           "site {0} may hold transactions that the primary lacks; run `redoguard rejoin {0}`, "
