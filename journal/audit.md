@@ -42,6 +42,7 @@ Not covered: monotonic clocks of unequal rate (the simulator's have equal rates)
 | | 57P03 at start-up; sessions end on demotion and survive a promotion; SIGTERM drains | `ConnectionTest`; `test_sessions_of_the_old_primary_end_and_those_of_the_new_one_can_write`; `test_monitoring.py` |
 | | SCRAM, read-only users, changes apply at the next login, TLS for remote clients | `ScramTest`, `ConnectionTest`, `TlsTest`, `test_security.py` |
 | | One round trip never gives 40001; only changed results conflict; contended rows queue | `test_psycopg.py`, `TransactionTest`, `reservation_test.cc` |
+| | Interactive transactions stay serializable through instance faults and a failover | `test_interactive_transactions.py` |
 | | Each outcome has its SQLSTATE | `EachCommitOutcomeHasItsSqlstateAndNoSuccessTag`, `check_errors_are_documented` |
 | | The table of variables; 10,000 prepared statements | Tried |
 | | Limits on connections, stalls, messages and transactions | `test_limits.py`, `ConnectionTest`, `TransactionPastSizeLimitGives54000`, mostly with lowered limits |
@@ -79,7 +80,8 @@ Not run: the systemd units under systemd (the test runs their command lines), an
 | Restarting every process to renew the certificate caused a failover | Documented |
 | The README said that storage needs io_uring and direct I/O; both have a fallback | Corrected |
 | A clock's failure was said never to allow an acknowledgement; that holds only if the synchronous standby was promoted | `docs/guarantees.md` says so |
-| Test code made `apply`, `snapshot` and `storage` depend on `simulation` and back | `simulated_environment/` |
+| No fault test used `FOR UPDATE` | `test_interactive_transactions.py`. A longer variant passed with 3,170 commits and 24 faults, 9 of them failovers |
+| Test code made `apply`, `snapshot` and `storage` depend on `simulation` and back, and `disk` on `cli` | `simulated_environment/` and `fault_injection/` |
 
 [dependency-review.md](dependency-review.md) has four more.
 
@@ -106,3 +108,6 @@ I/O and covers the likely case, a page that is evicted and read again. After a r
 | `62cae3b` | 2 judges latency by redo thread | Stricter: the minimum, not the median |
 | `38d84f3` | Named pause points in 5, 7 and 18 | Stricter. Rates up to 1,000/s keep their accounts and connections |
 | `e0b0383` | Scheduling on small machines | No limit or workload changes |
+| `f368006` | A crash fails the test; two assertions on `status` became waits | Stricter on crashes. The waits are for states that only an operator's command ends |
+| `f80c51b` | Incompressible data in 16 and 19 | Restores the sizes that compression had shrunk |
+| `b33e5d4` | `LostPageWriteStopsApply` lets a commit point pass a change whose page is not read yet | As strict: the page is never served, the checkpoint stays, and a second successor is checked too |

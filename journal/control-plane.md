@@ -93,3 +93,22 @@ Killing or pausing the synchronous standby's etcd member, twice each at 2,000 pa
   get 50 ms per MiB.
 - `seed` reported success on a site whose applier had stopped at a lost page write, because only storage's own damage counted.
 - With the new primary destroyed before the others had rejoined, no site could be promoted. A deposed site now can.
+
+## Switchover gaps and idle cost
+
+On 8 cores, with one writing client per site, the gap depends on the distance to the target, because the steps are sequential round
+trips to the primary and to etcd. The target now connects to the primary's writers before it stops their commits. The builds also
+differ in other commits and were not run alternately, so the gain of that change alone is not known.
+
+| Switchover | Before, one run | After, two runs |
+|---|---|---|
+| Between a and b, 2 ms apart (6 per run) | 137 to 235 ms | 87 to 136 ms |
+| To c, 30 ms away | 532 ms | 374 and 371 ms |
+| From c to a | 356 ms | 311 and 252 ms |
+
+Having c as the synchronous standby made no difference here, so the five slow switchovers on
+[separate machines](separate-machines.md) remain unexplained. They were not run again. After 641 switchovers, the command took 0.29 s.
+
+An idle cluster of 16 processes used 1.8 cores: the three etcd members 0.58, the link proxy 0.30, the nine instances 0.76 and the
+storage services 0.19. No instance exceeded 0.14. The intervals of heartbeats and leases also bound lag and takeover time, so they
+were left alone.

@@ -19,7 +19,7 @@ wait for the lock rose from 7 to 64 ms. That virtual disk did not reorder the wr
 
 **4.** Every decision of `control/` is a write that is conditional on what it read, and a snapshot that shows a pending promotion
 also shows the final leases. The simulator's store had been stricter than etcd, though: it never answered from an old state and never
-ran a hedged transaction twice. It now does both in 30% of the seeds.
+ran a hedged transaction twice. It now does both in 30% of the seeds; 2,500 seeds passed.
 
 ## Assumptions that hold
 
