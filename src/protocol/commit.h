@@ -63,8 +63,9 @@ class ProgramExecutor {
   // The following methods let programs wait for each other. They affect only where and when a program runs.
   [[nodiscard]] virtual ProgramPlacement get_placement(ByteSpan /*program*/) const { return {}; }
   // Not 0 if the last execution was complete, rolled back, and must wait. The program runs again when
-  // take_resumed_wait_ids returns this value; if the writer ends the wait earlier, it answers with `output`.
+  // take_resumed_wait_ids returns this value, unless the writer calls cancel_wait and answers with `output`.
   [[nodiscard]] virtual uint64_t get_wait_id() const { return 0; }
+  virtual void cancel_wait(uint64_t /*wait_id*/) {}
   [[nodiscard]] virtual std::vector<uint64_t> take_resumed_wait_ids(TimePoint /*now*/) { return {}; }
 };
 

@@ -90,7 +90,7 @@ enum class ProgramStatus : uint8_t {
   kStatementFailed,  // A kReport statement raised an error.
   kConflict,         // A kVerify statement gave another result.
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
-  kQueued,           // The program waits for a reservation; submit it again to stay in the queue.
+  kQueued,           // The program must wait for a reservation; submit it again.
   kMalformed,
 };
 

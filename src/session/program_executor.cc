@@ -45,6 +45,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
   }
 
   [[nodiscard]] uint64_t get_wait_id() const override { return wait_id_; }
+  void cancel_wait(uint64_t wait_id) override { reservations_.withdraw_request(wait_id); }
 
   [[nodiscard]] std::vector<uint64_t> take_resumed_wait_ids(TimePoint now) override {
     reservations_.advance_time(now);

@@ -42,6 +42,13 @@ bool ReservationTable::acquire_keys(const Request& request, std::span<const Rese
   return true;
 }
 
+void ReservationTable::withdraw_request(uint64_t owner_id) {
+  const auto found = owners_.find(owner_id);
+  if (found == owners_.end()) return;
+  serve_queues(dequeue_owner(found->second));
+  set_deadline(found->second, now_ + kClaimTimeout);
+}
+
 void ReservationTable::release_keys(uint64_t owner_id) {
   auto node = owners_.extract(owner_id);
   if (node.empty()) return;

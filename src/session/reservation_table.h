@@ -37,6 +37,9 @@ class ReservationTable {
   // Claims `keys` and returns true, or queues the request in place of the owner's previous one. If that
   // closes a cycle of waits, the youngest owner in the cycle loses its keys.
   [[nodiscard]] bool acquire_keys(const Request& request, std::span<const ReservationKey> keys);
+  // Removes the owner's request, which may be of a failed instance. If the request is repeated, its priority
+  // restores its position; otherwise the owner's keys are released after kClaimTimeout.
+  void withdraw_request(uint64_t owner_id);
   // Also removes the owner's request.
   void release_keys(uint64_t owner_id);
   // Sets the current time and releases what has expired.

@@ -63,6 +63,16 @@ TEST_F(ReservationTableTest, ClaimsGrantsAndRequestsExpire) {
   EXPECT_TRUE(table_.is_empty());
 }
 
+TEST_F(ReservationTableTest, WithdrawnRequestIsSkippedUnlessItIsRepeated) {
+  ASSERT_TRUE(acquire_keys(1, {10}));
+  for (const uint64_t owner_id : {2, 3, 4}) ASSERT_FALSE(acquire_keys(owner_id, {10}));
+  table_.withdraw_request(2);
+  table_.withdraw_request(3);
+  ASSERT_FALSE(acquire_keys(3, {10}));
+  table_.release_keys(1);
+  EXPECT_THAT(table_.take_granted_owners(), ElementsAre(3));
+}
+
 // Without any timeout, each of many owners that request random keys in several steps finishes.
 TEST_F(ReservationTableTest, RandomRequestsAreExclusiveAndNeverDeadlock) {
   struct Transaction {

@@ -216,6 +216,7 @@ void CommitScheduler::expire_suspended_programs(TimePoint time) {
       ++entry;
       continue;
     }
+    executor_.cancel_wait(entry->first);
     send_result(entry->second.reply.recipient, std::move(entry->second.reply.result));
     entry = suspended_.erase(entry);
   }

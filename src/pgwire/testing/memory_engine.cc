@@ -18,6 +18,7 @@ void MemoryEngine::advance_time(Duration duration) {
 void MemoryEngine::answer_suspended_programs() {
   const std::lock_guard lock(mutex_);
   for (auto& [wait_id, suspended] : std::exchange(suspended_programs_, {})) {
+    executor_->cancel_wait(wait_id);
     suspended.submission.callback(suspended.result);
   }
 }
