@@ -43,3 +43,37 @@ that it reads, and for its commit.
 
 `pgbench -i -s 30` first lost its connection: one 400 MB append was taken for a slow disk, and the instance left the site. The
 threshold now grows with the size of the append, and scale 100 loads in 30 s.
+
+## CPU per transaction
+
+One instance per site with two session threads, on 8 cores. CPU time of the primary's session threads, alternately; compression
+of large values is in both versions. A payment's 65 µs are about 30 in the kernel, 14 in zstd and 20 in our code, whose profile is
+flat and consists of cache misses. A payment makes one `recv` and one `send`. In tpcb-like the seven sends are a third.
+
+| µs per transaction | Before | After the changes below |
+|---|---|---|
+| Prepared payments, 12,000/s | 65; 67; 68 | 66; 65; 66 |
+| The simple protocol, 12,000/s | 62; 63; 68; 69 | 67; 70; 71; 69 |
+| 8,000 payments and 4,000 lookups per second, per payment | 117; 111; 117 | 112; 115; 110 |
+| tpcb-like, scale 5, 5,000/s | 240; 238; 227 | 221; 228; 209 |
+
+So only tpcb-like gained more than the noise. The simple protocol may have lost a few µs; its profile shows no new cost.
+
+| Change | By itself | Kept |
+|---|---|---|
+| No deferral and rewind if Sync follows Execute | tpcb-like 243 and 227 to 221 µs | Yes |
+| Prefetching a fiber's stack before resuming it | Payments 72 to 65 and 67 µs, which the runs above did not repeat; `jump_fcontext` and the prefetch together cost what the first did alone | Yes |
+| No digest for the last read of an implicit transaction | libcrypto was 4% of the samples with lookups | Yes |
+| No TLS read that would return EAGAIN | One system call per round trip; not timed | Yes |
+| No eventfd write to a thread that is polling | Saves the writer's thread a system call; not timed, because 8 cores do not poll | Yes |
+| Statement, gap and undo lists inside the session object | 65 and 67 to 64 and 62 µs; tpcb-like no better | No |
+| Polling at most every 300 µs while 8 callbacks are pending | Context switches in tpcb-like 2.6 to 1.5 per transaction, but 249 and 244 to 263 and 258 µs; payments 73 and 72 to 75 and 77 µs | No |
+
+Fewer threads gain more than any of these, because they sleep less: at 15,000/s, 4, 2 and 1 threads took 73, 65 and 51 µs per
+payment. A wrong guess was that parsing makes the simple protocol expensive; scanning and replacing literals are 3% of its samples.
+
+## Memory
+
+With 4,000 connections, each kept 19 KiB after a write, 94 KiB after a result of 240 KB, and 390 KiB after a statement nested 150
+deep: the output buffer never shrank below 256 KiB, and the parser's stack pages stayed mapped. With buffers that shrink after each
+round trip and stacks trimmed in turn, the figures are 19, 27 and 58 KiB.

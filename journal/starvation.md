@@ -69,6 +69,9 @@ pgbench on four instances for 5 s, one run each. Retries are the most that one t
 | 32 run `n = n + 1`; 32 use `FOR UPDATE` | 715 and 572 commits | 25,855 and 872 commits |
 | 64 lock two of 20 rows in random order, one statement per round trip | 107/s | 505/s; 1 retry |
 
+Killing an instance first cut the rate from 1,100/s to 280/s for 2 s, because each of its queued requests was granted its row and
+then timed out. Now the writer withdraws every request whose wait it ends, as it does at a membership change; the lowest second had 730.
+
 ## Costs
 
 Every `FOR UPDATE` transaction runs on one writer thread, also without contention, and each round trip repeats the earlier
