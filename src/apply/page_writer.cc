@@ -60,11 +60,15 @@ bool PageWriter::is_write_due(const DirtyList& list) const {
          clock_ - list.get_oldest_page().first_dirty_clock >= list.period;
 }
 
+bool PageWriter::needs_space() const {
+  return formatted_.pages.size() + changed_.pages.size() >= cache_.get_capacity() * 11 / 16 ||
+         !can_add_dirty_page();
+}
+
 void PageWriter::write_due_pages() {
   if (is_draining_ || unwritten_count_ == 0) return;
   while (writes_.size() < kMaxPendingWriteCount) {
     const size_t dirty_count = formatted_.pages.size() + changed_.pages.size();
-    const bool needs_space = dirty_count >= cache_.get_capacity() * 11 / 16 || !can_add_dirty_page();
     const bool prefers_formatted = formatted_.pages.size() * 8 > dirty_count;
     // When both lists are due, the one that holds back the checkpoint goes first.
     const bool is_formatted_older =
@@ -75,7 +79,7 @@ void PageWriter::write_due_pages() {
     DirtyList& newer = is_formatted_older ? changed_ : formatted_;
     if (is_write_due(older) && copy_pages(older)) continue;
     if (is_write_due(newer) && copy_pages(newer)) continue;
-    if (!needs_space) break;
+    if (!needs_space()) break;
     if (!(prefers_formatted && copy_pages(formatted_)) && !copy_pages(changed_) && !copy_pages(formatted_))
       break;
   }
@@ -105,7 +109,7 @@ std::vector<CachedPage*> PageWriter::select_pages(DirtyList& list) {
 }
 
 bool PageWriter::copy_pages(DirtyList& list) {
-  PendingWrite write{.pages = select_pages(list)};
+  PendingWrite write{.request = {.is_urgent = needs_space()}, .pages = select_pages(list)};
   if (write.pages.empty()) return false;
   const auto copies = allocate_pages(write.pages.size());
   Page* copy = copies.get();

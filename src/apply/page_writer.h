@@ -59,6 +59,7 @@ class PageWriter {
 
   void advance_clock(double step);
   void handle_timer();
+  [[nodiscard]] bool needs_space() const;
   [[nodiscard]] bool is_write_due(const DirtyList& list) const;
   [[nodiscard]] std::vector<CachedPage*> select_pages(DirtyList& list);
   bool copy_pages(DirtyList& list);

@@ -183,7 +183,9 @@ Task<> PageStore::run_writes() {
   while (!writes_.empty()) {
     // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
     const bool is_retry = !unfinished_batch_.empty();
-    files_.set_backlog(queued_size_ > 2 * settings_.page_batch_size);
+    files_.set_backlog(
+        queued_size_ > 2 * settings_.page_batch_size ||
+        std::ranges::any_of(writes_, [](const PendingWrite& write) { return write.request.is_urgent; }));
     if (!is_retry) co_await start_batch();
     const bool is_written = co_await finish_batch();
     while (!writes_.empty()) {

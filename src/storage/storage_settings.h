@@ -40,7 +40,7 @@ struct StorageSettings {
   uint64_t page_write_quantum_size = 512 * kKibibyte;
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
   uint64_t max_page_write_size = 512 * kKibibyte;
-  uint32_t max_page_write_count = 16;
+  uint32_t max_page_write_count = 32;
   // Memory for the applier's handoff log; beyond it the oldest segments are dropped.
   uint64_t max_handoff_log_size = 512 * kMebibyte;
   // Per thread and for pages: requests that arrive while this much is queued fail with kUnavailable.
