@@ -38,5 +38,4 @@ These were compared on paper; only the last was built.
 ## Cost
 
 At 50,000 payments/s the primary's merge thread used 29% of a core, and each of its four workers less than 22% (one sample). The
-replay after losing the applier's instance is bounded by `checkpoint_redo_size`, 1 GiB. A larger value would save page writes
-and lengthen that stall.
+replay after losing the applier's instance is the subject of [applier-handoff.md](applier-handoff.md).

@@ -11,11 +11,53 @@ are all dirty all the time. Disk bandwidth is scarce, and on a primary a hot pag
 |---|---|
 | Write all dirty pages at each checkpoint | Not built: 300 MB at once would queue in front of redo writes |
 | One FIFO by first change, drained once per period | Not built: a whole period of row pages (1 GiB) would stay dirty for no gain |
-| Two FIFOs, formatted pages with an eighth of the period | Chosen. Each request also holds one kind, and formatted pages need no double write |
+| Two FIFOs, formatted pages with an eighth of the period (now 1/32) | Chosen. Each request also holds one kind, and formatted pages need no double write |
 
 Each list is written at the rate of its length per period, so the rate is even and the recovery start moves continuously.
 A unit test counts one write per appended page and one per period for a hot page. A hot page is copied, and the copy waits
 until the protected SCN and then `page_scn_limit` have passed it.
+
+## Fewer bytes
+
+Account pages cost 2.6 KB per payment and site: 300 MB per GiB of redo, written twice.
+
+| Option | Result |
+|---|---|
+| No double write; redo rebuilds a torn page | Not built. Nothing could verify the rebuilt page if its header sector is old, so a flipped bit would pass as a tear |
+| Log only the new checksums | Not built. Pages would stay torn until an applier repairs them, which seed and verify would have to handle |
+| **Double-write only the changed 32-byte lines** | Chosen. Storage still repairs by itself and verifies the checksum. A changed balance costs 32 bytes, and a page 76 more |
+| **A checkpoint distance of 2 GiB** | Chosen, since [a handoff](applier-handoff.md) no longer replays it |
+| Write only the changed 4 KiB half | Not built: it saves 2 µs of a 24 µs request, and splits joined writes |
+| Hold page writes for 20 ms so that they share a flush (commit `d2fc0e5`) | Dropped. Append p50 in `storage_benchmark`, alternately on 8 noisy cores: 1.60, 4.16, 7.10 ms without and 1.76, 6.03, 4.34 ms with |
+| Page writes of 256 instead of 128 KiB | Dropped: 1.63, 7.11, 6.63 ms in the same series |
+
+By arithmetic the two chosen changes leave about 0.7 KB of the 2.6 KB. The bytes per payment were not measured again.
+
+## Data larger than the cache
+
+Uniform keys, 300 MB of accounts, an applier cache of 32 MiB, three sites on 8 cores and one disk, one run each:
+
+| Version | Workers | Apply from a backlog | Primary meanwhile | Lag p99 in a closed loop | Largest instance |
+|---|---|---|---|---|---|
+| Prefetch while apply waits | 1 | 2,255/s | 3,072/s | 3,096 ms | 235 MiB |
+| Deferred changes | 1 | 2,335/s | 2,310/s | 2,445 ms | 215 MiB |
+| And 32 instead of 4 writes in flight when the cache is full | 4 | 9,313/s | 4,162/s | 190 ms | 199 MiB |
+
+The host took far more CPU time from the first two rows (9 to 56 s against at most 3 s), and the last has more workers, so the
+gain of the deeper queue is not isolated. Storage used to deepen its queue only above 16 MiB of queued writes, which so small a
+cache never sends. In the closed loop the disk served about 48,000 of the 70,000 requests/s that fio reaches.
+
+With a cache of 256 MiB, 4 workers and 2,000 payments/s, one run each:
+
+| Measure | 1,000,000 accounts | 10,000,000 accounts |
+|---|---|---|
+| Takeover when storage dies, with 105 and 1,018 MiB of data | 283 ms | 369 ms |
+| Peak memory of the largest and the median instance in those runs | 330; 171 MiB | 594; 233 MiB |
+| Gap when the applier is killed, uniform keys | 298 ms | 382 ms |
+| Session start to first commit point in those runs | 51 ms | 296 ms |
+
+The smaller database does not fill the cache. The frame queue could take another 256 MiB whatever the cache; it is now at most an
+eighth of `cache_size`, but no less than 32 MiB.
 
 ## Replacement
 

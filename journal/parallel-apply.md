@@ -8,8 +8,8 @@ A standby must apply faster than four primary instances write: 1,300 MB/s and 30
 ## Design
 
 One coordinator validates and merges, and hands each worker references to its page changes; the records are not copied.
-Workers share no pages, so there are no page locks, and each applies 256 changes before it looks at page requests. Page
-prefetch from storage runs only while a worker waits for a page, so a cached working set pays nothing for it.
+Workers share no pages, so there are no page locks, and each applies 128 changes before it looks at page requests. Changes
+of uncached pages [are deferred](applier-handoff.md).
 
 ## Measurements
 
@@ -50,9 +50,7 @@ on an idle machine.
 **Wrong guess.** Limiting appended pages to an eighth of the cache was expected to speed up a backlog by touching less
 memory. On the idle machine it did not: 1,907 to 2,917 MB/s before, 2,055 to 2,527 MB/s after. It lowers memory use.
 
-## Not solved
-
-A successor reads about `checkpoint_redo_size` (1 GiB) of redo before its first commit point, and on a primary the writers
-wait for that. At the rates above this takes 0.5 s or more; it was not measured in a cluster. A smaller setting shortens
-it and writes the account pages proportionally more often. A dirty page table in the checkpoint would let recovery skip
-the appended pages, and was not built.
+**Fewer wake-ups: kept.** Any reader on a standby disabled the pacing, and each offer woke the coordinator. Batches are now 10 ms
+apart unless a reader of a primary waits, and offers go out every 5 ms. Grouping the offers took the three coordinators from 8,535
+to 5,541 wake-ups/s at 7,000 payments/s on 8 cores. Their CPU time did not fall (316 and 329 ms/s), in a second run in which
+other threads' time also rose. The longer batch interval was not measured by itself.

@@ -25,6 +25,8 @@ InstanceSettings make_instance_settings(const Config& config) {
   settings.writer.cache_size = config.cache_size / 8;
   settings.snapshot.cache_size = config.cache_size / 8;
   settings.applier.handoff_log_size = get_handoff_log_size(config);
+  settings.applier.frame_queue_size =
+      std::clamp(config.cache_size / 8, 32 * kMebibyte, settings.applier.frame_queue_size);
   settings.applier.worker_count = config.apply_threads;
   settings.applier.checkpoint_interval = config.checkpoint_interval;
   settings.applier.idle_checkpoint_interval =
