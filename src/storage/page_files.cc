@@ -37,7 +37,7 @@ std::vector<CopyEntry> parse_copies(const SharedBytes& file) {
 
 }  // namespace
 
-Task<PageBatch> PageFiles::recover_files(uint64_t data_file_size, DatabaseId database_id) {
+Task<PageBatch> PageFiles::recover_files(uint64_t data_file_size) {
   file_page_count_ = data_file_size / kPageSize;
   uint64_t stored_copies_size = 0;
   const std::vector<DiskFile> files = co_await disk_.list_files();
@@ -61,13 +61,13 @@ Task<PageBatch> PageFiles::recover_files(uint64_t data_file_size, DatabaseId dat
   const bool is_allocated = co_await disk_.allocate_file(name, size);
   if (!is_allocated) disk_.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
   const SharedBytes copies = co_await disk_.read_range(name, 0, round_up(size, kDiskBlockSize));
-  PageBatch batch = co_await restore_pages(copies, database_id);
+  PageBatch batch = co_await restore_pages(copies);
   // Otherwise another torn write could complete an outdated batch.
   if (batch.empty()) co_await clear_copies();
   co_return batch;
 }
 
-Task<PageBatch> PageFiles::restore_pages(SharedBytes copies, DatabaseId database_id) {
+Task<PageBatch> PageFiles::restore_pages(SharedBytes copies) {
   const std::vector<CopyEntry> entries = parse_copies(copies);
   std::vector<PageId> page_ids(entries.size());
   std::ranges::transform(entries, page_ids.begin(), &CopyEntry::page_id);
@@ -78,9 +78,8 @@ Task<PageBatch> PageFiles::restore_pages(SharedBytes copies, DatabaseId database
     ByteSpan lines = entries[index].lines;
     entries[index].mask.visit_offsets(
         [&](size_t offset) { lines.remove_prefix(lines.copy(&page[offset], LineMask::kLineSize)); });
-    // Damage in another line remains, and the next read of the page reports it.
-    if (validate_page(page, database_id, page_ids[index]))
-      batch[page_ids[index]] = SharedBytes(std::move(page));
+    // If another line is damaged or outdated, the checksum does not match, and the next read reports it.
+    batch[page_ids[index]] = SharedBytes(std::move(page));
   }
   co_return batch;
 }

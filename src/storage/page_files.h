@@ -17,7 +17,7 @@ class PageFiles {
   PageFiles(DiskClient& disk, const StorageSettings& settings) : disk_(disk), settings_(settings) {}
 
   // Returns the pages that the double-write file restores; none if that file is torn.
-  Task<PageBatch> recover_files(uint64_t data_file_size, DatabaseId database_id);
+  Task<PageBatch> recover_files(uint64_t data_file_size);
   Task<> remove_files();
   [[nodiscard]] PageId get_page_limit() const;
 
@@ -47,7 +47,7 @@ class PageFiles {
   [[nodiscard]] uint64_t scale_write_limit(uint64_t limit) const {
     return has_backlog_ ? limit : limit / kPacingDivisor;
   }
-  Task<PageBatch> restore_pages(SharedBytes copies, DatabaseId database_id);
+  Task<PageBatch> restore_pages(SharedBytes copies);
   Task<> clear_copies();
   [[nodiscard]] uint64_t get_file_index(PageId page_id) const { return page_id.value / file_page_count_; }
   [[nodiscard]] uint64_t get_file_offset(PageId page_id) const {

@@ -32,7 +32,7 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
   database_id_ = database_id;
-  unfinished_batch_ = co_await files_.recover_files(data_file_size, database_id);
+  unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
   co_await finish_batch();
 }

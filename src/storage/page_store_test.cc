@@ -68,7 +68,13 @@ TEST_F(PageTest, RepairsTornPageFromItsChangedLines) {
   site.crash_storage();
   site.disk.flip_bit("data-000000", kPageSize + 100);
   ASSERT_TRUE(site.start_storage());
+  join_and_open();
   EXPECT_FALSE(validate_page(read_page({1}), kTestDatabaseId, {1}));
+
+  // The old lines must not be put over a later version that has the same other lines.
+  ASSERT_TRUE(site.send_request(make_page_write({{1}}, 1, true)));
+  restart_and_open();
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 1));
 }
 
 TEST_F(PageTest, DoubleWriteFileNeverRestoresOlderVersion) {
