@@ -57,7 +57,7 @@ With a cache of 256 MiB, 4 workers and 2,000 payments/s, one run each:
 | Session start to first commit point in those runs | 51 ms | 296 ms |
 
 The smaller database does not fill the cache. The frame queue could take another 256 MiB whatever the cache; it is now at most an
-eighth of `cache_size`, but no less than 32 MiB.
+eighth of `cache_size`, but no less than 32 MiB. The larger database then took 396 and 166 MiB, and 286 ms to take over.
 
 ## Replacement
 
