@@ -1,5 +1,6 @@
 """Checks the record of a `redoguard bench` run with the default key and without table rotation."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterator
@@ -15,6 +16,7 @@ from history.recorder import Recorder
 # Outcome in src/bench/payment.h.
 ACKNOWLEDGED, DUPLICATE, REFUSED = 1, 2, 3
 QUERY_ROW_COUNT = 50_000
+PARALLEL_QUERY_COUNT = 8
 
 
 @dataclass
@@ -47,12 +49,16 @@ def read_bench_record(run: BenchRun, recorder: Recorder) -> BenchRecord:
     """Reads the record of the finished `run`, and from the primary which of its payments exist."""
     payments = run.read_record()
     payment_ids = numpy.sort(payments["payment_id"])
-    stored_ids = [payment_ids[:0]]
-    for offset in range(0, len(payment_ids), QUERY_ROW_COUNT):
+
+    def read_stored_ids(offset: int) -> Array:
         first_id, last_id = payment_ids[offset:][:QUERY_ROW_COUNT][[0, -1]]
         query = f"SELECT payment_id FROM payments WHERE payment_id BETWEEN {first_id} AND {last_id}"
         rows = recorder.run_on_primary(lambda session: session.execute_query(query, timeout=120)[0])
-        stored_ids.append(numpy.array([int(str(row[0])) for row in rows], dtype=numpy.uint64))
+        return numpy.array([int(str(row[0])) for row in rows], dtype=numpy.uint64)
+
+    with ThreadPoolExecutor(PARALLEL_QUERY_COUNT) as executor:
+        offsets = range(0, len(payment_ids), QUERY_ROW_COUNT)
+        stored_ids = [payment_ids[:0], *executor.map(read_stored_ids, offsets)]
     sites = numpy.array([endpoint.site for endpoint in run.endpoints])[payments["endpoint_index"]]
     return BenchRecord(payments, sites, numpy.isin(payments["payment_id"], numpy.concatenate(stored_ids)))
 
