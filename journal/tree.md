@@ -86,3 +86,6 @@ instance that is not the forwarding target, in 2 s of a closed loop on 8 cores w
 These are single runs, and the rate did not rise. Increasing keys ran at 29,126 and 30,282/s. With 300 connections and a fresh
 cluster for each shape, the default, UUID, text and composite keys all ran at 17,153 to 17,695/s before this change, so the earlier
 gap between UUID and text keys did not reproduce on 8 cores.
+
+With all changes, at a time when that machine was slower, 600 connections gave 18,662/s for the default, 17,613 for UUID, 17,156 for
+text, 18,252 for composite and 17,526 for increasing keys, with a p99 of 62 to 71 ms.

@@ -64,6 +64,15 @@ TEST(CompressionTest, CompressesOnlyWhereItSavesSpace) {
   }
 }
 
+TEST(CompressionTest, ReadsAValueOfFormat1) {
+  ByteSpan input(
+      "\x80\x00\x16\x28\xb5\x2f\xfd\x60\x58\x01\x5d\x00\x00\x20\x70\x61\x79\x20\x01\x00\x51\xae\x1c\x11", 24);
+  Bytes expected_bytes;
+  while (expected_bytes.size() < 600) expected_bytes += "pay ";
+  Arena arena;
+  EXPECT_EQ(take_stored_value(TypeId::kText, input, arena).get_bytes(), expected_bytes);
+}
+
 TEST(CompressionTest, RejectsAMalformedFrame) {
   const Bytes encoded = compress_bytes(generate_bytes(600, '0', 10));
   for (size_t size = 1; size < encoded.size(); ++size) {
