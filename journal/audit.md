@@ -110,4 +110,8 @@ I/O and covers the likely case, a page that is evicted and read again. After a r
 | `e0b0383` | Scheduling on small machines | No limit or workload changes |
 | `f368006` | A crash fails the test; two assertions on `status` became waits | Stricter on crashes. The waits are for states that only an operator's command ends |
 | `f80c51b` | Incompressible data in 16 and 19 | Restores the sizes that compression had shrunk |
+| `68de33d`, `e9554e7` | A log line; parallel queries in the checker | No check changes |
 | `b33e5d4` | `LostPageWriteStopsApply` lets a commit point pass a change whose page is not read yet | As strict: the page is never served, the checkpoint stays, and a second successor is checked too |
+
+The changes to protocol components from `ed08099` to `e9554e7` were also read, without finding a way to lose data or give a wrong
+answer. That reading missed the damaged page in the double-write file which `ddcd180` then fixed.
