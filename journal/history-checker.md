@@ -104,3 +104,10 @@ One 15 s run each, without faults:
 
 `nice` on the servers cannot help, because it acts only within a session. With the last row 78 of 79 tests passed on 2 cores. The other one
 had stopped reaching its retention limit when large values began to be compressed.
+
+Compression had also shrunk the table of scenario 19. At its full size the scenario reached only 4 of its 5 generations within 180 s on 2 cores,
+because one connection committed the 300 row moves of each in turn. With three connections it needed about 155 s there. It now also scans for at
+least 40 s, which gave 10 generations on 6 cores.
+
+Repeated runs found one defect. `seed` fetched the status of the primary and of its target at once, so a target that answered later
+seemed to hold redo that the primary lacked, and the command refused to finish an interrupted seed.
