@@ -53,4 +53,4 @@ Commits on all instances stop during such an execution, because every reply wait
 - PostgreSQL's first backlog of 100-character payments had 5.8 KB of WAL per payment, nearly all of it page images after the checkpoint
   between cases. The suite now touches every account page after that checkpoint, which left 0.6 KB.
 - Peak memory first seemed to double with ten times the data (406 to 804 MiB). The preload had filled the bounded redo buffers. With
-  a restart after the preload, the larger size peaks at 345 MiB.
+  a restart after the preload, the sizes peak at 154 and 345 MiB (a cache of 256 MiB; one run each, on different commits).
