@@ -111,6 +111,7 @@ I/O and covers the likely case, a page that is evicted and read again. After a r
 | `f368006` | A crash fails the test; two assertions on `status` became waits | Stricter on crashes. The waits are for states that only an operator's command ends |
 | `f80c51b` | Incompressible data in 16 and 19 | Restores the sizes that compression had shrunk |
 | `68de33d`, `e9554e7` | A log line; parallel queries in the checker | No check changes |
+| `907b688` | 19 moves its rows on three connections, because it timed out on 2 cores | As strict: the same rows, moves, generations and timeout, with concurrent splits and at least 40 s of scans |
 | `b33e5d4` | `LostPageWriteStopsApply` lets a commit point pass a change whose page is not read yet | As strict: the page is never served, the checkpoint stays, and a second successor is checked too |
 
 The changes to protocol components from `ed08099` to `e9554e7` were also read, without finding a way to lose data or give a wrong
