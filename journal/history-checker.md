@@ -111,3 +111,7 @@ least 40 s, which gave 10 generations on 6 cores.
 
 Repeated runs found one defect. `seed` fetched the status of the primary and of its target at once, so a target that answered later
 seemed to hold redo that the primary lacked, and the command refused to finish an interrupted seed.
+
+Scenario 8 once found an instance without its write lease, 0.6 s after etcd's leader had moved. Judging by the logs, the transfer took about
+240 ms and dropped both a renewal and its hedged copies, and the request then waited for its 600 ms timeout. A write is now sent once more after
+350 ms. The lapse was not reproduced, before or after.

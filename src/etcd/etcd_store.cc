@@ -13,6 +13,9 @@ namespace {
 // A transaction also goes to all other members when the preferred one has not answered for this long. A
 // member that is cut off from the leader does not fail, it waits, and a write lease must outlast the switch.
 constexpr Duration kHedgeDelay = 120ms;
+// A leader drops proposals without an answer while it transfers its role, which can outlast kHedgeDelay.
+// So a write is sent once more after this long, before its timeout has used up a write lease.
+constexpr Duration kResendDelay = 350ms;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
@@ -40,6 +43,10 @@ class EtcdStore final : public ConfigurationStore {
                                  std::move(callback),
                                  loop_.create_timer([this, request_id] { hedge_request(request_id); })};
     request.hedge_timer->start_after(kHedgeDelay);
+    request.resend_timer = loop_.create_timer([this, request_id] {
+      if (loop_.get_time() < requests_.at(request_id).deadline) send_request(request_id, preferred_member_);
+    });
+    if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay);
     send_request(request_id, request.first_member);
   }
 
@@ -68,6 +75,7 @@ class EtcdStore final : public ConfigurationStore {
     size_t first_member = 0;
     std::function<void(Result<StoreResponse>)> callback;
     std::unique_ptr<Timer> hedge_timer;  // Null once every member has been asked.
+    std::unique_ptr<Timer> resend_timer;
     size_t pending_count = 0;
   };
 
