@@ -27,7 +27,7 @@ from harness.postgres import DEBIAN_BIN_DIRECTORY
 
 SYSTEM_NAMES = ("redoguard", "baseline", "postgresql")
 # Redo appends are slower until segments are recycled, which begins after about this many payments.
-WARMUP_PAYMENT_COUNT = 900_000
+WARMUP_PAYMENT_COUNT = 480_000
 PRELOAD_RATE = 60_000
 MIN_WARMUP, CLOSED_LOOP_WARMUP = 2, 10
 CLOSED_LOOP_CONNECTION_COUNT = 1000

@@ -4,8 +4,8 @@
 
 #include <cerrno>
 
-#include "base/bytes.h"
 #include "base/check.h"
+#include "base/prefault.h"
 
 namespace redoguard {
 
@@ -16,8 +16,12 @@ MappedMemory::MappedMemory(size_t size)
   REDOGUARD_CHECK(data_ != MAP_FAILED, "mmap failed: size={} errno={}", size, errno);
   // Fails only on kernels without transparent huge pages, where ordinary pages serve.
   if (size >= 8 * kMebibyte) madvise(data_, size, MADV_HUGEPAGE);
+  if (size >= 64 * kMebibyte) prefault_thread_ = start_prefaulting(data_, size);
 }
 
-MappedMemory::~MappedMemory() { munmap(data_, size_); }
+MappedMemory::~MappedMemory() {
+  prefault_thread_ = {};
+  munmap(data_, size_);
+}
 
 }  // namespace redoguard

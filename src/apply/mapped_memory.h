@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <thread>
 
 namespace redoguard {
 
-// Anonymous memory that uses no physical pages until it is touched, and returns them on destruction. Large
-// mappings ask for transparent huge pages.
+// Anonymous memory that is returned on destruction. Large mappings ask for transparent huge pages, and get
+// them in the background.
 class MappedMemory {
  public:
   explicit MappedMemory(size_t size);
@@ -19,6 +20,7 @@ class MappedMemory {
  private:
   char* data_;
   size_t size_;
+  std::jthread prefault_thread_;
 };
 
 }  // namespace redoguard

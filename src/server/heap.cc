@@ -4,10 +4,8 @@
 #include <mimalloc.h>
 #include <sys/mman.h>
 
-#include <thread>
-
-#include "base/bytes.h"
 #include "base/check.h"
+#include "base/prefault.h"
 
 namespace redoguard {
 
@@ -23,13 +21,8 @@ void reserve_heap(uint64_t size) {
   REDOGUARD_CHECK(mapping != MAP_FAILED, "mmap failed: size={} errno={}", size, errno);
   const auto address = reinterpret_cast<uintptr_t>(mapping);
   char* start = mapping + (round_up(address, kSegmentAlignment) - address);
-  // Both calls are only advice; without them the memory works as ordinary pages.
-  madvise(start, size, MADV_HUGEPAGE);
-  std::thread([start, size] {
-    constexpr uint64_t kStepSize = 2 * kMebibyte;
-    for (uint64_t offset = 0; offset < size; offset += kStepSize)
-      madvise(start + offset, kStepSize, MADV_POPULATE_WRITE);
-  }).detach();
+  madvise(start, size, MADV_HUGEPAGE);  // Only advice; without it the memory works as ordinary pages.
+  start_prefaulting(start, size).detach();
   mi_manage_os_memory(start, size, /*is_committed=*/true, /*is_large=*/false, /*is_zero=*/true,
                       /*numa_node=*/-1);
 }
