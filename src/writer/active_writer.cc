@@ -170,8 +170,6 @@ void ActiveWriter::process_batch() {
   TimePoint heartbeat_time = TimePoint::max();
   for (const auto& [thread, writer] : threads_) {
     heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now));
-    if (!writer->get_appender().is_open()) continue;
-    for (const auto& shipper : shippers_) shipper->ship_thread(thread);
   }
   if (heartbeat_time != TimePoint::max() &&
       (!heartbeat_timer_->is_scheduled() || heartbeat_time < heartbeat_time_)) {
@@ -201,8 +199,6 @@ void ActiveWriter::release_replies() {
     const Scn confirmed_scn = peers_.get_confirmed_scn();
     for (Scn& scn : revealable.scns) scn = std::min(scn, confirmed_scn);
   }
-  const Scn durable_scn = get_own_thread_writer().get_appender().get_durable_tail().scn;
-  revealable[own_thread_] = std::min(revealable[own_thread_], durable_scn);
   scheduler_.release_replies(revealable);
 }
 
