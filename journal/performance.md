@@ -48,9 +48,4 @@ spent 10 to 20% of its time runnable but not running, although half of the cores
 Wrong guesses: that the first result, 30,000/s, was the protocol (it was page faults, and a load generator with one thread); and that
 idle virtual CPUs waking slowly caused the latency.
 
-## What to try next
-
-1. Ship a frame while it is being flushed locally. That removes one of three appends, but lets the standby get ahead.
-2. One write and one flush for all threads of a site.
-3. Fewer threads on the commit path: let the storage loop own its ring, and keep small messages off the network threads.
-4. Log account pages' checksums instead of double-writing them.
+[commit-latency.md](commit-latency.md) continues from here: it finds the cause of the tail, and reverses the verdict on polling and pinning.
