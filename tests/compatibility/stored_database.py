@@ -2,6 +2,7 @@
 
 import argparse
 import datetime
+import hashlib
 import subprocess
 import tempfile
 import uuid
@@ -16,6 +17,7 @@ INSTANCE_COUNT = 2
 CHECKPOINTED_IDS = range(-100, 400)
 REDO_ONLY_IDS = range(400, 420)
 DELETED_ID = 7
+LARGE_VALUE_SIZE = 9000  # Exceeds a page.
 SCHEMA = """
     CREATE TABLE entries (
         id bigint, region text, is_open boolean, priority smallint, quantity integer, amount numeric(18, 2),
@@ -24,10 +26,29 @@ SCHEMA = """
 """
 
 
+def make_incompressible_bytes(row_id: int) -> bytes:
+    return hashlib.shake_128(str(row_id).encode()).digest(LARGE_VALUE_SIZE)
+
+
+def make_message(row_id: int) -> str | None:
+    if row_id % 10 == 0:
+        return None
+    if row_id % 100 == 1:
+        return "m" * 20000  # Compressed, and stored in the leaf.
+    if row_id % 200 == 2:
+        return make_incompressible_bytes(row_id).hex()  # Compressed to half, and stored in overflow pages.
+    return "m" * (row_id % 200)
+
+
+def make_signature(row_id: int) -> bytes:
+    if row_id % 200 == 3:
+        return make_incompressible_bytes(row_id)  # Not compressed, and stored in overflow pages.
+    return row_id.to_bytes(4, "big", signed=True)
+
+
 def make_row(row_id: int) -> tuple[Any, ...]:
-    """A row with every type. Some messages are NULL, and some exceed a page."""
+    """A row with every type. CHECKPOINTED_IDS and REDO_ONLY_IDS each include every kind of large value."""
     local_time = datetime.datetime(2027, 1, 7) + row_id * datetime.timedelta(hours=7, microseconds=1)
-    message_length = 20000 if row_id % 100 == 1 else row_id % 200
     return (
         row_id,
         f"区域{row_id % 3}",
@@ -37,12 +58,12 @@ def make_row(row_id: int) -> tuple[Any, ...]:
         Decimal(row_id * 100001) / 100,
         f"label {row_id}",
         "CNY",
-        row_id.to_bytes(4, "big", signed=True),
+        make_signature(row_id),
         uuid.UUID(int=abs(row_id) << 100 | 1),
         local_time.date(),
         local_time,
         local_time.replace(tzinfo=datetime.timezone.utc),
-        None if row_id % 10 == 0 else "m" * message_length,
+        make_message(row_id),
     )
 
 
