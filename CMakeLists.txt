@@ -17,6 +17,8 @@ option(REDOGUARD_FUZZERS "Build the libFuzzer programs; needs Clang and REDOGUAR
 set(REDOGUARD_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# asio detects this differently depending on the order of includes, and then frees with the wrong function.
+add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC=1)
 if(REDOGUARD_MUTATIONS)
   add_compile_definitions(REDOGUARD_MUTATIONS)
 endif()
