@@ -128,7 +128,10 @@ def test_an_unreachable_site_cannot_become_the_synchronous_standby(start_cluster
     cluster.run_dev("kill", "c")
     result = cluster.run_command("set-protection", "maximum-protection", "--sync-standby", "c", check=False)
     assert result.returncode == 1 and "site c is unreachable" in result.stderr
-    assert cluster.get_status()["accepts_commits"]
+    assert cluster.get_status()["sites"]["b"]["role"] == "synchronous"
+    # If c had etcd's leader, the write lease can lapse during the election; a commit then waits for it.
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
 
 
 def test_sessions_of_the_old_primary_end_and_those_of_the_new_one_can_write(start_cluster):
