@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/handoff_messages.h"
+
 namespace redoguard {
 
 FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster,
@@ -16,6 +18,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
   using Self = FaultInjector;
   std::vector<std::pair<Fault, size_t>> weights{{&Self::crash_process, 5},
                                                 {&Self::crash_at_protocol_step, 3},
+                                                {&Self::replace_applier, 8},
                                                 {&Self::pause_process, 3},
                                                 {&Self::pause_site, 1},
                                                 {&Self::stall_thread, 4},
@@ -132,6 +135,11 @@ void FaultInjector::observe_message(const Host& source, const Host& destination,
   if (message.type == UpdateSiteRecord::kType || message.type == SetSiteVerification::kType)
     ++role_step_count_;
   if (message.type == TruncateThreads::kType) workload_.start_burst(30ms);
+  if (message.type == AppendHandoffSegment::kType && !message.payload.empty())
+    handoff_senders_[source.site] = source;
+  if (message.type == ReadHandoffSegment::kType &&
+      decode_value<ReadHandoffSegment>(message.header)->index == 0)
+    spdlog::info("an applier reads the handoff log: host={}", source.get_name());
   const auto trigger = crash_triggers_.find(message.type);
   if (trigger == crash_triggers_.end() || --trigger->second != 0) return;
   crash_triggers_.erase(trigger);

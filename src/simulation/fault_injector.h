@@ -46,6 +46,7 @@ class FaultInjector {
 
   void crash_process();
   void crash_at_protocol_step();
+  void replace_applier();
   void drain_instance();
   void pause_process();
   void pause_site();
@@ -96,6 +97,8 @@ class FaultInjector {
   Duration disk_return_time_{};              // When the site that last lost its disk runs again.
   // The message type and the number of its deliveries after which a process crashes.
   std::map<uint16_t, uint64_t> crash_triggers_;
+  // By site, the sender of the last handoff segment that has changes.
+  std::map<std::string, Host> handoff_senders_;
 };
 
 }  // namespace redoguard

@@ -17,6 +17,23 @@ void FaultInjector::crash_at_protocol_step() {
   if (scheduler_.draw_percent(60)) lose_primary();
 }
 
+// Storage keeps running, so each successor can start from the handoff log, and may still have deferred
+// changes when it is replaced.
+void FaultInjector::replace_applier() {
+  const std::string site = draw_site();
+  for (uint64_t count = 1 + scheduler_.draw_below(3); count > 0; --count) {
+    handoff_senders_.erase(site);
+    workload_.start_burst(scheduler_.draw_duration(5ms, 60ms));
+    if (!scheduler_.run_until([&] { return handoff_senders_.contains(site); }, 1500ms)) return;
+    const Host applier = handoff_senders_.at(site);
+    const Duration load_time = scheduler_.draw_duration(0ms, 30ms);
+    workload_.start_burst(load_time + 10ms);
+    scheduler_.run_for(load_time);
+    fault_duration_ = scheduler_.draw_duration(1ms, 900ms);
+    scheduler_.draw_percent(75) ? stop_hosts({applier}) : pause_hosts({applier});
+  }
+}
+
 void FaultInjector::drain_instance() {
   const Host host = scheduler_.draw_element(cluster_.list_instances(draw_site()));
   spdlog::info("fault drain: host={}", host.get_name());

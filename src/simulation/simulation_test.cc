@@ -23,7 +23,7 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
         "operator rejoin finished", "operator seed finished", "starting an automatic failover",
         "rewinding a site", "shipping route changed", "member evicted because it stopped renewing its lease",
         "storage terminated", "fault at a protocol step", "fault old disk", "fault empty disk",
-        "fault flipped bit"}) {
+        "fault flipped bit", "an applier reads the handoff log"}) {
     EXPECT_GT(branch_counts[name], 0) << name;
   }
 }
