@@ -126,6 +126,21 @@ TEST(ApplierTest, WritesAppendedPagesOnceAndHotPagesOncePerCheckpoint) {
   EXPECT_EQ(site.storage.page_read_count, 0);
 }
 
+TEST(ApplierTest, GapsBetweenRecordsDoNotShortenTheCheckpointInterval) {
+  ApplierSettings settings = make_large_cache_settings();
+  settings.checkpoint_interval = 1h;
+  settings.idle_checkpoint_interval = 2s;
+  TestSite site(SiteRole::kStandby, settings);
+  const Scn checkpoint_scn = site.commit_random_records(1, 1);
+  ASSERT_TRUE(site.wait_until_checkpointed(checkpoint_scn));
+  for (int index = 0; index < 20; ++index) {
+    site.commit_random_records(1, 1);
+    site.scheduler.run_for(500ms);
+  }
+  EXPECT_EQ(site.storage.checkpoint.scn, checkpoint_scn);
+  EXPECT_TRUE(site.wait_until_checkpointed(site.last_scn));
+}
+
 TEST(ApplierTest, ServesEveryOldVersionAfterEviction) {
   TestSite site(SiteRole::kStandby);
   std::set<uint64_t> page_ids;

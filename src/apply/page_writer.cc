@@ -32,6 +32,7 @@ void PageWriter::advance_redo_clock(uint64_t merged_size, uint64_t logged_size) 
   const ApplierSettings& settings = context_.settings;
   const auto redo_size = static_cast<double>(merged_size - std::exchange(merged_size_, merged_size));
   const auto log_size = static_cast<double>(logged_size - std::exchange(logged_size_, logged_size));
+  idle_duration_ = {};
   advance_clock(std::max(redo_size / settings.checkpoint_redo_size,
                          log_size * settings.worker_count / settings.handoff_log_size));
 }
@@ -47,9 +48,13 @@ void PageWriter::advance_clock(double step) {
 void PageWriter::handle_timer() {
   const ApplierSettings& settings = context_.settings;
   const double redo_step = clock_ - clock_at_timer_start_;
+  const Duration timer_interval = kTicksPerTimerInterval * settings.tick_interval;
+  idle_duration_ += timer_interval;
+  // A short gap between records is not idleness, or a light load would shorten the period.
+  const Duration idle_period = settings.idle_checkpoint_interval / 2;
   const std::chrono::duration<double> period =
-      redo_step > 0 ? settings.checkpoint_interval : settings.idle_checkpoint_interval;
-  advance_clock(std::max(kTicksPerTimerInterval * settings.tick_interval / period - redo_step, 0.0));
+      idle_duration_ > idle_period ? idle_period : settings.checkpoint_interval;
+  advance_clock(std::max(timer_interval / period - redo_step, 0.0));
   send_covered_writes();
   write_due_pages();
 }

@@ -83,6 +83,7 @@ class PageWriter {
   uint64_t merged_size_ = 0;
   uint64_t logged_size_ = 0;
   double clock_at_timer_start_ = 0;
+  Duration idle_duration_{};  // Since the last batch, in timer intervals.
   bool has_write_failed_ = false;
   bool is_draining_ = false;
   std::function<void()> on_drained_;
