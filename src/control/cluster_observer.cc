@@ -87,6 +87,7 @@ Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transac
   for (uint32_t instance = 1; instance <= snapshot_.leases.size(); ++instance) {
     transaction.read_keys.push_back(get_lease_key({instance}));
   }
+  const bool is_read_only = transaction.writes.empty();
   const auto future = start_store_transaction(store_, std::move(transaction), settings_.store_timeout);
   const Result<StoreResponse> response = co_await future;
   if (!response) {
@@ -95,8 +96,27 @@ Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transac
   }
   if (get_store_uptime() == Duration::zero()) uptime_start_ = loop_.get_time();
   last_answer_time_ = loop_.get_time();
-  accept_snapshot(response->values);
+  // An outdated read would restart the wait for every lease. Lower revisions that persist are those of a
+  // store that has lost its data.
+  if (!is_read_only || !is_before_snapshot(response->values)) {
+    first_outdated_read_time_.reset();
+  } else if (!first_outdated_read_time_) {
+    first_outdated_read_time_ = last_answer_time_;
+  }
+  if (!first_outdated_read_time_ ||
+      last_answer_time_ - *first_outdated_read_time_ >= settings_.store_timeout) {
+    first_outdated_read_time_.reset();
+    accept_snapshot(response->values);
+  }
   co_return response->is_applied;
+}
+
+bool ClusterObserver::is_before_snapshot(const std::vector<StoredValue>& values) const {
+  uint64_t snapshot_revision = snapshot_.record_revision;
+  for (const ObservedLease& lease : snapshot_.leases)
+    snapshot_revision = std::max(snapshot_revision, lease.revision);
+  return std::ranges::all_of(values,
+                             [&](const StoredValue& value) { return value.revision < snapshot_revision; });
 }
 
 void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {

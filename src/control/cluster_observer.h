@@ -30,7 +30,7 @@ class ClusterObserver {
     Duration round_trip = 1h;                  // Close to the minimum of the recent polls.
   };
 
-  // `on_record` runs when the newest record changes, `on_snapshot` after every answer of the store.
+  // `on_record` runs when the newest record changes, `on_snapshot` after every accepted answer of the store.
   ClusterObserver(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
                   ConfigurationStore& store, std::function<void()> on_record,
                   std::function<void()> on_snapshot);
@@ -59,6 +59,7 @@ class ClusterObserver {
  private:
   Task<> poll_peer(std::string site);
   void offer_peer_records();
+  [[nodiscard]] bool is_before_snapshot(const std::vector<StoredValue>& values) const;
   void accept_snapshot(const std::vector<StoredValue>& values);
 
   EventLoop& loop_;
@@ -74,6 +75,7 @@ class ClusterObserver {
   StoreSnapshot snapshot_;
   TimePoint last_answer_time_;
   std::optional<TimePoint> uptime_start_;
+  std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.
   std::map<std::string, Peer> peers_;
   RpcPool clients_;
   TaskScope tasks_;

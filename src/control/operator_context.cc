@@ -106,6 +106,13 @@ Task<Result<>> OperatorContext::wait_for_backlog(const std::string& site, const 
     const Duration lag = get_transport_lag(*primary, *standby);
     const Result<> readiness = check_transport_lag(site, lag);
     if (readiness) co_return readiness;
+    // The lag behind a deposed primary can fall for as long as the two sites' wall clocks differ.
+    const ClusterConfiguration& configuration = standby->get_configuration();
+    if (configuration.epoch > primary->get_configuration().epoch &&
+        configuration.primary_site != primary_site) {
+      co_return make_error(ErrorCode::kConflict, "the primary has changed from site {} to site {}",
+                           primary_site, configuration.primary_site);
+    }
     if (lag + kMinLagReduction < lowest_lag) {
       lowest_lag = lag;
       restart_timeout();

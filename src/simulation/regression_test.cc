@@ -215,5 +215,40 @@ TEST(RegressionTest, ReadOnAPromotedInstanceWhoseWriterThreadIsLate) {
   });
 }
 
+// No instance has released its write lease, so each restart waits for the leases to expire.
+TEST(RegressionTest, OutdatedStoreReadsDoNotProlongTheWaitForLeases) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().enable_anomalies();
+    for (int restart = 0; restart < 3; ++restart) {
+      for (const std::string& site : scenario.cluster.list_sites()) scenario.stop_site(site);
+      for (const std::string& site : scenario.cluster.list_sites()) scenario.start_site(site);
+      scenario.run_until_primary("a");
+      scenario.run_for(1s);
+    }
+  });
+}
+
+// The last frames of site a carry times an hour ahead, so site c seems to lag behind it for that long.
+TEST(RegressionTest, SeedEndsWhenItsSourceIsDeposed) {
+  check_scenario([](Scenario& scenario) {
+    scenario.stop_site("c");
+    scenario.cluster.get_disk("c").restore_image({});
+    scenario.cluster.start_host({"c"});
+    scenario.run_for(1500ms);
+    scenario.history.wall_clock_start.reset();  // The lag check needs equal wall clocks.
+    // Only site a gets those frames.
+    scenario.set_shipping_cut(true);
+    for (const Host& host : scenario.cluster.list_instances("a"))
+      scenario.cluster.get_node(host).process->shift_wall_clock(1h);
+    scenario.run_for(100ms);
+    scenario.cluster.stop_host({"a"});
+    scenario.run_for(300ms);
+    for (const Host& host : scenario.cluster.list_instances("a")) scenario.cluster.stop_host(host);
+    scenario.start_site("a");
+    scenario.set_shipping_cut(false);
+    for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.start_host(host);
+  });
+}
+
 }  // namespace
 }  // namespace redoguard

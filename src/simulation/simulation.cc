@@ -38,7 +38,7 @@ class Simulation {
 
     workload_.start_clients();
     if (options.run_scenario) {
-      options.run_scenario({environment_, cluster_, operator_, workload_});
+      options.run_scenario({environment_, cluster_, operator_, workload_, history_});
     } else {
       faults_.run_faults(scheduler_.draw_duration(1s, scheduler_.draw_percent(10) ? 30s : 8s));
     }

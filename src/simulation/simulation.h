@@ -16,6 +16,7 @@ class Environment;
 class SimulatedCluster;
 class SimulatedOperator;
 class Workload;
+struct History;
 
 // A complete cluster under load, with a as the primary, b as the synchronous standby and c as the
 // asynchronous one.
@@ -24,6 +25,7 @@ struct ScenarioContext {
   SimulatedCluster& cluster;
   SimulatedOperator& cluster_operator;
   Workload& workload;
+  History& history;
 };
 
 struct SimulationOptions {
