@@ -90,6 +90,42 @@ and drops it breaks a stated assumption. Complete detection would need a durable
 checkpoint, or a read after each write, on the disk that already limits throughput. Neither was built. The table in memory costs no
 I/O and covers the likely case, a page that is evicted and read again. After a restart of storage the wrong answer remains possible.
 
+## Histories at full rate
+
+Commit `7948c74`, with all three sites and the clients on one 32-core machine, and 60,000 payments/s offered. Runs 1 and 2 inject a
+fixed list of faults with `redoguard dev` under `scripts/check-history`, on the release binary with dedicated cores and 4,000
+connections. Runs 3 to 5 are one round each of `scripts/fault-mix`, on shared cores with the disk that injects faults. The
+verification of one run overlapped the load of the next.
+
+| Run | Data on | Faults | Promotions | Acknowledged bench payments | Achieved | Checker payments, reads |
+|---|---|---|---|---|---|---|
+| 1 | tmpfs | 2 instances, a receiver and 2 storage services killed; an instance paused; a late link; a cut link | 1 | 2,311,685 | 50,548/s for 46 s; 56,755/s for the first 38 s | 8,170; 3,466 |
+| 2 | Disk | An instance, a receiver and twice a storage service killed; a switchover | 2 | 1,104,624 | 40,423/s for 27 s | 2,509; 1,071 |
+| 3, seed 101 | tmpfs | A kill, 2 degraded links, a full disk, a switchover | 2 | 997,412 | 50% of the offered payments | 6,010; 2,739 |
+| 4, seed 102 | Disk | A kill, a degraded link, 3 isolated sites, 2 disk faults | 2 | 608,806 | 37% | 1,736; 1,443 |
+| 5, seed 103 | Disk | A kill, a pause, 2 degraded links, an isolated site, 3 disk faults | 1 | 694,886 | 45% | 2,670; 1,527 |
+
+**No check failed** in these 33 faults and 5,717,413 acknowledged payments, and `verify` found identical pages (run 2 ended with the
+storage of b down). The rates include the outages. **Only run 1 held 60,000/s**, between its faults; in the others the system was
+overloaded throughout. The primary's dead storage caused gaps of 0.31 s in run 1 and 0.28 s in run 2, and the switchover 0.23 s.
+
+These records and those on [separate machines](separate-machines.md) were checked against each claim about the promises:
+
+| Claims | Evidence in the records |
+|---|---|
+| 1: durability, dependencies, refusal without the standby, protected reads, unknown commits | All runs. Power loss only on separate machines |
+| 2: snapshots, commit order, monotonic reads, `max_standby_lag` | All runs |
+| 3: one writable site; a paused instance is fenced | All runs; run 1 |
+| 4: the reported tail and its export; an empty disk is detected | Only on separate machines, at 2,000/s |
+| The other two protection modes, cancellation, the reported lag, `wait_for_scn`, old and damaged disks, wall clocks; the README and docs | Not exercised; the tests above cover them |
+
+Two observations affect only speed, and were not changed:
+
+- **Overload makes healthy instances leave the primary.** In runs 1 and 3, on tmpfs, instances left for 2 to 8 s "because only this
+  instance's redo writes exceed 200 ms", although no fault was aimed at their redo writes. In run 3 only two of four remained at times.
+- **Verification is slow.** The benchmark read back the 2,312,944 payments of run 1 in about 160 s, and the checker scans them again.
+  That limited the number of runs.
+
 ## Input variants
 
 | Input | Variants | Result |

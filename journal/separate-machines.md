@@ -10,7 +10,7 @@ The deployment used the documented configuration file and commands, with TLS, `c
 (1 GiB in runs 1 to 3). The binary ran as root under a restart loop; the package and the systemd units were not used.
 `scripts/check-history` recorded each run, with `redoguard bench` on 1,000,000 accounts, and `redoguard verify` ended it.
 
-## Runs
+## Runs before the speed work
 
 | Run | Commit | Faults | Payments/s | Bench payments | Checker commits | Checker reads | Result |
 |---|---|---|---|---|---|---|---|
@@ -28,7 +28,7 @@ The full hashes are in [simulation-runs.md](simulation-runs.md). Run 5 had 10 po
 `verify` found identical pages on all three sites after every run. Run 6 lost 2,019 acknowledged bench payments; checked without
 `--loss`, its history fails, as it should.
 
-## Times
+### Times
 
 Each is the gap between two acknowledged bench payments.
 
@@ -45,7 +45,7 @@ All 15 automatic failovers met the 2 s target. None met 1 s, which is the target
 injected here. Five switchovers missed the 500 ms target; site c, 30 ms away, was the synchronous standby before four of them.
 Under load, a seed copied 880 MiB and caught up in 9 s in run 4, but took 73 s for 1,488 MiB in run 8; the cause was not investigated.
 
-## Findings
+### Findings
 
 1. **The failback runbook failed under load**, in 4 of 5 attempts of runs 1 and 2. `rejoin` printed "has caught up", and `switchover`
    then refused a target that was 1.2 to 3.7 s behind. Since `7e99431` and `106a955` the commands wait; runs 7 and 8 needed no retry.
@@ -56,3 +56,50 @@ Under load, a seed copied 880 MiB and caught up in 9 s in run 4, but took 73 s f
    Since `106a955` the command refuses, as run 8 confirmed.
 4. **`status` understates the lag when its machine's clock is behind.** It printed `0.001 ms` even for site c. The dependence on
    clocks is documented. At `17bc5b0` it also printed `10. ms`, and `(the last -)` right after `init`.
+
+## Runs after the speed work
+
+These repeat power loss most, because the durable redo writes, the partial double writes, the handoff log and the deferred changes
+were new. Small caches and short checkpoint intervals keep page writes in flight. Runs 9 to 11 are from commit `5ce9afb`, runs 12
+and 13 from `7948c74`. A loop ran the `rejoin`, `seed` and `switchover` that `status` called for, so faults also hit those commands.
+
+| Run | Cache, checkpoint | Faults | Offered/s | Bench payments | Checker commits | Checker reads | Result |
+|---|---|---|---|---|---|---|---|
+| 9 | 256 MiB, 3 s | 6 power losses, 19 kills | 3,000 | 1,584,217 | 39,499 | 16,821 | No violation |
+| 10 | 2 GiB, 30 s | 4 partitions (a isolated, a from b, 2 one-way), a paused primary, 3 kills of its storage, a destroyed primary with seed | 2,000 | 431,716 | 17,384 | 8,949 | No violation |
+| 11 | 128 MiB, 2 s | 10 power losses, 20 kills | 2,000 | 189,740 | 7,297 | 4,397 | No violation |
+| 12 | 128 MiB, 5 s | 4 power losses, 14 kills; the last loss took a and b while c was isolated, and c was promoted by force | 2,000 | 140,483 | 2,722 | 2,067 | Only the reported tail is lost |
+| 13 | 64 MiB, 30 s | 6 power losses, 21 kills; site b had 1% packet loss and a disk of 60 MiB/s | 1,000 | 76,589 | 5,724 | 3,421 | No violation |
+
+Of the 26 power losses, 19 hit one site, 3 hit a and b, and 4 hit all three, one machine after the other in quick succession. Some hit a
+site that was still recovering from the previous one. The 74 kills hit the applier, the receiver or another instance, most of them within
+6 s of a restart; 42 of 132 apply sessions started from the handoff log. The destroyed primary was killed and its data deleted; the
+machine was not replaced. `verify` found identical pages on all three sites after every run.
+
+Run 12 lost 9,179 confirmed bench payments, and its history fails without `--loss`. The exports of a and of b each hold all of them.
+The export of a also holds 50 payments that exist on c, where their clients had sent them again.
+
+### Times
+
+| Event | Count | Gap |
+|---|---|---|
+| Automatic failover after the primary's storage process is killed | 3 | 0.37 to 0.40 s |
+| After power loss on the primary | 7 | 1.33 to 1.55 s |
+| After a destroyed primary | 1 | 1.55 s |
+| After a partition of the primary | 2 | 1.36 and 1.51 s |
+| After a pause of the primary | 1 | 1.70 s |
+| Switchover under load | 23 | 0.20 to 0.49 s |
+| Switchover during which the target's applier was killed | 2 | 0.71 and 1.13 s |
+| Switchover during a one-way partition of 3 s | 1 | 3.29 s |
+
+All 14 automatic failovers met their targets. A seed under load took 24 s.
+
+### Findings
+
+Neither affects a promise, and neither was changed.
+
+1. **`status` can call a healthy standby `deposed`** for a moment, between its fencing and its adoption of a new epoch. The loop
+   then ran `rejoin`, which succeeded within 0.6 s.
+2. **A rejoin took 1.5 to 17 s with a checkpoint interval of 30 s**, and at most 3.2 s with 2 to 5 s, when it copied no pages. In the
+   slowest, 13 s passed before the site followed the new epoch. The probable cause is the export's read of redo through the command,
+   which ran on the clients' machine.
