@@ -86,3 +86,6 @@ differently. That needs truncation on the standby, a limit that keeps it from ap
 | Bytes | 23.5 KB per payment over three sites, so 120,000/s needs 2.8 GB/s, and this disk sustains about 0.5 |
 
 The next steps would be to store a large value once instead of as redo and as a page, and to give hot pages more than one owner.
+
+The allowance seems to concern new blocks only. The 10-minute run, which truncates old tables and so overwrites the same 17 GB, wrote 1.5 GB/s throughout and
+held 60,000/s, with a mean latency of 5 to 6 ms between its slow episodes. We did not find the cause of those episodes; the virtual CPUs waited 209 s for the host in that run.
