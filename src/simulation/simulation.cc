@@ -14,6 +14,8 @@ constexpr Duration kProgressTimeout = 40s;
 // After a lost disk or an unfinished copy, a restart can leave no site that is known to hold every commit.
 // The operator waits this long before forcing one.
 constexpr Duration kForcedRecoveryDelay = 10s;
+// Per request. A long run can have more than kMaxRequestPageCount pages.
+constexpr uint64_t kDigestPageCount = 16384;
 
 class Simulation {
  public:
@@ -183,7 +185,14 @@ class Simulation {
     std::map<std::string, std::vector<PageDigest>> digests;
     const auto fetch_digests = [&](const std::string& site, uint64_t page_count) {
       const Scn scn = ask_applier(site, GetApplierStatus{}).progress.published_scn;
-      return ask_applier(site, GetPageDigests{scn, {}, static_cast<uint32_t>(page_count)});
+      PageDigests result;
+      for (uint64_t index = 0; index < page_count; index += kDigestPageCount) {
+        const auto count = static_cast<uint32_t>(std::min(page_count - index, kDigestPageCount));
+        const PageDigests part = ask_applier(site, GetPageDigests{scn, {index}, count});
+        result.page_limit = part.page_limit;
+        std::ranges::copy(part.digests, std::back_inserter(result.digests));
+      }
+      return result;
     };
     for (const std::string& site : cluster_.list_sites()) {
       page_limit = std::max({page_limit, fetch_digests(site, 1).page_limit,
