@@ -16,6 +16,9 @@ constexpr Duration kHedgeDelay = 120ms;
 // A leader drops proposals without an answer while it transfers its role, which can outlast kHedgeDelay.
 // So a write is sent once more after this long, before its timeout has used up a write lease.
 constexpr Duration kResendDelay = 350ms;
+// Both delays grow by twice the mean latency, up to this much, because copies slow an overloaded etcd
+// further.
+constexpr Duration kMaxExtraDelay = 200ms;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
@@ -42,11 +45,13 @@ class EtcdStore final : public ConfigurationStore {
                                  preferred_member_,
                                  std::move(callback),
                                  loop_.create_timer([this, request_id] { hedge_request(request_id); })};
-    request.hedge_timer->start_after(kHedgeDelay);
+    request.start_time = now;
+    const Duration extra_delay = std::min(2 * mean_latency_, kMaxExtraDelay);
+    request.hedge_timer->start_after(kHedgeDelay + extra_delay);
     request.resend_timer = loop_.create_timer([this, request_id] {
       if (loop_.get_time() < requests_.at(request_id).deadline) send_request(request_id, preferred_member_);
     });
-    if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay);
+    if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay + extra_delay);
     send_request(request_id, request.first_member);
   }
 
@@ -77,6 +82,7 @@ class EtcdStore final : public ConfigurationStore {
     std::unique_ptr<Timer> hedge_timer;  // Null once every member has been asked.
     std::unique_ptr<Timer> resend_timer;
     size_t pending_count = 0;
+    TimePoint start_time;
   };
 
   // `callback` runs on the loop, unless the store has been destroyed.
@@ -114,6 +120,8 @@ class EtcdStore final : public ConfigurationStore {
         [&](const std::string& text) { return parse_transaction_response(text, request.read_count); });
     if (!response && request.hedge_timer) hedge_request(request_id);
     if (!response && request.pending_count > 0) return;
+    if (response && member == request.first_member)
+      mean_latency_ += (loop_.get_time() - request.start_time - mean_latency_) / 4;
     if (response && member != preferred_member_) {
       preferred_member_ = member;
       preference_deadline_ = loop_.get_time() + kPreferenceDuration;
@@ -141,6 +149,7 @@ class EtcdStore final : public ConfigurationStore {
   size_t preferred_member_ = 0;
   TimePoint preference_deadline_;
   TimePoint leader_check_time_;
+  Duration mean_latency_{};  // Exponential average over the answers of the member that was asked first.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Request> requests_;
   std::shared_ptr<bool> liveness_ = std::make_shared<bool>();
