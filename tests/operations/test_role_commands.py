@@ -125,12 +125,14 @@ def test_maximum_performance_commits_without_standbys_and_needs_consent_to_fail_
 
 def test_an_unreachable_site_cannot_become_the_synchronous_standby(start_cluster):
     cluster = start_cluster(instance_count=1)
-    cluster.run_dev("kill", "c")
-    result = cluster.run_command("set-protection", "maximum-protection", "--sync-standby", "c", check=False)
-    assert result.returncode == 1 and "site c is unreachable" in result.stderr
-    assert cluster.get_status()["sites"]["b"]["role"] == "synchronous"
-    # If c had etcd's leader, the write lease can lapse during the election; a commit then waits for it.
+    # If c has etcd's leader, the write lease can lapse during the election. A commit then waits for the
+    # lease, but a new connection is refused.
     with cluster.connect("a.1") as connection:
+        cluster.run_dev("kill", "c")
+        arguments = ["set-protection", "maximum-protection", "--sync-standby", "c"]
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == 1 and "site c is unreachable" in result.stderr
+        assert cluster.get_status()["sites"]["b"]["role"] == "synchronous"
         connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
 
 
