@@ -66,8 +66,15 @@ Beside a busy cluster one thread saturated at 29,000/s, so the default is one th
 Seed 1001 at `80af109` passed 40 rounds in 28.5 minutes: 161 kills, 79 pauses, 87 disk faults, 25 destroyed disks, 84 degraded links,
 79 isolations and 117 promotions, over 607,000 payments and 85,000 reads. Round 41 failed `check_scn_is_commit_order`: two reads on
 site b had snapshot SCNs above 3982336, and after b's disk failed, site c issued that SCN to a new commit. The rows read were right, but
-the SCN was reused. Scenario 9 had shown the same bug, and a new epoch now starts 2^32 above its cut. With that fix (`2744461`), the same seed passed 10 rounds in 6 minutes; a whole
-30-minute run is still to be done.
+the SCN was reused. Scenario 9 had shown the same bug, and a new epoch now starts 2^32 above its cut. With that fix (`2744461`), the same seed passed 10 rounds in 6 minutes.
+
+These runs found no violation and no crash. Each had one 8-core virtual machine.
+
+| Commit | Seed | Minutes | Rate | Rounds | Faults | Promotions | Checker payments | Reads | Benchmark payments |
+|---|---|---|---|---|---|---|---|---|---|
+| `5ce9afb` | 4101 | 30 | 1,500/s | 44 | 651 | 127 | 166,478 | 111,164 | 2,166,573 |
+| `5ce9afb` | 5101 | 30 | 8,000/s | 22 | 353 | 47 | 92,831 | 52,018 | 5,815,425 |
+| `7948c74` | 6101 | 25 | 4,000/s | 30 | 459 | 100 | 115,672 | 76,524 | 4,203,980 |
 
 ## A latency assertion that ignored forwarding
 
@@ -115,3 +122,38 @@ seemed to hold redo that the primary lacked, and the command refused to finish a
 Scenario 8 once found an instance without its write lease, 0.6 s after etcd's leader had moved. Judging by the logs, the transfer took about
 240 ms and dropped both a renewal and its hedged copies, and the request then waited for its 600 ms timeout. A write is now sent once more after
 350 ms. The lapse was not reproduced, before or after.
+
+## The whole suite on two cores
+
+The 305 tests ran in 8 shards, each pinned to a pair of cores, with 2 to 4 shards on one 8-core virtual machine and its disk. The package
+test had no packaging files and did not run. Of the other 304, 5 failed at `5ce9afb` and 9 at `7948c74`; no failure was a violation of a promise.
+
+- Scenario 15 found no damage, because the checkpoint had passed the flipped bit despite `checkpoint_interval=1h`. The page writer had
+  counted every 50 ms without redo as idle time. It now waits for a second without redo.
+- Scenario 3 once measured a median of 151 ms against its limit of 150 ms, with four clusters on the machine. This was not investigated.
+- The other 12 failures came with lapses of the write lease that no fault caused. Where etcd's logs were read, it needed 100 to 270 ms per read,
+  and from 120 ms on each request was sent to all members. The delays of these copies now grow with the mean latency. The table counts lease
+  acquisitions in one run each; 4 means no lapse. In six pairs on less busy machines the old code had 4 to 11 and the new 4 to 5.
+
+  | Run | Fixed delays | Growing without a limit | Growing by at most 200 ms (chosen) |
+  |---|---|---|---|
+  | Scenario 20, clock jumps, 1 core | 132 | 15 | 19 |
+  | Scenario 16, 2 cores of a busy machine | 107, failed | 14 | Not run |
+  | Scenario 19, the same | 99 | 4 | Not run |
+
+  Without a limit the delay could exceed the timeout, and a client would never leave a failed member. With the change, 20 tests of scenarios
+  6, 8, 9, 16, 19 and 20 passed. **Lapses are rarer, not gone, and neither the whole suite nor the fault mix was repeated.**
+- On one further machine, 4.5 times slower in a Python loop, `dev up` mostly timed out. Its results are not counted.
+
+## Review of edits to the fault tests
+
+| Edit | Verdict |
+|---|---|
+| `62cae3b`, scenario 2 | Stricter: the minimum of the late thread's latencies replaces one client's median |
+| `38d84f3`, pause points | Stricter. Scenario 7 trades six delays for seven exact steps |
+| `e0b0383`, scheduling | No check changed, but a pass on 2 cores holds only for servers under SCHED_BATCH |
+| `f368006`, crashes | Stricter. The mix still restarts a storage service that dies by a signal without a failed check; the kernel logs of the two 30-minute runs showed none |
+| `f80c51b`, data sizes | Restores the workloads that compression had shrunk |
+| `907b688`, scenario 19 | A workload change after a failure, but with equal counts and timeout and more concurrency. Its new connections per generation are refused during a lease lapse |
+| `LostPageWriteStopsApply` | Weaker in one point: the commit point may pass the change. It now checks that no read of the page succeeds, that the checkpoint stays, and that a successor stops too |
+| `d584c42`, refused protection change | Stricter, but it connected after the kill, which a lease lapse refuses. It now connects first |

@@ -8,8 +8,10 @@ The runs used 8-core virtual machines and `redoguard_simulator --seed FIRST --se
 | `17bc5b0deb42b3bb433e7e7311a26d4683cf8980` | 1000000 to 1019999 | 20,000 | 142,164 | 6,867,010 | 4,105,239 | 0 |
 | `bbbd0960f7448e8e7faf329bc3757278e38fa188` | 2000000 to 2029999 | 30,000 | 249,067 | 11,347,214 | 6,798,695 | 0 |
 | `80af1094780afd1bc63e54f2766cc89049b28c45` | 3000000 to 3109999 | 110,000 | 913,032 | 42,411,713 | 25,381,611 | 2 |
+| `5ce9afb` with the simulator of `765121a` | 6000000 to 6131999 | 132,000 | 1,147,012 | 55,570,387 | 32,968,811 | 5 |
+| `7948c7426dbdbd69e71eb6b1b116e31bd082e6e6` | 7000000 to 7103999 | 104,000 | 858,940 | 44,436,411 | 26,322,948 | 1 |
 
-The first run took 0.22 to 0.25 s of CPU time per seed. The last took under 6 minutes on 160 cores.
+The first run took 0.22 to 0.25 s of CPU time per seed. The third took under 6 minutes on 160 cores. The last two were built without mutations.
 
 ## Failures at `80af109`
 
@@ -40,4 +42,27 @@ these runs.
   finished afterwards. Skipping replaced pages would only have moved the false report to "acknowledged commit lost". It now waits until
   every running instance has answered, which also checks that they do.
 
-The 110,000 seeds were not repeated after these changes.
+## The handoff log
+
+Applier starts had used the handoff log in 2 of 164 cases, because most follow a restart of storage or a new epoch. A new fault stops up to
+three successive appliers of a site, each just after it has extended the log. The last two runs read the log 129,953 and 86,234 times.
+All 11 mutations are still caught, at `765121a` and at `7948c74`. Three temporary bugs at `7948c74`, searched from seed 8000000:
+
+| Bug | First failure reported |
+|---|---|
+| Deferred changes are not logged | Seed 8000001, pages differ |
+| The log passes unwritten formatted pages | Seed 8000174, no progress |
+| The double-write file gets only the first line of each changed range | Within 91 seeds, no progress |
+
+## Failures of the last two runs
+
+None violated a promise; all six were a lack of progress.
+
+| Seeds | Cause | Resolution |
+|---|---|---|
+| 6066747, 6069888 | Each outdated read of the store restarted the wait for the old write leases, so a restarted primary stayed closed | Such reads are ignored. `OutdatedStoreReadsDoNotProlongTheWaitForLeases` |
+| 6038230, 6057754 | A `rejoin` or `seed` measured its lag against a deposed primary whose wall clock had been half an hour ahead | The wait ends when the primary changes. `SeedEndsWhenItsSourceIsDeposed` |
+| 7009021 | The simulator asked for 112,656 page digests in one request, beyond the limit | It sends several requests |
+| 6064848 | Two standbys caught up in turn, at a steady rate, and the first took 23 of the 40 s allowed | Not fixed. The limit is unchanged |
+
+The first five seeds pass after their fixes, and both regression tests fail without them.
