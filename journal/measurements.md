@@ -129,3 +129,21 @@ sustained@60000 tps=60189 ms=7.7/4238/4475 lag=41.0/66.6 gap=34 disk=1479/986 mi
 | Closed loops of 4 s at `e3ca0b0`, beside builds | `text-keys` 40,280/s, `increasing-keys` 48,395, `uuid-keys` 53,469, `simple-protocol` 58,897, `small-messages` 87,813, `hot-account` 34,145, `moving-hot-set` 35,901 |
 | tpcb-like by plain pgbench, 6 s, not verified | 34,600/s on 1,000 clients |
 | `zipf@35000x25`, before the applier's memory was prefaulted | p99 15.5 ms |
+
+## Commit 3dd034c
+
+`SUITE CASE`, with `--accounts 1000000 --warmup 4` except for `data-10x` and `apply-small-cache`.
+
+```
+4000-connections@0x3 tps=66766 ms=74.8/108/191 lag=33.2/50.0 gap=4 disk=1482/1448 send_p99=1.3 rss_mib=1449/545 data_mib=1389 PASS 37s steal=2s
+instances-1@0x3 tps=51253 ms=19.0/29.9/36.1 lag=22.6/44.1 gap=7 disk=1072/996 send_p99=0.5 PASS 24s
+instances-2@0x3 tps=57839 ms=17.1/30.1/53.9 lag=33.4/51.3 gap=10 disk=1193/1134 send_p99=0.8 PASS 30s steal=5s
+instances-4@0x3 tps=57897 ms=16.7/30.8/71.3 lag=34.2/56.8 gap=5 disk=1200/1109 send_p99=1.5 PASS 28s steal=9s
+instances-8@0x3 tps=43890 ms=21.8/48.8/80.0 lag=45.7/72.7 gap=35 disk=941/939 send_p99=2.3 PASS 30s steal=3s
+data-10x@30000 tps=12717 ms=2464/2607/2680 gap=2273 disk=505/465 refused=155 full_s=never rss_mib=699/179 data_mib=3268 PASS 79s steal=9s
+apply-small-cache@0 apply_tps=12447 mb_s=49 backlog_mb=483 seconds=9.88 primary_tps=24384 PASS 62s
+apply-100-workers-2@0x4 apply_tps=1641936 mb_s=1018 backlog_mb=221 seconds=0.22 primary_tps=89011 PASS 16s steal=2s
+```
+
+In `data-10x`, site b logged its write lease 29 ms after the promotion began, so the gap is elsewhere; an apply backlog is a guess. Site a also began
+a new epoch about 10 s before the fault, which we did not explain.
