@@ -157,3 +157,15 @@ test had no packaging files and did not run. Of the other 304, 5 failed at `5ce9
 | `907b688`, scenario 19 | A workload change after a failure, but with equal counts and timeout and more concurrency. Its new connections per generation are refused during a lease lapse |
 | `LostPageWriteStopsApply` | Weaker in one point: the commit point may pass the change. It now checks that no read of the page succeeds, that the checkpoint stays, and that a successor stops too |
 | `d584c42`, refused protection change | Stricter, but it connected after the kill, which a lease lapse refuses. It now connects first |
+
+## Commit 45a3ade
+
+The fault mix with seed 7101 ran for 18 minutes on 8 cores: 32 rounds, 458 faults, 84 promotions, no violation.
+
+The process suite ran on 2 cores in five shards, one per machine, and 301 of 304 tests passed; the package test had no build directory there. The failures are not fixed:
+
+| Test | Failure |
+|---|---|
+| `test_01_late_link_is_routed_around` | A median latency of 167 ms against its limit of 150 ms |
+| `test_examples_survive_failover_with_unknown_outcomes` | An instance refused a connection before any fault, probably during a lapse of its lease |
+| `test_a_client_without_the_certificate_is_refused` | etcd did not answer the first read |
