@@ -144,34 +144,32 @@ TEST_F(ReservationTest, StaleSnapshotIsNotMixedWithCurrentRows) {
   EXPECT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
 }
 
-TEST_F(ReservationTest, RetryReservesTheRowsOfTheFailedStatement) {
-  for (const char* query :
-       {"BEGIN; SELECT balance FROM accounts WHERE id = 1", "BEGIN; SELECT sum(balance) FROM accounts"}) {
+class ReservationRetryTest : public ReservationTest {
+ protected:
+  // `query` begins a transaction and reads account 1.
+  void expect_reservation_after_conflicts(const std::string& query, uint32_t conflict_count) {
     WireClient client = connect_client();
-    client.run_query(query);
-    change_balance(1);
-    ASSERT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
+    for (uint32_t attempt = 0; attempt < conflict_count; ++attempt) {
+      client.run_query(query);
+      change_balance(1);
+      ASSERT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
+    }
     client.run_query(query);
     WireClient writer = connect_client();
     send_blocked_query(writer, format_increment(1));
     EXPECT_THAT(client.run_query(format_increment(2) + "; COMMIT"), EndsWith(kCommitted));
     EXPECT_EQ(writer.read_responses(), kUpdated);
   }
+};
+
+TEST_F(ReservationRetryTest, RetryReservesTheRowsOfTheFailedStatement) {
+  expect_reservation_after_conflicts("BEGIN; SELECT balance FROM accounts WHERE id = 1", 1);
+  expect_reservation_after_conflicts("BEGIN; SELECT sum(balance) FROM accounts", 1);
 }
 
-TEST_F(ReservationTest, RepeatedConflictsWithoutPreviewReserveLeavesAtBegin) {
-  WireClient client = connect_client();
-  const std::string query = "BEGIN; SELECT current_user, balance FROM accounts WHERE id = 1";
-  for (uint32_t attempt = 0; attempt < ProgramSubmitter::kConflictCountForLeafReservation; ++attempt) {
-    client.run_query(query);
-    change_balance(1);
-    ASSERT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
-  }
-  client.run_query(query);
-  WireClient writer = connect_client();
-  send_blocked_query(writer, format_increment(1));
-  EXPECT_THAT(client.run_query(format_increment(2) + "; COMMIT"), EndsWith(kCommitted));
-  EXPECT_EQ(writer.read_responses(), kUpdated);
+TEST_F(ReservationRetryTest, RepeatedConflictsWithoutPreviewReserveLeavesAtBegin) {
+  expect_reservation_after_conflicts("BEGIN; SELECT current_user, balance FROM accounts WHERE id = 1",
+                                     ProgramSubmitter::kConflictCountForLeafReservation);
 }
 
 }  // namespace
