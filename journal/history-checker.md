@@ -169,3 +169,6 @@ The process suite ran on 2 cores in five shards, one per machine, and 301 of 304
 | `test_01_late_link_is_routed_around` | A median latency of 167 ms against its limit of 150 ms |
 | `test_examples_survive_failover_with_unknown_outcomes` | An instance refused a connection before any fault, probably during a lapse of its lease |
 | `test_a_client_without_the_certificate_is_refused` | etcd did not answer the first read |
+
+After these runs `907b688` was reverted, because it had changed the workload of scenario 19 to get past a timeout. The original passed once on 32 cores, in
+68 s. On 2 cores it had exceeded its 180 s, so expect it to fail there; the count above used the changed workload.

@@ -4,7 +4,6 @@ import collections
 import itertools
 import random
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -12,9 +11,6 @@ import psycopg
 from harness import wait_until
 
 ROW_COUNT = 12_000
-MOVE_COUNT = 300  # Per generation.
-MOVER_COUNT = 3
-MIN_SCAN_SECONDS = 40
 FILLER = "x" * 1000
 
 
@@ -22,39 +18,27 @@ def get_amount(index):
     return 1 if index % 2 else -1
 
 
-def move_rows(cluster, stop_event, generation, moves):
-    """Moving a row to a random key splits pages all over the tree."""
-    with cluster.connect("a.1") as connection:
-        for index, old_id, new_id in moves:
-            connection.execute(
-                f"DELETE FROM scanned WHERE row_id = {old_id};"
-                f"INSERT INTO scanned VALUES ({new_id}, {generation}, {get_amount(index)}, '{FILLER}')"
-            )
-            if stop_event.wait(0.005):
-                return
-
-
 def rewrite_table(cluster, stop_event):
     """Every committed state has ROW_COUNT rows whose amounts add up to 0, all of one generation."""
     generator = random.Random(19)
-    with cluster.connect("a.1") as connection, ThreadPoolExecutor(MOVER_COUNT) as executor:
+    with cluster.connect("a.1") as connection:
         for generation in itertools.count(1):
-            row_ids = generator.sample(range(10**9), ROW_COUNT + MOVE_COUNT)
+            row_ids = generator.sample(range(10**9), ROW_COUNT)
             with connection.transaction():
                 connection.execute("TRUNCATE scanned")
                 with connection.cursor().copy("COPY scanned FROM STDIN") as copy:
-                    for index, row_id in enumerate(row_ids[:ROW_COUNT]):
+                    for index, row_id in enumerate(row_ids):
                         copy.write_row((row_id, generation, get_amount(index), FILLER))
-            # The rows are in random key order, so the first ones are a random sample.
-            moves = list(zip(range(MOVE_COUNT), row_ids, row_ids[ROW_COUNT:]))
-            movers = [
-                executor.submit(move_rows, cluster, stop_event, generation, moves[mover::MOVER_COUNT])
-                for mover in range(MOVER_COUNT)
-            ]
-            for mover in movers:
-                mover.result()
-            if stop_event.is_set():
-                return
+            for _ in range(300):
+                # Moving a row to a random key splits pages all over the tree.
+                index, new_id = generator.randrange(ROW_COUNT), generator.randrange(10**9)
+                connection.execute(
+                    f"DELETE FROM scanned WHERE row_id = {row_ids[index]};"
+                    f"INSERT INTO scanned VALUES ({new_id}, {generation}, {get_amount(index)}, '{FILLER}')"
+                )
+                row_ids[index] = new_id
+                if stop_event.wait(0.005):
+                    return
 
 
 def scan_table(cluster, instance, stop_event, outcomes):
@@ -91,7 +75,6 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
     standbys = scenario.get_instances("b", "c")
     stop_event = threading.Event()
     outcomes = collections.Counter()
-    start_time = time.monotonic()
     with ThreadPoolExecutor(max_workers=1 + len(standbys)) as executor:
         clients = [executor.submit(rewrite_table, cluster, stop_event)]
         clients += [
@@ -102,8 +85,7 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
             scenario.wait_for_commits("a.1", "a.2", "a.3", count=1)
             scenario.wait_for_current_reads("b", "c")
             has_failed = any(client.done() for client in clients)
-            is_complete = all(outcomes[instance, "generation"] >= 5 for instance in standbys)
-            return has_failed or (is_complete and time.monotonic() - start_time >= MIN_SCAN_SECONDS)
+            return has_failed or all(outcomes[instance, "generation"] >= 5 for instance in standbys)
 
         try:
             wait_until(has_scanned_five_generations, "scans of the fifth generation", timeout=180)
