@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import re
 import subprocess
 import tempfile
@@ -14,20 +15,32 @@ from harness.program import get_clean_environment
 
 from suite.model import Report, Run
 from suite.payments import OVERHEAD_TIMEOUT, format_milliseconds
+from suite.redoguard_system import get_redoguard_system
 
 SCALE = 100
 THREAD_COUNT = 8
 INITIALIZATION_TIMEOUT = 300
 
 
+def get_client_cores(run: Run) -> set[int]:
+    """The cores that are not dedicated to a polling thread of a server."""
+    bench_cores = run.system.environment.get("REDOGUARD_BENCH_CORES")
+    if not bench_cores:
+        return os.sched_getaffinity(0)
+    # etcd has no dedicated core, so it runs on all shared ones.
+    etcd_pid = get_redoguard_system(run).cluster.list_processes()["a.etcd"]["pid"]
+    return os.sched_getaffinity(etcd_pid) | set(map(int, bench_cores.split(",")))
+
+
 def run_pgbench(run: Run, commands: dict[Endpoint, str], timeout: float) -> str:
     """Runs pgbench on each endpoint at once, and returns the output of all."""
     log_file = run.get_file(".log")
+    launcher = ["taskset", "--cpu-list", ",".join(map(str, get_client_cores(run))), "pgbench"]
     with contextlib.ExitStack() as stack:
         log = stack.enter_context(log_file.open("w"))
         processes = []
         for endpoint, options in commands.items():
-            command = ["pgbench", f"--host={endpoint.host}", f"--port={endpoint.port}", *options.split()]
+            command = [*launcher, f"--host={endpoint.host}", f"--port={endpoint.port}", *options.split()]
             environment = get_clean_environment() | run.system.environment
             processes.append(
                 stack.enter_context(subprocess.Popen(command, env=environment, stdout=log, stderr=log))
