@@ -8,6 +8,7 @@
 #include "session/memory_budget.h"
 #include "session/session_settings.h"
 #include "session/session_variables.h"
+#include "session/snapshot_opener.h"
 #include "sql/executor.h"
 
 namespace redoguard {
@@ -29,6 +30,7 @@ struct SessionEnvironment {
   const SessionSettings& settings;
   MemoryBudget& transaction_budget;
   CommitCounters counters;
+  SnapshotOpener snapshot_opener{engine};
   sql::QueryParser parser;
   sql::PlanCache plans;
   // The plan that each statement last had. It may be outdated, so only a program can confirm it.

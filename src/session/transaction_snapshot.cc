@@ -40,12 +40,13 @@ Scn TransactionSnapshot::pin_snapshot() {
 
 const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (commit_point_) return *commit_point_;
-  const auto opened = context_.await_cancellable<Result<CommitPoint>>(
-      [this](auto callback) { context_.environment.engine.open_snapshot(std::move(callback)); });
+  Result<OpenedSnapshot> opened = context_.environment.snapshot_opener.open_snapshot(
+      [this] { return context_.check_for_cancellation(); });
   if (!opened) throw_read_error(opened.error());
-  check_standby_lag(*opened);
+  check_standby_lag(opened->commit_point);
   has_unconfirmed_reads_ = true;
-  return commit_point_.emplace(*opened);
+  prefetched_pages_ = std::move(opened->prefetched_pages);
+  return commit_point_.emplace(opened->commit_point);
 }
 
 void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) const {
@@ -57,6 +58,14 @@ void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) con
                    "standby lag of {} ms exceeds max_standby_lag={} ms", lag / 1ms, max_lag / 1ms);
 }
 
+SnapshotPagePointer TransactionSnapshot::find_local_page(PageId page_id) {
+  if (prefetched_pages_) {
+    context_.environment.snapshot_opener.record_page_read(page_id);
+    if (const SnapshotPage* page = prefetched_pages_->find_page(page_id)) return {prefetched_pages_, page};
+  }
+  return context_.environment.engine.get_snapshot_source().find_cached_page(page_id, *commit_point_);
+}
+
 std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<const PageId> page_ids) {
   const CommitPoint snapshot = open_snapshot();
   context_.yield_to_other_sessions();
@@ -65,7 +74,7 @@ std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<cons
   pages.reserve(page_ids.size());
   std::vector<PageId> uncached_page_ids;
   for (const PageId page_id : page_ids) {
-    if (!pages.emplace_back(source.find_cached_page(page_id, snapshot))) uncached_page_ids.push_back(page_id);
+    if (!pages.emplace_back(find_local_page(page_id))) uncached_page_ids.push_back(page_id);
   }
   if (!uncached_page_ids.empty()) {
     auto fetched = context_.await_cancellable<Result<std::vector<SnapshotPagePointer>>>([&](auto callback) {
@@ -118,6 +127,7 @@ void TransactionSnapshot::release_unpinned_snapshot() {
 
 void TransactionSnapshot::release_snapshot() {
   commit_point_.reset();
+  prefetched_pages_.reset();
   pages_.reset();
   dependencies_ = {};
   is_pinned_ = false;

@@ -32,11 +32,14 @@ class TransactionSnapshot {
 
  private:
   const CommitPoint& open_snapshot();
+  // nullptr if the page must be fetched. The snapshot must be open.
+  SnapshotPagePointer find_local_page(PageId page_id);
   std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids);
   void check_standby_lag(const CommitPoint& commit_point) const;
 
   SessionContext& context_;
   std::optional<CommitPoint> commit_point_;
+  std::shared_ptr<const PrefetchedPages> prefetched_pages_;
   std::unique_ptr<SnapshotPageAccess> pages_;
   ScnVector dependencies_;
   bool is_pinned_ = false;
