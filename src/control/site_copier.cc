@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/dropped_redo.h"
+#include "control/page_transfer.h"
+
 namespace redoguard {
 namespace {
-
-// A read that overlaps a write of the same page can return a mix of both versions.
-constexpr int kPageReadAttemptCount = 20;
-constexpr uint64_t kRedoReadSize = 4 * kMebibyte;
 
 bool is_redo_retained(const SiteStatus& source, const std::vector<ThreadPosition>& starts) {
   return std::ranges::equal(starts, source.storage.threads, [](const auto& start, const auto& thread) {
@@ -167,7 +166,7 @@ Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
            page_ids.size() < context_.settings.copy_progress_page_count) {
       page_ids.push_back({progress.next_page_id.value++});
     }
-    outcome = co_await copy_pages(copy, page_ids, true);
+    outcome = co_await copy_pages(copy, page_ids);
     if (outcome) outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
   }
   if (outcome) outcome = co_await open_standby(copy);
@@ -190,65 +189,18 @@ Task<Result<>> SiteCopier::begin_seed(Copy& copy) {
   co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
 }
 
-Task<Result<>> SiteCopier::copy_pages(const Copy& copy, const std::vector<PageId>& page_ids,
-                                      bool skips_unused_pages) {
-  const OperatorSettings& settings = context_.settings;
-  const auto start_read = [&](const ReadPages& request) {
-    return context_.clients.send_request(copy.record.configuration.primary_site, {}, Service::kPageStorage,
-                                         request, settings.request_timeout);
-  };
-  struct Read {
-    ReadPages request;
-    Future<Result<PageImages>> response;
-    int attempt_count = 1;
-  };
-  std::deque<Read> reads;
-  std::deque<Future<Result<EmptyResponse>>> writes;
-  for (auto next = page_ids.begin(); next != page_ids.end() || !reads.empty() || !writes.empty();) {
-    while (next != page_ids.end() && reads.size() < settings.copy_batch_count) {
-      const auto end = next + std::min<ptrdiff_t>(settings.copy_batch_page_count, page_ids.end() - next);
-      const ReadPages request{{std::exchange(next, end), end}};
-      reads.push_back({request, start_read(request)});
-    }
-    if (reads.empty() || writes.size() >= settings.copy_batch_count) {
-      const auto write = writes.front();
-      writes.pop_front();
-      const Result<EmptyResponse> response = co_await write;
-      if (!response) co_return make_retryable(get_outcome(response));
-      context_.restart_timeout();
-      continue;
-    }
-
-    const Read read = std::move(reads.front());
-    reads.pop_front();
-    const Result<PageImages> images = co_await read.response;
-    if (!images) co_return tl::unexpected(images.error());
-    // A torn page of the target is copied again, because the progress is stored later.
-    WritePages request{{copy.target.storage.view.record.revision}, true};
-    ReadPages invalid_pages;
-    Bytes pages;
-    pages.reserve(images->pages.size());
-    for (size_t index = 0; index < read.request.page_ids.size(); ++index) {
-      const PageId page_id = read.request.page_ids[index];
-      const ByteSpan page = images->pages.get_span().substr(index * kPageSize, kPageSize);
-      const Result<> validity = validate_page(page, copy.record.configuration.database_id, page_id);
-      if (!validity && read.attempt_count == kPageReadAttemptCount) co_return validity;
-      if (!validity) {
-        invalid_pages.page_ids.push_back(page_id);
-      } else if (!skips_unused_pages || page.find_first_not_of('\0') != ByteSpan::npos) {
-        request.page_ids.push_back(page_id);
-        pages.append(page);
-      }
-    }
-    if (!invalid_pages.page_ids.empty()) {
-      reads.push_back({invalid_pages, start_read(invalid_pages), read.attempt_count + 1});
-    }
-    if (request.page_ids.empty()) continue;
-    request.pages = SharedBytes(std::move(pages));
-    writes.push_back(context_.clients.send_request(copy.site, {}, Service::kPageStorage, request,
-                                                   settings.request_timeout));
-  }
-  co_return Result<>();
+Task<Result<>> SiteCopier::copy_pages(const Copy& copy, const std::vector<PageId>& page_ids) {
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  const bool is_rewind = copy.target.control.copy->is_rewind;
+  const PageTransfer transfer{configuration.primary_site,
+                              copy.site,
+                              configuration.database_id,
+                              {copy.target.storage.view.record.revision},
+                              !is_rewind};
+  Result<> outcome = co_await transfer_pages(context_, transfer, page_ids);
+  // A lost write of a rewind leaves a newer page, which storage detects only until it restarts.
+  if (outcome && is_rewind) outcome = co_await check_transferred_pages(context_, transfer, page_ids);
+  co_return make_retryable(outcome);
 }
 
 // Stores that the target's pages belong to the source's history, which must not have changed during the copy.
@@ -338,51 +290,6 @@ Task<Result<>> SiteCopier::attempt_rejoin(Copy& copy) {
                        target.storage.view.members.empty() ? "; none of its instances is running" : "");
 }
 
-Task<Result<SiteCopier::DroppedRedo>> SiteCopier::scan_dropped_redo(const Copy& copy, const EpochCut& limit) {
-  const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
-  const StorageStatus& storage = copy.target.storage;
-  if (storage.checkpoint.page_scn_limit > copy.target.get_watermark()) {
-    co_return make_seed_refusal(copy.site, "site {} holds copied pages that are newer than its redo",
-                                copy.site);
-  }
-  DroppedRedo dropped;
-  for (ThreadIndex thread = 0; thread < storage.threads.size(); ++thread) {
-    const auto is_common = [&](const ThreadPosition& position) {
-      return position.scn <= common_scn && position.offset <= limit.ends[thread].offset;
-    };
-    ThreadPosition start = storage.checkpoint.starts[thread];
-    if (!is_common(start)) start = storage.threads[thread].start;
-    if (!is_common(start)) {
-      co_return make_seed_refusal(copy.site, "site {} has recycled the redo after SCN {}", copy.site,
-                                  common_scn);
-    }
-    for (RedoOffset offset = start.offset; offset < storage.threads[thread].tail.offset;) {
-      const ReadFrames request{thread, offset, kRedoReadSize};
-      const Result<FrameRange> range = co_await context_.clients.send_storage_request(
-          copy.site, request, context_.settings.request_timeout);
-      if (!range) co_return tl::unexpected(range.error());
-      if (range->frames.empty()) co_return make_error(ErrorCode::kUnavailable, "the site's redo has changed");
-      context_.restart_timeout();
-      offset.value += range->frames.size();
-      for (ByteSpan frames = range->frames.get_span(); !frames.empty();) {
-        Frame frame = take_frame(frames);
-        if (is_common(frame.header.get_end_position())) start = frame.header.get_end_position();
-        if (const Result<> validity = validate_records(frame.records); !validity) {
-          co_return tl::unexpected(validity.error());
-        }
-        while (!frame.records.empty()) {
-          Record record = take_record(frame.records);
-          while (record.header.scn > common_scn && !record.changes.empty()) {
-            dropped.page_ids.insert(take_page_change(record.changes).header.page_id);
-          }
-        }
-      }
-    }
-    dropped.starts.push_back(start);
-  }
-  co_return dropped;
-}
-
 // The site's redo stays intact until all pages are copied, so a repeated run finds the same pages.
 Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
   if (!copy.target.control.copy) {
@@ -392,7 +299,15 @@ Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
     const ClusterConfiguration configuration = copy.target.get_configuration();
     co_return co_await update_target(copy, SiteRole::kEmpty, configuration, control);
   }
-  const Result<DroppedRedo> dropped = co_await scan_dropped_redo(copy, limit);
+  if (copy.target.storage.checkpoint.page_scn_limit > copy.target.get_watermark()) {
+    co_return make_seed_refusal(copy.site, "site {} holds copied pages that are newer than its redo",
+                                copy.site);
+  }
+  const Result<DroppedRedo> dropped =
+      co_await scan_dropped_redo(context_, copy.site, copy.target.storage, limit);
+  if (!dropped && dropped.error().code == ErrorCode::kNotFound) {
+    co_return make_seed_refusal(copy.site, "{}", dropped.error().message);
+  }
   if (!dropped) co_return tl::unexpected(dropped.error());
 
   // Recovery starts before the site's own checkpoint, the source's checkpoint and the dropped redo.
@@ -420,7 +335,7 @@ Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
         page_ids.size() < context_.settings.copy_progress_page_count) {
       continue;
     }
-    const Result<> outcome = co_await copy_pages(copy, page_ids, false);
+    const Result<> outcome = co_await copy_pages(copy, page_ids);
     if (!outcome) co_return outcome;
     page_ids.clear();
     if (copy.options.on_progress) copy.options.on_progress(copied_page_count, dropped->page_ids.size());

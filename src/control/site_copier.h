@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "control/operator_context.h"
 
 namespace redoguard {
@@ -36,10 +34,6 @@ class SiteCopier {
     SiteStatus target;
     std::string summary;
   };
-  struct DroppedRedo {
-    absl::btree_set<PageId> page_ids;
-    std::vector<ThreadPosition> starts;  // Per thread, the last frame boundary before it.
-  };
   using Attempt = Task<Result<>> (SiteCopier::*)(Copy&);
 
   Task<Result<std::string>> repeat_attempt(std::string site, CopyOptions options, Attempt attempt);
@@ -48,8 +42,7 @@ class SiteCopier {
   Task<Result<>> begin_seed(Copy& copy);
   Task<Result<>> attempt_rejoin(Copy& copy);
   Task<Result<>> rewind_pages(Copy& copy, const EpochCut& limit);
-  Task<Result<DroppedRedo>> scan_dropped_redo(const Copy& copy, const EpochCut& limit);
-  Task<Result<>> copy_pages(const Copy& copy, const std::vector<PageId>& page_ids, bool skips_unused_pages);
+  Task<Result<>> copy_pages(const Copy& copy, const std::vector<PageId>& page_ids);
   Task<Result<>> complete_page_copy(Copy& copy, CopyProgress progress);
   Task<Result<>> open_standby(Copy& copy);
   Task<Result<>> update_target(Copy& copy, SiteRole role, const ClusterConfiguration& configuration,

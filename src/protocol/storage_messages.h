@@ -56,6 +56,9 @@ struct ThreadExtent {
   ThreadPosition tail;   // The end of the durable frames.
 };
 
+// The beginning of StorageStatus::damage for a page that is valid, but not the version written last.
+inline constexpr std::string_view kLostPageWriteDamage = "the disk lost a page write";
+
 struct StorageStatus {
   SiteView view;
   std::vector<ThreadExtent> threads;

@@ -14,6 +14,7 @@ StorageSettings make_storage_settings(const Config& config) {
   settings.max_retained_redo_size = config.redo_retention;
   settings.min_retained_redo_size = std::min(settings.min_retained_redo_size, config.redo_retention / 4);
   settings.max_handoff_log_size = 2 * get_handoff_log_size(config);
+  settings.page_scn_cache_size = config.cache_size / 16;
   settings.max_spare_redo_size = std::min(settings.max_spare_redo_size, config.redo_retention);
   return settings;
 }

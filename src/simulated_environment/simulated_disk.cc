@@ -153,6 +153,12 @@ Result<DiskResponse> SimulatedDisk::execute_file_request(Operation& operation) {
   }
   REDOGUARD_CHECK(request.offset + size <= file.get_size(), "write past the end: file={} offset={} size={}",
                   request.file_name, request.offset, size);
+  if (request.operation == DiskOperation::kWrite && lost_write_prefix_ &&
+      request.file_name.starts_with(*lost_write_prefix_)) {
+    stop_losing_writes();
+    has_lost_write_ = true;
+    return DiskResponse{};
+  }
   const uint64_t unreserved_size = file.get_unreserved_size(request.offset, size);
   if (unreserved_size != 0 && unreserved_size > get_free_size()) {
     return make_error(ErrorCode::kDiskFull, "no space: file={} size={}", request.file_name, size);

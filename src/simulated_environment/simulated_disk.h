@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "simulated_environment/simulated_file.h"
@@ -29,6 +30,10 @@ class SimulatedDisk final : public Disk {
     delayed_request_count_ = count;
     request_delay_ = delay;
   }
+  // The next kWrite to a file whose name starts with `file_prefix` succeeds without any effect.
+  void lose_next_write(std::string file_prefix) { lost_write_prefix_ = std::move(file_prefix); }
+  void stop_losing_writes() { lost_write_prefix_.reset(); }
+  [[nodiscard]] bool has_lost_write() const { return has_lost_write_; }
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
   [[nodiscard]] uint64_t get_used_size() const;
 
@@ -60,6 +65,8 @@ class SimulatedDisk final : public Disk {
   Duration extra_latency_{};
   uint64_t delayed_request_count_ = 0;
   Duration request_delay_{};
+  std::optional<std::string> lost_write_prefix_;
+  bool has_lost_write_ = false;
   uint64_t capacity_ = kDefaultCapacity;
 };
 

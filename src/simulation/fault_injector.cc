@@ -45,7 +45,8 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
                                                 {&Self::request_failover, 2},
                                                 {&Self::request_synchronous_standby, 2}};
   if (allows_disk_loss_) {
-    weights.insert(weights.end(), {{&Self::lose_disk, 5}, {&Self::damage_disk, 2}});
+    weights.insert(weights.end(),
+                   {{&Self::lose_disk, 5}, {&Self::damage_disk, 2}, {&Self::lose_page_write, 2}});
   } else {
     weights.insert(
         weights.end(),
@@ -84,6 +85,7 @@ void FaultInjector::run_faults(Duration duration) {
   // The runbook for damage is to empty the site and seed it, once another site has a copy.
   scheduler_.run_for(1s);
   scheduler_.run_until([&] { return operator_.has_copy_outside(*damaged_site_); }, 10s);
+  cluster_.get_disk(*damaged_site_).stop_losing_writes();
   replace_disk(*damaged_site_, false);
   end_all_faults();
 }

@@ -67,6 +67,7 @@ class FaultInjector {
   void fill_disk();
   void lose_disk();
   void damage_disk();
+  void lose_page_write();
   void disturb_store();
   void shift_wall_clock();
   void lose_primary();

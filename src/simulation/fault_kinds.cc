@@ -188,6 +188,17 @@ void FaultInjector::damage_disk() {
   if (scheduler_.draw_percent(60)) stop_hosts({draw_process(*damaged_site_)});
 }
 
+// The restart follows when a checkpoint may have passed the page's changes.
+void FaultInjector::lose_page_write() {
+  if (!may_lose_disk()) return;
+  damaged_site_ = draw_site();
+  spdlog::info("fault lost page write: site={}", *damaged_site_);
+  cluster_.get_disk(*damaged_site_).lose_next_write("data-");
+  workload_.start_burst(20ms);
+  scheduler_.run_for(scheduler_.draw_duration(0ms, 3s));
+  if (scheduler_.draw_percent(70)) stop_hosts({Host{*damaged_site_}});
+}
+
 void FaultInjector::disturb_store() {
   if (scheduler_.draw_percent(50)) {
     spdlog::info("fault store outage: duration_ms={}", fault_duration_ / 2ms);

@@ -56,6 +56,7 @@ class Simulation {
     wait_for("every instance to serve clients",
              [&] { return (final_state = read_final_state()).has_value(); });
     history_.losses = operator_.list_reported_losses();
+    check_damage_reports();
     compare_pages();
     check_history(history_, *final_state);
   }
@@ -177,6 +178,18 @@ class Simulation {
       return answer && answer->has_value();
     });
     return **answer;
+  }
+
+  // The operator seeds a site that reports damage, which would hide a false report.
+  void check_damage_reports() {
+    const auto has_lost_write = [&](const std::string& site) {
+      return cluster_.get_disk(site).has_lost_write();
+    };
+    const std::vector<BranchCount> branches = log_.get_branch_counts();
+    if (std::ranges::find(branches, kLostPageWriteDamage, &BranchCount::name) != branches.end() &&
+        std::ranges::none_of(cluster_.list_sites(), has_lost_write)) {
+      throw Violation("false damage report: {}", kLostPageWriteDamage);
+    }
   }
 
   // No page changes any more, so each site is read at its own commit point.

@@ -20,9 +20,10 @@ class CrashWorkload {
   bool run_until_crash(uint64_t change_count) {
     schedule_crash(change_count);
     return !(site_.start_storage() && set_role(SiteRole::kStandby) && open_thread() && append_frames(9) &&
-             write_pages() && write_checkpoint() && append_frames(12) && write_pages() && truncate_thread() &&
-             set_role(SiteRole::kStandby) && open_thread() && append_frames(3) && reset_threads() &&
-             set_role(SiteRole::kStandby) && open_thread() && append_frames(3) && write_pages());
+             write_pages() && write_checkpoint() && append_frames(12) && write_pages() && rewrite_pages() &&
+             truncate_thread() && set_role(SiteRole::kStandby) && open_thread() && append_frames(3) &&
+             reset_threads() && set_role(SiteRole::kStandby) && open_thread() && append_frames(3) &&
+             write_pages());
   }
 
   void recover_and_check() {
@@ -113,6 +114,18 @@ class CrashWorkload {
     }
     request.pages = SharedBytes(pages);
     return confirm_step(site_.send_request(request));
+  }
+
+  // Each checkpoint takes a block of the page SCN log, so its files are switched and merged several times.
+  bool rewrite_pages() {
+    for (int count = 0; count < 5; ++count) {
+      if (!write_pages()) return false;
+      ++attempted_.checkpoint_scn.value;
+      const WriteCheckpoint request{view_.applier.token,
+                                    {attempted_.checkpoint_scn, {checkpoint_start_, {}}}};
+      if (!confirm_step(site_.send_request(request))) return false;
+    }
+    return true;
   }
 
   bool write_checkpoint() {

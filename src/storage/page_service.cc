@@ -28,6 +28,14 @@ Future<bool> PageService::wait_for_writes() {
   return run_on_page_loop([this] { return store_.wait_for_writes(); });
 }
 
+Future<bool> PageService::flush_page_scns() {
+  return run_on_page_loop([this] { return store_.flush_page_scns(); });
+}
+
+void PageService::set_checkpoint_scn(Scn scn) {
+  page_loop_.post_task([=, this] { store_.set_checkpoint_scn(scn); });
+}
+
 Future<bool> PageService::discard_pages() {
   return run_on_page_loop([this] { return store_.discard_pages(); });
 }

@@ -14,6 +14,8 @@ class PageService {
   // Serves the page requests on Service::kPageStorage, and forwards those that `main_server` receives.
   void start_serving(RpcServer& main_server);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
+  void set_checkpoint_scn(Scn scn);
+  Future<bool> flush_page_scns();
   Future<bool> wait_for_writes();
   Future<bool> discard_pages();
   [[nodiscard]] const PageStatus& get_status() const { return status_; }

@@ -20,6 +20,8 @@ Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
   return {};
 }
 
+Scn get_page_scn(ByteSpan page) { return load_unaligned<PageHeader>(page.data()).scn; }
+
 }  // namespace
 
 PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
@@ -27,11 +29,13 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
     : settings_(settings),
       on_status_(std::move(on_status)),
       files_(disk, settings),
+      scn_index_(disk, settings),
       handoff_log_(settings.max_handoff_log_size),
       write_finished_(disk.get_loop()) {}
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
   database_id_ = database_id;
+  co_await scn_index_.recover_index();
   unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
   co_await finish_batch();
@@ -49,12 +53,15 @@ Task<> PageStore::wait_for_writes() {
 
 Task<> PageStore::discard_pages() {
   co_await wait_for_writes();
-  written_checksums_ = {};
+  is_discarding_ = true;
+  for (PendingRead& read : reads_) read.overlaps_discard = true;
   unfinished_batch_.clear();
   copied_page_ids_.clear();
   damage_.reset();
   handoff_log_.discard_unless_open();
   co_await files_.remove_files();
+  co_await scn_index_.discard_index();
+  is_discarding_ = false;
   report_status();
 }
 
@@ -87,17 +94,20 @@ void PageStore::add_replacements(PendingRead& read) const {
 }
 
 // Readers treat the page like any other damaged one, because its checksum no longer matches.
-void PageStore::invalidate_outdated_pages(const PendingRead& read, Bytes& pages) {
+void PageStore::invalidate_outdated_pages(const PendingRead& read, const std::vector<ScnRange>& expected_scns,
+                                          Bytes& pages) {
   for (size_t index = 0; index < read.page_ids.size(); ++index) {
     const PageId page_id = read.page_ids[index];
     const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
-    if (read.replacements.contains(index) || !written_checksums_.is_outdated(page_id, page) ||
+    const Scn page_scn = get_page_scn(page);
+    if (expected_scns[index].contains_scn(page_scn) || read.replacements.contains(index) ||
         !validate_page(page, database_id_, page_id)) {
       continue;
     }
     pages[index * kPageSize] ^= 1;
     if (damage_) continue;
-    damage_.emplace(page_id, fmt::format("the disk lost a page write: page_id={}", page_id));
+    damage_.emplace(page_id, fmt::format("{}: page_id={} page_scn={} expected_scn={}", kLostPageWriteDamage,
+                                         page_id, page_scn, expected_scns[index].minimum));
     spdlog::warn("{}", damage_->second);
     report_status();
   }
@@ -106,12 +116,15 @@ void PageStore::invalidate_outdated_pages(const PendingRead& read, Bytes& pages)
 Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback) {
   const auto read = reads_.emplace(reads_.end());
   read->page_ids = std::move(page_ids);
+  read->overlaps_discard = is_discarding_;
   add_replacements(*read);
+  const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(read->page_ids);
   Bytes pages = co_await files_.read_pages(read->page_ids);
+  const std::vector<ScnRange> expected_scns = co_await lookup;
   for (const auto& [index, page] : read->replacements) {
     std::memcpy(pages.data() + index * kPageSize, page.data(), kPageSize);
   }
-  invalidate_outdated_pages(*read, pages);
+  if (!read->overlaps_discard) invalidate_outdated_pages(*read, expected_scns, pages);
   for (size_t index = 0; index < read->page_ids.size() && !damage_; ++index) {
     const PageId page_id = read->page_ids[index];
     const Result<> validity =
@@ -186,8 +199,7 @@ Task<> PageStore::run_writes() {
     files_.set_backlog(
         queued_size_ > 2 * settings_.page_batch_size ||
         std::ranges::any_of(writes_, [](const PendingWrite& write) { return write.request.is_urgent; }));
-    if (!is_retry) co_await start_batch();
-    const bool is_written = co_await finish_batch();
+    const bool is_written = co_await write_batch();
     while (!writes_.empty()) {
       if (!is_written) {
         finish_write(make_error(ErrorCode::kDiskFull, "no space for pages"));
@@ -199,6 +211,14 @@ Task<> PageStore::run_writes() {
     }
   }
   is_writing_ = false;
+}
+
+Task<bool> PageStore::write_batch() {
+  const bool has_space = co_await scn_index_.reserve_space(
+      std::max<size_t>(settings_.page_batch_size / kPageSize, unfinished_batch_.size()), database_id_);
+  if (!has_space) co_return false;
+  if (unfinished_batch_.empty()) co_await start_batch();
+  co_return co_await finish_batch();
 }
 
 Task<> PageStore::start_batch() {
@@ -225,14 +245,16 @@ Task<> PageStore::start_batch() {
     for (const auto& [page_id, mask] : copies) copied_page_ids_.insert(page_id);
   }
   unfinished_batch_ = std::move(batch);
+  is_batch_restored_ = false;
   for (PendingRead& read : reads_) add_replacements(read);
 }
 
 Task<bool> PageStore::finish_batch() {
   const bool is_written = co_await files_.write_pages(unfinished_batch_);
   if (is_written) {
-    for (const auto& [page_id, page] : unfinished_batch_)
-      written_checksums_.record_write(page_id, page.get_span());
+    for (const auto& [page_id, page] : unfinished_batch_) {
+      if (!is_batch_restored_) scn_index_.record_write({page_id, get_page_scn(page.get_span())});
+    }
     if (damage_ && unfinished_batch_.contains(damage_->first)) damage_.reset();
     unfinished_batch_.clear();
   }

@@ -3,9 +3,9 @@
 #include <absl/container/btree_set.h>
 
 #include "protocol/storage_messages.h"
-#include "storage/page_checksum_table.h"
 #include "storage/page_files.h"
 #include "storage/page_handoff_log.h"
+#include "storage/page_scn_index.h"
 
 namespace redoguard::storage {
 
@@ -28,6 +28,10 @@ class PageStore {
   Task<> recover_pages(uint64_t data_file_size, DatabaseId database_id);
   // Writes need `token`; none is accepted if it is empty.
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
+  // See PageScnIndex.
+  void set_checkpoint_scn(Scn scn) { scn_index_.set_checkpoint_scn(scn); }
+  // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart.
+  Task<> flush_page_scns() { return scn_index_.flush_log(database_id_); }
   // Returns when the writes that were accepted before the call have ended.
   Task<> wait_for_writes();
   // Requires that set_writer has cleared the token.
@@ -49,6 +53,7 @@ class PageStore {
     std::vector<PageId> page_ids;
     // Pages that were written during the read, which replace what the disk returns.
     absl::btree_map<size_t, SharedBytes> replacements;
+    bool overlaps_discard = false;
   };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
@@ -56,15 +61,18 @@ class PageStore {
   Task<> run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback);
   Task<> run_writes();
   Task<> start_batch();
+  Task<bool> write_batch();
   Task<bool> finish_batch();
   void finish_write(const Result<EmptyResponse>& result);
   void add_replacements(PendingRead& read) const;
-  void invalidate_outdated_pages(const PendingRead& read, Bytes& pages);
+  void invalidate_outdated_pages(const PendingRead& read, const std::vector<ScnRange>& expected_scns,
+                                 Bytes& pages);
   void report_status();
 
   const StorageSettings& settings_;
   std::function<void(PageStatus)> on_status_;
   PageFiles files_;
+  PageScnIndex scn_index_;
   PageHandoffLog handoff_log_;
   std::optional<FencingToken> token_;
   DatabaseId database_id_;
@@ -73,12 +81,14 @@ class PageStore {
   uint64_t queued_size_ = 0;
   uint64_t finished_write_count_ = 0;
   bool is_writing_ = false;
+  bool is_discarding_ = false;
   // The pages that are being written in place, or that a full disk may have left torn.
   PageBatch unfinished_batch_;
+  // That batch is from the double-write file, which is outdated if the disk lost its last write.
+  bool is_batch_restored_ = true;
   // The pages in the double-write file. It always holds their newest versions, so recovery can replay it.
   absl::btree_set<PageId> copied_page_ids_;
   std::list<PendingRead> reads_;
-  PageChecksumTable written_checksums_;
 
   PageStatus reported_status_;
   std::optional<std::pair<PageId, std::string>> damage_;  // Until that page is written again.

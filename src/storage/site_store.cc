@@ -82,6 +82,10 @@ Task<> SiteStore::recover_site() {
 }
 
 Task<> SiteStore::store_control_record(ControlRecord record) {
+  // No redo repeats the page writes before a checkpoint, or those of a seed or rewind.
+  if (record.checkpoint.scn != control_.checkpoint.scn || control_.site.role == SiteRole::kEmpty) {
+    co_await pages_.flush_page_scns();
+  }
   for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
     if (!record.find_erasure_end(thread)) record.boundaries[thread] = threads_[thread].get_boundaries();
   }
@@ -94,6 +98,8 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
   }
   co_await control_file_.write_both_copies(record.site.configuration.database_id, body);
   control_ = std::move(record);
+  // A rewind writes older versions of pages from before the checkpoint.
+  pages_.set_checkpoint_scn(control_.site.role == SiteRole::kEmpty ? Scn{} : control_.checkpoint.scn);
 }
 
 // Also repairs both copies of the tail record and the control record.

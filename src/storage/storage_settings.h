@@ -41,6 +41,11 @@ struct StorageSettings {
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
   uint64_t max_page_write_size = 512 * kKibibyte;
   uint32_t max_page_write_count = 32;
+  // Each of the two files that log the SCNs of written pages, at 16 bytes per write. Their entries are in
+  // memory too.
+  uint64_t page_scn_log_size = 16 * kMebibyte;
+  // Memory for the SCNs of earlier writes, at 8 bytes per page.
+  uint64_t page_scn_cache_size = 64 * kMebibyte;
   // Memory for the applier's handoff log; beyond it the oldest segments are dropped.
   uint64_t max_handoff_log_size = 512 * kMebibyte;
   // Per thread and for pages: requests that arrive while this much is queued fail with kUnavailable.
@@ -60,6 +65,8 @@ struct StorageSettings {
     settings.reserved_disk_size = kMebibyte;
     settings.max_redo_write_size = 32 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;
+    settings.page_scn_log_size = 16 * kKibibyte;
+    settings.page_scn_cache_size = 8 * kKibibyte;
     settings.page_write_quantum_size = 128 * kKibibyte;
     return settings;
   }

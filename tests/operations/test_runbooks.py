@@ -120,6 +120,16 @@ def lose_page_write(cluster):
     assert "lost page write" in cluster.read_log("a.storage")
 
 
+def restart_without_files(cluster, *file_patterns):
+    """Restarts all sites, with site a's disk working again and without those of its files."""
+    cluster.run_dev("down")
+    for pattern in file_patterns:
+        for file in (cluster.directory / "a.storage").glob(pattern):
+            file.unlink()
+    (cluster.directory / "a.storage.faults").write_text("")
+    cluster.run_dev("up")
+
+
 @pytest.fixture
 def start_runbook(request, start_cluster):
     blocks = {get_test_name(heading): blocks for heading, blocks in read_runbooks().items()}[
@@ -245,11 +255,8 @@ def test_lost_page_write(start_runbook):
     runbook = start_runbook(environment=FAULTY_DISK, settings={"checkpoint_interval": "500ms"})
     cluster = runbook.cluster
     lose_page_write(cluster)
-    # Neither the checksums in memory nor the double-write file outlast this restart.
-    cluster.run_dev("down")
-    (cluster.directory / "a.storage" / "double-write").unlink()
-    (cluster.directory / "a.storage.faults").write_text("")
-    cluster.run_dev("up")
+    # As after an upgrade from version 0.1.0, which stored no page SCNs.
+    restart_without_files(cluster, "double-write", "page-scn*")
     with cluster.connect("a.1") as connection, contextlib.suppress(psycopg.OperationalError):
         connection.execute("UPDATE accounts SET balance = balance + 1")
     runbook.wait_for_status(
@@ -263,12 +270,17 @@ def test_lost_page_write(start_runbook):
     runbook.assert_recovered(ORIGINAL_ROLES)
 
 
-def test_running_storage_detects_its_lost_page_write(start_cluster):
+@pytest.mark.parametrize("restarts_storage", [False, True])
+def test_storage_detects_its_lost_page_write(start_cluster, restarts_storage):
     settings = {"checkpoint_interval": "500ms", "automatic_failover": False}
     cluster = start_cluster(instance_count=1, environment=FAULTY_DISK, settings=settings)
     lose_page_write(cluster)
-    cluster.run_dev("kill", "a.1")
-    cluster.run_dev("start", "a.1")
+    if restarts_storage:
+        # The double-write file would repair the page.
+        restart_without_files(cluster, "double-write")
+    else:
+        cluster.run_dev("kill", "a.1")
+        cluster.run_dev("start", "a.1")
     cluster.wait_for_primary("a")
     with cluster.connect("a.1") as connection, pytest.raises(psycopg.errors.DataCorrupted):
         connection.execute("SELECT balance FROM accounts")
