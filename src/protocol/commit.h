@@ -3,6 +3,7 @@
 // The contract between the writer, which knows only pages, and the layers that know rows and SQL.
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -15,6 +16,8 @@ namespace redoguard {
 // have arrived. Callers should continue where they can, so that one execution finds all missing pages.
 class PageAccess {
  public:
+  using DeferredAction = std::function<void(PageAccess&)>;
+
   virtual ~PageAccess() = default;
   // The exact content. The transaction depends on it. On a writer this needs exclusive ownership.
   virtual const Page* read_page(PageId page_id) = 0;
@@ -40,6 +43,20 @@ class PageAccess {
   // previous such call stay valid.
   virtual bool release_pages() { return false; }
   [[nodiscard]] virtual bool is_incomplete() const = 0;
+
+  // Whether other transactions run during this one. They wait if they change a page that this one has used,
+  // so it should reach the pages that all of them change only through defer_action and commit_separately.
+  [[nodiscard]] virtual bool is_sliced() const { return false; }
+  // True only if the transaction is sliced and has formatted the page. Its record then holds the whole page.
+  [[nodiscard]] virtual bool is_new_page(PageId /*page_id*/) const { return false; }
+  // Runs `action` now or, in the order of the calls, at the end of the transaction. It runs now if `page_id`
+  // is open for writing. It may throw std::runtime_error for damaged pages.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override keeps `action`.
+  virtual void defer_action(std::optional<PageId> /*page_id*/, DeferredAction action) { action(*this); }
+  // Runs `action`, possibly several times, as a transaction that commits at once and that this one depends
+  // on. Returns false if that was not possible. `action` must not throw.
+  virtual bool commit_separately(const std::function<void(PageAccess&)>& /*action*/) { return false; }
+
   // The thread from whose extents the transaction allocates.
   [[nodiscard]] virtual ThreadIndex get_thread() const = 0;
   [[nodiscard]] virtual ThreadIndex get_thread_count() const = 0;
@@ -53,11 +70,12 @@ struct ProgramPlacement {
 };
 
 // Runs transaction programs on the writer's loop, on any instance and any number of times. Page pointers stay
-// valid until execute_program returns.
+// valid until execute_program returns. A PageAccess with is_sliced may suspend the call inside any of its
+// methods, while other programs run on the same executor, and may end it with an exception that must pass.
 class ProgramExecutor {
  public:
   virtual ~ProgramExecutor() = default;
-  // Appends the answer for the client to `output`. Returns false to roll back. Does not throw.
+  // Appends the answer for the client to `output`. Returns false to roll back.
   virtual bool execute_program(ByteSpan program, PageAccess& pages, Bytes& output) = 0;
 
   // The following methods let programs wait for each other. They affect only where and when a program runs.

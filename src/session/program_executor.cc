@@ -12,9 +12,9 @@ constexpr Duration kContentionMargin = 1s;
 class SqlProgramExecutor final : public ProgramExecutor {
  public:
   bool execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) override {
-    wait_id_ = 0;
     const std::optional<DecodedProgram> program = decode_program(encoded_program);
     if (!program) {
+      wait_id_ = 0;
       Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
       return false;
     }
@@ -25,14 +25,17 @@ class SqlProgramExecutor final : public ProgramExecutor {
       pages.read_page(page_id);
       recorder.get_needed_keys().push_back(get_leaf_key(page_id));
     }
-    if (runner_.request_row_leaves(*program, pages) && pages.is_incomplete()) return false;
-    ProgramRunner::Outcome outcome = runner_.run_statements(*program, pages, recorder);
+    ProgramRunner& runner = pages.is_sliced() ? sliced_runner_ : runner_;
+    if (!pages.is_sliced() && runner.request_row_leaves(*program, pages) && pages.is_incomplete())
+      return false;
+    ProgramRunner::Outcome outcome = runner.run_statements(*program, pages, recorder);
     if (pages.is_incomplete()) return false;
+    wait_id_ = 0;
     if (outcome.status == ProgramStatus::kCompleted) {
       outcome.status = acquire_keys(request, recorder.get_needed_keys());
     }
     if (request.kind == ProgramKind::kCommit && wait_id_ == 0) reservations_.release_keys(request.owner_id);
-    append_output(outcome, recorder, output);
+    append_output(outcome, runner, recorder, output);
     return request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
   }
 
@@ -64,11 +67,11 @@ class SqlProgramExecutor final : public ProgramExecutor {
     return ProgramStatus::kQueued;
   }
 
-  void append_output(const ProgramRunner::Outcome& outcome, const RecordingPageAccess& recorder,
-                     Bytes& output) const {
+  static void append_output(const ProgramRunner::Outcome& outcome, const ProgramRunner& runner,
+                            const RecordingPageAccess& recorder, Bytes& output) {
     const bool has_failed = outcome.status == ProgramStatus::kStatementFailed;
     const bool has_results = outcome.status == ProgramStatus::kCompleted || has_failed;
-    const ByteSpan results = has_results ? runner_.get_results() : ByteSpan();
+    const ByteSpan results = has_results ? runner.get_results() : ByteSpan();
     output.reserve(output.size() + sizeof(OutputHeader) + results.size());
     Encoder encoder(output);
     encoder.write_value(OutputHeader{outcome.status, has_results ? outcome.result_count : 0});
@@ -82,6 +85,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
 
   sql::PlanCache plans_;
   ProgramRunner runner_{plans_};
+  ProgramRunner sliced_runner_{plans_};
   ReservationTable reservations_;
   uint64_t wait_id_ = 0;
 };

@@ -43,6 +43,14 @@ class RecordingPageAccess final : public PageAccess {
   void report_split(PageId page_id, PageId sibling_id) override { pages_.report_split(page_id, sibling_id); }
   bool release_pages() override { return pages_.release_pages(); }
   [[nodiscard]] bool is_incomplete() const override { return pages_.is_incomplete(); }
+  [[nodiscard]] bool is_sliced() const override { return pages_.is_sliced(); }
+  [[nodiscard]] bool is_new_page(PageId page_id) const override { return pages_.is_new_page(page_id); }
+  void defer_action(std::optional<PageId> page_id, DeferredAction action) override {
+    pages_.defer_action(page_id, std::move(action));
+  }
+  bool commit_separately(const std::function<void(PageAccess&)>& action) override {
+    return pages_.commit_separately(action);
+  }
   [[nodiscard]] ThreadIndex get_thread() const override { return pages_.get_thread(); }
   [[nodiscard]] ThreadIndex get_thread_count() const override { return pages_.get_thread_count(); }
   [[nodiscard]] uint64_t generate_random() override { return pages_.generate_random(); }

@@ -9,6 +9,8 @@ namespace {
 // A few accounts share a leaf, so that some payments conflict and others are independent.
 constexpr size_t kAccountPaddingSize = 980;
 constexpr ByteSpan kSchemaKey = "schema";
+constexpr uint64_t kFirstBatchRow = 1000;
+constexpr uint64_t kBatchRowCount = 60;
 
 Bytes make_key(uint64_t number) { return Bytes(get_object_bytes(__builtin_bswap64(number))); }
 
@@ -112,10 +114,16 @@ void run_query(TreeStore& store, const Schema& schema, const Query& query, Query
               [&](PaymentId id, ByteSpan value) { result.payments[id] = decode_row<PaymentRow>(value, id); });
   }
   if (query.scans_scratch) {
-    scan_tree(store, schema.scratch, [](uint64_t number, ByteSpan value) {
+    uint64_t batch_row_count = 0;
+    scan_tree(store, schema.scratch, [&](uint64_t number, ByteSpan value) {
+      batch_row_count += number >= kFirstBatchRow ? 1 : 0;
       if (value == make_scratch_value(number)) return;
       throw TreeError(ErrorCode::kCorruption, fmt::format("damaged scratch row: key={}", number));
     });
+    if (batch_row_count % kBatchRowCount != 0) {
+      throw TreeError(ErrorCode::kCorruption,
+                      fmt::format("partial scratch batch: row_count={}", batch_row_count));
+    }
   }
   for (const uint32_t account : query.accounts)
     result.accounts[account] = read_account(store, schema, account);
@@ -136,6 +144,11 @@ void audit_accounts(TreeStore& store, const Schema& schema, bool scans_payments)
                               total_balance, change_count, result.payments.size()));
 }
 
+void toggle_scratch_row(TreeStore& store, const Schema& schema, uint64_t number) {
+  if (store.erase_row(schema.scratch, make_key(number))) return;
+  store.put_row(schema.scratch, make_key(number), make_scratch_value(number));
+}
+
 bool run_program(TreeStore& store, std::optional<Schema> schema, const Program& program, PaymentRow& row) {
   if (program.kind == Program::Kind::kCreateSchema) {
     if (!schema) create_schema(store, program.argument);
@@ -149,8 +162,11 @@ bool run_program(TreeStore& store, std::optional<Schema> schema, const Program& 
     store.drop_tree(schema->scratch);
     schema->scratch = store.create_tree();
     store_schema(store, *schema);
-  } else if (!store.erase_row(schema->scratch, make_key(program.argument))) {
-    store.put_row(schema->scratch, make_key(program.argument), make_scratch_value(program.argument));
+  } else if (program.kind == Program::Kind::kChangeScratchBatch) {
+    for (uint64_t index = 0; index < kBatchRowCount; ++index)
+      toggle_scratch_row(store, *schema, kFirstBatchRow + index);
+  } else {
+    toggle_scratch_row(store, *schema, program.argument);
   }
   return true;
 }
@@ -158,13 +174,13 @@ bool run_program(TreeStore& store, std::optional<Schema> schema, const Program& 
 }  // namespace
 
 bool PaymentExecutor::execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) {
-  store_.attach_pages(pages);
+  TreeStore store(pages);
   ProgramOutput result;
   bool is_committed = false;
   try {
-    const std::optional<Schema> schema = find_schema(store_, schemas_);
+    const std::optional<Schema> schema = find_schema(store, schemas_);
     is_committed = !pages.is_incomplete() &&
-                   run_program(store_, schema, decode_value<Program>(encoded_program).value(), result.row);
+                   run_program(store, schema, decode_value<Program>(encoded_program).value(), result.row);
   } catch (const TreeError& error) {
     result.error = error.what();
   }

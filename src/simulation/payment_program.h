@@ -43,7 +43,15 @@ struct AccountRow {
 
 struct Program {
   // kAudit reads all accounts and, if `argument` is not 0, all payments, and checks them against each other.
-  enum class Kind : uint8_t { kCreateSchema, kPay, kChangeScratch, kReplaceScratch, kAudit };
+  // kChangeScratchBatch inserts or erases a fixed batch of rows; a query must see all of them or none.
+  enum class Kind : uint8_t {
+    kCreateSchema,
+    kPay,
+    kChangeScratch,
+    kReplaceScratch,
+    kAudit,
+    kChangeScratchBatch
+  };
 
   Kind kind = Kind::kPay;
   Payment payment;
@@ -68,7 +76,6 @@ class PaymentExecutor final : public ProgramExecutor {
   bool execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) override;
 
  private:
-  TreeStore store_;
   std::map<uint64_t, Schema> schemas_;  // By catalog stamp.
 };
 

@@ -55,6 +55,10 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
   writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
   writer.commit_timeout = 4s;
   writer.contention_interval = scheduler.draw_element({1ms, 10ms, 200ms});
+  // A payment does about 100 units of work. With the lower limits, many or all programs run in slices.
+  writer.max_unsliced_work_count = scheduler.draw_element({0, 100, 200, 200, 2048});
+  writer.slice_work_count = scheduler.draw_element({1, 32, 256});
+  writer.sliced_page_timeout = scheduler.draw_element({1ms, 20ms, 200ms});
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);

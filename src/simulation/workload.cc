@@ -140,6 +140,8 @@ void Workload::start_write(Client& client) {
     program.kind =
         scheduler_.draw_percent(10) ? Program::Kind::kReplaceScratch : Program::Kind::kChangeScratch;
     program.argument = scheduler_.draw_below(20);
+  } else if (scratch_percent_ != 0 && scheduler_.draw_percent(1)) {
+    program.kind = Program::Kind::kChangeScratchBatch;
   } else if (client.unresolved_payment && scheduler_.draw_percent(60)) {
     program = *client.unresolved_payment;
   } else {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "tree/node.h"
 #include "tree/stored_value.h"
 
 namespace redoguard {
@@ -39,13 +40,37 @@ class WrittenPages {
     return page.get();
   }
 
+  // The stored value of a row in a leaf that the record holds in full. Splits and merges keep a row in such
+  // leaves, because they write all of the node that it moves to.
+  ByteSpan get_stored_value(uint64_t tree_stamp, ByteSpan key) {
+    if (rows_.empty()) {
+      for (const auto& [page_id, change] : changes_) collect_rows(*find_page(page_id));
+    }
+    const auto found = rows_.find(std::pair(tree_stamp, key));
+    if (found == rows_.end()) throw TreeError(ErrorCode::kCorruption, "the record lacks an inserted row");
+    return found->second;
+  }
+
  private:
+  // Only a write of the whole node sets the page type.
+  void collect_rows(const Page& page) {
+    const Node leaf(page);
+    if (load_field<PageType>(page, 0) != PageType::kNode || leaf.get_level() != 0) return;
+    if (!leaf.are_entries_in_bounds())
+      throw TreeError(ErrorCode::kCorruption, "the record has a malformed leaf");
+    for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
+      const Entry entry = leaf.get_entry(index);
+      rows_[{load_field<uint64_t>(page, kTreeStampOffset), entry.key}] = entry.value;
+    }
+  }
+
+  absl::flat_hash_map<std::pair<uint64_t, ByteSpan>, ByteSpan> rows_;
   absl::flat_hash_map<PageId, PageChange> changes_;
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> pages_;
 };
 
 // Replaces each stored value with the value. The record holds only the final bytes of each page, so an
-// overflow value is known only if no later change touches its row.
+// omitted value or an overflow value is known only if no later change touches its row.
 void resolve_values(const Record& record, std::vector<RowChange>& changes) {
   WrittenPages pages(record);
   absl::flat_hash_set<std::pair<uint64_t, ByteSpan>> changed_rows;
@@ -54,6 +79,9 @@ void resolve_values(const Record& record, std::vector<RowChange>& changes) {
     if (change->operation == RowOperation::kDropTree) dropped_trees.insert(change->tree_stamp);
     const bool is_final = changed_rows.emplace(change->tree_stamp, change->key).second &&
                           !dropped_trees.contains(change->tree_stamp);
+    if (is_final && change->operation == RowOperation::kInsert && !change->value) {
+      change->value = pages.get_stored_value(change->tree_stamp, change->key);
+    }
     if (!change->value) continue;
     std::optional<ByteSpan> value;
     Bytes buffer;

@@ -12,8 +12,10 @@ Bytes MemoryPages::run_transaction(ThreadIndex thread, const std::function<void(
     changed_pages_.clear();
     replaced_hints_.clear();
     annotation_.clear();
+    deferred_actions_.clear();
     ++execution_count_;
     program();
+    for (const DeferredAction& action : std::exchange(deferred_actions_, {})) action(*this);
     acquired_pages_.insert(missing_pages_.begin(), missing_pages_.end());
   } while (is_incomplete());
   return commit_changes();
@@ -63,6 +65,29 @@ void MemoryPages::write_bytes(PageId page_id, size_t offset, ByteSpan bytes) {
   const ByteRangeHeader header{static_cast<uint16_t>(offset), static_cast<uint16_t>(bytes.size())};
   found->second.ranges.append(get_object_bytes(header)).append(bytes);
   std::memmove(found->second.page->body + offset, bytes.data(), bytes.size());
+}
+
+bool MemoryPages::is_new_page(PageId page_id) const {
+  const auto found = changed_pages_.find(page_id);
+  return settings_.is_sliced && found != changed_pages_.end() && found->second.is_format;
+}
+
+void MemoryPages::defer_action(std::optional<PageId> page_id, DeferredAction action) {
+  if (!settings_.is_sliced || (page_id && changed_pages_.contains(*page_id))) return action(*this);
+  deferred_actions_.push_back(std::move(action));
+}
+
+bool MemoryPages::commit_separately(const std::function<void(PageAccess&)>& action) {
+  auto outer_pages = std::exchange(changed_pages_, {});
+  Bytes outer_annotation = std::exchange(annotation_, {});
+  action(*this);
+  const bool is_committed = !is_incomplete() && std::ranges::none_of(changed_pages_, [&](const auto& entry) {
+    return outer_pages.contains(entry.first);
+  });
+  if (is_committed) commit_changes();
+  changed_pages_ = std::move(outer_pages);
+  annotation_ = std::move(outer_annotation);
+  return is_committed;
 }
 
 bool MemoryPages::acquire_page(PageId page_id) {

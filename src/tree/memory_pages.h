@@ -21,6 +21,7 @@ class MemoryPages final : public PageAccess {
         false;  // Each thread keeps the first version that it saw, until it reads the page.
     double missing_probability = 0;  // That a page is missing when a transaction first asks for it.
     uint64_t random_seed = 1;
+    bool is_sliced = false;
   };
 
   explicit MemoryPages(const Settings& settings) : settings_(settings), random_(settings.random_seed) {}
@@ -39,6 +40,10 @@ class MemoryPages final : public PageAccess {
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
   void append_annotation(ByteSpan bytes) override { annotation_.append(bytes); }
   [[nodiscard]] bool is_incomplete() const override { return !missing_pages_.empty(); }
+  [[nodiscard]] bool is_sliced() const override { return settings_.is_sliced; }
+  [[nodiscard]] bool is_new_page(PageId page_id) const override;
+  void defer_action(std::optional<PageId> page_id, DeferredAction action) override;
+  bool commit_separately(const std::function<void(PageAccess&)>& action) override;
   [[nodiscard]] ThreadIndex get_thread() const override { return thread_; }
   [[nodiscard]] ThreadIndex get_thread_count() const override { return settings_.thread_count; }
   [[nodiscard]] uint64_t generate_random() override { return random_(); }
@@ -66,6 +71,7 @@ class MemoryPages final : public PageAccess {
   absl::btree_map<PageId, ChangedPage> changed_pages_;
   std::vector<SnapshotPagePointer> replaced_hints_;
   Bytes annotation_;
+  std::vector<DeferredAction> deferred_actions_;
 };
 
 }  // namespace redoguard

@@ -66,6 +66,18 @@ NodeContent Node::get_content() const {
   return content;
 }
 
+bool Node::are_entries_in_bounds() const {
+  if (get_slot_offset(get_entry_count()) > kPageBodySize) return false;
+  for (size_t index = 0; index < get_entry_count(); ++index) {
+    const size_t offset = get_entry_offset(index);
+    if (offset + sizeof(EntryHeader) > kPageBodySize ||
+        offset + load_entry(offset).get_heap_size() > kPageBodySize) {
+      return false;
+    }
+  }
+  return true;
+}
+
 size_t Node::find_first_slot(Slot head) const {
   size_t begin = get_first_key_index();
   if (get_entry_count() <= begin) return begin;

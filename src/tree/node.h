@@ -86,6 +86,7 @@ class Node {
     return get_heap_offset() - get_slot_offset(get_entry_count());
   }
   [[nodiscard]] NodeContent get_content() const;
+  [[nodiscard]] bool are_entries_in_bounds() const;
   [[nodiscard]] SearchResult search_key(const SearchKey& search) const;
   // These start the cache misses of a later search: first those of any key, then those of `key`.
   void prefetch_slots() const;

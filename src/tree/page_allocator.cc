@@ -81,6 +81,20 @@ constexpr size_t kFreePagesOffset = 48;
 constexpr size_t kOwnedExtentsOffset = kFreePagesOffset + PageStack::kSize;
 static_assert(kOwnedExtentsOffset + PageStack::kSize <= kPageBodySize);
 
+// The spare extents of a thread are a ring on two pages: one has the entries and how many were added, the
+// other how many were taken.
+constexpr size_t kSpareCountOffset = 16;
+constexpr size_t kSpareExtentsOffset = 24;
+constexpr size_t kMaxSpareExtentCount = (kPageBodySize - kSpareExtentsOffset) / sizeof(PageId);
+
+PageId get_added_spares_page(ThreadIndex thread) {
+  return {get_guard_page(thread).value + kExtentPageCount - 2};
+}
+
+PageId get_taken_spares_page(ThreadIndex thread) {
+  return {get_guard_page(thread).value + kExtentPageCount - 1};
+}
+
 PageId get_thread_allocation_page(ThreadIndex thread) { return {get_guard_page(thread).value + 1}; }
 
 PageId get_tree_allocation_page(const TreeId& tree, ThreadIndex thread) {
@@ -88,7 +102,7 @@ PageId get_tree_allocation_page(const TreeId& tree, ThreadIndex thread) {
 }
 
 // Returns the first page of an unused extent of the transaction's thread.
-std::optional<PageId> allocate_extent(PageAccess& pages) {
+std::optional<PageId> take_unused_extent(PageAccess& pages) {
   const PageId state_id = get_thread_allocation_page(pages.get_thread());
   const Page* state = pages.open_page_for_write(state_id);
   if (state == nullptr) return std::nullopt;
@@ -97,6 +111,59 @@ std::optional<PageId> allocate_extent(PageAccess& pages) {
   const uint64_t extent_count = load_field<uint64_t>(*state, kExtentCountOffset) + 1;
   write_field(pages, state_id, kExtentCountOffset, extent_count);
   return PageId{(extent_count * pages.get_thread_count() + pages.get_thread()) * kExtentPageCount};
+}
+
+// Returns the spare extent with the sequence number `index`, and adds it if it is the next one. Empty if the
+// ring is full.
+std::optional<PageId> provide_spare_extent(PageAccess& pages, uint64_t index) {
+  const PageId added_id = get_added_spares_page(pages.get_thread());
+  const Page* added = pages.open_page_for_write(added_id);
+  const Page* taken = pages.read_page(get_taken_spares_page(pages.get_thread()));
+  if (added == nullptr || taken == nullptr) return std::nullopt;
+  const size_t offset = kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
+  if (index < load_field<uint64_t>(*added, kSpareCountOffset)) return load_field<PageId>(*added, offset);
+  if (index - load_field<uint64_t>(*taken, kSpareCountOffset) >= kMaxSpareExtentCount) return std::nullopt;
+  const std::optional<PageId> extent = take_unused_extent(pages);
+  if (!extent) return std::nullopt;
+  write_field(pages, added_id, offset, *extent);
+  write_field(pages, added_id, kSpareCountOffset, index + 1);
+  return extent;
+}
+
+// A sliced transaction must not lock the allocation page of its thread, which all inserts need. So a separate
+// transaction makes the extent a spare one, and if this one rolls back, the next sliced one takes it.
+std::optional<PageId> allocate_extent(PageAccess& pages) {
+  if (!pages.is_sliced()) return take_unused_extent(pages);
+  const PageId taken_id = get_taken_spares_page(pages.get_thread());
+  const Page* taken = pages.open_page_for_write(taken_id);
+  if (taken == nullptr) return std::nullopt;
+  const auto index = load_field<uint64_t>(*taken, kSpareCountOffset);
+  std::optional<PageId> extent;
+  const bool is_committed =
+      pages.commit_separately([&](PageAccess& current) { extent = provide_spare_extent(current, index); });
+  if (!is_committed && pages.is_incomplete()) return std::nullopt;
+  if (!is_committed || !extent) return take_unused_extent(pages);
+  write_field(pages, taken_id, kSpareCountOffset, index + 1);
+  return extent;
+}
+
+void release_extents(PageAccess& pages, const TreeId& tree) {
+  // A push may overwrite the first page of an extent, so all lists are read first.
+  std::array<std::vector<PageId>, kMaxThreadCount> extents;
+  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
+    const PageId state_id = get_tree_allocation_page(tree, thread);
+    const Page* state =
+        check_tree_page(pages, pages.read_page(state_id), state_id, PageType::kAllocation, tree);
+    if (state != nullptr)
+      extents[thread] = PageStack(pages, state_id, *state, kOwnedExtentsOffset).list_pages();
+  }
+  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
+    const PageId state_id = get_thread_allocation_page(thread);
+    const Page* state = extents[thread].empty() ? nullptr : pages.open_page_for_write(state_id);
+    if (state == nullptr) continue;
+    PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
+    for (const PageId extent : extents[thread]) free_extents.push_page(extent);
+  }
 }
 
 }  // namespace
@@ -118,22 +185,24 @@ std::optional<TreeId> allocate_tree(PageAccess& pages) {
 }
 
 void free_tree(PageAccess& pages, const TreeId& tree) {
-  // A push may overwrite the first page of an extent, so all lists are read first.
-  std::array<std::vector<PageId>, kMaxThreadCount> extents;
-  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
-    const PageId state_id = get_tree_allocation_page(tree, thread);
-    const Page* state =
-        check_tree_page(pages, pages.read_page(state_id), state_id, PageType::kAllocation, tree);
-    if (state != nullptr)
-      extents[thread] = PageStack(pages, state_id, *state, kOwnedExtentsOffset).list_pages();
-  }
-  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
-    const PageId state_id = get_thread_allocation_page(thread);
-    const Page* state = extents[thread].empty() ? nullptr : pages.open_page_for_write(state_id);
-    if (state == nullptr) continue;
-    PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
-    for (const PageId extent : extents[thread]) free_extents.push_page(extent);
-  }
+  // After all deferred releases of the tree's pages.
+  pages.defer_action(std::nullopt, [tree](PageAccess& current) { release_extents(current, tree); });
+}
+
+void free_node(PageAccess& pages, const TreeId& tree, PageId page_id) {
+  write_field(pages, page_id, 0, PageType::kUnused);
+  defer_page_release(pages, tree, page_id, [](PageAccess&, PageAllocator& allocator, PageId node_id) {
+    allocator.free_page(node_id);
+  });
+}
+
+void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
+                        void (*release_page)(PageAccess&, PageAllocator&, PageId)) {
+  const ThreadIndex thread = get_home_thread(page_id, pages.get_thread_count());
+  pages.defer_action(get_tree_allocation_page(tree, thread), [=](PageAccess& current) {
+    if (auto allocator = PageAllocator::open_state(current, tree, thread))
+      release_page(current, *allocator, page_id);
+  });
 }
 
 std::optional<PageAllocator> PageAllocator::open_state(PageAccess& pages, const TreeId& tree,
@@ -161,7 +230,6 @@ std::optional<PageId> PageAllocator::allocate_page() {
 }
 
 void PageAllocator::free_page(PageId page_id) {
-  write_field(*pages_, page_id, 0, PageType::kUnused);
   PageStack(*pages_, page_id_, *page_, kFreePagesOffset).push_page(page_id);
 }
 

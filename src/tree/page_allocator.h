@@ -10,10 +10,19 @@ namespace redoguard {
 
 [[nodiscard]] constexpr PageId get_guard_page(ThreadIndex thread) { return {thread * kExtentPageCount}; }
 
+class PageAllocator;
+
 // Takes an extent for a new tree and formats its allocation pages. The caller formats the root.
 [[nodiscard]] std::optional<TreeId> allocate_tree(PageAccess& pages);
 // Returns every extent of `tree` to its home thread.
 void free_tree(PageAccess& pages, const TreeId& tree);
+
+// Returns a node that is open for writing to its home thread. Clears its type, so that an outdated hint
+// cannot lead to its old content.
+void free_node(PageAccess& pages, const TreeId& tree, PageId page_id);
+// Calls `release_page`, possibly at the end of the transaction, with the state that manages `page_id`.
+void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
+                        void (*release_page)(PageAccess&, PageAllocator&, PageId));
 
 // The allocation state of one tree in one thread. It manages only pages whose home is that thread.
 class PageAllocator {
@@ -30,7 +39,6 @@ class PageAllocator {
 
   // The caller formats the page.
   [[nodiscard]] std::optional<PageId> allocate_page();
-  // `page_id` is open for writing. Clears its type, so that an outdated hint cannot lead to its old content.
   void free_page(PageId page_id);
   [[nodiscard]] PackingPosition get_packing_position() const;
   void set_packing_position(const PackingPosition& position);

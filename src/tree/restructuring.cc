@@ -151,9 +151,7 @@ class PathEditor {
     const PageId right_id = parent->editor.get_child(right_index);
     std::optional<NodeEditor> left = open_child(parent->editor.get_child(right_index - 1));
     std::optional<NodeEditor> right = open_child(right_id);
-    auto allocator =
-        PageAllocator::open_state(pages_, tree_, get_home_thread(right_id, pages_.get_thread_count()));
-    if (!left || !right || !allocator) return false;
+    if (!left || !right) return false;
 
     NodeContent merged = left->get_content();
     NodeContent appended = right->get_content();
@@ -167,7 +165,7 @@ class PathEditor {
     if (merged.get_size() > kPageBodySize) return false;
     left->write_content(merged);
     parent->editor.erase_entry(right_index);
-    allocator->free_page(right_id);
+    free_node(pages_, tree_, right_id);
     pages_.report_changed_hint(parent->editor.get_page_id());
     if (merged.level != 0) pages_.report_changed_hint(left->get_page_id());
     return true;

@@ -75,16 +75,24 @@ bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator
   return true;
 }
 
+// Since it became empty, the page may have taken another chunk, and may even have been freed and reused.
+void release_overflow_page(PageAccess& pages, PageAllocator& allocator, PageId page_id) {
+  const Page* page = pages.open_page_for_write(page_id);
+  if (page == nullptr || load_field<PageType>(*page, 0) != PageType::kOverflow ||
+      load_field<uint16_t>(*page, kChunkCountOffset) != 0) {
+    return;
+  }
+  if (allocator.get_packing_position().page_id == page_id) allocator.set_packing_position({});
+  write_field(pages, page_id, 0, PageType::kUnused);
+  allocator.free_page(page_id);
+}
+
 void free_chunk(PageAccess& pages, const TreeId& tree, PageId page_id) {
   const Page* page = open_overflow_page(pages, tree, page_id);
   if (page == nullptr) return;
   const auto chunk_count = static_cast<uint16_t>(load_field<uint16_t>(*page, kChunkCountOffset) - 1);
   write_field(pages, page_id, kChunkCountOffset, chunk_count);
-  if (chunk_count != 0) return;
-  auto allocator = PageAllocator::open_state(pages, tree, get_home_thread(page_id, pages.get_thread_count()));
-  if (!allocator) return;
-  if (allocator->get_packing_position().page_id == page_id) allocator->set_packing_position({});
-  allocator->free_page(page_id);
+  if (chunk_count == 0) defer_page_release(pages, tree, page_id, release_overflow_page);
 }
 
 // Returns the concatenated chunks. Reads every page even if one is missing.

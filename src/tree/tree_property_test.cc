@@ -177,7 +177,8 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
   MemoryPages pages_{{.thread_count = static_cast<ThreadIndex>(1 + GetParam() % 5),
                       .has_outdated_hints = GetParam() % 3 != 0,
                       .missing_probability = GetParam() % 7 < 4 ? 0.3 : 0,
-                      .random_seed = GetParam()}};
+                      .random_seed = GetParam(),
+                      .is_sliced = GetParam() >= 24}};
   TreeStore store_;
   TreeId tree_ = kCatalogTree;
   Rows model_;
@@ -198,7 +199,7 @@ TEST_P(TreePropertyTest, MatchesOrderedMap) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, 40));
 
 }  // namespace
 }  // namespace redoguard

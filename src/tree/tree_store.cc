@@ -122,9 +122,11 @@ void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowP
   }
   if (!store_value(*pages_, tree, value, row_buffer_)) return;
   const Entry entry{ByteSpan(row_buffer_).substr(0, key.size()), ByteSpan(row_buffer_).substr(key.size())};
-  annotate_row_change(*pages_, position.is_found ? RowOperation::kUpdate : RowOperation::kInsert, tree,
-                      entry.key, entry.value);
-  if (position.is_found) {
+  if (!position.is_found) {
+    annotate_row_change(*pages_, RowOperation::kInsert, tree, entry.key,
+                        pages_->is_new_page(leaf_.page_id) ? ByteSpan{} : entry.value);
+  } else {
+    annotate_row_change(*pages_, RowOperation::kUpdate, tree, entry.key, entry.value);
     free_value(*pages_, tree, old_value);
     if (leaf.replace_value(position.index, entry.value)) return;
     leaf.erase_entry(position.index);

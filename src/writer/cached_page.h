@@ -10,6 +10,9 @@ namespace redoguard {
 
 struct WriterTransaction;
 
+// How the sliced run uses a page. Other transactions may read the committed version, but not change it.
+enum class PageLock : uint8_t { kNone, kRead, kWrite };
+
 // What one writer knows about one page.
 struct WriterPage {
   enum class State : uint8_t {
@@ -24,6 +27,7 @@ struct WriterPage {
   PageId page_id;
   std::shared_ptr<Page> content;  // Unless kOwned: an immutable old version, or nullptr.
   State state = State::kNotOwned;
+  PageLock lock = PageLock::kNone;
   bool is_hint = false;  // Keep `content` when the ownership moves on.
   bool is_referenced = false;
   bool is_awaiting_flush = false;

@@ -6,15 +6,11 @@
 namespace redoguard {
 namespace {
 
-// Between batches the loop serves page requests, storage responses and acknowledgements.
-constexpr size_t kBatchTransactionCount = 8;
 // After this many runs a transaction keeps the pages of earlier runs too, so that its page set converges.
 constexpr uint32_t kAccumulatingRunCount = 3;
 // A transaction is large if it needs this many pages and this fraction of the cache.
 constexpr size_t kLargePageCount = 64;
 constexpr size_t kLargeCacheDivisor = 16;
-// Up to this many runs of a large transaction extend its deadline.
-constexpr uint32_t kMaxExtendedRunCount = 16;
 // A result that a departed instance sent before it left can arrive after the membership change.
 constexpr Duration kDepartedExecutorTimeout = 50ms;
 // A program that waits for another one is answered after this time, and its session submits it again.
@@ -89,6 +85,9 @@ void CommitScheduler::process_message(const AnnounceContention& message) {
 void CommitScheduler::change_membership() {
   expire_suspended_programs(TimePoint::max());
   ready_queue_.clear();
+  sliced_execution_.reset();
+  sliced_queue_.clear();
+  blocked_queue_.clear();
   for (WriterTransaction& transaction : transactions_) {
     transaction.needed_pages.clear();
     transaction.pinned_count = 0;
@@ -138,47 +137,63 @@ void CommitScheduler::unpin_pages(WriterTransaction& transaction, PageOwnership&
 bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
   batch_time_ = loop_.get_time();
   if (contention_.take_new_page_flag()) forward_waiting_programs(ownership);
+  bool has_ready_slice = advance_sliced_run(ownership, thread);
   resume_programs();
   for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
     WriterTransaction& transaction = *ready_queue_.front();
     ready_queue_.pop_front();
+    if (unblocked_count_ > 0) --unblocked_count_;
     // Another thread wrote the next program, so it is not in this core's cache.
     if (!ready_queue_.empty()) prefetch_bytes(ready_queue_.front()->program.get_span().substr(0, kPageSize));
     if (!transaction.is_abandoned) {
       if (!pin_needed_pages(transaction, ownership)) continue;
       run_transaction(transaction, ownership, thread);
     }
-    unpin_pages(transaction, ownership);
-    if (transaction.is_abandoned) {
-      large_transaction_count_ -= transaction.is_large ? 1 : 0;
-      transactions_.erase(transaction.position);
-      if (!suspended_.empty()) resume_programs();
+    if (!transaction.is_abandoned && transaction.is_sliced) {
+      transaction.may_forward = false;
+      sliced_queue_.push_back(&transaction);
+      has_ready_slice = true;
+    } else if (!transaction.is_abandoned && execution_.needs_locked_page()) {
+      unpin_pages(transaction, ownership);
+      transaction.needed_pages.clear();
+      blocked_queue_.push_back(&transaction);
     } else {
-      request_needed_pages(transaction, ownership);
+      release_transaction(transaction, execution_, ownership);
     }
   }
-  return !ready_queue_.empty();
+  return has_ready_slice || !ready_queue_.empty();
+}
+
+void CommitScheduler::release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
+                                          PageOwnership& ownership) {
+  unpin_pages(transaction, ownership);
+  if (!transaction.is_abandoned) return request_needed_pages(transaction, execution, ownership);
+  large_transaction_count_ -= transaction.is_large ? 1 : 0;
+  transactions_.erase(transaction.position);
+  if (!suspended_.empty()) resume_programs();
 }
 
 void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwnership& ownership,
                                       ThreadWriter& thread) {
   const ProgramPlacement placement = executor_.get_placement(transaction.program.get_span());
   if (placement.prefers_forwarding_target && may_forward(transaction)) return forward_program(transaction);
+  transaction.is_sliced |= transaction.program.size() > settings_.max_unsliced_size;
+  if (transaction.is_sliced) return;
   ++transaction.run_count;
   output_.clear();
-  execution_.start_run(ownership);
+  // A program that reserves rows must not read a version which the sliced run is about to replace.
+  execution_.start_run(ownership, settings_.max_unsliced_work_count, placement.prefers_forwarding_target);
   const bool should_commit = executor_.execute_program(transaction.program.get_span(), execution_, output_);
   if (execution_.is_incomplete()) {
     execution_.roll_back_changes();
-    if (may_forward(transaction) && needs_contended_page()) forward_program(transaction);
+    transaction.is_sliced = execution_.exceeds_work_limit();
+    if (!transaction.is_sliced && !execution_.needs_locked_page() && may_forward(transaction) &&
+        needs_contended_page()) {
+      forward_program(transaction);
+    }
     return;
   }
-  if (const uint64_t wait_id = executor_.get_wait_id(); wait_id != 0) {
-    suspend_program(transaction, wait_id);
-  } else {
-    finish_run(transaction, should_commit, ownership, thread);
-  }
-  transaction.is_abandoned = true;
+  answer_program(transaction, execution_, should_commit, executor_.get_wait_id(), ownership, thread);
   for (WriterPage* page : execution_.get_used_pages()) {
     contention_.record_use(*page, transaction.origin, batch_time_);
     if (placement.contention_lifetime > 0s) {
@@ -188,7 +203,6 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
 }
 
 void CommitScheduler::suspend_program(WriterTransaction& transaction, uint64_t wait_id) {
-  execution_.roll_back_changes();
   Reply reply{{std::move(transaction.callback), transaction.origin, transaction.forward_id},
               {CommitOutcome::kRolledBack, {}, std::move(output_)}};
   suspended_.emplace(wait_id, SuspendedProgram{std::move(transaction.program), std::move(reply),
@@ -222,33 +236,35 @@ void CommitScheduler::expire_suspended_programs(TimePoint time) {
   }
 }
 
-void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_commit, PageOwnership& ownership,
-                                 ThreadWriter& thread) {
+void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageAccess& execution,
+                                     bool should_commit, uint64_t wait_id, PageOwnership& ownership,
+                                     ThreadWriter& thread) {
+  transaction.is_abandoned = true;
+  if (wait_id != 0) {
+    execution.roll_back_changes();
+    return suspend_program(transaction, wait_id);
+  }
   CommitResult result{
       should_commit ? CommitOutcome::kCommitted : CommitOutcome::kRolledBack, {}, std::move(output_)};
-  const uint64_t record_size = should_commit && execution_.has_changes() ? execution_.prepare_record() : 0;
+  const uint64_t record_size = should_commit ? execution.prepare_record() : 0;
   if (record_size > kMaxRecordSize) {
     result = {
         CommitOutcome::kTooLarge,
         {},
         fmt::format("the transaction needs {} bytes of redo; the limit is {}", record_size, kMaxRecordSize)};
   }
-  if (record_size > 0 && record_size <= kMaxRecordSize) {
-    result.scn = clock_.issue_scn(execution_.get_thread());
-    execution_.commit_changes(result.scn, thread.reserve_record(record_size));
-    publish_restructuring(ownership);
+  result.scn = end_run(execution, record_size > kMaxRecordSize ? 0 : record_size, ownership, thread);
+  if (result.scn != Scn{}) {
     ++statistics_.commit_count;
-    statistics_.redo_size += record_size;
   } else {
-    execution_.roll_back_changes();
     checked_revealable_.reset();
   }
 
-  ScnVector dependencies = execution_.get_dependencies();
+  ScnVector dependencies = execution.get_dependencies();
   if (result.scn == Scn{} ? is_mutation_enabled(Mutation::kRevealWithoutProtection)
                           : is_mutation_enabled(Mutation::kAcknowledgeOwnStreamOnly)) {
     dependencies = {};
-    dependencies[execution_.get_thread()] = result.scn;
+    dependencies[execution.get_thread()] = result.scn;
   }
   const TimePoint deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(record_size);
   replies_.add_reply(
@@ -256,11 +272,20 @@ void CommitScheduler::finish_run(WriterTransaction& transaction, bool should_com
       {{std::move(transaction.callback), transaction.origin, transaction.forward_id}, std::move(result)});
 }
 
-void CommitScheduler::publish_restructuring(PageOwnership& ownership) {
-  for (const auto& [page_id, sibling_id] : execution_.get_splits()) {
+Scn CommitScheduler::end_run(WriterPageAccess& execution, uint64_t record_size, PageOwnership& ownership,
+                             ThreadWriter& thread) {
+  if (record_size == 0) {
+    execution.roll_back_changes();
+    return {};
+  }
+  const Scn scn = clock_.issue_scn(execution.get_thread());
+  execution.commit_changes(scn, thread);
+  statistics_.redo_size += record_size;
+  for (const auto& [page_id, sibling_id] : execution.get_splits()) {
     contention_.record_split(*ownership.find_page(page_id), *ownership.find_page(sibling_id), batch_time_);
   }
-  for (const PageId page_id : execution_.get_changed_hints()) ownership.publish_hint(page_id);
+  for (const PageId page_id : execution.get_changed_hints()) ownership.publish_hint(page_id);
+  return scn;
 }
 
 bool CommitScheduler::may_forward(const WriterTransaction& transaction) const {
@@ -301,9 +326,10 @@ void CommitScheduler::forward_program(WriterTransaction& transaction) {
   transaction.is_abandoned = true;
 }
 
-void CommitScheduler::request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
+void CommitScheduler::request_needed_pages(WriterTransaction& transaction, const WriterPageAccess& execution,
+                                           PageOwnership& ownership) {
   auto& needed = transaction.needed_pages;
-  const size_t page_count = execution_.get_used_pages().size() + execution_.get_missing_pages().size();
+  const size_t page_count = execution.get_used_pages().size() + execution.get_missing_pages().size();
   if (page_count >= std::max(kLargePageCount, settings_.cache_size / kPageSize / kLargeCacheDivisor)) {
     if (!std::exchange(transaction.is_large, true)) ++large_transaction_count_;
     if (transaction.run_count < kMaxExtendedRunCount) {
@@ -311,11 +337,11 @@ void CommitScheduler::request_needed_pages(WriterTransaction& transaction, PageO
     }
   }
   if (transaction.run_count < kAccumulatingRunCount) needed.clear();
-  for (const WriterPage* page : execution_.get_used_pages()) {
+  for (const WriterPage* page : execution.get_used_pages()) {
     // A page without content was claimed for a format, and can be claimed again.
     if (page->content || page->state != WriterPage::State::kOwned) needed.push_back(page->page_id);
   }
-  for (const PageId page_id : execution_.get_missing_pages()) {
+  for (const PageId page_id : execution.get_missing_pages()) {
     needed.push_back(page_id);
     ownership.request_page(page_id);
   }
@@ -360,6 +386,7 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
   const TimePoint now = loop_.get_time();
   contention_.expire_pages(now);
   expire_suspended_programs(time);
+  extend_sliced_deadlines();
   for (WriterTransaction& transaction : transactions_) {
     if (transaction.deadline <= time) abandon_transaction(transaction, CommitResult{refusal, {}, reason});
   }
@@ -383,6 +410,7 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
 void CommitScheduler::drop_abandoned_transactions(PageOwnership& ownership) {
   if (!std::exchange(has_abandoned_transactions_, false)) return;
   const auto is_abandoned = [](const WriterTransaction* transaction) { return transaction->is_abandoned; };
+  drop_abandoned_sliced_runs();
   std::erase_if(ready_queue_, is_abandoned);
   std::list<WriterTransaction> abandoned;
   for (auto next = transactions_.begin(); next != transactions_.end();) {

@@ -9,6 +9,7 @@
 #include "writer/contention_tracker.h"
 #include "writer/execution.h"
 #include "writer/reply_queue.h"
+#include "writer/sliced_execution.h"
 #include "writer/thread_writer.h"
 #include "writer/transaction.h"
 
@@ -19,6 +20,9 @@ namespace redoguard {
 //
 // A waiting transaction pins its pages in ascending order and never one above the page that it waits for, so
 // transactions on different instances cannot deadlock.
+//
+// A large program runs in slices. A transaction that needs one of its locked pages is blocked until that run
+// ends, and holds no pin meanwhile.
 class CommitScheduler {
  public:
   CommitScheduler(EventLoop& loop, const WriterSettings& settings, ThreadIndex thread_count,
@@ -52,6 +56,11 @@ class CommitScheduler {
   [[nodiscard]] bool has_waiting_transactions() const { return !transactions_.empty(); }
 
  private:
+  // Between batches the loop serves page requests, storage responses and acknowledgements.
+  static constexpr size_t kBatchTransactionCount = 8;
+  // Up to this many runs of a large transaction extend its deadline.
+  static constexpr uint32_t kMaxExtendedRunCount = 16;
+
   struct Recipient {
     CommitCallback callback;
     InstanceId origin;
@@ -79,9 +88,21 @@ class CommitScheduler {
   bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
-  void finish_run(WriterTransaction& transaction, bool should_commit, PageOwnership& ownership,
-                  ThreadWriter& thread);
-  void publish_restructuring(PageOwnership& ownership);
+  // After a complete run, whose output is in `output_`.
+  void answer_program(WriterTransaction& transaction, WriterPageAccess& execution, bool should_commit,
+                      uint64_t wait_id, PageOwnership& ownership, ThreadWriter& thread);
+  // Commits and returns the SCN, or rolls back if `record_size` is 0.
+  Scn end_run(WriterPageAccess& execution, uint64_t record_size, PageOwnership& ownership,
+              ThreadWriter& thread);
+  // Releases the pins of the last run. Then erases the transaction, or prepares its next run.
+  void release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
+                           PageOwnership& ownership);
+  // Returns true if it can continue without waiting for an event.
+  bool advance_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
+  void finish_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
+  void extend_sliced_deadlines();
+  void drop_abandoned_sliced_runs();
+  void unblock_transactions();
   void suspend_program(WriterTransaction& transaction, uint64_t wait_id);
   void resume_programs();
   void expire_suspended_programs(TimePoint time);
@@ -89,7 +110,8 @@ class CommitScheduler {
   [[nodiscard]] bool needs_contended_page() const;
   void forward_waiting_programs(PageOwnership& ownership);
   void forward_program(WriterTransaction& transaction);
-  void request_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
+  void request_needed_pages(WriterTransaction& transaction, const WriterPageAccess& execution,
+                            PageOwnership& ownership);
   void send_result(Recipient& recipient, std::optional<CommitResult> result);
   void abandon_transaction(WriterTransaction& transaction, std::optional<CommitResult> result);
 
@@ -105,6 +127,12 @@ class CommitScheduler {
   Bytes output_;
   std::list<WriterTransaction> transactions_;
   std::deque<WriterTransaction*> ready_queue_;
+  std::deque<WriterTransaction*> sliced_queue_;  // The first one runs.
+  std::unique_ptr<SlicedExecution> sliced_execution_;
+  std::deque<WriterTransaction*> blocked_queue_;
+  TimePoint sliced_deadline_;   // Both queues wait at least until then, because the sliced run advances.
+  size_t unblocked_count_ = 0;  // This many ready transactions precede the next sliced run.
+  uint32_t busy_batch_count_ = 0;
   bool has_abandoned_transactions_ = false;
   size_t large_transaction_count_ = 0;
   absl::btree_map<uint64_t, ForwardedProgram> forwarded_;

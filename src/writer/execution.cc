@@ -1,39 +1,17 @@
 #include "writer/execution.h"
 
 #include "base/check.h"
-#include "base/mutation.h"
 #include "base/prefetch.h"
-#include "redo/record.h"
 
 namespace redoguard {
-namespace {
 
-constexpr size_t kMaxRetainedPageCount = 1024;
-constexpr size_t kMaxReportedPageCount = 16;
-
-// Sorts the ranges and joins those for which one header costs less than two. Returns their encoded size.
-uint32_t merge_ranges(std::vector<ByteRangeHeader>& ranges) {
-  std::ranges::sort(ranges, {}, &ByteRangeHeader::offset);
-  size_t merged_count = 0;
-  for (const ByteRangeHeader range : ranges) {
-    ByteRangeHeader* last = merged_count == 0 ? nullptr : &ranges[merged_count - 1];
-    if (last != nullptr && range.offset <= last->offset + last->size + sizeof(ByteRangeHeader)) {
-      last->size = std::max<int>(last->size, range.offset + range.size - last->offset);
-    } else {
-      ranges[merged_count++] = range;
-    }
-  }
-  ranges.resize(merged_count);
-  uint32_t size = 0;
-  for (const ByteRangeHeader range : ranges) size += sizeof(range) + range.size;
-  return size;
-}
-
-}  // namespace
-
-void Execution::start_run(PageOwnership& ownership) {
+void Execution::start_run(PageOwnership& ownership, size_t max_work_count, bool waits_for_writer) {
   ownership_ = &ownership;
   ++number_;
+  work_count_ = 0;
+  max_work_count_ = max_work_count;
+  max_read_lock_ = waits_for_writer ? PageLock::kRead : PageLock::kWrite;
+  needs_locked_page_ = false;
   dependencies_ = {};
   used_pages_.clear();
   missing_pages_.clear();
@@ -48,83 +26,70 @@ void Execution::record_use(WriterPage& page) {
   page.write_index = 0;
   used_pages_.push_back(&page);
   dependencies_.merge_from(page.dependencies);
+  work_count_ += kPageWorkCount;
 }
 
-WriterPage* Execution::use_page(PageId page_id) {
-  WriterPage* page = ownership_->find_page(page_id);
-  if (page == nullptr || !page->is_readable()) {
-    if (missing_pages_.empty() || missing_pages_.back() != page_id) missing_pages_.push_back(page_id);
+const Page* Execution::use_page(PageId page_id, PageLock max_lock) {
+  WriterPage* page = exceeds_work_limit() ? nullptr : ownership_->find_page(page_id);
+  const bool is_locked = page != nullptr && page->lock > max_lock;
+  needs_locked_page_ |= is_locked;
+  if (page == nullptr || is_locked || !page->is_readable()) {
+    record_missing_page(page_id);
     return nullptr;
   }
   record_use(*page);
-  return page;
+  return page->content.get();
 }
 
-const Page* Execution::read_page(PageId page_id) {
-  const WriterPage* page = use_page(page_id);
-  return page != nullptr ? page->content.get() : nullptr;
-}
+const Page* Execution::read_page(PageId page_id) { return use_page(page_id, max_read_lock_); }
 
 const Page* Execution::read_hint(PageId page_id) {
   WriterPage* page = ownership_->find_page(page_id);
-  if (page == nullptr || !page->content) return read_page(page_id);
+  if (page == nullptr || !page->content || exceeds_work_limit()) return read_page(page_id);
   page->is_hint = page->is_referenced = true;
   return page->content.get();
 }
 
 Execution::WrittenPage& Execution::get_written_page(WriterPage& page) {
   if (page.write_index == 0) {
+    REDOGUARD_CHECK(page.lock == PageLock::kNone, "page_id={}", page.page_id);
     if (written_count_ == written_pages_.size()) written_pages_.emplace_back();
     WrittenPage& written = written_pages_[written_count_];
     written.page = &page;
-    written.is_format = false;
-    written.ranges.clear();
+    written.writes.reset_ranges(false);
     page.write_index = ++written_count_;
   }
   last_written_ = &written_pages_[page.write_index - 1];
   return *last_written_;
 }
 
-const Page* Execution::open_page_for_write(PageId page_id) { return read_page(page_id); }
+const Page* Execution::open_page_for_write(PageId page_id) { return use_page(page_id, PageLock::kNone); }
 
 const Page* Execution::format_page(PageId page_id) {
-  WriterPage* page = ownership_->claim_page(page_id);
-  if (page == nullptr) return read_page(page_id);
+  WriterPage* page = exceeds_work_limit() ? nullptr : ownership_->claim_page(page_id);
+  if (page == nullptr || page->lock != PageLock::kNone) return open_page_for_write(page_id);
   record_use(*page);
   WrittenPage& written = get_written_page(*page);
-  if (!std::exchange(written.is_format, true)) {
-    written.replaced_content = std::exchange(page->content, allocate_page());
-  }
-  written.ranges.clear();
+  if (!written.writes.is_format()) written.replaced_content = std::exchange(page->content, allocate_page());
+  written.writes.reset_ranges(true);
   *page->content = {};
   return page->content.get();
 }
 
 void Execution::write_bytes(PageId page_id, size_t offset, ByteSpan bytes) {
-  REDOGUARD_CHECK(offset + bytes.size() <= kPageBodySize);
   if (bytes.empty()) return;
   if (last_written_ == nullptr || last_written_->page->page_id != page_id) {
     WriterPage* page = ownership_->find_page(page_id);
     REDOGUARD_CHECK(page != nullptr && page->execution_number == number_, "page_id={}", page_id);
     get_written_page(*page);
   }
+  last_written_->writes.add_range(offset, bytes.size());
   char* destination = last_written_->page->content->body + offset;
-  if (!last_written_->is_format) {
+  if (!last_written_->writes.is_format()) {
     undo_entries_.push_back({destination, bytes.size()});
     undo_bytes_.append(destination, bytes.size());
   }
   std::memmove(destination, bytes.data(), bytes.size());
-  last_written_->ranges.push_back({static_cast<uint16_t>(offset), static_cast<uint16_t>(bytes.size())});
-}
-
-void Execution::report_changed_hint(PageId page_id) {
-  if (changed_hints_.size() < kMaxReportedPageCount && std::ranges::count(changed_hints_, page_id) == 0) {
-    changed_hints_.push_back(page_id);
-  }
-}
-
-void Execution::report_split(PageId page_id, PageId sibling_id) {
-  if (splits_.size() < kMaxReportedPageCount) splits_.push_back({page_id, sibling_id});
 }
 
 void Execution::roll_back_changes() {
@@ -134,38 +99,29 @@ void Execution::roll_back_changes() {
     std::memcpy(entry->destination, undo_bytes_.data() + undo_offset, entry->size);
   }
   for (WrittenPage& written : std::span(written_pages_).first(written_count_)) {
-    if (written.is_format) written.page->content = std::move(written.replaced_content);
+    if (written.writes.is_format()) written.page->content = std::move(written.replaced_content);
   }
   finish_run();
 }
 
 uint64_t Execution::prepare_record() {
+  if (written_count_ == 0) return 0;
   record_size_ = sizeof(RecordHeader) + annotation_.size();
   for (WrittenPage& written : std::span(written_pages_).first(written_count_)) {
-    record_size_ += sizeof(PageChangeHeader) + merge_ranges(written.ranges);
+    record_size_ += written.writes.prepare_change();
   }
   return record_size_;
 }
 
-void Execution::commit_changes(Scn scn, Bytes& frame) {
-  dependencies_[thread_] = scn;
-  ScnVector page_dependencies = dependencies_;
-  if (is_mutation_enabled(Mutation::kNonTransitiveVectors)) {
-    page_dependencies = {};
-    page_dependencies[thread_] = scn;
-  }
+void Execution::commit_changes(Scn scn, ThreadWriter& thread) {
+  const ScnVector page_dependencies = add_own_dependency(scn);
+  Bytes& frame = thread.reserve_record(record_size_);
   frame.append(get_object_bytes(RecordHeader{static_cast<uint32_t>(record_size_),
                                              static_cast<uint32_t>(annotation_.size()), scn, dependencies_}));
   for (WrittenPage& written : std::span(written_pages_).first(written_count_)) {
     Page& page = *written.page->content;
     const size_t change_offset = frame.size();
-    PageChangeHeader header{written.page->page_id, page.header.scn, 0, written.is_format};
-    for (const ByteRangeHeader range : written.ranges) header.ranges_size += sizeof(range) + range.size;
-    frame.append(get_object_bytes(header));
-    for (const ByteRangeHeader range : written.ranges) {
-      frame.append(get_object_bytes(range));
-      frame.append(page.body + range.offset, range.size);
-    }
+    written.writes.append_change(written.page->page_id, page, frame);
     // The page takes its committed state from the encoded change, exactly as it will on every other site.
     ByteSpan change = ByteSpan(frame).substr(change_offset);
     REDOGUARD_CHECK(page.header.scn < scn &&
@@ -186,8 +142,7 @@ void Execution::finish_run() {
   undo_entries_.clear();
   undo_bytes_.clear();
   annotation_.clear();
-  if (written_pages_.size() > kMaxRetainedPageCount) {
-    written_pages_ = decltype(written_pages_)();
+  if (undo_bytes_.capacity() + annotation_.capacity() > 4 * kMebibyte) {
     undo_entries_.shrink_to_fit();
     undo_bytes_.shrink_to_fit();
     annotation_.shrink_to_fit();

@@ -38,6 +38,14 @@ struct WriterSettings {
   Duration contention_interval = 10ms;
   Duration contention_lifetime = 500ms;  // How long an announcement of a contended page holds.
   uint64_t max_forwarded_size = 256 * kKibibyte;
+
+  // A program runs in slices if it is larger than this, or does more work. One unit of work is a row
+  // operation, about 0.3 microseconds.
+  uint64_t max_unsliced_size = 256 * kKibibyte;
+  size_t max_unsliced_work_count = 2048;
+  size_t slice_work_count = 256;
+  // The longest wait of a sliced run for one page. It ends deadlocks with other instances.
+  Duration sliced_page_timeout = 200ms;
 };
 
 }  // namespace redoguard

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/check.h"
 #include "shipping/recent_frames.h"
 #include "writer/scn_clock.h"
 #include "writer/settings.h"
@@ -16,6 +17,11 @@ class ThreadWriter {
 
   // The open frame, with room for one more record of `record_size` bytes.
   [[nodiscard]] Bytes& reserve_record(uint64_t record_size);
+  // Makes `frame`, which has room for the header and then records, the open frame. Requires !has_records().
+  void adopt_frame(Bytes frame) {
+    REDOGUARD_CHECK(frame_.empty());
+    frame_ = std::move(frame);
+  }
   // Returns when it needs to be called again, unless an append completes or the clock advances earlier.
   TimePoint seal_frame_if_due(TimePoint now);
 

@@ -17,6 +17,7 @@ struct WriterTransaction {
   bool may_forward = true;
   bool is_abandoned = false;  // Answered, forwarded or returned; only its pins remain.
   bool is_large = false;
+  bool is_sliced = false;  // Its further runs are in slices.
   TimePoint deadline;
   uint32_t run_count = 0;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
