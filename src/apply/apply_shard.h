@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apply/deferred_changes.h"
+#include "apply/change_buffer.h"
 #include "apply/handoff_buffer.h"
 #include "apply/page_writer.h"
 #include "apply/query_processor.h"
@@ -33,13 +33,25 @@ class ApplyShard {
   void schedule_slice();
   // Returns whether more changes could be applied at once.
   bool apply_changes();
-  // Applies or defers the change. Returns false if it has to wait for a page read or write, or apply has
+  // Applies or buffers the change. Returns false if it has to wait for a page read or write, or apply has
   // failed.
   bool process_change(const ChangeReference& reference);
-  bool defer_change(CachedPage* cached, const ChangeReference& reference);
-  // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr up
-  // to recovery_end_scn. Returns false if apply has failed.
+  // Whether a clean page should become dirty by `change`, after the buffered changes of `entry`, if any.
+  [[nodiscard]] bool should_merge(const ChangeBuffer::Entry* entry, const PageChange& change) const;
+  // `cached` may be nullptr.
+  bool buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge);
+  // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr.
+  // Sets `stored_history` if it changes a clean page. Returns false if apply has failed.
   bool apply_change(CachedPage& cached, const PageChange& change, Scn scn, const char* dependencies);
+  // Returns whether it freed space in the buffer.
+  bool merge_due_changes();
+  void merge_group(PageId due_page_id);
+  // `cached` is nullptr or kLoading. Requires can_add_dirty_page.
+  void start_merge(PageId page_id, const CachedPage* cached, ChangeBuffer::Entry& entry,
+                   ChangeBuffer::MergeState state);
+  // `cached` is loaded, so it has the changes of `entry`. Requires can_add_dirty_page.
+  void finish_merge(CachedPage& cached, const ChangeBuffer::Entry& entry);
+  void apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry& entry);
   void handle_loaded_pages(const std::vector<CachedPage*>& pages);
   void prefetch_memory(const std::vector<ChangeReference>& changes) const;
   void report_mismatch(CachedPage& cached, const PageChange& change, Scn scn);
@@ -52,7 +64,8 @@ class ApplyShard {
   PageLoader loader_;
   PageWriter writer_;
   QueryProcessor queries_;
-  DeferredChanges deferred_;
+  ChangeBuffer buffer_;
+  absl::flat_hash_map<PageId, uint32_t> loading_counts_;  // Of kLoadingToWrite pages, by their group's start.
   HandoffBuffer handoff_buffer_;
   std::deque<std::shared_ptr<ApplyBatch>> batches_;
   size_t next_change_index_ = 0;  // In batches_.front().

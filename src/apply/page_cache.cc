@@ -29,8 +29,6 @@ void PageCache::prefetch_slot(PageId page_id) const {
 void PageCache::prefetch_page_bytes(PageId page_id, ByteSpan ranges) const {
   const CachedPage* slot = find_page(page_id);
   if (slot == nullptr) return;
-  if (slot->state == PageState::kLoading)
-    return __builtin_prefetch(slot->deferred_changes.data() + slot->deferred_changes.size());
   __builtin_prefetch(slot->page);
   while (!ranges.empty()) __builtin_prefetch(slot->page->body + take_byte_range(ranges).offset);
 }
@@ -39,7 +37,7 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   CachedPage* victim = select_victim();
   if (victim != nullptr) {
     index_.erase(victim->page_id);
-    history_.store_chain(victim->page_id, victim->metadata.history);
+    history_.store_chain(victim->page_id, victim->stored_history.value_or(victim->metadata.history));
   }
   CachedPage& slot = victim != nullptr ? *victim : slots_.emplace_back();
   slot.page = get_slot_page(slot);
@@ -47,7 +45,8 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   slot.is_referenced = false;
   slot.page_id = page_id;
   slot.changed_lines = {};
-  slot.metadata = {.history = history_.take_chain(page_id)};
+  slot.stored_history.reset();
+  slot.metadata = {.history = history_.find_chain(page_id)};
   index_.emplace(page_id, &slot);
   return slot;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "apply/version_history.h"
@@ -29,7 +30,8 @@ struct CachedPage {
   VersionMetadata metadata;
   Scn first_dirty_scn;
   double first_dirty_clock = 0;
-  Bytes deferred_changes;  // Only while kLoading; see DeferredChanges.
+  // Set while `page` is clean but has changes of the ChangeBuffer applied: the history of the stored version.
+  std::optional<HistoryPosition> stored_history;
 
   [[nodiscard]] bool is_unwritten() const { return dirty_state != DirtyState::kClean || is_being_written; }
 };

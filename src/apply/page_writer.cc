@@ -11,20 +11,20 @@ constexpr int kTicksPerTimerInterval = 5;
 }  // namespace
 
 PageWriter::PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
-                       std::function<void()> on_pages_written)
+                       std::function<void()> on_progress)
     : context_(context),
       cache_(cache),
-      on_pages_written_(std::move(on_pages_written)),
+      on_progress_(std::move(on_progress)),
       storage_(loop, context.get_page_storage_address()),
       timer_(loop.create_timer([this] { handle_timer(); })),
       page_scn_limit_(context.recovery_end_scn) {}
 
-void PageWriter::add_dirty_page(CachedPage& page, Scn scn, bool is_format) {
+void PageWriter::add_dirty_page(CachedPage& page, DirtyState state, Scn scn, double clock) {
   if (!page.is_being_written) ++unwritten_count_;
-  DirtyList& list = is_format ? formatted_ : changed_;
+  DirtyList& list = state == DirtyState::kFormatted ? formatted_ : changed_;
   page.dirty_state = list.state;
   page.first_dirty_scn = scn;
-  page.first_dirty_clock = clock_;
+  page.first_dirty_clock = clock;
   list.pages.emplace_hint(list.pages.end(), std::pair(scn, page.page_id), &page);
 }
 
@@ -56,7 +56,7 @@ void PageWriter::handle_timer() {
       idle_duration_ > idle_period ? idle_period : settings.checkpoint_interval;
   advance_clock(std::max(timer_interval / period - redo_step, 0.0));
   send_covered_writes();
-  write_due_pages();
+  on_progress_();
 }
 
 bool PageWriter::is_write_due(const DirtyList& list) const {
@@ -82,40 +82,58 @@ void PageWriter::write_due_pages() {
          formatted_.get_oldest_page().first_dirty_scn < changed_.get_oldest_page().first_dirty_scn);
     DirtyList& older = is_formatted_older ? formatted_ : changed_;
     DirtyList& newer = is_formatted_older ? changed_ : formatted_;
-    if (is_write_due(older) && copy_pages(older)) continue;
-    if (is_write_due(newer) && copy_pages(newer)) continue;
+    if (is_write_due(older) && copy_oldest_pages(older)) continue;
+    if (copy_due_groups()) continue;
+    if (is_write_due(newer) && copy_oldest_pages(newer)) continue;
     if (!needs_space()) break;
-    if (!(prefers_formatted && copy_pages(formatted_)) && !copy_pages(changed_) && !copy_pages(formatted_))
+    if (!(prefers_formatted && copy_oldest_pages(formatted_)) && !copy_oldest_pages(changed_) &&
+        !copy_oldest_pages(formatted_)) {
       break;
+    }
   }
-  if (!timer_->is_scheduled()) {
-    clock_at_timer_start_ = clock_;
-    timer_->start_after(kTicksPerTimerInterval * context_.settings.tick_interval);
+  start_timer();
+}
+
+void PageWriter::start_timer() {
+  if (is_draining_ || timer_->is_scheduled()) return;
+  clock_at_timer_start_ = clock_;
+  timer_->start_after(kTicksPerTimerInterval * context_.settings.tick_interval);
+}
+
+size_t PageWriter::get_target_page_count() const {
+  return std::min<size_t>(context_.settings.io_page_count, cache_.get_capacity() / 16);
+}
+
+void PageWriter::select_group(const DirtyList& list, PageId group_start, std::vector<CachedPage*>& pages) {
+  for (uint64_t index = 0; index < kGroupPageCount; ++index) {
+    CachedPage* page = cache_.find_page(PageId{group_start.value + index});
+    if (page == nullptr || page->dirty_state != list.state || page->is_being_written) continue;
+    page->is_being_written = true;
+    pages.push_back(page);
   }
 }
 
 // Takes the oldest pages with their dirty neighbours, which makes the writes of a dense table sequential.
-std::vector<CachedPage*> PageWriter::select_pages(DirtyList& list) {
-  const size_t target_count = std::min<size_t>(context_.settings.io_page_count, cache_.get_capacity() / 16);
+bool PageWriter::copy_oldest_pages(DirtyList& list) {
   std::vector<CachedPage*> pages;
   for (const auto& [key, oldest] : list.pages) {
-    if (pages.size() >= target_count) break;
-    if (oldest->is_being_written) continue;
-    const uint64_t group_start = oldest->page_id.value / kGroupPageCount * kGroupPageCount;
-    for (uint64_t index = 0; index < kGroupPageCount; ++index) {
-      CachedPage* page = cache_.find_page(PageId{group_start + index});
-      if (page == nullptr || page->dirty_state != list.state || page->is_being_written) continue;
-      page->is_being_written = true;
-      pages.push_back(page);
-    }
+    if (pages.size() >= get_target_page_count()) break;
+    if (!oldest->is_being_written) select_group(list, get_group_start(oldest->page_id), pages);
   }
-  std::ranges::sort(pages, {}, &CachedPage::page_id);
-  return pages;
+  return copy_pages(list, std::move(pages));
 }
 
-bool PageWriter::copy_pages(DirtyList& list) {
-  PendingWrite write{.request = {.is_urgent = needs_space()}, .pages = select_pages(list)};
-  if (write.pages.empty()) return false;
+bool PageWriter::copy_due_groups() {
+  std::vector<CachedPage*> pages;
+  while (!due_groups_.empty() && pages.size() < get_target_page_count())
+    select_group(changed_, due_groups_.extract(due_groups_.begin()).value(), pages);
+  return copy_pages(changed_, std::move(pages));
+}
+
+bool PageWriter::copy_pages(DirtyList& list, std::vector<CachedPage*> pages) {
+  if (pages.empty()) return false;
+  std::ranges::sort(pages, {}, &CachedPage::page_id);
+  PendingWrite write{.request = {.is_urgent = needs_space()}, .pages = std::move(pages)};
   const auto copies = allocate_pages(write.pages.size());
   Page* copy = copies.get();
   for (CachedPage* page : write.pages) {
@@ -170,7 +188,7 @@ void PageWriter::finish_write(std::list<PendingWrite>::iterator write,
       if (write->request.may_tear) cache_.mark_probationary(*page);
     }
     writes_.erase(write);
-    on_pages_written_();
+    on_progress_();
   }
   report_if_drained();
 }

@@ -13,6 +13,10 @@ namespace redoguard {
 // One worker owns each aligned group of this many pages, so that it can write them with one request.
 inline constexpr uint64_t kGroupPageCount = 32;
 
+[[nodiscard]] constexpr PageId get_group_start(PageId page_id) {
+  return {page_id.value / kGroupPageCount * kGroupPageCount};
+}
+
 [[nodiscard]] constexpr uint32_t get_worker_index(PageId page_id, uint32_t worker_count) {
   constexpr uint64_t kGoldenRatioMultiplier = 0x9e3779b97f4a7c15;
   return ((page_id.value / kGroupPageCount * kGoldenRatioMultiplier) >> 32) * worker_count >> 32;
@@ -38,8 +42,10 @@ struct ChangeReference {
     const auto header = load_unaligned<PageChangeHeader>(change);
     return {header, {change + sizeof(header), header.ranges_size}};
   }
-  // An unaligned ScnVector. Requires `record`.
-  [[nodiscard]] const char* get_dependencies() const { return record + offsetof(RecordHeader, dependencies); }
+  // An unaligned ScnVector; nullptr without `record`.
+  [[nodiscard]] const char* get_dependencies() const {
+    return record != nullptr ? record + offsetof(RecordHeader, dependencies) : nullptr;
+  }
 };
 
 // Consecutive records of the merged order. Only workers that have changes in it receive it.

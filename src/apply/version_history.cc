@@ -93,14 +93,16 @@ void VersionHistory::store_chain(PageId page_id, HistoryPosition position) {
     if (chain != stored_chains_.end() && chain->second == oldest_position) stored_chains_.erase(chain);
     stored_chain_order_.pop_front();
   }
-  if (!is_retained(position)) return;
-  stored_chains_[page_id] = position;
-  stored_chain_order_.emplace_back(page_id, position);
+  if (!is_retained(position)) {
+    stored_chains_.erase(page_id);
+  } else if (std::exchange(stored_chains_[page_id], position) != position) {
+    stored_chain_order_.emplace_back(page_id, position);
+  }
 }
 
-HistoryPosition VersionHistory::take_chain(PageId page_id) {
-  const auto chain = stored_chains_.extract(page_id);
-  return chain ? chain.mapped() : HistoryPosition{};
+HistoryPosition VersionHistory::find_chain(PageId page_id) const {
+  const auto chain = stored_chains_.find(page_id);
+  return chain != stored_chains_.end() ? chain->second : HistoryPosition{};
 }
 
 }  // namespace redoguard

@@ -39,7 +39,7 @@ class VersionHistory {
 
   // Keeps the head of the chain of a page while it is not cached.
   void store_chain(PageId page_id, HistoryPosition position);
-  [[nodiscard]] HistoryPosition take_chain(PageId page_id);
+  [[nodiscard]] HistoryPosition find_chain(PageId page_id) const;
 
  private:
   [[nodiscard]] bool is_retained(HistoryPosition position) const {
