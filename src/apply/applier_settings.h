@@ -31,6 +31,10 @@ struct ApplierSettings {
   // It also trails by at most about this many bytes of changes to pages that are not newly formatted, which
   // storage keeps in memory for the next applier.
   uint64_t handoff_log_size = 256 * kMebibyte;
+  // The primary slows down while its own applier or that of its synchronous standby would need longer than
+  // this for its backlog. Under lasting overload the second limit applies.
+  Duration max_backlog_time = 450ms;
+  Duration overload_backlog_time = 40ms;
   Duration tick_interval = 10ms;  // Progress reports, page writing and retries.
   Duration tail_poll_interval = 50ms;
   Duration storage_timeout = 30s;

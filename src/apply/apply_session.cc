@@ -9,6 +9,10 @@ namespace {
 
 constexpr uint64_t kTicksPerCheckpointStep = 10;
 
+bool is_primary_or_synchronous(const SiteRecord& record, const std::string& site) {
+  return record.role == SiteRole::kPrimary || record.configuration.synchronous_site == site;
+}
+
 }  // namespace
 
 template <typename Function>
@@ -34,6 +38,8 @@ ApplySession::ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSe
       checkpointer_(loop, settings, site_, token_, start.checkpoint, [this] { handle_checkpoint_write(); }),
       handoff_writer_(loop, settings, site_, token_, start.get_redo_scn()),
       announced_page_scn_limit_(start.checkpoint.page_scn_limit),
+      backlog_limiter_(settings),
+      limits_primary_(is_primary_or_synchronous(record_, site_)),
       merged_{start.checkpoint.scn, start.checkpoint.starts},
       applied_(merged_),
       merge_timer_(loop.create_timer([this] { merge_records(); })) {
@@ -91,6 +97,10 @@ ShardContext ApplySession::make_shard_context(Scn handoff_scn) {
 
 bool ApplySession::update_record(const SiteRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
+  // A backlog from before this site became synchronous slows commits down, but must not stop them.
+  const bool limits_primary = is_primary_or_synchronous(record, site_);
+  if (std::exchange(limits_primary_, limits_primary) != limits_primary)
+    backlog_limiter_ = BacklogLimiter(settings_);
   const bool is_same_epoch = configuration.epoch == record_.configuration.epoch;
   if (record.role == record_.role && is_same_epoch &&
       configuration.cuts.size() == record_.configuration.cuts.size()) {
@@ -126,6 +136,7 @@ void ApplySession::open_feed() {
 void ApplySession::close_feed() {
   feed_.reset();
   merger_.reset();
+  backlog_limiter_ = BacklogLimiter(settings_);
   checkpointer_.set_write_limit({}, {});
 }
 
@@ -260,7 +271,16 @@ void ApplySession::submit_query(const std::shared_ptr<PageQuery>& query) {
 void ApplySession::handle_tick() {
   if (!is_open()) return;
   merge_records();
+  if (has_commit_point_) update_backlog_limiter();
   if (++tick_count_ % kTicksPerCheckpointStep == 0 && unreported_worker_count_ == 0) collect_write_progress();
+}
+
+void ApplySession::update_backlog_limiter() {
+  const ApplierStatus status = get_status();
+  uint64_t applied_offset = 0;
+  for (const ThreadPosition& position : applied_.starts) applied_offset += position.offset.value;
+  backlog_limiter_.add_sample({loop_.get_time(), std::min(status.watermark_scn, get_merge_limit()),
+                               applied_.scn, applied_offset, status.progress.backlog_size});
 }
 
 void ApplySession::collect_write_progress() {
@@ -322,14 +342,17 @@ ApplierStatus ApplySession::get_status() const {
   for (ThreadIndex thread = 0; is_open() && thread < tails.size(); ++thread)
     tails[thread] = feed_->get_tail(thread);
   const Checkpoint& checkpoint = checkpointer_.get_durable_checkpoint();
+  std::string failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_;
   return {.progress = {token_, get_published_scn(), get_published_time(),
                        has_commit_point_ ? get_redo_distance(applied_.starts, tails) : 0,
-                       get_redo_distance(checkpoint.starts, tails)},
+                       get_redo_distance(checkpoint.starts, tails),
+                       limits_primary_ && failure.empty() && backlog_limiter_.should_pause_commits()},
           .watermark_scn = std::ranges::min(tails, {}, &ThreadPosition::scn).scn,
           .checkpoint_scn = checkpoint.scn,
           .applied_size = applied_size_,
           .applied_record_count = applied_record_count_,
-          .failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_};
+          .backlog_time = backlog_limiter_.get_backlog_time(),
+          .failure = std::move(failure)};
 }
 
 }  // namespace redoguard

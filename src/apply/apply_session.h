@@ -1,5 +1,6 @@
 #pragma once
 
+#include "apply/backlog_limiter.h"
 #include "apply/handoff_writer.h"
 #include "apply/recovery_reader.h"
 #include "apply/redo_feed.h"
@@ -69,6 +70,7 @@ class ApplySession {
   [[nodiscard]] bool is_batch_due();
   [[nodiscard]] PendingBatch build_batch();
   void finish_batches();
+  void update_backlog_limiter();
   void collect_write_progress();
   void extend_handoff_log();
   void handle_checkpoint_write();
@@ -88,6 +90,8 @@ class ApplySession {
   Checkpointer checkpointer_;
   HandoffWriter handoff_writer_;
   Scn announced_page_scn_limit_;
+  BacklogLimiter backlog_limiter_;
+  bool limits_primary_ = false;  // This site is the primary or the synchronous standby.
 
   MergePosition merged_;  // The end of the last batch.
   MergePosition applied_;

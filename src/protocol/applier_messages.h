@@ -31,8 +31,9 @@ struct ApplyProgress {
   // Durable redo bytes that are not applied. 0 until the first commit point: redo that a predecessor had
   // applied must not throttle commits, and checkpoint_age_size bounds it.
   uint64_t backlog_size = 0;
-  uint64_t checkpoint_age_size = 0;  // Durable redo bytes after the checkpoint.
-  bool may_delay_offers = false;     // No reader waits for the newest commit. A change is reported at once.
+  uint64_t checkpoint_age_size = 0;   // Durable redo bytes after the checkpoint.
+  bool should_pause_commits = false;  // Applying the backlog would take too long.
+  bool may_delay_offers = false;      // No reader waits for the newest commit. A change is reported at once.
 
   friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
 };
@@ -71,6 +72,7 @@ struct ApplierStatus {
   Scn checkpoint_scn;
   uint64_t applied_size = 0;          // Since the role was assigned.
   uint64_t applied_record_count = 0;  // Since the role was assigned.
+  Duration backlog_time{};            // The estimated time to apply the backlog.
   std::string failure;                // Why apply has stopped; empty if it runs.
 };
 

@@ -81,6 +81,9 @@ void add_writer_metrics(MetricSet& metrics, const WriterStatus& writer) {
 void add_applier_metrics(MetricSet& metrics, const ApplierStatus& applier) {
   metrics.add_sample("applier_records_total", "Redo records applied.", applier.applied_record_count);
   metrics.add_sample("applier_redo_bytes_total", "Redo applied.", applier.applied_size);
+  metrics.add_sample("applier_backlog_bytes", "Durable redo that is not applied.",
+                     applier.progress.backlog_size);
+  metrics.add_sample("applier_backlog_seconds", "Estimated time to apply that redo.", applier.backlog_time);
   metrics.add_sample("applier_checkpoint_scn", "SCN of the last checkpoint.", applier.checkpoint_scn);
   metrics.add_sample("applier_failed", "1 if apply has stopped.", !applier.failure.empty());
 }

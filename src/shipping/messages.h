@@ -53,6 +53,7 @@ struct Acknowledgement {
       0;  // The term whose barrier the standby has passed; 0 while it cannot store redo.
   uint64_t backlog_size = 0;
   uint64_t checkpoint_age_size = 0;
+  bool should_pause_commits = false;
   std::vector<AcknowledgedThread> threads;
 };
 

@@ -60,7 +60,10 @@ void Receiver::start_role(const SiteView& view) {
   role.token = view.thread_writers[0].token;
   role.storage.emplace(loop_, Address{identity_.site, {}, Service::kStorage});
   role.applier.emplace(loop_, Address{identity_.site, identity_.instance, Service::kApplier});
-  role.feed.emplace(loop_, identity_.site, view.applier, view.record.configuration.epoch, [] {});
+  role.feed.emplace(loop_, identity_.site, view.applier, view.record.configuration.epoch, [this] {
+    if (role_->feed->get_progress().should_pause_commits != role_->has_paused_commits)
+      schedule_acknowledgement();
+  });
   role.threads.resize(view.thread_writers.size());
   for (ThreadIndex thread = 0; thread < role.threads.size(); ++thread) {
     auto on_durable = [this, thread](const FrameBatch& batch) {
@@ -152,7 +155,9 @@ void Receiver::send_acknowledgement() {
       role_->token,
       view.is_disk_full || !role_->apply_failure.empty() ? 0 : view.verification.protection_term,
       role_->feed->get_progress().backlog_size,
-      role_->feed->get_progress().checkpoint_age_size};
+      role_->feed->get_progress().checkpoint_age_size,
+      role_->feed->get_progress().should_pause_commits};
+  role_->has_paused_commits = acknowledgement.should_pause_commits;
   for (const ReceivedThread& thread : role_->threads) {
     const ThreadPosition& tail = thread.appender->get_durable_tail();
     acknowledgement.threads.push_back({tail.offset, std::max(tail.scn, thread.partial_frame_scn),

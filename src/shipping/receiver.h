@@ -37,6 +37,7 @@ class Receiver {
     std::optional<ApplierFeed> feed;
     std::optional<RpcClient> storage;
     std::optional<Barrier> barrier;
+    bool has_paused_commits = false;  // In the last acknowledgement.
     bool is_verifying = false;
     std::optional<RpcClient> applier;
     TimePoint next_applier_check_time;

@@ -151,6 +151,8 @@ ActiveWriter::Admission ActiveWriter::get_admission(TimePoint now) const {
       settings_.max_checkpoint_age_size) {
     return {"the checkpoint is too far behind"};
   }
+  if (progress.should_pause_commits || protection_.should_pause_commits())
+    return {.obstacle = "redo apply is slower than the commits", .is_pacing = true};
   return {};
 }
 
@@ -282,7 +284,8 @@ WriterStatus ActiveWriter::get_status() const {
   WriterStatus status = shared_.statistics;
   status.configuration_version = get_configuration().version;
   status.is_open = is_open_;
-  const char* obstacle = get_admission(loop_.get_time()).obstacle;
+  const Admission admission = get_admission(loop_.get_time());
+  const char* obstacle = admission.is_pacing ? nullptr : admission.obstacle;
   status.refusal = obstacle != nullptr ? obstacle : "";
   status.is_idle =
       !scheduler_.has_unanswered_commits() && (obstacle != nullptr || !scheduler_.has_waiting_transactions());

@@ -43,6 +43,7 @@ class ActiveWriter final : private ShipperHost {
   struct Admission {
     const char* obstacle = nullptr;  // Why no transaction may run now.
     bool is_outage = false;          // The obstacle has lasted too long to keep clients waiting.
+    bool is_pacing = false;          // The obstacle comes and goes, so commits are only slower.
   };
 
   void change_membership();

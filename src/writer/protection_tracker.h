@@ -21,6 +21,7 @@ class ProtectionTracker {
     term_start_time_ = now;
     acknowledgement_time_.reset();
     backlog_size_ = checkpoint_age_size_ = 0;
+    should_pause_commits_ = false;
     // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
     // threads.
     for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
@@ -32,6 +33,7 @@ class ProtectionTracker {
     acknowledgement_time_ = now;
     backlog_size_ = acknowledgement.backlog_size;
     checkpoint_age_size_ = acknowledgement.checkpoint_age_size;
+    should_pause_commits_ = acknowledgement.should_pause_commits;
     for (ThreadIndex thread = 0; thread < acknowledgement.threads.size(); ++thread) {
       protected_[thread] = std::max(protected_[thread], acknowledgement.threads[thread].durable_scn);
     }
@@ -63,6 +65,7 @@ class ProtectionTracker {
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] uint64_t get_backlog_size() const { return backlog_size_; }
   [[nodiscard]] uint64_t get_checkpoint_age_size() const { return checkpoint_age_size_; }
+  [[nodiscard]] bool should_pause_commits() const { return should_pause_commits_; }
 
  private:
   ThreadIndex thread_count_;
@@ -74,6 +77,7 @@ class ProtectionTracker {
   std::optional<TimePoint> acknowledgement_time_;
   uint64_t backlog_size_ = 0;
   uint64_t checkpoint_age_size_ = 0;
+  bool should_pause_commits_ = false;
 };
 
 }  // namespace redoguard
