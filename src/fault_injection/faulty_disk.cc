@@ -33,7 +33,8 @@ class FaultyDisk final : public Disk {
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
     const std::lock_guard lock(mutex_);
-    HeldRequest held{&loop, loop.get_time() + get_delay(request), std::move(request), std::move(callback)};
+    HeldRequest held{&loop, schedule_release(request, loop.get_time()), std::move(request),
+                     std::move(callback)};
     if (is_held(held)) return held_requests_.push_back(std::move(held));
     execute_request(loop, std::move(held.request), std::move(held.callback));
   }
@@ -48,18 +49,25 @@ class FaultyDisk final : public Disk {
     DiskCallback callback;
   };
 
-  [[nodiscard]] Duration get_delay(const DiskRequest& request) const {
+  [[nodiscard]] TimePoint schedule_release(const DiskRequest& request, TimePoint now) {
     for (const std::string& line : faults_) {
       std::string name;
-      int thread_number = 0;
-      int milliseconds = 0;
-      std::istringstream(line) >> name >> thread_number >> milliseconds;
+      int first_argument = 0;
+      int second_argument = 0;
+      std::istringstream(line) >> name >> first_argument >> second_argument;
       if (name == "slow-redo" && request.operation == kWriteDurable &&
-          request.file_name.starts_with(fmt::format("redo-{}-", thread_number))) {
-        return milliseconds * 1ms;
+          request.file_name.starts_with(fmt::format("redo-{}-", first_argument))) {
+        return now + second_argument * 1ms;
+      }
+      if (name == "slow-data" && first_argument > 0 && request.operation <= kWrite &&
+          request.file_name.starts_with("data-")) {
+        const auto size =
+            static_cast<int64_t>(request.operation == kRead ? request.size : request.data.size());
+        data_idle_time_ = std::max(data_idle_time_, now) + size * 1us / first_argument;
+        return data_idle_time_;
       }
     }
-    return {};
+    return now;
   }
 
   [[nodiscard]] bool is_held(const HeldRequest& held) const {
@@ -148,6 +156,7 @@ class FaultyDisk final : public Disk {
   std::mutex mutex_;
   std::set<std::string> faults_;
   bool loses_next_page_write_ = false;
+  TimePoint data_idle_time_;  // When slow-data releases its last request.
   std::vector<HeldRequest> held_requests_;
   std::multimap<std::string, DiskRequest> unsynced_writes_;  // By file name, oldest first.
   std::jthread thread_;
