@@ -68,7 +68,8 @@ void Receiver::start_role(const SiteView& view) {
   for (ThreadIndex thread = 0; thread < role.threads.size(); ++thread) {
     auto on_durable = [this, thread](const FrameBatch& batch) {
       role_->feed->offer_frames(thread, role_->apply_limit, batch.frames);
-      schedule_acknowledgement();
+      // No commit waits for an asynchronous standby, so its next periodic acknowledgement is soon enough.
+      if (state_.view->record.configuration.synchronous_site == identity_.site) schedule_acknowledgement();
     };
     role.threads[thread].appender = std::make_unique<ThreadAppender>(
         loop_, identity_.site, thread, view.thread_writers[thread].token,

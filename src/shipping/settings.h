@@ -18,7 +18,7 @@ struct ShippingSettings {
   Duration assistant_replacement_delay = 500ms;
   // Of the acknowledgements and ShipFrames messages that are sent when no redo flows.
   Duration keepalive_interval = 20ms;
-  Duration idle_probe_interval = 50ms;    // For the standby instances that are not the receiver.
+  Duration idle_probe_interval = 50ms;    // While no frame waits for its acknowledgement.
   Duration link_timeout = 3s;             // A connection that stays silent for this long is opened again.
   uint64_t window_size = 64 * kMebibyte;  // Unacknowledged bytes per thread and standby.
   uint64_t recent_frames_size = 96 * kMebibyte;  // Per thread; older frames are read from storage.

@@ -95,7 +95,9 @@ void Shipper::send_frames(ThreadIndex thread, Cursor& cursor, SharedBytes frames
 void Shipper::maintain_link(std::span<const PeerLinkDelay> peer_delays) {
   const TimePoint now = loop_.get_time();
   const InstanceId previous_assistant = route_.get_assistant();
-  link_.probe_connections();
+  link_.probe_connections(std::ranges::any_of(cursors_, [this](const auto& entry) {
+    return get_needed_offset(entry.first) < entry.second.frames->get_tail();
+  }));
   const bool is_route_up = previous_assistant == InstanceId{}
                                ? link_.get_delay().has_value()
                                : host_.find_peer_client(previous_assistant) != nullptr;

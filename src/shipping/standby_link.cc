@@ -49,12 +49,20 @@ void StandbyLink::discount_stall() {
   }
 }
 
-void StandbyLink::probe_connections() {
+// A new receiver announces itself on an open connection, so that needs probes only against link_timeout.
+Duration StandbyLink::get_spare_probe_interval(const Endpoint& endpoint) const {
+  return receiver_ != nullptr && endpoint.client->has_connection() ? settings_.link_timeout / 6
+                                                                   : settings_.idle_probe_interval;
+}
+
+void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
   discount_stall();
   const TimePoint now = loop_.get_time();
   for (Endpoint& endpoint : endpoints_) {
     const bool is_probe_due =
-        &endpoint == receiver_ || now - endpoint.probe_time >= settings_.idle_probe_interval;
+        &endpoint == receiver_
+            ? has_unacknowledged_frames || now - endpoint.probe_time >= settings_.idle_probe_interval
+            : now - endpoint.probe_time >= get_spare_probe_interval(endpoint);
     if (endpoint.client->has_connection() ? now - endpoint.last_message_time > settings_.link_timeout
                                           : is_probe_due) {
       connect_endpoint(endpoint);

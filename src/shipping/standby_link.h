@@ -12,8 +12,9 @@ class StandbyLink {
   StandbyLink(EventLoop& loop, const SiteTopology& standby, const ShippingSettings& settings,
               std::function<void(const Acknowledgement&)> on_acknowledgement);
 
-  // Probes the connections and replaces silent ones. Call it every few milliseconds.
-  void probe_connections();
+  // Probes the connections and replaces silent ones. Call it every few milliseconds. The receiver is probed
+  // in every call only with `has_unacknowledged_frames`, because a late link delays nothing otherwise.
+  void probe_connections(bool has_unacknowledged_frames);
   // Drops the message if no receiver is connected.
   void send_frames(const ShipFrames& message);
   // The round trip to the receiver, or the age of an unanswered probe if that is longer.
@@ -29,6 +30,7 @@ class StandbyLink {
     std::optional<Duration> round_trip;
   };
 
+  [[nodiscard]] Duration get_spare_probe_interval(const Endpoint& endpoint) const;
   void discount_stall();
   void connect_endpoint(Endpoint& endpoint);
 
