@@ -10,8 +10,8 @@ struct WriterSettings {
   uint64_t cache_size = 256 * kMebibyte;
 
   Duration tick_interval = 5ms;
-  Duration gossip_interval = 20ms;
-  Duration heartbeat_interval = 20ms;  // The longest time between two frames of a thread.
+  Duration gossip_interval = 50ms;
+  Duration heartbeat_interval = 50ms;  // The longest time between two frames of a thread.
   Duration heartbeat_delay = 1ms;      // How long a thread without records stays behind the clock.
   // An idle clock advances this often, because a checkpoint passes only the frames below its SCN.
   Duration idle_scn_interval = 100ms;
