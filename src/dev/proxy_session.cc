@@ -13,6 +13,7 @@ constexpr size_t kMaxChunksPerWrite = 64;
 constexpr uint64_t kCappedChunksPerSecond = 500;
 constexpr Duration kMaxTimestampAge = 10ms;  // A higher age may be a jump of the wall clock.
 constexpr Duration kMaxTimerAdvance = 150us;
+constexpr Duration kMaxWakeTime = 1ms;  // Of an idle core.
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -37,6 +38,11 @@ TimePoint get_arrival_time(const msghdr& message) {
 thread_local Duration timer_advance{};
 
 void record_timer_lateness(Duration lateness) {
+  // The thread has waited for a core. No advance makes up for that, and spinning lengthens the next wait.
+  if (lateness > kMaxWakeTime) {
+    timer_advance /= 2;
+    return;
+  }
   timer_advance = std::clamp<Duration>(timer_advance + (lateness > timer_advance ? 250ns : -750ns), 0ns,
                                        kMaxTimerAdvance);
 }
