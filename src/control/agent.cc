@@ -27,6 +27,8 @@ class Agent::Implementation {
         coordinator_(context_, *store_, server_) {
     server_.handle_notification<RecordChanged>(
         [this](const RecordChanged& change, PeerId) { observer_.offer_record(change.record); });
+    server_.handle_notification<LeaseChanged>(
+        [this](LeaseChanged change, PeerId) { lease_holder_.expect_revision(change.revision); });
     server_.handle_request<GetAgentStatus>([this](GetAgentStatus, auto responder) {
       server_.send_response(responder, AgentStatus{loop_.get_time() < lease_holder_.get_deadline(),
                                                    coordinator_.get_failure()});
@@ -41,6 +43,7 @@ class Agent::Implementation {
   void handle_membership_change() {
     const SiteView& view = member_.get_last_view();
     observer_.observe_own_site(view);
+    observer_.set_coordinator(member_.is_coordinator());
     const std::pair view_key(member_.get_incarnation(), view.sequence);
     if (std::exchange(view_key_, view_key) != view_key) coordinator_.schedule_step();
     lease_holder_.update_role();

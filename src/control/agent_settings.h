@@ -15,7 +15,7 @@ struct AgentSettings {
   // The write lease. All sites must use the same duration.
   Duration write_lease_duration = 1000ms;
   Duration write_lease_renewal_interval = 150ms;
-  Duration store_poll_interval = 50ms;  // On the synchronous standby's coordinator; others poll less often.
+  Duration store_poll_interval = 50ms;  // While a change is expected; otherwise polls are less frequent.
   Duration store_timeout = 600ms;
 
   Duration peer_poll_interval = 100ms;

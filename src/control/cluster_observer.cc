@@ -25,7 +25,7 @@ ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identi
 }
 
 Task<> ClusterObserver::poll_peer(std::string site) {
-  Alarm alarm(loop_);
+  Alarm& alarm = poll_alarms_.try_emplace(site, loop_).first->second;
   co_await alarm.wait_for(Duration::zero());
   while (true) {
     const TimePoint start_time = loop_.get_time();
@@ -38,8 +38,15 @@ Task<> ClusterObserver::poll_peer(std::string site) {
       peer.round_trip = std::min(loop_.get_time() - start_time, peer.round_trip + peer.round_trip / 50);
     }
     offer_peer_records();
-    co_await alarm.wait_for(settings_.peer_poll_interval);
+    // Only a coordinator acts on the statuses. Other agents poll often enough for are_peers_current.
+    const Duration relaxed_delay = start_time + settings_.peer_timeout / 2 - loop_.get_time();
+    co_await alarm.wait_for(std::max(settings_.peer_poll_interval, is_coordinator_ ? 0ns : relaxed_delay));
   }
+}
+
+void ClusterObserver::set_coordinator(bool is_coordinator) {
+  if (std::exchange(is_coordinator_, is_coordinator) || !is_coordinator) return;
+  for (auto& [site, alarm] : poll_alarms_) alarm.notify_waiter();
 }
 
 void ClusterObserver::offer_peer_records() {
@@ -111,10 +118,14 @@ Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transac
   co_return response->is_applied;
 }
 
+uint64_t ClusterObserver::StoreSnapshot::get_newest_revision() const {
+  uint64_t revision = record_revision;
+  for (const ObservedLease& lease : leases) revision = std::max(revision, lease.revision);
+  return revision;
+}
+
 bool ClusterObserver::is_before_snapshot(const std::vector<StoredValue>& values) const {
-  uint64_t snapshot_revision = snapshot_.record_revision;
-  for (const ObservedLease& lease : snapshot_.leases)
-    snapshot_revision = std::max(snapshot_revision, lease.revision);
+  const uint64_t snapshot_revision = snapshot_.get_newest_revision();
   return std::ranges::all_of(values,
                              [&](const StoredValue& value) { return value.revision < snapshot_revision; });
 }

@@ -21,6 +21,8 @@ class ClusterObserver {
     std::optional<ClusterRecord> record;
     TimePoint record_change_time;
     std::vector<ObservedLease> leases;  // Instance n has index n - 1.
+
+    [[nodiscard]] uint64_t get_newest_revision() const;
   };
 
   struct Peer {
@@ -37,6 +39,8 @@ class ClusterObserver {
 
   // Takes the record of the own site, and ignores records of other databases from then on.
   void observe_own_site(const SiteView& view);
+  // A coordinator polls the other sites more often.
+  void set_coordinator(bool is_coordinator);
   void offer_record(const ClusterRecord& record);
   // Also refreshes the snapshot. Returns whether the conditions held.
   Task<Result<bool>> execute_transaction(StoreTransaction transaction);
@@ -77,6 +81,8 @@ class ClusterObserver {
   std::optional<TimePoint> uptime_start_;
   std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.
   std::map<std::string, Peer> peers_;
+  bool is_coordinator_ = false;
+  std::map<std::string, Alarm> poll_alarms_;
   RpcPool clients_;
   TaskScope tasks_;
 };

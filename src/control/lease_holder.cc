@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/messages.h"
 #include "protocol/status_messages.h"
 
 namespace redoguard {
@@ -15,6 +16,7 @@ LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, cons
       observer_(observer),
       on_change_(std::move(on_change)),
       holder_id_(loop.generate_random()),
+      poll_timer_(loop.create_timer([this] { poll_if_outdated(); })),
       clients_(loop),
       alarm_(loop) {
   tasks_.start_task(run_lease_loop());
@@ -50,6 +52,32 @@ void LeaseHolder::update_role() {
   if (std::exchange(role_, role) != role) alarm_.notify_waiter();
 }
 
+void LeaseHolder::expect_revision(uint64_t revision) {
+  expected_revision_ = std::max(expected_revision_, revision);
+  // The delay lets one poll see the renewals of all instances.
+  if (!poll_timer_->is_scheduled()) poll_timer_->start_after(settings_.retry_interval / 2);
+}
+
+void LeaseHolder::poll_if_outdated() {
+  const Duration delay = request_time_ + settings_.store_poll_interval - loop_.get_time();
+  if (delay > Duration::zero()) return poll_timer_->start_after(delay);
+  if (std::exchange(expected_revision_, 0) > observer_.get_snapshot().get_newest_revision()) {
+    alarm_.notify_waiter();
+  }
+}
+
+// The standby counts a lease from when it sees the write, so a late poll would delay its takeover.
+void LeaseHolder::notify_standby() {
+  const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+  const auto& peers = observer_.get_peers();
+  const auto standby = record ? peers.find(record->configuration.synchronous_site) : peers.end();
+  if (standby == peers.end() || !standby->second.is_reachable) return;
+  const std::vector<Assignment>& members = standby->second.last_status->storage.view.members;
+  if (members.empty()) return;
+  RpcClient& client = clients_.get_client({standby->first, members.front().instance, Service::kAgent});
+  if (client.get_queued_size() < kKibibyte) client.send_notification(LeaseChanged{get_own_lease().revision});
+}
+
 const ClusterObserver::ObservedLease& LeaseHolder::get_own_lease() const {
   return observer_.get_snapshot().leases[identity_.instance.value - 1];
 }
@@ -62,19 +90,30 @@ Duration LeaseHolder::get_poll_interval() const {
   if (record && record->promotion && record->promotion->target == identity_.site) {
     return settings_.retry_interval / 4;
   }
+  // The synchronous standby also polls after each LeaseChanged.
   const bool is_synchronous = record && record->configuration.synchronous_site == identity_.site;
-  return settings_.store_poll_interval * (is_synchronous ? 1 : 4);
+  return settings_.store_poll_interval * (is_synchronous ? 4 : 8);
+}
+
+// Renewals start at multiples of the interval on the wall clock, so that the store commits those of all
+// instances together. The margin keeps a timer that is slightly early from causing two renewals.
+Duration LeaseHolder::get_renewal_interval() const {
+  const Duration interval = settings_.write_lease_renewal_interval;
+  const Duration margin = interval / 16;
+  const Duration phase = std::chrono::abs((loop_.get_wall_time().time_since_epoch() + margin) % interval);
+  return interval + margin - phase;
 }
 
 Task<> LeaseHolder::run_lease_loop() {
   co_await alarm_.wait_for(Duration::zero());
   while (true) {
-    const TimePoint start_time = loop_.get_time();
+    request_time_ = loop_.get_time();
     const WriteLease own_lease = get_own_lease().lease;
     Duration interval = settings_.retry_interval;
     if (can_renew_lease()) {
+      const Duration renewal_interval = get_renewal_interval();
       const Result<bool> is_renewed = co_await renew_lease();
-      if (is_renewed.value_or(false)) interval = settings_.write_lease_renewal_interval;
+      if (is_renewed.value_or(false)) interval = renewal_interval;
       if (is_renewed == false) interval = {};
     } else if (!is_lease_needed() && own_lease.holder_id == holder_id_ && !own_lease.is_released) {
       co_await release_lease();
@@ -85,7 +124,7 @@ Task<> LeaseHolder::run_lease_loop() {
       interval = get_poll_interval();
       if (!outcome) interval = std::max(interval, settings_.retry_interval);
     }
-    co_await alarm_.wait_for(std::max(start_time + interval - loop_.get_time(), Duration::zero()));
+    co_await alarm_.wait_for(std::max(request_time_ + interval - loop_.get_time(), Duration::zero()));
   }
 }
 
@@ -103,6 +142,7 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
     epoch_id_ = lease.epoch_id;
     deadline_ = deadline;
     on_change_();
+    notify_standby();
   }
   co_return is_applied;
 }
@@ -126,6 +166,7 @@ Task<Result<bool>> LeaseHolder::release_lease() {
        {{key, encode_control_value(WriteLease{observed.lease.epoch_id, holder_id_, true})}}});
   const Result<bool> is_applied = co_await task;
   if (is_applied.value_or(false)) spdlog::info("released the write lease");
+  if (is_applied) notify_standby();
   co_return is_applied;
 }
 

@@ -14,6 +14,8 @@ class LeaseHolder {
 
   // Must be called after the membership or the newest record has changed.
   void update_role();
+  // Polls soon unless the snapshot has `revision`, but at most once per store_poll_interval.
+  void expect_revision(uint64_t revision);
   [[nodiscard]] TimePoint get_deadline() const;
   // The lease is held in the store, not only by virtue of a detached record.
   [[nodiscard]] bool holds_stored_lease() const { return loop_.get_time() < deadline_; }
@@ -23,6 +25,9 @@ class LeaseHolder {
   [[nodiscard]] bool can_renew_lease() const;
   [[nodiscard]] const ClusterObserver::ObservedLease& get_own_lease() const;
   [[nodiscard]] Duration get_poll_interval() const;
+  [[nodiscard]] Duration get_renewal_interval() const;
+  void poll_if_outdated();
+  void notify_standby();
   Task<> run_lease_loop();
   Task<Result<bool>> renew_lease();
   Task<Result<bool>> release_lease();
@@ -38,6 +43,9 @@ class LeaseHolder {
   uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
   TimePoint deadline_;
   std::tuple<bool, bool, uint64_t> role_;  // What update_role last saw.
+  TimePoint request_time_;                 // When the last request to the store started.
+  uint64_t expected_revision_ = 0;
+  std::unique_ptr<Timer> poll_timer_;
   RpcPool clients_;
   Alarm alarm_;
   TaskScope tasks_;

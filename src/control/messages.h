@@ -13,6 +13,12 @@ struct RecordChanged {
   ClusterRecord record;
 };
 
+// To the synchronous standby's coordinator, which then polls the store. A lost one only delays that poll.
+struct LeaseChanged {
+  static constexpr uint16_t kType = 505;
+  uint64_t revision = 0;
+};
+
 // To the site that is to be promoted.
 struct StartFailover {
   static constexpr uint16_t kType = 501;

@@ -153,6 +153,7 @@ std::vector<std::string> make_arguments(const Config& config, const EtcdMemberCo
       "--election-timeout=500", "--pre-vote",
       "--strict-reconfig-check=false",  // It refuses a rejoin for 5 s after any member has connected.
       "--auto-compaction-mode=revision", "--auto-compaction-retention=10000", "--snapshot-count=10000",
+      "--backend-batch-interval=1s",  // Durability comes from the write-ahead log.
       // The authority signs only this cluster's certificate, and NAT may change a peer's source address.
       "--experimental-peer-skip-client-san-verification", "--logger=zap"};
   // A trusted CA file makes etcd require client certificates. --client-cert-auth would only add a log line
@@ -206,7 +207,11 @@ Result<> run_etcd_member(const Config& config, const EtcdMemberConfig& member) {
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
   argument_pointers.push_back(nullptr);
   ::setenv("NO_PROXY", "*", 1);
-  ::setenv("GOMAXPROCS", "4", 0);
+  // The load is a few dozen small requests per second, so idle Go threads and collections are most of the
+  // cost.
+  ::setenv("GOMAXPROCS", std::to_string(std::clamp<size_t>(list_allowed_cores().size() / 4, 1, 4)).c_str(),
+           0);
+  ::setenv("GOGC", "400", 0);
   ::execv(program->c_str(), argument_pointers.data());
   return make_error(ErrorCode::kIoError, "cannot run {}: {}", program->string(),
                     std::generic_category().message(errno));
