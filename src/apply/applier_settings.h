@@ -11,6 +11,8 @@ struct ApplierSettings {
   uint64_t cache_size = 2 * kGibibyte;
   // Before-images for reads at older SCNs. A read that needs more fails with kSnapshotTooOld.
   uint64_t version_history_size = 512 * kMebibyte;
+  // Changes of pages that are not worth a dirty slot in the cache.
+  uint64_t change_buffer_size = 512 * kMebibyte;
   // Frames that wait for the merge. Each thread may always hold one frame, whatever its size.
   uint64_t frame_queue_size = 256 * kMebibyte;
   uint64_t redo_read_size = 4 * kMebibyte;

@@ -366,6 +366,7 @@ TEST(ApplierTest, MatchesModelThroughRandomFaults) {
     settings.worker_count = 1 + seed % 4;
     if (seed % 3 == 0) settings.cache_size = 4 * kMebibyte;
     if (seed % 5 == 0) settings.handoff_log_size = 16 * kKibibyte;
+    if (seed % 7 < 3) settings.change_buffer_size = 32 * kKibibyte;
     TestSite site(seed % 2 == 0 ? SiteRole::kPrimary : SiteRole::kStandby, settings, seed);
     site.environment.set_thread_stalls(50, 2ms);
     for (int round = 0; round < 30; ++round) {

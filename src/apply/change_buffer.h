@@ -27,7 +27,7 @@ class ChangeBuffer {
   };
 
   explicit ChangeBuffer(const ApplierSettings& settings)
-      : max_size_(2 * settings.handoff_log_size / settings.worker_count),
+      : max_size_(settings.change_buffer_size / settings.worker_count),
         io_page_count_(settings.io_page_count) {}
 
   // Valid until the next add_change.

@@ -85,7 +85,7 @@ class SmallChangeBufferTest : public ChangeBufferTest {
  protected:
   static ApplierSettings make_small_buffer_settings() {
     ApplierSettings settings = make_settings();
-    settings.handoff_log_size = 64 * kKibibyte;
+    settings.change_buffer_size = 128 * kKibibyte;
     return settings;
   }
 

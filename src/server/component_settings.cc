@@ -4,7 +4,7 @@ namespace redoguard {
 namespace {
 
 uint64_t get_handoff_log_size(const Config& config) {
-  return std::min(ApplierSettings().handoff_log_size, config.cache_size / 8);
+  return std::clamp(config.cache_size / 8, 32 * kMebibyte, ApplierSettings().handoff_log_size);
 }
 
 }  // namespace
@@ -26,6 +26,7 @@ InstanceSettings make_instance_settings(const Config& config) {
   settings.writer.cache_size = config.cache_size / 8;
   settings.snapshot.cache_size = config.cache_size / 8;
   settings.applier.handoff_log_size = get_handoff_log_size(config);
+  settings.applier.change_buffer_size = std::min(settings.applier.change_buffer_size, config.cache_size / 4);
   settings.applier.frame_queue_size =
       std::clamp(config.cache_size / 8, 32 * kMebibyte, settings.applier.frame_queue_size);
   settings.applier.worker_count = config.apply_threads;

@@ -28,6 +28,7 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
   applier.checkpoint_interval = scheduler.draw_element({200ms, 1000ms, 5000ms});
   applier.idle_checkpoint_interval = applier.checkpoint_interval;
   applier.handoff_log_size = applier.batch_size * applier.slice_change_count * 16;
+  applier.change_buffer_size = 2 * applier.handoff_log_size;
   applier.tick_interval = 25ms;
   applier.storage_timeout = 5s;
 }
