@@ -12,6 +12,9 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxRetainedResultSize = kMebibyte;
+// Larger programs and statements are planned only when they run.
+constexpr uint32_t kMaxPreplannedStatementCount = 256;
+constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
 
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
@@ -92,7 +95,8 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
 bool ProgramRunner::request_row_leaves(const DecodedProgram& program, PageAccess& pages) {
   const ProgramHeader& header = program.header;
-  if (header.statement_count > kMaxRequestedRowCount) return false;
+  if (header.statement_count > kMaxPreplannedStatementCount) return false;
+  bool has_all_keys = header.statement_count <= kMaxRequestedRowCount;
   sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
   Decoder decoder(program.statements);
   std::array<RowAddress, kMaxRequestedRowCount> rows;
@@ -100,18 +104,22 @@ bool ProgramRunner::request_row_leaves(const DecodedProgram& program, PageAccess
   for (uint32_t index = 0; index < header.statement_count; ++index) {
     ProgramStatement statement;
     if (!read_statement(program, decoder, statement, context)) return false;
-    if (statement.action == StatementAction::kDescribe) continue;
-    const sql::PlanPointer plan =
-        plans_.find_plan(statement.text, get_types(statement.parameter_types), pages);
-    if (!plan) return false;
+    if (statement.text.size() > kMaxPreplannedTextSize) return false;
+    // A plan that is made after a missing page is not cached, and an instance that forwards all its programs
+    // never has a run without one.
+    sql::PlanPointer plan;
+    const std::optional<sql::SqlError> error = capture_statement_error(
+        [&] { plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), pages); });
+    if (error || pages.is_incomplete()) return false;
+    if (!has_all_keys || statement.action == StatementAction::kDescribe) continue;
     const ByteSpan parameters =
         program.parameters.substr(statement.parameters.offset, statement.parameters.size);
     Bytes& key = row_keys_[row_count];
     const std::optional<TreeId> tree = executor_.compute_row_key(*plan, parameters, context, key);
-    if (!tree) return false;
-    rows[row_count++] = {*tree, key, plan->kind == sql::StatementKind::kInsert};
+    has_all_keys = tree.has_value();
+    if (tree) rows[row_count++] = {*tree, key, plan->kind == sql::StatementKind::kInsert};
   }
-  return request_leaves(pages, std::span(rows).first(row_count));
+  return has_all_keys && request_leaves(pages, std::span(rows).first(row_count));
 }
 
 ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, PageAccess& pages,

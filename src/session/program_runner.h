@@ -21,8 +21,9 @@ class ProgramRunner {
 
   explicit ProgramRunner(sql::PlanCache& plans) : plans_(plans) {}
 
-  // If each statement of a short program accesses one row by its key, reads the leaves of those rows. That
-  // costs a fraction of run_statements. Returns true if that would probably find no other missing page.
+  // Plans the statements of a short program. If each accesses one row by its key, reads the leaves of those
+  // rows. That costs a fraction of run_statements. Returns true if that would probably find no other missing
+  // page.
   [[nodiscard]] bool request_row_leaves(const DecodedProgram& program, PageAccess& pages);
   // `recorder` wraps `pages`. The outcome is meaningless if pages.is_incomplete().
   [[nodiscard]] Outcome run_statements(const DecodedProgram& program, PageAccess& pages,

@@ -95,6 +95,10 @@ uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, PageAcces
 std::optional<TreeId> Executor::compute_row_key(const Plan& plan, ByteSpan parameters,
                                                 const ExecutionContext& context, Bytes& key) try {
   const PlanBody& body = *plan.body;
+  if (body.table && body.table->key_columns.empty() && plan.kind == StatementKind::kInsert) {
+    encode_hidden_key(context, key);
+    return body.table->tree;
+  }
   if (!body.table || body.table->key_columns.empty() || plan.uses_session_functions ||
       find_key_expression(body, 0) == nullptr) {
     return std::nullopt;

@@ -23,7 +23,8 @@ class Executor {
   uint64_t execute_plan(const Plan& plan, ByteSpan parameters, PageAccess& pages, ExecutionContext& context,
                         RowSink& sink);
   // If `plan` accesses one row by its key, computes that key without reading a page and returns the row's
-  // tree. Returns nullopt for other plans, and instead of an SqlError.
+  // tree. For an INSERT into a table without a key, it is the first hidden key. Returns nullopt for other
+  // plans, and instead of an SqlError.
   [[nodiscard]] std::optional<TreeId> compute_row_key(const Plan& plan, ByteSpan parameters,
                                                       const ExecutionContext& context, Bytes& key);
 

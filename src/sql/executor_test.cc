@@ -88,9 +88,12 @@ TEST_F(ExecutorTest, ComputesTheKeyOnlyOfAStatementOnOneRow) {
         "SELECT c FROM t WHERE a = 7 AND b = 'x' AND c > 0"}) {
     EXPECT_EQ(compute_key(query), expected_key) << query;
   }
+  const std::optional<Bytes> hidden_key = compute_key("INSERT INTO u VALUES (7)");
+  database_.run_query("INSERT INTO u VALUES (7)");
+  EXPECT_EQ(hidden_key.value().size(), get_last_changes().at(0).key.size());
   for (const char* query :
        {"INSERT INTO t VALUES (7), (8)", "INSERT INTO t DEFAULT VALUES", "INSERT INTO t VALUES (1 / 0)",
-        "INSERT INTO u VALUES (7)", "UPDATE t SET c = 1 WHERE b = 'x'", "COPY t FROM STDIN",
+        "DELETE FROM u WHERE a = 7", "UPDATE t SET c = 1 WHERE b = 'x'", "COPY t FROM STDIN",
         "SELECT c FROM t WHERE a IN (7, 8) AND b = 'x'", "SELECT 1", "DROP TABLE t"}) {
     EXPECT_EQ(compute_key(query), std::nullopt) << query;
   }
