@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <system_error>
 
@@ -49,6 +50,11 @@ Result<> dedicate_cores(const DedicatedCores& cores) {
   }
   get_dedicated_cores() = cores;
   return set_allowed_cores(shared_cores);
+}
+
+void leave_dedicated_core() {
+  cpu_set_t set{};
+  if (sched_getaffinity(getpid(), sizeof(set), &set) == 0) sched_setaffinity(0, sizeof(set), &set);
 }
 
 BusyPoller set_up_thread(const std::string& name) {

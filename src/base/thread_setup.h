@@ -25,5 +25,7 @@ using DedicatedCores = std::map<std::string, uint32_t>;
 [[nodiscard]] Result<> dedicate_cores(const DedicatedCores& cores);
 // Names the calling thread and moves it to its dedicated core. The poller is enabled if it has one.
 BusyPoller set_up_thread(const std::string& name);
+// Moves the calling thread to the cores of the main thread. For one that a thread with its own core started.
+void leave_dedicated_core();
 
 }  // namespace redoguard

@@ -6,6 +6,7 @@
 #include "fiber/await.h"
 #include "protocol/engine.h"
 #include "session/memory_budget.h"
+#include "session/session_parser.h"
 #include "session/session_settings.h"
 #include "session/session_variables.h"
 #include "session/snapshot_opener.h"
@@ -31,7 +32,7 @@ struct SessionEnvironment {
   MemoryBudget& transaction_budget;
   CommitCounters counters;
   SnapshotOpener snapshot_opener{engine};
-  sql::QueryParser parser;
+  SessionParser parser;
   sql::PlanCache plans;
   // The plan that each statement last had. It may be outdated, so only a program can confirm it.
   sql::BoundedCache<sql::Plan> recent_plans;

@@ -166,7 +166,7 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
         [&](Bytes& buffer) { is_done ? parser.finish_data(buffer) : parser.parse_data(*data, buffer); });
     request_.parameters.size += rows.size;
     batch.size += rows.size;
-    context_.check_for_cancellation();
+    context_.yield_to_other_sessions();
     transaction_.charge_memory();
     if (is_executed && (is_done || batch.size >= kCopyBatchSize)) {
       result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_pages());

@@ -18,6 +18,21 @@ constexpr size_t kMaxLineSize = 128 * kMebibyte;
   throw SqlError(sqlstate::kBadCopyFileFormat, message);
 }
 
+// Returns the offset of the first of `bytes` at or after `offset`, or the size of `text`. It tests 8 bytes at
+// a time.
+size_t find_first_byte(std::string_view text, size_t offset, auto... bytes) {
+  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
+  const auto mark_zero_bytes = [](uint64_t word) { return (word - kLowBits) & ~word & kLowBits << 7; };
+  for (; offset + sizeof(uint64_t) <= text.size(); offset += sizeof(uint64_t)) {
+    const auto word = load_unaligned<uint64_t>(text.data() + offset);
+    // Only the lowest mark is exact.
+    const uint64_t marks = (mark_zero_bytes(word ^ kLowBits * static_cast<uint8_t>(bytes)) | ...);
+    if (marks != 0) return offset + std::countr_zero(marks) / 8;
+  }
+  while (offset < text.size() && ((text[offset] != bytes) && ...)) ++offset;
+  return offset;
+}
+
 // Splits a stream into lines. The first line determines the terminator of all others.
 class LineReader {
  public:
@@ -34,6 +49,8 @@ class LineReader {
   // The line is valid until the next append_data. nullopt if more data is needed or there is no further line.
   std::optional<std::string_view> read_line() {
     while (offset_ < buffer_.size() && !has_end_marker_) {
+      if (!options_.is_csv)
+        offset_ = std::min(find_first_byte(buffer_, offset_, '\\', '\r', '\n'), buffer_.size() - 1);
       const char byte = buffer_[offset_];
       const bool may_start_marker = byte == '\\' && (!options_.is_csv || offset_ == line_start_);
       // The longest sequence to recognize is the end marker with CRLF.
@@ -131,10 +148,11 @@ size_t read_text_field(const CopyOptions& options, std::string_view line, size_t
   const size_t start = offset;
   bool has_escape = false;
   while (offset < line.size() && line[offset] != options.delimiter) {
-    const char byte = line[offset++];
-    if (byte != '\\') {
-      field.text.push_back(byte);
-    } else if (offset < line.size()) {
+    if (line[offset] != '\\') {
+      const size_t end = find_first_byte(line, offset, options.delimiter, '\\');
+      field.text.append(line, offset, end - offset);
+      offset = end;
+    } else if (++offset < line.size()) {
       field.text.push_back(decode_escape(line, offset));
       has_escape = true;
     }

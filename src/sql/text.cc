@@ -28,6 +28,12 @@ bool is_nonzero_ascii_block(const char* block) {
   return bits < 0x80;
 }
 
+bool is_nonzero_ascii_word(const char* bytes) {
+  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
+  const auto word = load_unaligned<uint64_t>(bytes);
+  return ((word | (word - kLowBits)) & kLowBits << 7) == 0;
+}
+
 // Returns 0 if `text` does not start with a valid character.
 size_t get_character_size(std::string_view text) {
   const auto first = static_cast<uint8_t>(text[0]);
@@ -48,6 +54,8 @@ void validate_utf8(std::string_view text) {
   while (offset < text.size()) {
     const size_t block_end = std::min(offset + kBlockSize, text.size());
     if (block_end - offset == kBlockSize && is_nonzero_ascii_block(text.data() + offset)) offset = block_end;
+    while (offset + sizeof(uint64_t) <= block_end && is_nonzero_ascii_word(text.data() + offset))
+      offset += sizeof(uint64_t);
     while (offset < block_end) {
       const size_t size = get_character_size(text.substr(offset));
       if (size == 0) {

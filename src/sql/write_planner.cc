@@ -48,7 +48,9 @@ RowUpdate bind_assignments(Binder& binder, const Table& table, NodeList targets)
   return update;
 }
 
-void bind_values(Binder& binder, const Table& table, const PgQuery__InsertStmt& node, InsertPlan& insert) {
+void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt& node, InsertPlan& insert) {
+  Binder& binder = planner.binder;
+  PageAccess& pages = planner.store.get_pages();
   std::vector<std::string> names;
   for (const Node* column : NodeList(node.cols, node.n_cols)) {
     require_only_fields(column->res_target->base, {"name"});
@@ -67,6 +69,7 @@ void bind_values(Binder& binder, const Table& table, const PgQuery__InsertStmt& 
     std::iota(insert.target_columns.begin(), insert.target_columns.end(), 0);
   }
   for (const Node* list : NodeList(source.values_lists, source.n_values_lists)) {
+    if (pages.is_sliced()) pages.release_pages();  // Lets the slice end.
     std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
     for (const Node* item : NodeList(list->list->items, list->list->n_items))
       row.push_back(bind_value(binder, *item, "VALUES"));
@@ -156,7 +159,7 @@ void plan_insert(Planner& planner, const PgQuery__InsertStmt& node) {
   require_only_fields(node.base, {"relation", "cols", "select_stmt", "on_conflict_clause", "returning_list"});
   const Table& table = planner.open_table_for_write(*node.relation);
   InsertPlan insert;
-  bind_values(planner.binder, table, node, insert);
+  bind_values(planner, table, node, insert);
   planner.binder.add_table(table, node.relation->alias);
   if (node.on_conflict_clause != nullptr)
     bind_conflict_clause(planner.binder, table, *node.on_conflict_clause, insert);
