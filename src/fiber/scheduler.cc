@@ -16,7 +16,6 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kTimeSlice = 500us;
-constexpr Duration kMaxOutputDelay = 300us;
 constexpr size_t kTrimBatchSize = 8;
 
 thread_local Fiber* current_fiber = nullptr;
@@ -79,12 +78,6 @@ bool Fiber::yield_after_time_slice() {
   scheduler_.make_ready(*this);
   wait_for_wake();
   return true;
-}
-
-void Fiber::wait_for_output_phase() {
-  if (!scheduler_.may_defer_output_) return;
-  scheduler_.output_fibers_.push_back(this);
-  Coroutine::suspend_current();
 }
 
 PolledSocket::PolledSocket(OwnedDescriptor descriptor)
@@ -217,35 +210,20 @@ void FiberScheduler::run_ready_fibers() {
   for (const std::shared_ptr<Fiber>& fiber : batch_) {
     if (!fiber->coroutine_) continue;
     fiber->coroutine_->prefetch_stack();
-    const TimePoint now = TimePoint::clock::now();
-    if (now >= output_deadline_) run_output_phase();
-    if (output_fibers_.empty()) output_deadline_ = now + kMaxOutputDelay;
-    may_defer_output_ = &fiber != &batch_.back();
     fiber->is_ready_ = false;
-    run_fiber(fiber, now);
+    current_fiber = fiber.get();
+    slice_end_ = TimePoint::clock::now() + kTimeSlice;
+    fiber->coroutine_->resume_body();
+    if (fiber->coroutine_->is_finished()) {
+      fiber->coroutine_.reset();
+      if (fiber->trim_position_) trim_queue_.erase(*fiber->trim_position_);
+      fibers_.erase(fiber);
+    } else if (!fiber->trim_position_) {
+      fiber->trim_position_ = trim_queue_.insert(trim_queue_.end(), fiber.get());
+    }
   }
-  run_output_phase();
-  batch_.clear();
-}
-
-void FiberScheduler::run_output_phase() {
-  may_defer_output_ = false;
-  for (Fiber* fiber : output_fibers_) run_fiber(fiber->shared_from_this(), TimePoint::clock::now());
-  output_fibers_.clear();
-}
-
-void FiberScheduler::run_fiber(const std::shared_ptr<Fiber>& fiber, TimePoint now) {
-  current_fiber = fiber.get();
-  slice_end_ = now + kTimeSlice;
-  fiber->coroutine_->resume_body();
   current_fiber = nullptr;
-  if (fiber->coroutine_->is_finished()) {
-    fiber->coroutine_.reset();
-    if (fiber->trim_position_) trim_queue_.erase(*fiber->trim_position_);
-    fibers_.erase(fiber);
-  } else if (!fiber->trim_position_) {
-    fiber->trim_position_ = trim_queue_.insert(trim_queue_.end(), fiber.get());
-  }
+  batch_.clear();
 }
 
 }  // namespace redoguard

@@ -35,9 +35,6 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   void wait_for_wake(TimePoint deadline = kNoDeadline);
   // Lets the other fibers run if this one has used up its time slice, and returns whether it did.
   bool yield_after_time_slice();
-  // Lets the fibers that are ready now run first, for a short time. Those that call this then continue one
-  // directly after another, so a peer that their writes wake up finds the data of all of them.
-  void wait_for_output_phase();
 
  private:
   friend class FiberScheduler;
@@ -100,8 +97,6 @@ class FiberScheduler {
   void poll_sockets(BusyPoller& poller);
   void drain_mailbox();
   void run_ready_fibers();
-  void run_fiber(const std::shared_ptr<Fiber>& fiber, TimePoint now);
-  void run_output_phase();
 
   OwnedDescriptor epoll_;
   std::shared_ptr<FiberMailbox> mailbox_;
@@ -109,9 +104,6 @@ class FiberScheduler {
   absl::btree_set<std::pair<TimePoint, Fiber*>> deadlines_;
   std::vector<std::shared_ptr<Fiber>> ready_fibers_;
   std::vector<std::shared_ptr<Fiber>> batch_;
-  std::vector<Fiber*> output_fibers_;
-  TimePoint output_deadline_{};
-  bool may_defer_output_ = false;
   std::list<Fiber*> trim_queue_;
   TimePoint slice_end_{};
   bool is_stopping_ = false;

@@ -88,7 +88,6 @@ size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
 }
 
 void ClientSocket::send_bytes(ByteSpan bytes, Duration stall_timeout) {
-  Fiber::get_current().wait_for_output_phase();
   TimePoint deadline = kNoDeadline;
   while (!bytes.empty()) {
     // A write that had to wait must be repeated before anything else is sent.
