@@ -7,6 +7,10 @@ namespace redoguard {
 // Gives the allocator `size` bytes of huge pages that it uses first and never returns to the kernel. Page
 // faults and TLB misses otherwise dominate the writer, above all in a virtual machine. Call it once, at
 // start-up.
-void reserve_heap(uint64_t size);
+//
+// Each thread that allocates takes 32 MiB of them, however little it uses. With `thread_count`, threads start
+// in separate huge pages instead, of which only a few are prefaulted, and `size` is left for those that need
+// more.
+void reserve_heap(uint64_t size, uint32_t thread_count = 0);
 
 }  // namespace redoguard

@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kSessionDrainTimeout = 5s;
 constexpr Duration kLeaveTimeout = 10s;
+// The event loops of the components, the etcd clients and the HTTP listener.
+constexpr uint32_t kFixedThreadCount = 10;
 
 }  // namespace
 
@@ -26,7 +28,8 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   const auto instance_config = config.find_instance(process);
   if (!instance_config) return tl::unexpected(instance_config.error());
   if (auto result = dedicate_cores((*instance_config)->dedicated_cores); !result) return result;
-  reserve_heap(config.cache_size / 4);
+  reserve_heap(config.cache_size / 4,
+               kFixedThreadCount + config.session_threads + config.apply_threads + config.network_threads);
   const auto runtime = IoRuntime::create_for_process(config, process);
   if (!runtime) return tl::unexpected(runtime.error());
   (*runtime)->offload_sockets("writer");

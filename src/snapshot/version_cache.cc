@@ -1,9 +1,15 @@
 #include "snapshot/version_cache.h"
 
 namespace redoguard {
+namespace {
+
+// A SnapshotPage is slightly larger than a page, and allocators round it up to the next size class.
+constexpr size_t kVersionMemorySize = kPageSize + kPageSize / 4;
+
+}  // namespace
 
 VersionCache::VersionCache(uint64_t size)
-    : shard_capacity_(std::max<size_t>(size / sizeof(SnapshotPage) / kShardCount, 1)) {}
+    : shard_capacity_(std::max<size_t>(size / kVersionMemorySize / kShardCount, 1)) {}
 
 VersionCache::Shard& VersionCache::get_shard(PageId page_id) {
   return shards_[(page_id.value + page_id.value / kExtentPageCount) % kShardCount];
