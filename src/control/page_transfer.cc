@@ -42,7 +42,7 @@ Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& tran
     const Result<PageImages> images = co_await read.response;
     if (!images) co_return tl::unexpected(images.error());
     // A torn page of the target is copied again, because the progress is stored later.
-    WritePages request{transfer.target_token, true};
+    WritePages request{.token = transfer.target_token, .may_tear = true, .is_urgent = true};
     ReadPages invalid_pages;
     Bytes pages;
     pages.reserve(images->pages.size());

@@ -164,7 +164,7 @@ struct WritePages {
   SharedBytes pages;  // Sealed.
   // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
   std::vector<LineMask> changed_lines;
-  bool is_urgent = false;  // The sender is short of cache space, so storage keeps more writes in flight.
+  bool is_urgent = false;  // The sender waits for the write, so storage does not pace it.
 };
 
 // `token` as in WritePages. Page writes of earlier appliers have ended before the response.

@@ -145,6 +145,13 @@ class Condition {
   std::unique_ptr<Timer> timer_;
 };
 
+inline Task<> sleep_until(EventLoop& loop, TimePoint time) {
+  const Future<bool> expiry;
+  const std::unique_ptr<Timer> timer = loop.create_timer([expiry] { expiry.set_value(true); });
+  timer->start_after(time - loop.get_time());
+  co_await expiry;
+}
+
 // Evaluates `function` on `target_loop` and delivers its result on `calling_loop`.
 template <typename Function>
 auto call_on_loop(EventLoop& calling_loop, EventLoop& target_loop, Function function) {

@@ -37,7 +37,7 @@ class ApplierFeed {
 
  private:
   static constexpr size_t kMaxQueuedSize = 64 * kMebibyte;
-  static constexpr size_t kMaxDelayedSize = 2 * kMebibyte;
+  static constexpr size_t kMaxDelayedSize = 512 * kKibibyte;
   static constexpr Duration kMaxDelay = 5ms;
 
   void send_offers() {

@@ -52,10 +52,13 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
   writer.tick_interval = 20ms;
   writer.gossip_interval = writer.heartbeat_interval = 50ms;
   writer.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
+  writer.lazy_heartbeat_delay = std::max<Duration>(writer.heartbeat_delay, 10ms);
   writer.max_pending_frame_count = scheduler.draw_element({1, 1, 3});
+  writer.pipelined_frame_size = 1;
   writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
   writer.commit_timeout = 4s;
   writer.contention_interval = scheduler.draw_element({1ms, 10ms, 200ms});
+  writer.sharing_interval = scheduler.draw_element({0ms, 0ms, 20ms, 100ms});
   // A payment does about 100 units of work. With the lower limits, many or all programs run in slices.
   writer.max_unsliced_work_count = scheduler.draw_element({0, 100, 200, 200, 2048});
   writer.slice_work_count = scheduler.draw_element({1, 32, 256});

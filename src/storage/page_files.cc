@@ -13,6 +13,9 @@ constexpr std::string_view kDataFilePrefix = "data-";
 constexpr size_t kMaxReadCount = 32;  // In flight per request.
 constexpr size_t kMaxReadPageCount = 64;
 constexpr uint64_t kGrowthDivisor = 32;
+// A request occupies a disk about as long as this many bytes do.
+constexpr uint64_t kRequestCost = 48 * kKibibyte;
+constexpr Duration kMinPacingDelay = 100us;
 
 // The double-write file is an envelope with one entry per page. A torn page differs from its new version only
 // in the lines that the write changed, so the other lines need no copy.
@@ -140,23 +143,27 @@ Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
 void PageFiles::add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
                           ByteSpan bytes) const {
   if (writes.empty() || writes.back().offset + writes.back().size != offset ||
-      writes.back().size >= scale_write_limit(settings_.page_write_quantum_size) ||
-      writes.back().file_name != file_name) {
+      writes.back().size >= settings_.page_write_quantum_size || writes.back().file_name != file_name) {
     writes.push_back({file_name, offset});
   }
   writes.back().size += bytes.size();
   writes.back().parts.push_back(bytes);
 }
 
-Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes) {
+Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes, Duration duration) {
+  uint64_t total_cost = 0;
+  for (const FileWrite& write : writes) total_cost += kRequestCost + write.size;
+  TimePoint next_write_time = disk_.get_loop().get_time();
   std::deque<Future<bool>> completions;
   uint64_t in_flight_size = 0;
   bool is_written = true;
   for (size_t submitted_count = 0, finished_count = 0; finished_count < writes.size();) {
-    if (submitted_count < writes.size() &&
-        in_flight_size < scale_write_limit(settings_.max_page_write_size) &&
-        completions.size() < scale_write_limit(settings_.max_page_write_count)) {
+    if (submitted_count < writes.size() && in_flight_size < settings_.max_page_write_size &&
+        completions.size() < settings_.max_page_write_count) {
       const FileWrite& write = writes[submitted_count++];
+      if (next_write_time > disk_.get_loop().get_time() + kMinPacingDelay)
+        co_await sleep_until(disk_.get_loop(), next_write_time);
+      next_write_time += duration * (kRequestCost + write.size) / total_cost;
       in_flight_size += write.size;
       completions.push_back(
           disk_.write_range(write.file_name, write.offset, disk_.gather_bytes(write.parts)));
@@ -189,11 +196,11 @@ Task<> PageFiles::write_copies(const PageBatch& batch, const ChangedLines& lines
   std::vector<FileWrite> writes;
   for (size_t offset = 0; offset < copies.size(); offset += kPageSize)
     add_write(writes, name, offset, ByteSpan(copies).substr(offset, kPageSize));
-  const bool is_written = co_await write_paced(writes);
+  const bool is_written = co_await write_paced(writes, Duration::zero());
   if (!is_written) disk_.terminate_process(fmt::format("write to reserved space failed: file={}", name));
 }
 
-Task<bool> PageFiles::write_pages(const PageBatch& batch) {
+Task<bool> PageFiles::write_pages(const PageBatch& batch, Duration duration) {
   std::vector<FileWrite> writes;
   for (auto entry = batch.begin(); entry != batch.end();) {
     const uint64_t index = get_file_index(entry->first);
@@ -210,7 +217,7 @@ Task<bool> PageFiles::write_pages(const PageBatch& batch) {
     if (!is_resized) co_return false;
     file_sizes_[index] = size;
   }
-  co_return co_await write_paced(writes);
+  co_return co_await write_paced(writes, duration);
 }
 
 }  // namespace redoguard::storage

@@ -25,15 +25,11 @@ class PageFiles {
   Task<Bytes> read_pages(const std::vector<PageId>& page_ids);
   // Replaces the content of the double-write file with `lines` of the pages in `batch`, durably.
   Task<> write_copies(const PageBatch& batch, const ChangedLines& lines, DatabaseId database_id);
-  // Writes in place, durably. Returns false if the disk is full; pages may then be torn.
-  Task<bool> write_pages(const PageBatch& batch);
-
-  // Without a backlog, writes are smaller and fewer are in flight, because redo writes queue behind them.
-  void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
+  // Writes in place, durably, and spreads the requests over `duration`. Returns false if the disk is full;
+  // pages may then be torn.
+  Task<bool> write_pages(const PageBatch& batch, Duration duration);
 
  private:
-  static constexpr uint64_t kPacingDivisor = 4;
-
   struct FileWrite {
     std::string file_name;
     uint64_t offset = 0;
@@ -43,10 +39,7 @@ class PageFiles {
 
   void add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
                  ByteSpan bytes) const;
-  Task<bool> write_paced(const std::vector<FileWrite>& writes);
-  [[nodiscard]] uint64_t scale_write_limit(uint64_t limit) const {
-    return has_backlog_ ? limit : limit / kPacingDivisor;
-  }
+  Task<bool> write_paced(const std::vector<FileWrite>& writes, Duration duration);
   Task<PageBatch> restore_pages(SharedBytes copies);
   Task<> clear_copies();
   [[nodiscard]] uint64_t get_file_index(PageId page_id) const { return page_id.value / file_page_count_; }
@@ -56,7 +49,6 @@ class PageFiles {
 
   DiskClient& disk_;
   const StorageSettings& settings_;
-  bool has_backlog_ = false;
   uint64_t file_page_count_ = 1;
   absl::btree_map<uint64_t, uint64_t> file_sizes_;  // By file index.
 };

@@ -196,9 +196,6 @@ Task<> PageStore::run_writes() {
   while (!writes_.empty()) {
     // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
     const bool is_retry = !unfinished_batch_.empty();
-    files_.set_backlog(
-        queued_size_ > 2 * settings_.page_batch_size ||
-        std::ranges::any_of(writes_, [](const PendingWrite& write) { return write.request.is_urgent; }));
     const bool is_written = co_await write_batch();
     while (!writes_.empty()) {
       if (!is_written) {
@@ -211,6 +208,15 @@ Task<> PageStore::run_writes() {
     }
   }
   is_writing_ = false;
+}
+
+// Redo writes queue behind page writes, so an even page rate gives commits the shortest tail. Each batch
+// holds what arrived during the previous one, and a backlog shortens the batches in proportion.
+Duration PageStore::get_batch_duration() const {
+  const auto is_urgent = [](const PendingWrite& write) { return write.request.is_urgent; };
+  if (writes_.empty() || std::ranges::any_of(writes_, is_urgent)) return Duration::zero();
+  return settings_.page_batch_duration * settings_.page_batch_size /
+         std::max(queued_size_, settings_.page_batch_size);
 }
 
 Task<bool> PageStore::write_batch() {
@@ -250,7 +256,7 @@ Task<> PageStore::start_batch() {
 }
 
 Task<bool> PageStore::finish_batch() {
-  const bool is_written = co_await files_.write_pages(unfinished_batch_);
+  const bool is_written = co_await files_.write_pages(unfinished_batch_, get_batch_duration());
   if (is_written) {
     for (const auto& [page_id, page] : unfinished_batch_) {
       if (!is_batch_restored_) scn_index_.record_write({page_id, get_page_scn(page.get_span())});

@@ -61,6 +61,7 @@ class PageStore {
   Task<> run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback);
   Task<> run_writes();
   Task<> start_batch();
+  [[nodiscard]] Duration get_batch_duration() const;
   Task<bool> write_batch();
   Task<bool> finish_batch();
   void finish_write(const Result<EmptyResponse>& result);

@@ -39,7 +39,7 @@ auto RedoThread::run_checksum_function(size_t size, Function function) {
 void RedoThread::set_extent(std::vector<ThreadPosition> boundaries, const ThreadPosition& tail) {
   boundaries_ = std::move(boundaries);
   tail_ = accepted_end_ = tail;
-  written_end_ = prepared_end_ = required_end_ = tail.offset;
+  written_end_ = submitted_end_ = prepared_end_ = required_end_ = tail.offset;
   writer_peer_ = 0;
   ++truncation_count_;
 }
@@ -143,7 +143,8 @@ Task<> RedoThread::run_append(AppendFrames request, PeerId peer, bool is_overloa
   }
   appends_.push_back({std::move(request.frames), std::move(end), std::move(callback)});
   finish_appends();
-  if (written_end_ < accepted_end_.offset && !is_writing_) tasks_.start_task(write_appends());
+  start_writes();
+  if (!writes_.empty() && !is_writing_) tasks_.start_task(complete_writes());
 }
 
 Task<> RedoThread::prepare_segments() {
@@ -158,24 +159,34 @@ Task<> RedoThread::prepare_segments() {
   progress_.notify_all();
 }
 
-// One write is in flight at a time, and carries all appends that arrived during the previous one.
-Task<> RedoThread::write_appends() {
-  is_writing_ = true;
-  while (written_end_ < accepted_end_.offset) {
+// Each write carries all appends that arrived while the limit of writes was in flight.
+void RedoThread::start_writes() {
+  while (submitted_end_ < accepted_end_.offset && writes_.size() < context_.settings.max_redo_write_count) {
     const uint64_t end =
-        std::min({accepted_end_.offset.value, context_.segments.get_segment_end(written_end_),
-                  written_end_.value + context_.settings.max_redo_write_size});
+        std::min({accepted_end_.offset.value, context_.segments.get_segment_end(submitted_end_),
+                  submitted_end_.value + context_.settings.max_redo_write_size});
     std::vector<ByteSpan> parts;
-    uint64_t offset = written_end_.value;
+    uint64_t offset = submitted_end_.value;
     for (auto append = appends_.begin(); offset < end; ++append) {
-      if (!append->end) continue;
+      if (!append->end || append->end->offset.value <= offset) continue;
       const uint64_t append_start = append->end->offset.value - append->frames.size();
       parts.push_back(append->frames.get_span().substr(offset - append_start, end - offset));
       offset += parts.back().size();
     }
-    const SharedBytes data = context_.disk.gather_bytes(parts);
-    co_await context_.segments.write_range(thread_, written_end_, data);
-    written_end_.value = end;
+    writes_.push_back(
+        {{end}, context_.segments.write_range(thread_, submitted_end_, context_.disk.gather_bytes(parts))});
+    submitted_end_.value = end;
+  }
+}
+
+Task<> RedoThread::complete_writes() {
+  is_writing_ = true;
+  while (!writes_.empty()) {
+    const PendingWrite write = writes_.front();
+    co_await write.completion;
+    writes_.pop_front();
+    written_end_ = write.end;
+    start_writes();
     finish_appends();
   }
   is_writing_ = false;

@@ -48,6 +48,10 @@ class RedoThread {
     Result<ThreadPosition> end;  // A refused append waits in the queue too, so that responses stay in order.
     ResultCallback<ThreadPosition> callback;
   };
+  struct PendingWrite {
+    RedoOffset end;
+    Future<bool> completion;
+  };
   struct ValidFrames {
     SharedBytes frames;
     ThreadPosition end;
@@ -60,7 +64,8 @@ class RedoThread {
                     ResultCallback<ThreadPosition> callback);
   Task<> run_barrier(Future<bool> completion);
   Task<> prepare_segments();
-  Task<> write_appends();
+  void start_writes();
+  Task<> complete_writes();
   void finish_appends();
   void set_tail(const ThreadPosition& tail);
 
@@ -76,9 +81,10 @@ class RedoThread {
   std::vector<ThreadPosition> boundaries_{ThreadPosition{}};
   uint64_t truncation_count_ = 0;
 
-  // tail_ <= written_end_ <= accepted_end_ <= prepared_end_
+  // tail_ <= written_end_ <= submitted_end_ <= accepted_end_ <= prepared_end_
   ThreadPosition tail_;
   RedoOffset written_end_;
+  RedoOffset submitted_end_;
   ThreadPosition accepted_end_;
   RedoOffset prepared_end_;
   RedoOffset required_end_;  // Segments are prepared up to here.
@@ -89,6 +95,7 @@ class RedoThread {
   PeerId writer_peer_ = 0;
   uint64_t queued_size_ = 0;
   std::deque<PendingAppend> appends_;
+  std::deque<PendingWrite> writes_;
   Condition progress_;
   SerialQueue requests_;
   TaskScope tasks_;

@@ -33,11 +33,13 @@ struct StorageSettings {
   uint64_t reserved_disk_size = kGibibyte;
 
   uint64_t max_redo_write_size = 2 * kMebibyte;
+  uint32_t max_redo_write_count = 4;  // In flight per thread.
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
-  // Adjacent pages are written together up to this size. Without a backlog, a quarter of this limit and of
-  // the next two applies.
-  uint64_t page_write_quantum_size = 512 * kKibibyte;
+  // The writes of a batch are spread over this time, unless there is a backlog.
+  Duration page_batch_duration = 30ms;
+  // Adjacent pages are written together up to this size.
+  uint64_t page_write_quantum_size = 256 * kKibibyte;
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
   uint64_t max_page_write_size = 512 * kKibibyte;
   uint32_t max_page_write_count = 32;
@@ -67,7 +69,7 @@ struct StorageSettings {
     settings.page_batch_size = 64 * kKibibyte;
     settings.page_scn_log_size = 16 * kKibibyte;
     settings.page_scn_cache_size = 8 * kKibibyte;
-    settings.page_write_quantum_size = 128 * kKibibyte;
+    settings.page_write_quantum_size = 32 * kKibibyte;
     return settings;
   }
 };

@@ -169,9 +169,11 @@ void ActiveWriter::process_batch() {
   if (!scheduler_.has_large_transaction()) ownership_->evict_pages(feed_->get_progress().published_scn);
 
   const bool had_records = get_own_thread_writer().has_records();
+  const Duration heartbeat_delay =
+      feed_->get_progress().may_delay_offers ? settings_.lazy_heartbeat_delay : settings_.heartbeat_delay;
   TimePoint heartbeat_time = TimePoint::max();
   for (const auto& [thread, writer] : threads_) {
-    heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now));
+    heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now, heartbeat_delay));
   }
   if (heartbeat_time != TimePoint::max() &&
       (!heartbeat_timer_->is_scheduled() || heartbeat_time < heartbeat_time_)) {

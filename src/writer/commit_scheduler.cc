@@ -179,6 +179,7 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
   if (placement.prefers_forwarding_target && may_forward(transaction)) return forward_program(transaction);
   transaction.is_sliced |= transaction.program.size() > settings_.max_unsliced_size;
   if (transaction.is_sliced) return;
+  if (contention_.are_all_pages_contended() && may_forward(transaction)) return forward_program(transaction);
   ++transaction.run_count;
   output_.clear();
   // A program that reserves rows must not read a version which the sliced run is about to replace.
@@ -194,12 +195,10 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
     return;
   }
   answer_program(transaction, execution_, should_commit, executor_.get_wait_id(), ownership, thread);
-  for (WriterPage* page : execution_.get_used_pages()) {
-    contention_.record_use(*page, transaction.origin, batch_time_);
-    if (placement.contention_lifetime > 0s) {
-      contention_.announce_page(page->page_id, batch_time_, placement.contention_lifetime);
-    }
-  }
+  contention_.record_use(execution_.get_used_pages(), transaction.origin, batch_time_);
+  if (placement.contention_lifetime == 0s) return;
+  for (const WriterPage* page : execution_.get_used_pages())
+    contention_.announce_page(page->page_id, batch_time_, placement.contention_lifetime);
 }
 
 void CommitScheduler::suspend_program(WriterTransaction& transaction, uint64_t wait_id) {

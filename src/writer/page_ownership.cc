@@ -12,6 +12,8 @@ constexpr size_t kMaxLoadPageCount = 256;
 constexpr Duration kLoadTimeout = 60s;
 constexpr Duration kLoadRetryDelay = 10ms;
 constexpr size_t kEvictionStepCount = 1024;
+constexpr size_t kFormattedCacheDivisor = 16;
+constexpr size_t kFillingPageCount = 16;
 
 using State = WriterPage::State;
 
@@ -51,12 +53,12 @@ void PageOwnership::deliver_message(InstanceId instance, T message) {
   process_message(message);
 }
 
-WriterPage& PageOwnership::get_or_create_page(PageId page_id) {
+WriterPage& PageOwnership::get_or_create_page(PageId page_id, std::deque<WriterPage*>& queue) {
   std::unique_ptr<WriterPage>& page = pages_[page_id];
   if (!page) {
     page = std::make_unique<WriterPage>();
     page->page_id = page_id;
-    eviction_queue_.push_back(page.get());
+    queue.push_back(page.get());
   }
   return *page;
 }
@@ -70,7 +72,7 @@ void PageOwnership::prefetch_entries(std::span<const PageId> page_ids) {
 }
 
 WriterPage& PageOwnership::request_page(PageId page_id) {
-  WriterPage& page = get_or_create_page(page_id);
+  WriterPage& page = get_or_create_page(page_id, eviction_queue_);
   if (page.state == State::kNotOwned) {
     page.state = State::kRequested;
     page.tenure_number = ++last_tenure_number_;
@@ -88,7 +90,10 @@ WriterPage* PageOwnership::claim_page(PageId page_id) {
   const Tenure tenure{peers_.get_instance(), ++last_tenure_number_};
   if (peers_.get_page_home(page_id) != tenure.instance || !directory_.emplace(page_id, tenure).second)
     return nullptr;
-  WriterPage& page = get_or_create_page(page_id);
+  WriterPage& page = get_or_create_page(page_id, formatted_queue_);
+  // The transactions that filled a page are no sign that it will be used again.
+  if (formatted_queue_.size() > kFillingPageCount)
+    formatted_queue_.rbegin()[kFillingPageCount]->is_referenced = false;
   page.state = State::kOwned;
   page.tenure_number = tenure.number;
   page.content.reset();
@@ -139,7 +144,7 @@ void PageOwnership::process_message(const ReleasePage& message) {
 void PageOwnership::process_message(const ReplaceHint& message) {
   REDOGUARD_CHECK(message.page.size() == kPageSize, "page_id={} size={}", message.page_id,
                   message.page.size());
-  WriterPage& page = get_or_create_page(message.page_id);
+  WriterPage& page = get_or_create_page(message.page_id, eviction_queue_);
   // Successive owners send over different connections, so an older version can arrive later.
   const Scn scn = load_unaligned<PageHeader>(message.page.data()).scn;
   if (page.state == State::kOwned || (page.content && page.content->header.scn >= scn)) return;
@@ -245,8 +250,10 @@ void PageOwnership::advance_durable_scn(Scn scn) {
 void PageOwnership::evict_pages(Scn published_scn) {
   const size_t capacity = settings_.cache_size / kPageSize;
   for (size_t skip_count = 0; pages_.size() > capacity && skip_count < kEvictionStepCount;) {
-    WriterPage* page = eviction_queue_.front();
-    eviction_queue_.pop_front();
+    std::deque<WriterPage*>& queue =
+        formatted_queue_.size() > capacity / kFormattedCacheDivisor ? formatted_queue_ : eviction_queue_;
+    WriterPage* page = queue.front();
+    queue.pop_front();
     const bool is_idle = page->state == State::kNotOwned ||
                          (page->state == State::kOwned && page->successor == InstanceId{} &&
                           page->pin_count == 0 && page->dependencies.get_maximum() <= published_scn);

@@ -63,7 +63,7 @@ class PageOwnership {
 
   template <typename T>
   void deliver_message(InstanceId instance, T message);
-  WriterPage& get_or_create_page(PageId page_id);
+  WriterPage& get_or_create_page(PageId page_id, std::deque<WriterPage*>& queue);
   void start_load(WriterPage& page);
   void load_pages(std::vector<PageId> page_ids);
   void install_content(WriterPage& page, const char* content, const ScnVector& dependencies);
@@ -82,7 +82,10 @@ class PageOwnership {
   Scn membership_scn_;
   Scn durable_scn_;
   absl::flat_hash_map<PageId, std::unique_ptr<WriterPage>> pages_;
-  std::deque<WriterPage*> eviction_queue_;  // Every page once, in second-chance order.
+  // Every page is in one of these. Most formatted pages are filled once and never used again, so they are
+  // evicted first; one that is used again moves to the other queue, which is in second-chance order.
+  std::deque<WriterPage*> formatted_queue_;
+  std::deque<WriterPage*> eviction_queue_;
   absl::flat_hash_map<PageId, Tenure> directory_;
   std::vector<WriterPage*> pages_awaiting_flush_;
   std::vector<UnsentHint> unsent_hints_;  // In SCN order. Their redo is not durable yet.

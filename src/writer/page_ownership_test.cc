@@ -82,5 +82,26 @@ TEST_F(HintTest, ReplacesNeitherANewerHintNorAnOwnedPage) {
   EXPECT_EQ(owned_page_.content->header.scn, Scn{});
 }
 
+TEST(EvictionTest, KeepsReusedPagesBesideAStreamOfFormattedOnes) {
+  Environment environment(1);
+  TestInstance instance(environment, {1});
+  instance.settings.cache_size = 1024 * kPageSize;
+  PageId next_page_id;
+  const auto format_page = [&] {
+    while (instance.peers.get_page_home(next_page_id) != InstanceId{1}) ++next_page_id.value;
+    WriterPage* page = instance.ownership.claim_page({next_page_id.value++});
+    page->is_referenced = true;  // Several transactions fill it.
+    instance.ownership.evict_pages(kMaxScn);
+    return page->page_id;
+  };
+  std::vector<PageId> reused_page_ids(100);
+  std::ranges::generate(reused_page_ids, format_page);
+  for (int index = 0; index < 100; ++index) format_page();
+  for (const PageId page_id : reused_page_ids) instance.ownership.find_page(page_id)->is_referenced = true;
+  for (int index = 0; index < 10000; ++index) format_page();
+  EXPECT_EQ(instance.ownership.get_page_count(), 1024);
+  for (const PageId page_id : reused_page_ids) EXPECT_NE(instance.ownership.find_page(page_id), nullptr);
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -12,11 +12,16 @@ struct WriterSettings {
   Duration tick_interval = 5ms;
   Duration gossip_interval = 50ms;
   Duration heartbeat_interval = 50ms;  // The longest time between two frames of a thread.
-  Duration heartbeat_delay = 1ms;      // How long a thread without records stays behind the clock.
+  // How long a thread without records stays behind the clock: while the site has readers, which wait for its
+  // commit points, and otherwise. Each heartbeat is a durable write on every site.
+  Duration heartbeat_delay = 1ms;
+  Duration lazy_heartbeat_delay = 10ms;
   // An idle clock advances this often, because a checkpoint passes only the frames below its SCN.
   Duration idle_scn_interval = 100ms;
-  // Frames per thread that may be on their way to storage. Records collect in the next frame meanwhile.
-  uint32_t max_pending_frame_count = 1;
+  // Records collect in the next frame while one is on its way to storage. A frame of `pipelined_frame_size`
+  // is worth a disk request of its own, so it leaves at once, up to `max_pending_frame_count` per thread.
+  uint64_t pipelined_frame_size = 128 * kKibibyte;
+  uint32_t max_pending_frame_count = 6;
 
   // New commits wait while the synchronous standby has been silent for this long.
   Duration standby_silence_limit = 100ms;
@@ -36,6 +41,8 @@ struct WriterSettings {
   // A page is contended when clients of different instances alternate on it more often than once in this
   // time.
   Duration contention_interval = 10ms;
+  // All pages count as contended when such alternations on other pages are, in sum, more frequent than this.
+  Duration sharing_interval = 250us;
   Duration contention_lifetime = 500ms;  // How long an announcement of a contended page holds.
   uint64_t max_forwarded_size = 256 * kKibibyte;
 

@@ -32,13 +32,13 @@ Bytes& ThreadWriter::reserve_record(uint64_t record_size) {
   return frame_;
 }
 
-TimePoint ThreadWriter::seal_frame_if_due(TimePoint now) {
-  if (!appender_.is_open() || appender_.get_pending_count() >= settings_.max_pending_frame_count) {
-    return TimePoint::max();
-  }
+TimePoint ThreadWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_delay) {
+  const size_t max_pending_count =
+      frame_.size() >= settings_.pipelined_frame_size ? settings_.max_pending_frame_count : 1;
+  if (!appender_.is_open() || appender_.get_pending_count() >= max_pending_count) return TimePoint::max();
   if (frame_.empty()) {
     if (clock_.get_scn() > appender_.get_appended_tail().scn) {
-      heartbeat_time_ = std::min(heartbeat_time_, now + settings_.heartbeat_delay);
+      heartbeat_time_ = std::min(heartbeat_time_, now + heartbeat_delay);
     }
     if (now < heartbeat_time_) return heartbeat_time_;
     expected_frame_size_ = kFrameAlignment;
