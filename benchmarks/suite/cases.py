@@ -63,7 +63,7 @@ CASES: dict[str, Case] = {
     "uniform": make_workload_case("--distribution uniform"),
     "one-client": make_workload_case(connection_count=1, duration=3),
     "sustained": Case(measure_sustained_load, "--rotate-tables 8s", duration=600, can_share_cluster=False),
-    "tpcb": Case(measure_tpcb, connection_count=400),
+    "tpcb": Case(measure_tpcb, connection_count=1000),
     **{f"apply-{size}": make_apply_case(size) for size in (4000, 100)},
     **{
         f"apply-{size}-workers-{count}": make_apply_case(size, f"--set apply_threads={count}")
