@@ -72,6 +72,26 @@ pgbench on four instances for 5 s, one run each. Retries are the most that one t
 Killing an instance first cut the rate from 1,100/s to 280/s for 2 s, because each of its queued requests was granted its row and
 then timed out. Now the writer withdraws every request whose wait it ends, as it does at a membership change; the lowest second had 730.
 
+## How near the limit it is
+
+8 cores, 2 instances, 1,000,000 accounts, 256 clients, 5 s. Nearly all clients queue for the busiest row, so p99 divided by 256 is about
+the time of one turn.
+
+| Round trip to the standby | One client's commit, p50 | One turn | Payments/s | p99 |
+|---|---|---|---|---|
+| 2 ms | 4.5 ms | 5.2 ms | 1,564 | 1,320 ms |
+| 8 ms | 10.6 ms | 10.3 ms | 837 | 2,648 ms |
+| 2 ms, with previews answered before they are protected (an experiment, two runs) | | 0.7; 0.8 ms | 9,621; 9,807 | 185; 194 ms |
+
+A turn is one commit latency, and the queue itself could run six times as fast. On 32 cores it was 896 / 256 = 3.5 ms against a commit
+of 3.2 ms. So better scheduling can gain at most about a tenth, and only a shorter commit moves the limit.
+
+Everything that can overlap the previous commit's protection already does: the next reader is granted the row, runs and has its answer
+ready while that commit is flushed. What cannot overlap is the client's own step, because its write is computed from the answer. The third row
+shows what that would gain, and it is not allowed: after a failover the client would have seen a balance that never existed. Even with
+flushes that take no time, the busiest of 10,000,000 accounts allows one turn per 2 ms, or about 4,600 payments/s; twice PostgreSQL's
+2,139/s leaves 0.15 ms for both flushes and all processing.
+
 ## Costs
 
 Every `FOR UPDATE` transaction runs on one writer thread, also without contention, and each round trip repeats the earlier
