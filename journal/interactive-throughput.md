@@ -27,12 +27,12 @@ were of that kind. `--sort comm,sym` is right.
 
 ## A writer that never cached its plans
 
-Three of the first nine runs had half the rate, and their writers took 224 to 244 µs per transaction instead of about 75. We blamed the
+Three of the first ten runs had half the rate, and their writers took 224 to 244 µs per transaction instead of about 75. We blamed the
 host until the profile showed the SQL parser. A plan is not cached if a page was missing earlier in the run, and an instance
 that forwards every program has no run without a missing page. If the branches became contended before that instance's first complete
 run, it parsed all statements after the first one for every transaction, forever.
 
-Now a program is planned before any row is read. None of the 19 runs since had the slow state; their writers took 45 to 74 µs.
+Now a program is planned before any row is read. None of the 18 runs since had the slow state; their writers took 45 to 74 µs.
 
 ## Attempts
 
@@ -49,7 +49,7 @@ Now a program is planned before any row is read. None of the 19 runs since had t
 1. The teller, branch and history statements each lose about 1 ms of waiting, and the first statement gains 2 ms. With 1,000 clients
    the rates were 8,416, 6,906 and 6,738/s against 4,874, 6,531 and 8,671/s, so on 8 cores the gain in rate is within the noise.
 2. pgbench took 121 and 126 µs instead of 136 and 132, because it is woken less often. The sessions gained nothing, with payments
-   neither (81 against 76 and 78 µs), and every response waits up to 0.3 ms.
+   neither (81 and 77 against 78 and 76 µs), and every response waits up to 0.3 ms.
 3. This removes the wait for the snapshot and gains no throughput, so our guess was wrong. It would also break a guarantee: a
    transaction could be told `UPDATE 0` for a row whose insert another client has seen. COMMIT would catch that, a ROLLBACK would not.
 4. This is an upper bound for every design that answers a row count without an exact page, since it reads no page at all. It saves
