@@ -124,6 +124,10 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
           site, status, role, record->configuration, control, context_.get_request_timeout());
       if (!updated) co_return make_error(updated.error().code, "site {}: {}", site, updated.error().message);
     }
+    // A later transfer of the store's leader would interrupt the first leases.
+    const Future<bool> leader_transfer;
+    store.prefer_leader_site(synchronous_site, [leader_transfer] { leader_transfer.set_value(true); });
+    co_await leader_transfer;
     // Storage that keeps running opens the first epoch without a comparison.
     record->history.front().promotion.storage_start_id =
         state.statuses.at(record->configuration.primary_site).storage.view.storage_start_id;

@@ -282,7 +282,7 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   // A leader transfer delays writes to the store, so it waits until a role change has settled.
   if (inputs.get_own_status().is_open_primary_of(record) && !record.promotion &&
       record.configuration.switchover_target.empty() && record.history.back().opened_time) {
-    store_.prefer_leader_site(select_leader_site(context_.observer, record.configuration));
+    store_.prefer_leader_site(select_leader_site(context_.observer, record.configuration), [] {});
   }
 }
 

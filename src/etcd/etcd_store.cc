@@ -19,6 +19,9 @@ constexpr Duration kResendDelay = 350ms;
 // Both delays grow by twice the mean latency, up to this much, because copies slow an overloaded etcd
 // further.
 constexpr Duration kMaxExtraDelay = 200ms;
+// An HTTP request may outlive its transaction. Aborting it closes the connection, and the TLS handshakes of
+// the replacements would keep a slow member overloaded.
+constexpr Duration kMinHttpTimeout = 3s;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
@@ -40,7 +43,7 @@ class EtcdStore final : public ConfigurationStore {
     const uint64_t request_id = ++last_request_id_;
     Request& request =
         requests_[request_id] = {format_transaction(transaction),
-                                 transaction.read_keys.size(),
+                                 transaction.read_keys,
                                  now + timeout,
                                  preferred_member_,
                                  std::move(callback),
@@ -48,23 +51,27 @@ class EtcdStore final : public ConfigurationStore {
     request.start_time = now;
     const Duration extra_delay = std::min(2 * mean_latency_, kMaxExtraDelay);
     request.hedge_timer->start_after(kHedgeDelay + extra_delay);
-    request.resend_timer = loop_.create_timer([this, request_id] {
-      if (loop_.get_time() < requests_.at(request_id).deadline) send_request(request_id, preferred_member_);
+    request.resend_timer =
+        loop_.create_timer([this, request_id] { send_request(request_id, preferred_member_); });
+    request.deadline_timer = loop_.create_timer([this, request_id, timeout] {
+      finish_request(request_id,
+                     make_error(ErrorCode::kTimeout, "no member answered: timeout_ms={}", timeout / 1ms));
     });
+    request.deadline_timer->start_after(timeout);
     if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay + extra_delay);
     send_request(request_id, request.first_member);
   }
 
-  void prefer_leader_site(const std::string& site) override {
+  void prefer_leader_site(const std::string& site, const std::function<void()>& on_finished) override {
     const auto member = std::ranges::find(members_, site, &Member::name);
-    if (member == members_.end() || loop_.get_time() < leader_check_time_) return;
+    if (member == members_.end() || loop_.get_time() < leader_check_time_) return on_finished();
     leader_check_time_ = loop_.get_time() + kLeaderCheckInterval;
     post_request(member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
-                 [this, site](const Result<std::string>& body) {
+                 [this, site, on_finished](const Result<std::string>& body) {
                    const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
-                   if (status && !status->leader_id.empty() && status->leader_id != status->member_id) {
-                     transfer_leadership(site, status->member_id);
-                   }
+                   if (!status || status->leader_id.empty() || status->leader_id == status->member_id)
+                     return on_finished();
+                   transfer_leadership(site, status->member_id, on_finished);
                  });
   }
 
@@ -75,19 +82,20 @@ class EtcdStore final : public ConfigurationStore {
   };
   struct Request {
     std::string body;
-    size_t read_count = 0;
+    std::vector<std::string> read_keys;
     TimePoint deadline;
     size_t first_member = 0;
     std::function<void(Result<StoreResponse>)> callback;
     std::unique_ptr<Timer> hedge_timer;  // Null once every member has been asked.
     std::unique_ptr<Timer> resend_timer;
+    std::unique_ptr<Timer> deadline_timer;
     size_t pending_count = 0;
     TimePoint start_time;
   };
 
   // `callback` runs on the loop, unless the store has been destroyed.
   void post_request(std::string url, std::string body, Duration timeout, HttpsClient::Callback callback) {
-    client_.post_json(std::move(url), std::move(body), timeout,
+    client_.post_json(std::move(url), std::move(body), std::max(timeout, kMinHttpTimeout),
                       [&loop = loop_, liveness = std::weak_ptr(liveness_),
                        callback = std::move(callback)](Result<std::string> response) {
                         loop.post_task([liveness, callback, response = std::move(response)] {
@@ -117,7 +125,7 @@ class EtcdStore final : public ConfigurationStore {
     Request& request = entry->second;
     --request.pending_count;
     Result<StoreResponse> response = body.and_then(
-        [&](const std::string& text) { return parse_transaction_response(text, request.read_count); });
+        [&](const std::string& text) { return parse_transaction_response(text, request.read_keys); });
     if (!response && request.hedge_timer) hedge_request(request_id);
     if (!response && request.pending_count > 0) return;
     if (response && member == request.first_member)
@@ -126,19 +134,26 @@ class EtcdStore final : public ConfigurationStore {
       preferred_member_ = member;
       preference_deadline_ = loop_.get_time() + kPreferenceDuration;
     }
+    finish_request(request_id, std::move(response));
+  }
+
+  void finish_request(uint64_t request_id, Result<StoreResponse> response) {
     if (!response) response.error().message = "etcd is unavailable: " + response.error().message;
-    const auto callback = std::move(request.callback);
-    requests_.erase(entry);
+    const auto callback = std::move(requests_.at(request_id).callback);
+    requests_.erase(request_id);
     callback(std::move(response));
   }
 
   // Only the leader accepts the request.
-  void transfer_leadership(const std::string& site, const std::string& member_id) {
+  void transfer_leadership(const std::string& site, const std::string& member_id,
+                           const std::function<void()>& on_finished) {
+    const auto pending_count = std::make_shared<size_t>(members_.size() - 1);
     for (const Member& member : members_) {
       if (member.name == site) continue;
       post_request(member.url + "/v3/maintenance/transfer-leadership", format_leader_transfer(member_id),
-                   kLeaderCheckInterval, [site](const Result<std::string>& body) {
+                   kLeaderCheckInterval, [site, pending_count, on_finished](const Result<std::string>& body) {
                      if (body) spdlog::info("moved the etcd leader: site={}", site);
+                     if (--*pending_count == 0) on_finished();
                    });
     }
   }

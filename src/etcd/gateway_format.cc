@@ -31,32 +31,33 @@ std::string format_transaction(const StoreTransaction& transaction) {
     on_success.push_back({{"request_put", {{"key", encode_key(key)}, {"value", absl::Base64Escape(value)}}}});
   }
   Json on_failure = Json::array();
-  for (const std::string& key : transaction.read_keys) {
-    on_failure.push_back({{"request_range", {{"key", encode_key(key)}}}});
+  if (!transaction.read_keys.empty()) {
+    const auto [first, last] = std::ranges::minmax_element(transaction.read_keys);
+    on_failure.push_back(
+        {{"request_range", {{"key", encode_key(*first)}, {"range_end", encode_key(*last + '\0')}}}});
     on_success.push_back(on_failure.back());
   }
   return Json{{"compare", comparisons}, {"success", on_success}, {"failure", on_failure}}.dump();
 }
 
-Result<StoreResponse> parse_transaction_response(std::string_view body, size_t read_count) {
+Result<StoreResponse> parse_transaction_response(std::string_view body,
+                                                 const std::vector<std::string>& read_keys) {
   try {
     const Json json = Json::parse(body);
     if (!json.contains("header")) return make_format_error("no header");
-    StoreResponse response{json.value("succeeded", false)};
-    for (const Json& element : json.value("responses", Json::array())) {
-      if (!element.contains("response_range")) continue;
-      StoredValue& stored = response.values.emplace_back();
-      const Json& range = element.at("response_range");
-      if (!range.contains("kvs")) continue;
-      const Json& pair = range.at("kvs").at(0);
+    StoreResponse response{json.value("succeeded", false), std::vector<StoredValue>(read_keys.size())};
+    if (read_keys.empty()) return response;
+    const Json& results = json.at("responses");
+    for (const Json& pair : results.at(results.size() - 1).at("response_range").value("kvs", Json::array())) {
+      const auto key = std::ranges::find(read_keys, pair.at("key").get<std::string>(), encode_key);
+      if (key == read_keys.end()) continue;
+      StoredValue& stored = response.values[key - read_keys.begin()];
       if (!absl::SimpleAtoi(pair.at("mod_revision").get<std::string>(), &stored.revision) ||
           !absl::Base64Unescape(pair.value("value", ""), &stored.value)) {
         return make_format_error("malformed mod_revision or value");
       }
     }
-    if (response.values.size() == read_count) return response;
-    return make_format_error(
-        fmt::format("value_count={} expected_count={}", response.values.size(), read_count));
+    return response;
   } catch (const Json::exception& exception) {
     return make_format_error(exception.what());
   }

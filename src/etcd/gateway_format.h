@@ -7,8 +7,10 @@
 
 namespace redoguard {
 
+// Reads the range from the lowest to the highest of `read_keys`, because etcd's cost is per operation.
 [[nodiscard]] std::string format_transaction(const StoreTransaction& transaction);
-[[nodiscard]] Result<StoreResponse> parse_transaction_response(std::string_view body, size_t read_count);
+[[nodiscard]] Result<StoreResponse> parse_transaction_response(std::string_view body,
+                                                               const std::vector<std::string>& read_keys);
 
 struct EtcdMemberStatus {
   std::string member_id;

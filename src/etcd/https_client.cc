@@ -10,7 +10,10 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxResponseSize = 8 * kMebibyte;
-constexpr long kMaxCachedConnectionCount = 16;
+constexpr long kMaxCachedConnectionCount = 32;
+// A handshake costs milliseconds of CPU, and a spare connection is needed just when the machine is
+// overloaded.
+constexpr long kMaxIdleConnectionSeconds = 86400;
 constexpr int kIdlePollMilliseconds = 1000;
 
 size_t append_response(char* data, size_t /*element_size*/, size_t size, void* response_body) {
@@ -80,6 +83,8 @@ void HttpsClient::start_transfer(Transfer transfer) {
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   // A timeout of 0 would mean none.
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(stored.timeout / 1ms, 1));
+  curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaxIdleConnectionSeconds);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   // Otherwise a timeout waits for a pending getaddrinfo on this thread, which stalls every lease renewal. The
   // detached resolver thread frees its own memory.

@@ -24,6 +24,8 @@ struct StoreTransaction {
   struct Condition {
     std::string key;
     uint64_t expected_revision = 0;
+
+    friend bool operator==(const Condition&, const Condition&) = default;
   };
   struct Write {
     std::string key;
@@ -52,7 +54,10 @@ class ConfigurationStore {
   virtual void execute_transaction(StoreTransaction transaction, Duration timeout,
                                    std::function<void(Result<StoreResponse>)> callback) = 0;
   // A hint that the store should keep its leader at `site`, which is expected to survive the primary.
-  virtual void prefer_leader_site(const std::string& /*site*/) {}
+  // `on_finished` runs when the attempt has ended, possibly inside this call.
+  virtual void prefer_leader_site(const std::string& /*site*/, const std::function<void()>& on_finished) {
+    on_finished();
+  }
 };
 
 using ConfigurationStoreFactory = std::function<std::unique_ptr<ConfigurationStore>(EventLoop&)>;
