@@ -2,6 +2,7 @@
 
 #include "control/drain_controller.h"
 #include "control/messages.h"
+#include "control/renewal_combiner.h"
 #include "control/site_coordinator.h"
 
 namespace redoguard {
@@ -21,7 +22,9 @@ class Agent::Implementation {
         observer_(
             loop_, identity_, settings_, *store_, [this] { handle_record_change(); },
             [this] { coordinator_.schedule_step(); }),
-        lease_holder_(loop_, identity_, settings_, member_, observer_, [this] { publish_state(); }),
+        renewal_combiner_(loop_, identity_, settings_, member_, *store_, server_),
+        lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_,
+                      [this] { publish_state(); }),
         drain_controller_(loop_, identity_, settings_, member_, [this] { publish_state(); }),
         context_{loop_, identity_, settings_, member_, observer_, lease_holder_},
         coordinator_(context_, *store_, server_) {
@@ -74,6 +77,7 @@ class Agent::Implementation {
   RpcServer server_;
   SiteMember member_;
   ClusterObserver observer_;
+  RenewalCombiner renewal_combiner_;
   LeaseHolder lease_holder_;
   DrainController drain_controller_;
   RoleContext context_;

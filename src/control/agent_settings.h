@@ -15,6 +15,10 @@ struct AgentSettings {
   // The write lease. All sites must use the same duration.
   Duration write_lease_duration = 1000ms;
   Duration write_lease_renewal_interval = 150ms;
+  // The coordinator waits this long for the renewals of the other instances.
+  Duration renewal_batch_delay = 40ms;
+  // An instance sends its renewal to the store itself when the coordinator has not answered for this long.
+  Duration combined_renewal_timeout = 250ms;
   Duration store_poll_interval = 50ms;  // While a change is expected; otherwise polls are less frequent.
   Duration store_timeout = 600ms;
 

@@ -89,13 +89,14 @@ void ClusterObserver::offer_record(const ClusterRecord& record) {
   on_record_();
 }
 
-Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transaction) {
+Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transaction,
+                                                        ConfigurationStore& store) {
   transaction.read_keys = {kRecordKey};
   for (uint32_t instance = 1; instance <= snapshot_.leases.size(); ++instance) {
     transaction.read_keys.push_back(get_lease_key({instance}));
   }
   const bool is_read_only = transaction.writes.empty();
-  const auto future = start_store_transaction(store_, std::move(transaction), settings_.store_timeout);
+  const auto future = start_store_transaction(store, std::move(transaction), settings_.store_timeout);
   const Result<StoreResponse> response = co_await future;
   if (!response) {
     uptime_start_.reset();

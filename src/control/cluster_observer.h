@@ -43,7 +43,11 @@ class ClusterObserver {
   void set_coordinator(bool is_coordinator);
   void offer_record(const ClusterRecord& record);
   // Also refreshes the snapshot. Returns whether the conditions held.
-  Task<Result<bool>> execute_transaction(StoreTransaction transaction);
+  Task<Result<bool>> execute_transaction(StoreTransaction transaction) {
+    return execute_transaction(std::move(transaction), store_);
+  }
+  // The same through `store`, another view of the same store.
+  Task<Result<bool>> execute_transaction(StoreTransaction transaction, ConfigurationStore& store);
 
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }

@@ -8,12 +8,14 @@
 namespace redoguard {
 
 LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
-                         const SiteMember& member, ClusterObserver& observer, std::function<void()> on_change)
+                         const SiteMember& member, ClusterObserver& observer,
+                         ConfigurationStore& renewal_store, std::function<void()> on_change)
     : loop_(loop),
       identity_(identity),
       settings_(settings),
       member_(member),
       observer_(observer),
+      renewal_store_(renewal_store),
       on_change_(std::move(on_change)),
       holder_id_(loop.generate_random()),
       poll_timer_(loop.create_timer([this] { poll_if_outdated(); })),
@@ -95,8 +97,8 @@ Duration LeaseHolder::get_poll_interval() const {
   return settings_.store_poll_interval * (is_synchronous ? 4 : 8);
 }
 
-// Renewals start at multiples of the interval on the wall clock, so that the store commits those of all
-// instances together. The margin keeps a timer that is slightly early from causing two renewals.
+// Renewals start at multiples of the interval on the wall clock, so that those of all
+// instances can be combined. The margin keeps a timer that is slightly early from causing two renewals.
 Duration LeaseHolder::get_renewal_interval() const {
   const Duration interval = settings_.write_lease_renewal_interval;
   const Duration margin = interval / 16;
@@ -133,9 +135,12 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
   const WriteLease lease{snapshot.record->get_epoch_id(), holder_id_, false};
   // The lease counts from before the request, so it ends before any observer of the write thinks so.
   const TimePoint deadline = loop_.get_time() + settings_.write_lease_duration;
-  auto task =
-      observer_.execute_transaction({{{kRecordKey, snapshot.record_revision}},
-                                     {{get_lease_key(identity_.instance), encode_control_value(lease)}}});
+  StoreTransaction renewal{{{kRecordKey, snapshot.record_revision}},
+                           {{get_lease_key(identity_.instance), encode_control_value(lease)}}};
+  // Commits wait for an acquisition, so it does not wait for other instances.
+  auto task = holds_stored_lease() && epoch_id_ == lease.epoch_id
+                  ? observer_.execute_transaction(std::move(renewal), renewal_store_)
+                  : observer_.execute_transaction(std::move(renewal));
   const Result<bool> is_applied = co_await task;
   if (is_applied.value_or(false)) {
     if (!holds_stored_lease()) spdlog::info("acquired the write lease");

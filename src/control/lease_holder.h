@@ -10,7 +10,8 @@ class LeaseHolder {
  public:
   // `on_change` runs when the deadline changes.
   LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
-              const SiteMember& member, ClusterObserver& observer, std::function<void()> on_change);
+              const SiteMember& member, ClusterObserver& observer, ConfigurationStore& renewal_store,
+              std::function<void()> on_change);
 
   // Must be called after the membership or the newest record has changed.
   void update_role();
@@ -37,6 +38,7 @@ class LeaseHolder {
   const AgentSettings& settings_;
   const SiteMember& member_;
   ClusterObserver& observer_;
+  ConfigurationStore& renewal_store_;
   std::function<void()> on_change_;
 
   uint64_t holder_id_;

@@ -4,6 +4,7 @@
 // answer kUnavailable. kConflict is a refusal. A response means that the change has started.
 
 #include "control/role_rules.h"
+#include "runtime/configuration_store.h"
 
 namespace redoguard {
 
@@ -17,6 +18,13 @@ struct RecordChanged {
 struct LeaseChanged {
   static constexpr uint16_t kType = 505;
   uint64_t revision = 0;
+};
+
+// To the own site's coordinator, which executes it together with the renewals of the other instances.
+struct CombineRenewal {
+  static constexpr uint16_t kType = 506;
+  using Response = StoreResponse;
+  StoreTransaction transaction;
 };
 
 // To the site that is to be promoted.

@@ -119,6 +119,23 @@ TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
   });
 }
 
+// The coordinator keeps its membership, so the others keep sending it their renewals.
+TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
+  check_scenario([](Scenario& scenario) {
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    if (instances.size() == 1) return;
+    Network& network = scenario.environment.get_network();
+    const std::vector<std::string> sites = scenario.cluster.list_sites();
+    for (const std::string& site : sites) network.cut_link(instances[0], MemoryStore::get_member_host(site));
+    const auto has_lapsed = [&] {
+      return scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
+    };
+    EXPECT_FALSE(scenario.environment.get_scheduler().run_until(has_lapsed, 3s));
+    EXPECT_EQ(scenario.workload.get_access_mode(instances[0]), AccessMode::kUnavailable);
+    for (const std::string& site : sites) network.heal_link(instances[0], MemoryStore::get_member_host(site));
+  });
+}
+
 TEST(ScenarioTest, AsynchronousStandbyNeverPromotesItself) {
   check_scenario([](Scenario& scenario) {
     scenario.stop_site("a");
