@@ -25,11 +25,14 @@ class RouteSelector {
 
  private:
   [[nodiscard]] bool is_late(std::optional<Duration> delay, Duration reference_delay) const {
-    return !delay || *delay > 2 * reference_delay + settings_.late_link_margin;
+    return !delay || *delay > 2 * std::max(reference_delay, peak_best_delay_) + settings_.late_link_margin;
   }
 
   const ShippingSettings& settings_;
   InstanceId assistant_;
+  // A decaying maximum of the best peer's delay. What delays even the best link is not a property of one.
+  Duration peak_best_delay_{};
+  TimePoint update_time_;
   TimePoint last_late_time_;
   TimePoint assistant_healthy_time_;  // When the assistant was selected, or its link was last not late.
 };

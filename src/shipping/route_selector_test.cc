@@ -41,6 +41,17 @@ TEST_F(RouteSelectorTest, KeepsItsAssistantUntilThatOneHasStayedLate) {
   EXPECT_EQ(select_assistant(100ms, 300ms, {{{2}, 2ms}, {{3}, 100ms}}), 2);
 }
 
+TEST_F(RouteSelectorTest, ToleratesTheRecentJitterOfTheBestLink) {
+  EXPECT_EQ(select_assistant(5ms, 30ms, {{{2}, 30ms}}), 0);
+  EXPECT_EQ(select_assistant(100ms, 60ms), 0);
+  EXPECT_EQ(select_assistant(2s, 60ms), 3);
+}
+
+TEST_F(RouteSelectorTest, RoutesALateLinkRightAfterAStallOfAllLinks) {
+  EXPECT_EQ(select_assistant(5ms, 1s, {{{2}, 1s}}), 0);
+  EXPECT_EQ(select_assistant(5ms, 110ms), 3);
+}
+
 TEST_F(RouteSelectorTest, ShipsDirectlyWhenAllLinksAreLateOrAssistanceIsDisabled) {
   EXPECT_EQ(select_assistant(5ms, 300ms, {{{2}, 290ms}}), 0);
   settings_.is_assistance_enabled = false;

@@ -49,10 +49,13 @@ void StandbyLink::discount_stall() {
   }
 }
 
-// A new receiver announces itself on an open connection, so that needs probes only against link_timeout.
-Duration StandbyLink::get_spare_probe_interval(const Endpoint& endpoint) const {
-  return receiver_ != nullptr && endpoint.client->has_connection() ? settings_.link_timeout / 6
-                                                                   : settings_.idle_probe_interval;
+Duration StandbyLink::get_probe_interval(const Endpoint& endpoint, bool has_unacknowledged_frames) const {
+  if (&endpoint == receiver_ && has_unacknowledged_frames) {
+    return std::min(2 * endpoint.round_trip.value_or(0s), settings_.idle_probe_interval);
+  }
+  // A new receiver announces itself on an open connection, so that needs probes only against link_timeout.
+  const bool is_spare = receiver_ != nullptr && &endpoint != receiver_ && endpoint.client->has_connection();
+  return is_spare ? settings_.link_timeout / 6 : settings_.idle_probe_interval;
 }
 
 void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
@@ -60,9 +63,7 @@ void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
   const TimePoint now = loop_.get_time();
   for (Endpoint& endpoint : endpoints_) {
     const bool is_probe_due =
-        &endpoint == receiver_
-            ? has_unacknowledged_frames || now - endpoint.probe_time >= settings_.idle_probe_interval
-            : now - endpoint.probe_time >= get_spare_probe_interval(endpoint);
+        now - endpoint.probe_time >= get_probe_interval(endpoint, has_unacknowledged_frames);
     if (endpoint.client->has_connection() ? now - endpoint.last_message_time > settings_.link_timeout
                                           : is_probe_due) {
       connect_endpoint(endpoint);

@@ -13,7 +13,7 @@ class StandbyLink {
               std::function<void(const Acknowledgement&)> on_acknowledgement);
 
   // Probes the connections and replaces silent ones. Call it every few milliseconds. The receiver is probed
-  // in every call only with `has_unacknowledged_frames`, because a late link delays nothing otherwise.
+  // often only with `has_unacknowledged_frames`, because a late link delays nothing otherwise.
   void probe_connections(bool has_unacknowledged_frames);
   // Drops the message if no receiver is connected.
   void send_frames(const ShipFrames& message);
@@ -30,7 +30,7 @@ class StandbyLink {
     std::optional<Duration> round_trip;
   };
 
-  [[nodiscard]] Duration get_spare_probe_interval(const Endpoint& endpoint) const;
+  [[nodiscard]] Duration get_probe_interval(const Endpoint& endpoint, bool has_unacknowledged_frames) const;
   void discount_stall();
   void connect_endpoint(Endpoint& endpoint);
 
