@@ -16,6 +16,8 @@ from suite.payments import (
 from suite.redoguard_system import get_redoguard_system
 
 FULL_RATE_SHARE = 0.95
+# The forwarding target, which runs all payments under load.
+BUSIEST_WRITER = "a.1"
 
 
 def add_recovery_figures(report: Report, fault_offset: float) -> None:
@@ -68,7 +70,7 @@ class Fault:
     def __call__(self, run: Run) -> Report:
         system = get_redoguard_system(run)
         cluster = system.cluster
-        target = system.get_applier("a") if self.targets_applier else system.get_writer()
+        target = system.get_applier("a") if self.targets_applier else BUSIEST_WRITER
         # With all connections open in advance, the gap does not include the client's SCRAM.
         options = f"--standby-connections {run.connection_count // run.case.instance_count}"
         figures = {}

@@ -40,10 +40,6 @@ class RedoGuardSystem(System):
             f"an applier with a checkpoint on site {site}",
         )
 
-    def get_writer(self) -> str:
-        """The name of a primary instance that is not the applier."""
-        return "a.3" if self.get_applier("a") == "a.2" else "a.2"
-
     def read_metric(self, instance: str, name: str) -> float:
         """0 if the instance has no such sample."""
         port = self.cluster.list_processes()[instance]["http_port"]
@@ -81,7 +77,7 @@ class RedoGuardSystem(System):
     @contextlib.contextmanager
     def hold_apply(self) -> Iterator[list[Endpoint]]:
         """Site c cannot merge while one thread is missing. Needs assisted_shipping=false."""
-        writer = self.get_writer()
+        writer = "a.3" if self.get_applier("a") == "a.2" else "a.2"
         self.cluster.run_dev("link", writer, "c", "--cut")
         yield [endpoint for endpoint in self.get_endpoints("a") if endpoint.name != writer]
         self.cluster.run_dev("link", writer, "c", "--reset")
