@@ -111,4 +111,4 @@ Having c as the synchronous standby made no difference here, so the five slow sw
 
 An idle cluster of 16 processes used 1.8 cores: the three etcd members 0.58, the link proxy 0.30, the nine instances 0.76 and the
 storage services 0.19. No instance exceeded 0.14. The intervals of heartbeats and leases also bound lag and takeover time, so they
-were left alone.
+were left alone at first; [two-cores.md](two-cores.md) has the later reductions.

@@ -1,0 +1,71 @@
+# A three-site cluster on two cores
+
+## Problem
+
+The process tests must pass on 2 cores. There, write leases lapsed without a fault, scenario 19 exceeded its 180 s, and two tests failed just after
+`dev up`. All figures are from 2-core virtual machines with the tests' cluster (4 + 4 + 1 instances). Their speed varied by a factor of two with
+the load of their host, and each figure is one run, so thread runs per second (from `schedstat`) are more reliable than cores.
+
+## Profile
+
+An idle cluster used 1.3 to 1.6 cores in 35,000 to 38,000 thread runs per second, about 35 µs each, spread thinly over the scheduler, loopback TCP and
+`epoll`. Of 1.32 cores, etcd took 0.37, the proxy 0.21, storage 0.22 and the instances 0.52. etcd's part was about 40% polls, 35% renewals and 25% Raft heartbeats.
+
+Under the scenarios' load every stage batches less until no core is idle. Linux then gives each session an equal share, about 0.14 cores. Two etcd members
+needed that much, so their queues grew.
+
+## Idle cost
+
+| Change, cumulative | Runs/s | Cores |
+|---|---|---|
+| None, two runs | 37,741; 35,244 | 1.32; 1.63 |
+| Probes only while frames are unacknowledged; periodic acknowledgements from the asynchronous standby | 34,161 | 1.32 |
+| Idle heartbeats and gossip every 50 ms instead of 20 ms | 25,854 | 1.08 |
+| Aligned renewals; only coordinators poll other sites often; no spinning in a starved proxy | 24,327 | 1.30 |
+| The standby polls etcd when notified; one Go thread, `GOGC=400` and a backend commit per second in etcd | 19,581 | 0.91 |
+| One renewal transaction per site; one range per read | 18,540 | 1.12 |
+
+etcd's settings alone took it from 0.40 to 0.28 cores. Under load, the last row took it from 0.33 to 0.24. The cost of idle heartbeats is an idle
+standby's reported lag, which now reaches 50 ms. Takeover times were not measured again here.
+
+[control-plane.md](control-plane.md) rejected one lease per site because a paused coordinator would use it up. The combined renewal keeps one key and
+one deadline per instance, and falls back to a direct request.
+
+## Why leases lapsed
+
+**Wrong guess.** Fewer requests should have ended the lapses, but with combined renewals scenario 19 still had more than 20 acquisitions, where 4 means no lapse.
+The coordinator's etcd client used 0.11 cores, nearly all in libcrypto, and its member had logged 445 rejected connections. Each timeout closed a connection,
+its replacement needed a TLS handshake, and handshakes caused the next timeout. HTTP requests now outlive their transaction.
+
+| Scenario 19 | Acquisitions | Rejected connections | Result |
+|---|---|---|---|
+| Before, SCHED_BATCH | 22 | Not counted | A commit was refused after 80 s |
+| After, SCHED_BATCH | 4 | Not counted | Passed; the wait took about 165 s |
+| After, default policy | 8 | 0 | Timeout after 3 of 5 generations |
+
+The remaining lapse hit all four instances at once and was not explained.
+
+## Failures just after `dev up`
+
+The primary moved etcd's leader once it had opened, in one log 0.6 s after `dev up` had returned. A transfer drops proposals and reads, which fits both failures;
+neither was reproduced. `init` now moves the leader first.
+
+## Route changes
+
+Scheduling jitter made links look late: 37 to 191 route changes in about 20 s of load, each of which sends frames again and adds a hop. With the best link's
+recent maximum as the reference, one run had 17.
+
+## Scenario 19
+
+It waits for 1,200 sequential row moves and five COPYs of 12 MB, which took 1 to 9 s each. A move took 90 to 130 ms under SCHED_BATCH and 160 to 210 ms without.
+During the former, a separate `pgbench` needed 36 ms for an update and 17 ms for a delete that loads a leaf. So about half of a move's time is probably
+spent in the test process, whose more than 30 threads share one interpreter lock and one session's CPU share. The test was left as it is.
+
+| Scheduling of the servers, 4 s each | Update by `pgbench` |
+|---|---|
+| Default | 71 ms |
+| SCHED_BATCH | 51 ms |
+| Time slices of 100 µs | 164 ms, and the leases lapsed |
+
+An instance with fewer than 3 cores now uses no network thread, which had 3,400 of 52,000 runs per second; that gain was not measured alone. The harness
+keeps SCHED_BATCH below 5 cores, because scenario 19 fails without it.
