@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kMaxInlineChecksumSize = 2 * kMebibyte;
 constexpr uint64_t kMaxReadSize = 64 * kMebibyte;
 constexpr uint64_t kScanSize = kMebibyte;
+constexpr Duration kReadAheadLifetime = 200ms;
 
 Result<ThreadPosition> validate_append(ByteSpan frames, DatabaseId database_id, Epoch epoch,
                                        ThreadIndex thread, const ThreadPosition& start) {
@@ -42,6 +43,7 @@ void RedoThread::set_extent(std::vector<ThreadPosition> boundaries, const Thread
   written_end_ = submitted_end_ = prepared_end_ = required_end_ = tail.offset;
   writer_peer_ = 0;
   ++truncation_count_;
+  read_ahead_.reset();
 }
 
 void RedoThread::set_tail(const ThreadPosition& tail) {
@@ -248,6 +250,22 @@ Task<ThreadPosition> RedoThread::scan_frames(ThreadPosition start, RedoOffset ta
   co_return position;
 }
 
+void RedoThread::start_read_ahead(RedoOffset offset, uint64_t max_size) {
+  const TimePoint now = context_.loop.get_time();
+  // A second reader does not displace the first, which would waste the reads of both.
+  if (tail_.offset.value - offset.value < max_size || offset < get_start().offset ||
+      (read_ahead_ && now < read_ahead_->expiry_time)) {
+    return;
+  }
+  read_ahead_ = ReadAhead{offset, max_size, now + kReadAheadLifetime};
+  tasks_.start_task(run_read_ahead(*read_ahead_));
+}
+
+Task<> RedoThread::run_read_ahead(ReadAhead read) {
+  ValidFrames valid = co_await read_valid_frames(read.offset, tail_.offset, read.max_size);
+  read.frames.set_value(std::move(valid));
+}
+
 Task<Result<FrameRange>> RedoThread::read_frames(RedoOffset offset, uint64_t max_size) {
   const uint64_t truncation_count = truncation_count_;
   const ThreadPosition tail = tail_;
@@ -255,7 +273,13 @@ Task<Result<FrameRange>> RedoThread::read_frames(RedoOffset offset, uint64_t max
   ValidFrames valid;
   ThreadPosition scan_end;
   if (offset >= get_start().offset && offset.value % kFrameAlignment == 0) {
-    valid = co_await read_valid_frames(offset, tail.offset, max_size);
+    if (read_ahead_ && read_ahead_->offset == offset && read_ahead_->max_size == max_size &&
+        context_.loop.get_time() < read_ahead_->expiry_time) {
+      const Future<ValidFrames> frames = std::exchange(read_ahead_, std::nullopt)->frames;
+      valid = co_await frames;
+    } else {
+      valid = co_await read_valid_frames(offset, tail.offset, max_size);
+    }
   }
   if (valid.frames.empty() && offset >= get_start().offset) {
     // Only a scan from a known boundary distinguishes damage from an offset inside a frame.
@@ -267,7 +291,10 @@ Task<Result<FrameRange>> RedoThread::read_frames(RedoOffset offset, uint64_t max
     co_return make_error(ErrorCode::kUnavailable, "thread was truncated during the read: thread={}",
                          thread_ + 1);
   }
-  if (!valid.frames.empty()) co_return FrameRange{tail_, valid.frames};
+  if (!valid.frames.empty()) {
+    start_read_ahead(valid.end.offset, max_size);
+    co_return FrameRange{tail_, valid.frames};
+  }
   if (offset < get_start().offset) {
     co_return make_error(ErrorCode::kNotFound, "redo was recycled: thread={} offset={} start_offset={}",
                          thread_ + 1, offset, get_start().offset);

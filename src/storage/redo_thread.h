@@ -56,6 +56,12 @@ class RedoThread {
     SharedBytes frames;
     ThreadPosition end;
   };
+  struct ReadAhead {
+    RedoOffset offset;
+    uint64_t max_size = 0;
+    TimePoint expiry_time;
+    Future<ValidFrames> frames;
+  };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] bool is_writer(FencingToken token, PeerId peer) const;
@@ -71,6 +77,9 @@ class RedoThread {
 
   // The valid frames that begin at `offset` and end by `limit`; empty if the first one is invalid.
   Task<ValidFrames> read_valid_frames(RedoOffset offset, RedoOffset limit, uint64_t max_size);
+  // A reader learns its next offset only from a response, so it cannot overlap its reads by itself.
+  void start_read_ahead(RedoOffset offset, uint64_t max_size);
+  Task<> run_read_ahead(ReadAhead read);
   // Follows the checksum chain from `start` until it breaks or reaches `target`.
   Task<ThreadPosition> scan_frames(ThreadPosition start, RedoOffset target, RedoOffset limit);
   template <typename Function>
@@ -80,6 +89,7 @@ class RedoThread {
   const ThreadIndex thread_;
   std::vector<ThreadPosition> boundaries_{ThreadPosition{}};
   uint64_t truncation_count_ = 0;
+  std::optional<ReadAhead> read_ahead_;
 
   // tail_ <= written_end_ <= submitted_end_ <= accepted_end_ <= prepared_end_
   ThreadPosition tail_;

@@ -159,6 +159,27 @@ TEST_F(RedoTest, TruncatedFramesDoNotComeBack) {
   EXPECT_EQ(tails[1], ThreadPosition{});
 }
 
+TEST_F(RedoTest, ReadsAheadAndForgetsTruncatedFrames) {
+  constexpr uint64_t kReadSize = 2 * kDiskBlockSize;
+  const ThreadPosition end = append_frames(1, 2 * kReadSize);
+  append_frames(30);
+  size_t read_count = 0;
+  site.on_disk_request = [&](const DiskRequest& request) {
+    read_count += request.operation == DiskOperation::kRead && request.offset >= end.offset.value / 2 ? 1 : 0;
+  };
+  ASSERT_EQ(site.send_request(ReadFrames{0, {}, kReadSize})->frames.size(), end.offset.value);
+  site.scheduler.run_for(10ms);
+  EXPECT_EQ(read_count, 1);
+  site.on_disk_request = {};
+  ASSERT_TRUE(
+      site.send_request(TruncateThreads{site.set_role(SiteRole::kClosed)->view.record.revision, {end, {}}}));
+  view = site.set_role(SiteRole::kStandby)->view;
+  tails[0] = site.send_request(OpenThread{0, view.thread_writers[0].token}).value();
+  expected_frames.clear();
+  append_frames(1, 77);
+  EXPECT_EQ(site.send_request(ReadFrames{0, end.offset, kReadSize})->frames.get_span(), expected_frames);
+}
+
 TEST_F(RedoTest, RefusesTruncationBelowCheckpointedRecords) {
   const ThreadPosition end = append_frames(1);
   ASSERT_TRUE(write_checkpoint(append_frames(1)));
