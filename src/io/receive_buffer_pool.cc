@@ -8,7 +8,7 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxPooledBufferSize = 16 * kMebibyte;
-constexpr size_t kMaxFreeSize = 128 * kMebibyte;
+constexpr size_t kMaxFreeSize = 16 * kMebibyte;
 
 }  // namespace
 
