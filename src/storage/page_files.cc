@@ -155,10 +155,11 @@ Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes, Duration
   for (const FileWrite& write : writes) total_cost += kRequestCost + write.size;
   TimePoint next_write_time = disk_.get_loop().get_time();
   std::deque<Future<bool>> completions;
+  const uint64_t max_in_flight_size = settings_.max_page_write_size * (duration == Duration::zero() ? 4 : 1);
   uint64_t in_flight_size = 0;
   bool is_written = true;
   for (size_t submitted_count = 0, finished_count = 0; finished_count < writes.size();) {
-    if (submitted_count < writes.size() && in_flight_size < settings_.max_page_write_size &&
+    if (submitted_count < writes.size() && in_flight_size < max_in_flight_size &&
         completions.size() < settings_.max_page_write_count) {
       const FileWrite& write = writes[submitted_count++];
       if (next_write_time > disk_.get_loop().get_time() + kMinPacingDelay)

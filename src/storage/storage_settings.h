@@ -41,6 +41,7 @@ struct StorageSettings {
   // Adjacent pages are written together up to this size.
   uint64_t page_write_quantum_size = 256 * kKibibyte;
   // Page writes in flight are limited to this size and count, because redo writes queue behind them.
+  // Urgent writes may have four times the size.
   uint64_t max_page_write_size = 512 * kKibibyte;
   uint32_t max_page_write_count = 32;
   // Each of the two files that log the SCNs of written pages, at 16 bytes per write. Their entries are in
