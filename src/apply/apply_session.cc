@@ -8,6 +8,7 @@ namespace redoguard {
 namespace {
 
 constexpr uint64_t kTicksPerCheckpointStep = 10;
+constexpr uint64_t kLongBacklogDivisor = 8;
 
 bool is_primary_or_synchronous(const SiteRecord& record, const std::string& site) {
   return record.role == SiteRole::kPrimary || record.configuration.synchronous_site == site;
@@ -297,13 +298,18 @@ void ApplySession::collect_write_progress() {
 }
 
 void ApplySession::extend_handoff_log() {
+  // A site that is far behind cannot take over quickly anyway, and catches up sooner without the log.
+  if (get_status().progress.backlog_size > settings_.checkpoint_redo_size / kLongBacklogDivisor &&
+      !limits_primary_) {
+    return workers_.visit_shards([](ApplyShard& shard) { shard.get_handoff_buffer().discard_changes(); });
+  }
   const MergePosition* end = checkpointer_.find_position(write_progress_.handoff_scn);
   if (!is_open() || end == nullptr ||
       !handoff_writer_.start_segment(record_.configuration.epoch, *end, write_progress_.written_scn)) {
     return;
   }
-  const auto report =
-      bind_to_loop([this](const std::shared_ptr<HandoffPart>& part) { handoff_writer_.add_part(*part); });
+  const auto report = bind_to_loop(
+      [this](const std::shared_ptr<HandoffPart>& part) { handoff_writer_.add_part(std::move(*part)); });
   workers_.visit_shards([report, scn = end->scn](ApplyShard& shard) {
     report(std::make_shared<HandoffPart>(shard.get_handoff_buffer().take_changes(scn)));
   });

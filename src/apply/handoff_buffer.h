@@ -22,6 +22,7 @@ class HandoffBuffer {
     const size_t previous_size = changes_.size();
     append_listed_change(changes_, scn, change);
     total_size_ += changes_.size() - previous_size;
+    last_scn_ = scn;
     if (changes_.size() <= max_size_) return;
     Bytes().swap(changes_);
     start_scn_ = scn;
@@ -39,11 +40,18 @@ class HandoffBuffer {
     return part;
   }
 
+  // Leaves a gap in the log.
+  void discard_changes() {
+    changes_.clear();
+    start_scn_ = std::max(start_scn_, last_scn_);
+  }
+
   // Of all changes that were ever added.
   [[nodiscard]] uint64_t get_total_size() const { return total_size_; }
 
  private:
   Scn start_scn_;
+  Scn last_scn_;
   const uint64_t max_size_;
   Bytes changes_;
   uint64_t total_size_ = 0;

@@ -1,5 +1,7 @@
 #include "apply/handoff_writer.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/checksum.h"
 
 namespace redoguard {
@@ -11,13 +13,14 @@ bool HandoffWriter::start_segment(Epoch epoch, const MergePosition& end, Scn wri
   return true;
 }
 
-void HandoffWriter::add_part(const HandoffPart& part) {
+void HandoffWriter::add_part(HandoffPart part) {
   segment_.previous_scn = std::max(segment_.previous_scn, part.previous_scn);
-  changes_ += part.changes;
+  parts_.push_back(std::move(part.changes));
   if (--missing_part_count_ != 0) return;
   HandoffSegment segment = std::move(segment_);
-  segment.checksum = compute_crc32c(changes_);
-  segment.changes = SharedBytes(std::exchange(changes_, {}));
+  // Allocates once; fresh memory costs more than the copy.
+  segment.changes = SharedBytes(absl::StrJoin(std::exchange(parts_, {}), ""));
+  segment.checksum = compute_crc32c(segment.changes.get_span());
   if (segment.previous_scn < segment.scn && storage_.get_queued_size() < settings_.handoff_log_size / 4)
     storage_.send_notification(AppendHandoffSegment{token_, std::move(segment)});
 }

@@ -20,7 +20,7 @@ class HandoffWriter {
   // Returns false if the log has reached `end`, or the previous segment is incomplete. Otherwise add_part
   // must follow for each worker.
   [[nodiscard]] bool start_segment(Epoch epoch, const MergePosition& end, Scn written_scn);
-  void add_part(const HandoffPart& part);
+  void add_part(HandoffPart part);
 
  private:
   const ApplierSettings& settings_;
@@ -28,7 +28,7 @@ class HandoffWriter {
   RpcClient storage_;
   Scn scn_;
   HandoffSegment segment_;
-  Bytes changes_;
+  std::vector<Bytes> parts_;
   uint32_t missing_part_count_ = 0;
 };
 
