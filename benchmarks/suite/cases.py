@@ -40,7 +40,7 @@ def make_apply_case(message_size: int, cluster_options: str = "") -> Case:
     return Case(
         measure_apply,
         f"--message-size {message_size}",
-        duration=8,
+        duration=20,
         cluster_options=f"{NO_ASSISTANCE} --set redo_retention=16GiB {cluster_options}",
         runs_on_postgresql=not cluster_options,
     )
@@ -71,7 +71,7 @@ CASES: dict[str, Case] = {
         for count in (1, 2, 4, 8)
     },
     "apply-small-cache": dataclasses.replace(
-        make_apply_case(4000, SMALL_CACHE), bench_options="--distribution uniform", duration=5
+        make_apply_case(4000, SMALL_CACHE), bench_options="--distribution uniform", duration=10
     ),
     "storage-killed": make_failover_case(*STORAGE_KILLED.steps, duration=12),
     "storage-paused": make_failover_case((1, "dev pause a.storage")),

@@ -1,0 +1,30 @@
+"""A synchronous standby that applies more slowly than the primary could commit."""
+
+import re
+import urllib.request
+
+from harness import wait_until
+
+# At the offered rate the backlog would grow by this much in less than 3 s.
+MAX_BACKLOG_SIZE = 16 * 2**20
+
+
+def read_metric(scenario, instance, name):
+    port = scenario.cluster.list_processes()[instance]["http_port"]
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as response:
+        return float(re.findall(rf"^redoguard_{name} (\S+)$", response.read().decode(), re.MULTILINE)[0])
+
+
+def test_slow_data_files_slow_the_primary_and_leave_a_small_backlog_for_the_takeover(start_scenario):
+    scenario = start_scenario(rate=3000)
+    applier = scenario.wait_for_receiver("b")
+    scenario.set_disk_faults("b", "slow-data 4")
+    wait_until(lambda: read_metric(scenario, applier, "applier_backlog_seconds") > 1, "apply to fall behind")
+    for _ in range(6):
+        scenario.keep_fault(1)
+        assert read_metric(scenario, applier, "applier_backlog_bytes") < MAX_BACKLOG_SIZE
+    scenario.wait_for_commits("a", count=1)
+    scenario.run_dev("destroy", "a.storage")
+    scenario.wait_for_commits("b", count=1)
+    scenario.set_disk_faults("b")
+    scenario.check_promises("b", "c")
