@@ -86,8 +86,8 @@ ShardContext ApplySession::make_shard_context(Scn handoff_scn) {
           }),
           .on_query_finished =
               bind_to_loop([](const std::shared_ptr<PageQuery>& query) { query->on_finished(*query); }),
-          .on_page_scn_limit_needed =
-              bind_to_loop([this](Scn scn) { checkpointer_.request_page_scn_limit(scn); }),
+          .on_page_scn_limit_needed = bind_to_loop(
+              [this](Scn scn, bool is_urgent) { checkpointer_.request_page_scn_limit(scn, is_urgent); }),
           .on_failure = bind_to_loop([this](const std::string& failure) {
             if (!failure_.empty()) return;
             failure_ = failure;

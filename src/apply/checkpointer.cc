@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxCandidateCount = 8192;
 // The recovery start moves in steps of this fraction of `checkpoint_redo_size`.
 constexpr uint64_t kStepsPerCheckpoint = 16;
+// Each raise of page_scn_limit costs two durable writes of the control record.
+constexpr int kTicksPerLimitRaise = 4;
 
 }  // namespace
 
@@ -60,7 +62,8 @@ void Checkpointer::record_applied_position(const MergePosition& position) {
   candidates_.back() = position;
 }
 
-void Checkpointer::request_page_scn_limit(Scn page_scn) {
+void Checkpointer::request_page_scn_limit(Scn page_scn, bool is_urgent) {
+  if (is_urgent) urgent_page_scn_ = std::max(urgent_page_scn_, page_scn);
   if (page_scn > next_.page_scn_limit) requested_limits_.insert(page_scn);
   if (!has_write_failed_) write_if_needed();
 }
@@ -98,7 +101,11 @@ void Checkpointer::apply_cut(const EpochCut& cut) {
 
 void Checkpointer::write_if_needed() {
   if (is_writing_ || epoch_ == Epoch{}) return;
-  if (!requested_limits_.empty() && *requested_limits_.begin() <= write_limit_) {
+  const TimePoint now = loop_.get_time();
+  const bool may_raise_limit = needs_write_ || urgent_page_scn_ > next_.page_scn_limit ||
+                               now - last_raise_time_ >= kTicksPerLimitRaise * settings_.tick_interval;
+  if (may_raise_limit && !requested_limits_.empty() && *requested_limits_.begin() <= write_limit_) {
+    last_raise_time_ = now;
     // A request exceeds applied_scn_ when a worker writes pages of a batch that others have not finished.
     const Scn limit = std::min(write_limit_, std::max(applied_scn_, *requested_limits_.rbegin()));
     next_.page_scn_limit = std::max(next_.page_scn_limit, limit);

@@ -33,7 +33,7 @@ class Checkpointer {
   void set_write_limit(Epoch epoch, Scn limit);
   void record_applied_position(const MergePosition& position);
   // A page with `page_scn` waits to be written.
-  void request_page_scn_limit(Scn page_scn);
+  void request_page_scn_limit(Scn page_scn, bool is_urgent);
   // The data files hold every change up to `written_scn`, which is applied.
   void advance_checkpoint(Scn written_scn);
   // No applied record lies beyond `cut`.
@@ -62,6 +62,8 @@ class Checkpointer {
   uint64_t last_candidate_distance_ = 0;  // The redo that the last candidate has absorbed.
   absl::btree_set<Scn> requested_limits_;
   TimePoint last_advance_time_;
+  TimePoint last_raise_time_;
+  Scn urgent_page_scn_;  // Up to it, page_scn_limit is raised without delay.
   bool needs_write_ = false;
   bool is_writing_ = false;
   bool has_write_failed_ = false;

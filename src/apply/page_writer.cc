@@ -153,7 +153,10 @@ bool PageWriter::copy_pages(DirtyList& list, std::vector<CachedPage*> pages) {
   write.request.pages = share_pages(copies, write.pages.size());
   list.credit = list.pages.empty() ? 0 : list.credit - static_cast<double>(write.pages.size());
   list.credit = std::max(list.credit, -static_cast<double>(kGroupPageCount));
-  if (write.newest_scn > page_scn_limit_) context_.on_page_scn_limit_needed(write.newest_scn);
+  if (write.newest_scn > page_scn_limit_) {
+    context_.on_page_scn_limit_needed(write.newest_scn,
+                                      write.request.is_urgent || writes_.size() >= kMaxPendingWriteCount / 2);
+  }
   writes_.push_back(std::move(write));
   if (!has_write_failed_) send_covered_writes();
   return true;

@@ -85,7 +85,7 @@ struct ShardContext {
   Scn handoff_scn;  // Changes up to it are not added to the handoff log.
   std::function<void()> on_batch_applied;
   std::function<void(std::shared_ptr<PageQuery>)> on_query_finished;
-  std::function<void(Scn)> on_page_scn_limit_needed;
+  std::function<void(Scn, bool is_urgent)> on_page_scn_limit_needed;
   std::function<void(std::string)> on_failure;
 
   [[nodiscard]] Address get_page_storage_address() const { return {site, {}, Service::kPageStorage}; }
