@@ -74,3 +74,31 @@ The run that would separate the last two changes timed out while the host took 4
 itself. **The target of 1,300 MB/s is missed here.** fio writes new blocks on this disk, with a flush every 8 MiB, at 893 MB/s with one
 request of 512 KiB in flight and at 1,201 MB/s with four, without the concurrent reads that apply needs. The next step would be to overlap a
 batch's flush with the next batch's writes.
+
+## On 32 cores
+
+One run each, beside builds and with 5 to 44 s of steal. The version had the change buffer, the backlog limit and the larger handoff log,
+but none of the changes of the previous section. The commit path had changed too.
+
+| Case | Before | After |
+|---|---|---|
+| `data-1x`, `data-10x` at 30,000/s: gap | 236; 1,268 ms | 283; 385 ms |
+| The same: largest instance | 329; 508 MiB | 392; 554 MiB |
+| `small-cache@0`: payments/s; lag p99 on b | 26,795; 5.4 s | 12,345; 80.5 ms |
+| `apply-small-cache@0`: apply; primary | 12,447; 24,384/s | 25,686; 8,770/s |
+| `apply-4000@0` | 975 MB/s on 0.8 GB | 646 MB/s, 179,651/s on 1.9 GB |
+
+The primary's rate with a small cache is less than half of the earlier figure. That figure was a burst which apply could not follow, but
+whether the backlog limit, the commit path or the builds cause the rest was not determined.
+
+## Memory
+
+**Memory still depends on the data until the caches are full.** The smaller database has 30 MB of accounts, so it fills neither the page
+cache nor the change buffer, which may take a quarter of `cache_size`. Reading the code showed two more structures that grow with cache misses.
+The pool of receive buffers kept up to 128 MiB and now keeps 16 MiB. The index of evicted pages' histories gained an entry at every
+eviction, and now only if the page has changed. No heap profile was taken, and neither change was measured by itself.
+
+## Writes of the control record
+
+Page writes raised `page_scn_limit` about 100 times per second and site. It is now raised at most every 40 ms unless a worker is short of
+space or has five writes pending. The effect on commit latency was not measured.
