@@ -78,16 +78,25 @@ void TreeCursor::seek_leaf() {
 
   store_.release_pages();
   const ByteSpan upper = range_.upper ? ByteSpan(*range_.upper) : ByteSpan(kEndKey.data(), kEndKey.size());
-  const NodeLocation location =
-      find_node(store_.get_pages(), tree_, is_forward() ? SearchKey{range_.lower} : SearchKey{upper, true});
-  if (location.page == nullptr) return skip_missing_node(location);
-  if (location.parent != nullptr && finished_leaf_count_ >= next_leaf_prefetch_) prefetch_leaves(location);
+  const SearchKey search = is_forward() ? SearchKey{range_.lower} : SearchKey{upper, true};
+  const bool is_prefetch_due = finished_leaf_count_ >= next_leaf_prefetch_;
+  // After the caller has changed a row, the next one is usually in the same leaf.
+  SearchResult position;
+  if (store_.leaf_.is_writable && store_.leaf_.tree == tree_ && !is_prefetch_due) {
+    position = Node(*store_.leaf_.page).search_key(search);
+  }
+  if (!position.is_within_fences) {
+    const NodeLocation location = find_node(store_.get_pages(), tree_, search);
+    if (location.page == nullptr) return skip_missing_node(location);
+    if (location.parent != nullptr && is_prefetch_due) prefetch_leaves(location);
+    store_.leaf_ = {tree_, location.page_id, location.page};
+    position = location.position;
+  }
 
-  leaf_ = location.page;
+  leaf_ = store_.leaf_.page;
   store_version_ = store_.version_;
-  store_.leaf_ = {tree_, location.page_id, location.page};
-  begin_index_ = is_forward() ? location.position.index : Node(*leaf_).search_key({range_.lower}).index;
-  end_index_ = is_forward() ? Node(*leaf_).search_key({upper}).index : location.position.index;
+  begin_index_ = is_forward() ? position.index : Node(*leaf_).search_key({range_.lower}).index;
+  end_index_ = is_forward() ? Node(*leaf_).search_key({upper}).index : position.index;
 }
 
 void TreeCursor::exclude_visited_range(ByteSpan lower_fence, std::optional<ByteSpan> upper_fence) {

@@ -188,6 +188,10 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
   if (execution_.is_incomplete()) {
     execution_.roll_back_changes();
     transaction.is_sliced = execution_.exceeds_work_limit();
+    // Its slices and its record would delay the writer that runs most other programs.
+    if (transaction.is_sliced && transaction.forward_id != 0 && !placement.prefers_forwarding_target) {
+      return abandon_transaction(transaction, std::nullopt);
+    }
     if (!transaction.is_sliced && !execution_.needs_locked_page() && may_forward(transaction) &&
         needs_contended_page()) {
       forward_program(transaction);
