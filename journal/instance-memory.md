@@ -30,12 +30,12 @@ The snapshot cache also counted 8.1 KiB per version, which the allocator rounds 
 mimalloc does not take a thread's first segment from an arena that is registered as large pages. So the heap is registered that way, and
 threads start in a second arena of huge pages, of which only 1/128 of the heap's size is prefaulted for each. The snapshot cache counts 10 KiB.
 
-| Peak, MiB, both changes together | Before (two runs) | After (one run) |
+| Peak, MiB, both changes together | Before (two runs) | After (two runs) |
 |---|---|---|
-| The instance that applies redo | 1,391; 1,340 | 1,270 |
-| The forwarding target | 588; 606 | 430 |
-| Other primary instances | 521 to 535 | 399, 400 |
+| The instance that applies redo | 1,391; 1,340 | 1,270; 1,216 |
+| The forwarding target | 588; 606 | 430; 429 |
+| Other primary instances | 521 to 535 | 392 to 400 |
 | Standby instances that do not apply, and have no load | 283, 284 | 324 to 327 |
-| The standbys' appliers | 1,092 to 1,107 | 1,154, 1,155 |
+| The standbys' appliers | 1,092 to 1,107 | 1,152 to 1,155 |
 
-Idle instances pay about 40 MiB for the first huge pages of their threads. The storage process still has the old layout.
+The later runs also include other changes of that day, such as the applier's change buffer. Idle instances pay about 40 MiB for the first huge pages of their threads. The storage process still has the old layout.

@@ -59,4 +59,13 @@ Now a program is planned before any row is read. None of the 18 runs since had t
 Not built: running each statement as a preview on the writer. Previews repeat the earlier statements, so the one writer that owns the
 branches would run 20 statements per transaction instead of 5, and each answer on a branch would wait for protection.
 
+Prefetching the next fiber's stack while the current one runs lowered the share of the context switch in the sessions' samples from
+5.3 and 5.4% to 4.7 and 4.4%. Not kept.
+
+## Result
+
+On 32 cores, beside builds, with the planning fix, groups, and pgbench kept off the dedicated cores: 34,771/s on 1,000 clients (one run,
+p99 64 ms). Plain pgbench had reached 34,600/s before, so most of the gain over the suite's 23,035/s may be the placement and the absence of the
+slow state. Which threads saturate there was not measured.
+
 What remains is the cost of a round trip, which the client pays too. A transaction that is sent in one round trip does not have it.
