@@ -145,5 +145,27 @@ TEST(ReportTest, MeasuresFromScheduledTimesAfterTheWarmup) {
   EXPECT_EQ(report["time_series"][18]["refused"], 1);
 }
 
+TEST(ReportTest, SaysThatTheOfferedRateWasNotMet) {
+  const auto make_report = [](uint64_t dropped_count, uint32_t latency_us, Outcome outcome) {
+    RunMeasurements measurements{.start_time = TimePoint(0s), .end_time = TimePoint(1s), .lag_samples = {{}}};
+    measurements.load.dropped_count = dropped_count;
+    measurements.load.payments.push_back({.latency_us = latency_us, .outcome = outcome});
+    Report report = build_report({.endpoints = {{"host", 1}}, .warmup = 0s}, measurements);
+    add_verification(report, Verification{});
+    return report;
+  };
+  const Report complete = make_report(0, 1000, Outcome::kAcknowledged);
+  EXPECT_EQ(complete["rate_met"], true);
+  EXPECT_THAT(format_report(complete), testing::EndsWith(" passed\n"));
+  for (const Report& report :
+       {make_report(1, 1000, Outcome::kAcknowledged), make_report(0, 1000, Outcome::kRefused),
+        make_report(0, 2'000'000, Outcome::kAcknowledged)}) {
+    EXPECT_EQ(report["rate_met"], false);
+    EXPECT_EQ(report["passed"], true);
+    EXPECT_THAT(format_report(report), testing::HasSubstr("10000 payments/s was NOT MET"));
+    EXPECT_THAT(format_report(report), testing::Not(testing::HasSubstr("passed")));
+  }
+}
+
 }  // namespace
 }  // namespace redoguard::bench

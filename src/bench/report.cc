@@ -40,12 +40,19 @@ class CommitStatistics {
   CommitStatistics(TimePoint start_time, TimePoint end_time) : start_time_(start_time), end_time_(end_time) {}
 
   void add_payment(const PaymentRecord& payment) {
-    if (payment.get_scheduled_time() >= start_time_) latencies_us_.push_back(payment.latency_us);
+    if (payment.get_scheduled_time() >= start_time_) {
+      latencies_us_.push_back(payment.latency_us);
+      ++scheduled_count_;
+    }
     const TimePoint finish_time = payment.get_finish_time();
+    if (finish_time >= start_time_ && finish_time < end_time_) ++finished_count_;
     if (payment.outcome == Outcome::kDuplicate || finish_time < start_time_ || finish_time >= end_time_)
       return;
     finish_times_.push_back(finish_time);
   }
+
+  // The commits lag so far behind the schedule that the measured time saw under 95% of its payments.
+  [[nodiscard]] bool has_fallen_behind() const { return finished_count_ * 100 < scheduled_count_ * 95; }
 
   // Call once.
   void write_statistics(Report& report) {
@@ -72,6 +79,8 @@ class CommitStatistics {
  private:
   TimePoint start_time_;
   TimePoint end_time_;
+  uint64_t scheduled_count_ = 0;
+  uint64_t finished_count_ = 0;
   std::vector<uint32_t> latencies_us_;
   std::vector<TimePoint> finish_times_;
 };
@@ -109,6 +118,22 @@ Report compute_lag_percentiles(const std::vector<LagSample>& samples, TimePoint 
       lags_us.push_back(std::chrono::ceil<microseconds>(lag).count());
   }
   return compute_percentiles(std::move(lags_us));
+}
+
+uint64_t count_missed_payments(const Report& report) {
+  const Report& payments = report["payments"];
+  return payments["refused"].get<uint64_t>() + payments["unknown"].get<uint64_t>() +
+         payments["dropped"].get<uint64_t>();
+}
+
+std::string format_result(const Report& report) {
+  const bool is_passed = report["passed"] == true;
+  if (report["rate_met"] != false) return is_passed ? "passed" : "FAILED";
+  return fmt::format(
+      "{} the offered rate of {:.0f} payments/s was NOT MET: {:.0f} payments/s committed; {} payments were "
+      "refused, dropped or left unknown",
+      is_passed ? "the data is correct, but" : "FAILED, and", report["target_rate"].get<double>(),
+      report["payments_per_second"].get<double>(), count_missed_payments(report));
 }
 
 std::string format_percentiles(const Report& percentiles) {
@@ -157,6 +182,9 @@ Report build_report(const BenchSettings& settings, const RunMeasurements& measur
                         {"dropped", load.dropped_count},
                         {"retries", load.retry_count},
                         {"max_attempts", load.max_attempt_count}};
+  report["rate_met"] = settings.rate == 0
+                           ? Report()
+                           : Report(count_missed_payments(report) == 0 && !overall.has_fallen_behind());
   report["lookups"] = {{"count", load.lookup_latencies_us.size()},
                        {"wrong", load.wrong_lookup_count},
                        {"latency_ms", compute_percentiles(load.lookup_latencies_us)}};
@@ -244,7 +272,7 @@ std::string format_report(const Report& report) {
     add_line("violation:", example.get<std::string>());
   }
   add_line("payments lost:", report["payments_lost"].is_null() ? "unknown" : report["payments_lost"].dump());
-  add_line("result:", report["passed"] == true ? "passed" : "FAILED");
+  add_line("result:", format_result(report));
   return text;
 }
 
