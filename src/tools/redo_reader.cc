@@ -4,7 +4,7 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kStatusTimeout = 2s;
-constexpr uint64_t kReadSize = kMebibyte;
+constexpr uint64_t kReadSize = 4 * kMebibyte;
 
 }  // namespace
 
@@ -29,8 +29,15 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
   starts.reserve(ranges.size());
   for (const ThreadExtent& range : ranges) starts.push_back(range.start);
   RedoMerger merger(configuration, starts, {});
+  // Each thread is read one range ahead, so that the merge overlaps the round trips.
+  std::vector<std::future<Result<FrameRange>>> reads(ranges.size());
+  const auto start_read = [&](ThreadIndex thread, RedoOffset offset) {
+    if (offset >= ranges[thread].tail.offset) return;
+    reads[thread] = client.start_request({site}, ReadFrames{thread, offset, kReadSize}, kToolRequestTimeout);
+  };
+  for (ThreadIndex thread = 0; thread < ranges.size(); ++thread) start_read(thread, starts[thread].offset);
   while (true) {
-    // Reading only the thread that holds back the watermark bounds the memory.
+    // Merging only the thread that holds back the watermark bounds the memory.
     std::optional<ThreadIndex> next_thread;
     for (ThreadIndex thread = 0; thread < ranges.size(); ++thread) {
       if (merger.get_queue_end(thread).offset >= ranges[thread].tail.offset) {
@@ -46,13 +53,13 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
     }
     if (!next_thread) return {};
 
-    const ReadFrames request{*next_thread, merger.get_queue_end(*next_thread).offset, kReadSize};
-    const Result<FrameRange> range = client.send_request({site}, request, kToolRequestTimeout);
+    const Result<FrameRange> range = reads[*next_thread].get();
     if (!range) return tl::unexpected(range.error());
     if (range->frames.empty()) {
       return make_error(ErrorCode::kConflict, "the thread was truncated: site={} thread={}", site,
                         *next_thread + 1);
     }
+    start_read(*next_thread, {merger.get_queue_end(*next_thread).offset.value + range->frames.size()});
     if (Result<> result = merger.add_frames(*next_thread, range->frames); !result) return result;
   }
 }
