@@ -5,8 +5,10 @@
 namespace redoguard {
 namespace {
 
-// An instance drains after this many slow samples with gaps below kMaxSampleGap.
-constexpr int kSlowSampleCount = 3;
+// An instance drains when slow samples with gaps below kMaxSampleGap span this many times the threshold, and
+// no peer was slow in between. On a shared slow disk a single sample often finds the peers early in their
+// writes.
+constexpr int kObservationThresholdCount = 3;
 constexpr Duration kMaxSampleGap = 1s;
 // A large transaction takes long on a healthy disk, so bytes beyond an ordinary append get extra time.
 constexpr uint64_t kOrdinaryAppendSize = 8 * kMebibyte;
@@ -43,17 +45,26 @@ Future<Result<WriterStatus>> DrainController::request_writer_status(InstanceId i
 }
 
 Task<> DrainController::run_monitor_loop() {
-  int slow_sample_count = 0;
-  TimePoint slow_sample_time;
+  std::optional<TimePoint> first_slow_time;
+  TimePoint last_slow_time;
   Duration absence{};
   TimePoint rejoin_time;
   while (leave_callbacks_.empty()) {
     co_await alarm_.wait_for(settings_.slow_append_threshold / 4);
-    const bool is_slow = co_await is_only_slow_writer();
-    if (!is_slow) continue;
+    const bool is_slow = co_await is_own_writer_slow();
     const TimePoint now = loop_.get_time();
-    if (now - std::exchange(slow_sample_time, now) > kMaxSampleGap) slow_sample_count = 0;
-    if (++slow_sample_count < kSlowSampleCount) continue;
+    if (now - last_slow_time > kMaxSampleGap) first_slow_time.reset();
+    if (is_slow) {
+      last_slow_time = now;
+      first_slow_time = first_slow_time.value_or(now);
+    }
+    if (!first_slow_time) continue;
+    const bool has_fast_peers = co_await are_peer_writers_fast();
+    if (!has_fast_peers) first_slow_time.reset();
+    if (!is_slow || !first_slow_time ||
+        now - *first_slow_time < kObservationThresholdCount * settings_.slow_append_threshold) {
+      continue;
+    }
 
     absence =
         now - rejoin_time < kMaxAbsence ? std::clamp(2 * absence, kMinAbsence, kMaxAbsence) : kMinAbsence;
@@ -61,7 +72,7 @@ Task<> DrainController::run_monitor_loop() {
                  absence / 1ms, settings_.slow_append_threshold / 1ms);
     co_await drain_instance(absence);
     rejoin_time = loop_.get_time() + absence;
-    slow_sample_count = 0;
+    first_slow_time.reset();
     is_draining_ = false;
   }
   co_await drain_instance(kPermanentAbsence);
@@ -69,31 +80,29 @@ Task<> DrainController::run_monitor_loop() {
   for (const auto& callback : std::exchange(leave_callbacks_, {})) callback();
 }
 
-Task<bool> DrainController::is_only_slow_writer() {
+Task<bool> DrainController::is_own_writer_slow() {
   const SiteView& view = member_.get_last_view();
   if (!member_.is_member() || view.record.role != SiteRole::kPrimary || view.members.size() < 2) {
     co_return false;
   }
-  const auto is_slow = [this](const Result<WriterStatus>& writer) {
-    if (!writer) return false;
-    const uint64_t excess_size =
-        writer->pending_append_size - std::min(writer->pending_append_size, kOrdinaryAppendSize);
-    return writer->oldest_append_age >=
-           settings_.slow_append_threshold + excess_size / kMebibyte * kDurationPerMebibyte;
-  };
-  const Result<WriterStatus> before = co_await request_writer_status(identity_.instance);
-  if (!is_slow(before)) co_return false;
+  const Result<WriterStatus> writer = co_await request_writer_status(identity_.instance);
+  if (!writer) co_return false;
+  const uint64_t excess_size =
+      writer->pending_append_size - std::min(writer->pending_append_size, kOrdinaryAppendSize);
+  co_return writer->oldest_append_age >=
+      settings_.slow_append_threshold + excess_size / kMebibyte* kDurationPerMebibyte;
+}
+
+Task<bool> DrainController::are_peer_writers_fast() {
   std::vector<Future<Result<WriterStatus>>> requests;
-  for (const Assignment& member : view.members) {
+  for (const Assignment& member : member_.get_last_view().members) {
     if (member.instance != identity_.instance) requests.push_back(request_writer_status(member.instance));
   }
   for (const auto& request : requests) {
     const Result<WriterStatus> peer = co_await request;
-    if (!peer || peer->oldest_append_age >= settings_.slow_append_threshold / 4) co_return false;
+    if (!peer || peer->oldest_append_age >= settings_.slow_append_threshold / 2) co_return false;
   }
-  // A stall of the whole disk may have ended between the samples.
-  const Result<WriterStatus> after = co_await request_writer_status(identity_.instance);
-  co_return !requests.empty() && is_slow(after);
+  co_return !requests.empty();
 }
 
 Task<> DrainController::drain_instance(Duration absence) {

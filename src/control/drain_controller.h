@@ -19,7 +19,8 @@ class DrainController {
 
  private:
   Task<> run_monitor_loop();
-  Task<bool> is_only_slow_writer();
+  Task<bool> is_own_writer_slow();
+  Task<bool> are_peer_writers_fast();
   Task<> drain_instance(Duration absence);
   Future<Result<WriterStatus>> request_writer_status(InstanceId instance);
 
