@@ -63,6 +63,11 @@ None violated a promise; all six were a lack of progress.
 | 6066747, 6069888 | Each outdated read of the store restarted the wait for the old write leases, so a restarted primary stayed closed | Such reads are ignored. `OutdatedStoreReadsDoNotProlongTheWaitForLeases` |
 | 6038230, 6057754 | A `rejoin` or `seed` measured its lag against a deposed primary whose wall clock had been half an hour ahead | The wait ends when the primary changes. `SeedEndsWhenItsSourceIsDeposed` |
 | 7009021 | The simulator asked for 112,656 page digests in one request, beyond the limit | It sends several requests |
-| 6064848 | Two standbys caught up in turn, at a steady rate, and the first took 23 of the 40 s allowed | Not fixed. The limit is unchanged |
+| 6064848 | Two standbys caught up in turn, at a steady rate, and the first took 23 of the 40 s allowed | See below. The limit is unchanged |
 
 The first five seeds pass after their fixes, and both regression tests fail without them.
+
+**Seed 6064848** reproduces at `765121a`. Its database has one thread, and the shipping window is per thread: the trace shows one window of
+256 KiB per 38 ms, of which 30 ms are the round trip. So a standby's catch-up rate was proportional to the number of instances, although the
+load is not. Reading ahead and appending at once could save at most the other 8 ms, so that was not built. Fewer than four threads now share four
+windows. With that change on `765121a` the run is identical until the first rejoin starts; the two rejoins then take 5.3 and 4.8 s, and the seed passes.

@@ -18,9 +18,11 @@ struct ShippingSettings {
   Duration assistant_replacement_delay = 500ms;
   // Of the acknowledgements and ShipFrames messages that are sent when no redo flows.
   Duration keepalive_interval = 20ms;
-  Duration idle_probe_interval = 50ms;    // While no frame waits for its acknowledgement.
-  Duration link_timeout = 3s;             // A connection that stays silent for this long is opened again.
-  uint64_t window_size = 64 * kMebibyte;  // Unacknowledged bytes per thread and standby.
+  Duration idle_probe_interval = 50ms;  // While no frame waits for its acknowledgement.
+  Duration link_timeout = 3s;           // A connection that stays silent for this long is opened again.
+  // Unacknowledged bytes per thread and standby. Fewer than four threads share four windows, so that a
+  // distant standby catches up as fast as with four.
+  uint64_t window_size = 64 * kMebibyte;
   uint64_t recent_frames_size = 96 * kMebibyte;  // Per thread; older frames are read from storage.
   uint64_t read_size = 4 * kMebibyte;
   // No commit waits for an asynchronous standby, so it collects this much of a thread for one durable write.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kReadTimeout = 120s;
 constexpr Duration kReadRetryDelay = 200ms;
+constexpr size_t kMinWindowCount = 4;
 constexpr int kRelayKeepaliveCount = 10;
 // Probes wait behind a message of this size. Changing the route would only send the message again.
 constexpr uint64_t kLargeMessageSize = 8 * kMebibyte;
@@ -38,8 +39,10 @@ void Shipper::ship_thread(ThreadIndex thread) {
   if (cursor.attempt == 0) return;
   const RedoOffset durable_offset = acknowledgement_.threads[thread].durable_offset;
   cursor.sent_offset = std::max(cursor.sent_offset, durable_offset);
+  const uint64_t window_size =
+      settings_.window_size * kMinWindowCount / std::min(acknowledgement_.threads.size(), kMinWindowCount);
   while (cursor.sent_offset < cursor.frames->get_tail() &&
-         cursor.sent_offset.value - durable_offset.value < settings_.window_size) {
+         cursor.sent_offset.value - durable_offset.value < window_size) {
     SharedBytes frames = cursor.frames->find_frames(cursor.sent_offset);
     if (frames.empty()) return read_frames(thread, cursor);
     send_frames(thread, cursor, std::move(frames));
