@@ -88,7 +88,8 @@ Not run: the systemd units under systemd (the test runs their command lines), an
 **Is a lost page write a broken promise?** The promises cover crashes, pauses and partitions; a disk that reports a write as durable
 and drops it breaks a stated assumption. Complete detection would need a durable map of page SCNs that is flushed before each
 checkpoint, or a read after each write, on the disk that already limits throughput. Neither was built. The table in memory costs no
-I/O and covers the likely case, a page that is evicted and read again. After a restart of storage the wrong answer remains possible.
+I/O and covers the likely case, a page that is evicted and read again. After a restart of storage the wrong answer remained possible,
+until [lost-page-writes.md](lost-page-writes.md).
 
 ## Histories at full rate
 
@@ -119,7 +120,7 @@ These records and those on [separate machines](separate-machines.md) were checke
 | 4: the reported tail and its export; an empty disk is detected | Only on separate machines, at 2,000/s |
 | The other two protection modes, cancellation, the reported lag, `wait_for_scn`, old and damaged disks, wall clocks; the README and docs | Not exercised; the tests above cover them |
 
-Two observations affect only speed, and were not changed:
+Two observations affect only speed; [control-plane.md](control-plane.md) follows up the first:
 
 - **Overload makes healthy instances leave the primary.** In runs 1 and 3, on tmpfs, instances left for 2 to 8 s "because only this
   instance's redo writes exceed 200 ms", although no fault was aimed at their redo writes. In run 3 only two of four remained at times.

@@ -112,3 +112,30 @@ Having c as the synchronous standby made no difference here, so the five slow sw
 An idle cluster of 16 processes used 1.8 cores: the three etcd members 0.58, the link proxy 0.30, the nine instances 0.76 and the
 storage services 0.19. No instance exceeded 0.14. The intervals of heartbeats and leases also bound lag and takeover time, so they
 were left alone at first; [two-cores.md](two-cores.md) has the later reductions.
+
+were left alone.
+
+## Bounding the epoch history
+
+About 700 epochs filled the site record, and then no role change succeeded. A larger record would only move the limit, and the record
+travels with every status and lease renewal. The record now drops its oldest epochs; the encoding is unchanged, because the first listed
+epoch follows from the current one and the list's length. The bound stays at 700, so that `history` lists whatever it listed before.
+
+A cut is needed by a site that was away, and by any applier whose checkpoint precedes it. So a promotion drops only cuts that its target's
+checkpoint has passed, and a site with an older checkpoint is refused and seeded. 400 seeds with `--max-epochs 3` passed, with 126 such refusals.
+
+## Leaving the site on a shared slow disk
+
+An instance left after three samples in which its oldest append was over 200 ms and every peer's under 50 ms. When all writes take 220 to
+300 ms, peers are often that early in a write: in the simulator an instance left in 5 of 8 seeds. That cannot help, since a survivor adopts the
+thread on the same disk, and it costs two reconfigurations. Peers are now watched throughout 600 ms of slowness, and no instance leaves in those seeds.
+
+## `deposed` during a role change
+
+`status` called every closed site of an earlier epoch deposed, but each site is closed while it adopts an epoch. It now asks whether the site can follow unaided.
+
+## Slow rejoins
+
+The export reads all redo after the checkpoint, because that redo may define the tables of the dropped rows. It did so with one request of 1 MiB at a
+time, so each MiB cost a round trip to the operator's machine. It now reads 4 MiB ahead on every thread. On one 4-core machine, with about 530 MB of retained
+redo, that changes nothing measurable: 0.52 and 0.96 s before, 0.75 and 0.77 s after. The 17 s on separate machines were not reproduced, so the cause remains probable.

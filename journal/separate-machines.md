@@ -96,7 +96,7 @@ All 14 automatic failovers met their targets. A seed under load took 24 s.
 
 ### Findings
 
-Neither affects a promise, and neither was changed.
+Neither affects a promise. [control-plane.md](control-plane.md) follows them up.
 
 1. **`status` can call a healthy standby `deposed`** for a moment, between its fencing and its adoption of a new epoch. The loop
    then ran `rejoin`, which succeeded within 0.6 s.

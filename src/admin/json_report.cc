@@ -54,7 +54,7 @@ Json describe_site(const SiteReport& site, const SiteStatus* status) {
 Json describe_epoch(const ClusterRecord& record, size_t index) {
   const EpochRecord& epoch = record.history[index];
   const Promotion& promotion = epoch.promotion;
-  Json json{{"epoch", index + 1},
+  Json json{{"epoch", record.get_first_epoch().value + index},
             {"primary", promotion.target},
             {"reason", get_promotion_reason_name(promotion.reason)},
             {"sites_off", promotion.sites_off},

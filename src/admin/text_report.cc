@@ -127,17 +127,23 @@ std::string format_history_text(const ClusterStatus& status) {
     const EpochRecord& epoch = status.state.record->history[index];
     const Promotion& promotion = epoch.promotion;
     text +=
-        fmt::format("epoch {}: primary {}, {} at {}\n", index + 1, promotion.target,
-                    get_promotion_reason_name(promotion.reason), format_wall_time(promotion.requested_time));
+        fmt::format("epoch {}: primary {}, {} at {}\n", status.state.record->get_first_epoch().value + index,
+                    promotion.target, get_promotion_reason_name(promotion.reason),
+                    format_wall_time(promotion.requested_time));
     if (index == 0) continue;
     const EpochCut& cut = status.state.record->configuration.cuts[index - 1];
-    const auto format_step = [&](const std::optional<WallTime>& time) {
-      return format_figure(time ? std::optional<Duration>(*time - promotion.requested_time) : std::nullopt);
+    const auto format_step = [&](WallTime time) {
+      return format_figure(std::optional<Duration>(time - promotion.requested_time));
     };
-    text += fmt::format(
-        "  cut    SCN per thread {}\n  loss   {}\n  steps  fenced after {}, cut after {}, opened after {}\n",
-        fmt::join(std::span(cut.kept.scns).first(cut.ends.size()), ", "), epoch.describe_loss(),
-        format_step(epoch.fenced_time), format_step(epoch.cut_time), format_step(epoch.opened_time));
+    // The primary records the time half a lease after it opens.
+    const bool is_current = index + 1 == status.state.record->history.size();
+    const std::string opening = epoch.opened_time ? "opened after " + format_step(*epoch.opened_time)
+                                : is_current      ? "opening not recorded yet"
+                                                  : "ended before its opening was recorded";
+    text +=
+        fmt::format("  cut    SCN per thread {}\n  loss   {}\n  steps  fenced after {}, cut after {}, {}\n",
+                    fmt::join(std::span(cut.kept.scns).first(cut.ends.size()), ", "), epoch.describe_loss(),
+                    format_step(epoch.fenced_time), format_step(epoch.cut_time), opening);
     if (!promotion.sites_off.empty())
       text += fmt::format("  off    {}\n", fmt::join(promotion.sites_off, ", "));
   }

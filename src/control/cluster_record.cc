@@ -58,11 +58,12 @@ Result<ByteSpan> unseal_control_value(ByteSpan sealed) {
 bool is_record_valid(const ClusterRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
   return configuration.thread_count >= 1 && configuration.thread_count <= kMaxThreadCount &&
-         record.history.size() == configuration.epoch.value &&
+         record.history.size() <= configuration.epoch.value &&
          configuration.cuts.size() + 1 == record.history.size() &&
-         std::ranges::all_of(configuration.cuts, [&](const EpochCut& cut) {
-           return cut.ends.size() == configuration.thread_count;
-         });
+         std::ranges::all_of(
+             configuration.cuts, [&, epoch = record.get_first_epoch()](const EpochCut& cut) mutable {
+               return cut.ends.size() == configuration.thread_count && cut.epoch.value == epoch.value++;
+             });
 }
 
 Result<ClusterRecord> decode_cluster_record(ByteSpan sealed) {

@@ -50,8 +50,16 @@ struct ClusterRecord {
   // While this is set no write lease is renewed. The epoch changes only together with its cut, so a promotion
   // can be cancelled or replaced at any step.
   std::optional<Promotion> promotion;
-  std::vector<EpochRecord> history;  // Epoch n has index n - 1.
+  std::vector<EpochRecord> history;  // The newest epochs, up to configuration.epoch.
 
+  [[nodiscard]] Epoch get_first_epoch() const { return {configuration.epoch.value + 1 - history.size()}; }
+  // Requires that `history` lists `epoch`.
+  [[nodiscard]] const EpochRecord& get_epoch(Epoch epoch) const {
+    return history[epoch.value - get_first_epoch().value];
+  }
+  [[nodiscard]] std::span<const EpochRecord> get_epochs_after(Epoch epoch) const {
+    return std::span(history).last(std::min(history.size(), configuration.epoch.value - epoch.value));
+  }
   [[nodiscard]] uint64_t get_epoch_id() const { return history.back().promotion.id; }
   [[nodiscard]] std::vector<uint64_t> get_epoch_ids() const;
   [[nodiscard]] bool is_restart_pending() const {
@@ -79,7 +87,7 @@ struct CopyProgress {
 // The content of SiteRecord::control_state.
 struct SiteControlState {
   std::optional<ClusterRecord> newest_record;  // Possibly of an epoch that the site has not adopted.
-  std::vector<uint64_t> epoch_ids;             // The history that the site's redo belongs to.
+  std::vector<uint64_t> epoch_ids;             // Of the site's redo, up to the epoch of its record.
   uint64_t verified_term = 0;                  // The last protection term whose barrier the site passed.
   uint64_t exported_epoch_id = 0;              // What the site must drop to follow this epoch was exported.
   std::optional<CopyProgress> copy;

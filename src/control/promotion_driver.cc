@@ -270,6 +270,7 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     co_return co_await task;
   }
   ClusterRecord next = begin_epoch(record, context_.identity.sites, *statuses);
+  trim_history(next, status.storage.checkpoint.scn, context_.settings.max_epoch_count);
   next.history.back().fenced_time = fenced_time_;
   next.history.back().cut_time = context_.loop.get_wall_time();
   auto task = context_.commit_record(inputs, std::move(next));

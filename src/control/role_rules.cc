@@ -1,7 +1,5 @@
 #include "control/role_rules.h"
 
-#include "base/mutation.h"
-
 namespace redoguard {
 namespace {
 
@@ -19,16 +17,6 @@ Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
 
 bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
   return std::ranges::find(sites, site) != sites.end();
-}
-
-bool is_foreign(const ClusterRecord& record, const SiteStatus& status) {
-  return !status.control.epoch_ids.empty() &&
-         status.get_configuration().database_id != record.configuration.database_id;
-}
-
-size_t count_common_epochs(const ClusterRecord& record, const SiteStatus& status) {
-  const std::vector<uint64_t> epoch_ids = record.get_epoch_ids();
-  return std::ranges::mismatch(epoch_ids, status.control.epoch_ids).in1 - epoch_ids.begin();
 }
 
 // Returns the first thread in which `positions` has redo that `status` lacks.
@@ -74,24 +62,11 @@ Result<> check_sites_off(const ClusterRecord& record, const std::string& site, c
   return {};
 }
 
-std::string select_synchronous_site(const ClusterConfiguration& previous,
-                                    const std::vector<SiteTopology>& sites, const Promotion& promotion) {
-  if (promotion.target == previous.primary_site) return previous.synchronous_site;
-  if (promotion.reason == PromotionReason::kSwitchover) return previous.primary_site;
-  std::optional<std::tuple<bool, bool, bool, std::string>> best;
-  for (const SiteTopology& site : sites) {
-    const std::tuple rank(is_listed(promotion.sites_off, site.name), site.name == previous.primary_site,
-                          site.name != previous.synchronous_site, site.name);
-    if (site.name != promotion.target && (!best || rank < *best)) best = rank;
-  }
-  return best ? std::get<std::string>(*best) : std::string();
-}
-
 Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
                              const SiteStatuses& statuses) {
   const SiteStatus* status = find_site_status(statuses, site);
   if (status == nullptr) return make_refusal("the storage of site {} is unreachable", site);
-  if (is_foreign(record, *status)) {
+  if (status->is_foreign_to(record)) {
     return make_refusal("site {} holds another database: database_id={} expected_database_id={}", site,
                         status->get_configuration().database_id, record.configuration.database_id);
   }
@@ -109,24 +84,6 @@ Result<> check_complete_copy(const ClusterRecord& record, const std::string& sit
   return {};
 }
 
-// Makes the target's history that of `record`. The epochs that the target missed stay in the history for the
-// operator, but empty and under new identifiers, so that a site that was in one of them counts as diverged.
-void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const EpochCut& cut,
-                    uint64_t promotion_id) {
-  const std::vector<uint64_t>& target_ids = target.control.epoch_ids;
-  const size_t common_count = count_common_epochs(record, target);
-  ClusterConfiguration& configuration = record.configuration;
-  record.history.resize(std::max(record.history.size(), target_ids.size()));
-  configuration.epoch = {record.history.size()};
-  configuration.cuts = target.get_configuration().cuts;
-  for (size_t index = 0; index < record.history.size(); ++index) {
-    record.history[index].promotion.id = index < target_ids.size() ? target_ids[index] : promotion_id + index;
-    // The target brings back what these epochs dropped, so their loss reports are no longer exact.
-    if (index >= common_count) record.history[index].promotion.keeps_durable_vector = true;
-    if (index >= target_ids.size()) configuration.cuts.push_back({{index}, cut.ends, cut.kept});
-  }
-}
-
 }  // namespace
 
 Result<> check_promotable(const ClusterRecord& record, const std::string& site,
@@ -138,8 +95,9 @@ Result<> check_promotable(const ClusterRecord& record, const std::string& site,
 
 bool is_deposed(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses) {
   if (!check_complete_copy(record, site, statuses) || statuses.at(site).is_in_epoch_of(record)) return false;
-  const Result<FollowPlan> plan = plan_following(record, site, statuses.at(site));
-  return !plan || plan->needs_export || plan->needs_rewind;
+  // Its promotion would have to list all the epochs that it missed, and the record cannot hold them.
+  if (statuses.at(site).get_configuration().epoch < record.get_first_epoch()) return false;
+  return !can_follow_unaided(record, site, statuses.at(site));
 }
 
 Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
@@ -161,7 +119,7 @@ Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
   }
   // Both sites restarted, and the comparison shows that the old disk is the primary's.
   const SiteStatus* primary = find_site_status(statuses, configuration.primary_site);
-  if (primary != nullptr && !primary->is_empty() && !is_foreign(record, *primary) &&
+  if (primary != nullptr && !primary->is_empty() && !primary->is_foreign_to(record) &&
       !primary->is_verified() && !check_primary_disk(record, statuses)) {
     return {};
   }
@@ -196,7 +154,7 @@ Result<> check_primary_verification(const ClusterRecord& record, const SiteStatu
   for (const auto& [site, status] : statuses) {
     const bool is_peer = configuration.requires_standby() ? site == configuration.synchronous_site
                                                           : site != configuration.primary_site;
-    if (is_peer && !status.is_empty() && !is_foreign(record, status)) return {};
+    if (is_peer && !status.is_empty() && !status.is_foreign_to(record)) return {};
   }
   return make_refusal(
       "the storage of site {0} restarted, possibly with an old disk, and cannot be compared with site {1}; "
@@ -327,87 +285,6 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
   return next;
 }
 
-ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                          const SiteStatuses& statuses) {
-  ClusterRecord next = record;
-  ClusterConfiguration& configuration = next.configuration;
-  const SiteStatus& target = statuses.at(record.promotion->target);
-  const ThreadPosition& limiting_tail = target.storage.threads[target.get_limiting_thread()].tail;
-  EpochRecord epoch{*std::exchange(next.promotion, {}), limiting_tail.scn, limiting_tail.time};
-  Promotion& promotion = epoch.promotion;
-  promotion.storage_start_id = target.storage.view.storage_start_id;
-
-  EpochCut cut{{}, target.get_tails(), target.get_durable_vector()};
-  if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
-    cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.thread_count);
-  }
-  if (promotion.abandons_epochs) {
-    for (size_t index = count_common_epochs(record, target); index < record.history.size(); ++index) {
-      epoch.complete_scn = std::min(epoch.complete_scn, record.history[index].complete_scn);
-      epoch.complete_time = std::min(epoch.complete_time, record.history[index].complete_time);
-    }
-    abandon_epochs(next, target, cut, promotion.id);
-  }
-  // A target that had not received all redo of earlier epochs shortens those too.
-  for (EpochCut& earlier_cut : configuration.cuts) clamp_cut(earlier_cut, cut);
-  cut.epoch = {configuration.epoch.value++};
-  configuration.cuts.push_back(std::move(cut));
-
-  configuration.restart_protected_scn.reset();
-  if (!record.is_restart_pending()) {
-    configuration.is_degraded = false;
-  } else if (configuration.requires_standby()) {
-    const SiteStatus& standby = statuses.at(configuration.synchronous_site);
-    configuration.restart_protected_scn =
-        std::max(record.configuration.get_protected_base_scn(),
-                 standby.is_in_epoch_of(record) ? standby.get_watermark() : Scn{});
-  }
-  configuration.synchronous_site = select_synchronous_site(record.configuration, sites, promotion);
-  configuration.primary_site = promotion.target;
-  configuration.protection_mode = promotion.protection_mode;
-  configuration.switchover_target.clear();
-  next.history.push_back(std::move(epoch));
-  return next;
-}
-
-Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
-                                  const SiteStatus& status) {
-  const ClusterConfiguration& own = status.get_configuration();
-  const size_t common_count = count_common_epochs(record, status);
-  if (is_foreign(record, status) || common_count == 0) {
-    return make_refusal("site {} holds another database: database_id={} expected_database_id={}", site,
-                        own.database_id, record.configuration.database_id);
-  }
-  if (common_count == record.history.size() || own.epoch > record.configuration.epoch) {
-    return make_refusal(
-        "site {0} was promoted separately to epoch {1} and cannot follow epoch {2}; save its redo with "
-        "`redoguard redo dump`, empty its data directory and run `redoguard seed {0}`",
-        site, own.epoch, record.configuration.epoch);
-  }
-
-  FollowPlan plan{record.configuration.cuts[common_count - 1]};
-  const bool has_diverged = common_count < status.control.epoch_ids.size();
-  if (has_diverged) clamp_cut(plan.limit, own.cuts[common_count - 1]);
-  const std::span missed_epochs = std::span(record.history).subspan(common_count);
-  const Promotion& first_missed = missed_epochs.front().promotion;
-  if (!has_diverged && first_missed.target == site && missed_epochs.size() == 1) return plan;
-
-  // A site is ahead of a restart's cut only if the primary had an old disk that the comparison did not
-  // reveal.
-  const bool is_lossless = first_missed.reason != PromotionReason::kRestart &&
-                           std::ranges::all_of(missed_epochs, [](const EpochRecord& epoch) {
-                             return epoch.promotion.is_lossless;
-                           });
-  const bool drops_records = !status.get_durable_vector().is_covered_by(plan.limit.kept);
-  // A standby applies only what the synchronous standby holds, so a lossless cut drops none of that.
-  plan.restarts_applier = has_diverged || (drops_records && (!is_lossless || own.primary_site == site));
-  plan.needs_export = plan.restarts_applier &&
-                      (has_diverged || !is_lossless || first_missed.reason != PromotionReason::kSwitchover);
-  plan.needs_rewind =
-      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.thread_count);
-  return plan;
-}
-
 bool is_dormant_detached_site(const SiteStatus& status) {
   const std::optional<ClusterRecord>& record = status.control.newest_record;
   return record && record->is_detached && !status.is_verified() &&
@@ -418,7 +295,7 @@ bool is_dormant_detached_site(const SiteStatus& status) {
 bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses) {
   return std::ranges::any_of(statuses, [&](const auto& entry) {
     const SiteStatus& status = entry.second;
-    return status.get_role() == SiteRole::kPrimary && status.is_verified() && !is_foreign(record, status) &&
+    return status.get_role() == SiteRole::kPrimary && status.is_verified() && !status.is_foreign_to(record) &&
            !status.is_in_epoch_of(record);
   });
 }

@@ -3,7 +3,7 @@
 // The decisions of role changes, as functions without side effects. Agents and operator commands share them.
 // A failed Result carries the reason for the operator.
 
-#include "control/site_status.h"
+#include "control/epoch_history.h"
 
 namespace redoguard {
 
@@ -45,20 +45,6 @@ struct FailoverOptions {
                                                            const std::vector<SiteTopology>& sites,
                                                            ProtectionMode mode,
                                                            const std::string& synchronous_site);
-// Returns `record` with its pending promotion turned into a new epoch. The target's tails are final.
-[[nodiscard]] ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                                        const SiteStatuses& statuses);
-
-// What a site of an earlier epoch or another history must do before it adopts the current epoch.
-struct FollowPlan {
-  EpochCut limit;                 // The redo that the site shares with the current history.
-  bool needs_export = false;      // It drops transactions that a client may have been told about.
-  bool needs_rewind = false;      // Its data files may hold changes of dropped transactions.
-  bool restarts_applier = false;  // Its applier may have applied dropped transactions.
-};
-
-[[nodiscard]] Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
-                                                const SiteStatus& status);
 
 // Whether `status` is that of a site that was promoted without the configuration store, and whose storage has
 // restarted and not opened since. It may be a clone, so it does not displace an open primary of another

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control/status_collector.h"
+
 namespace redoguard {
 namespace {
 
@@ -248,6 +250,92 @@ TEST_F(RoleRulesTest, DeposedSiteIsPromotedOnlyWhenThePrimaryIsGone) {
   EXPECT_FALSE(get_follow_plan("b").needs_export);
   EXPECT_TRUE(get_follow_plan("c").needs_export);
   EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({5}, kThreadCount));
+}
+
+class EpochHistoryTest : public RoleRulesTest {
+ protected:
+  static constexpr size_t kMaxEpochCount = 4;
+
+  // Sites a and b take turns while site c is away. Epoch n ends at SCN 10 * (n + 1).
+  void change_roles(int count, bool writes_checkpoints = true) {
+    for (int index = 0; index < count; ++index) {
+      const uint64_t scn = 10 * (record_.configuration.epoch.value + 1);
+      for (const char* site : {"a", "b"}) {
+        set_tails(site, scn, scn);
+        if (writes_checkpoints) statuses_[site].storage.checkpoint.scn = {scn};
+      }
+      promote_site(record_.configuration.primary_site == "a" ? "b" : "a", {true});
+      trim_history(record_, statuses_["a"].storage.checkpoint.scn, kMaxEpochCount);
+      ASSERT_TRUE(is_record_valid(record_));
+      for (const char* site : {"a", "b"}) adopt_record(site);
+    }
+  }
+  void update_absent_site() {
+    statuses_["c"] = statuses_[record_.configuration.primary_site == "a" ? "b" : "a"];
+  }
+  std::string get_follow_refusal() { return get_refusal(plan_following(record_, "c", statuses_["c"])); }
+};
+
+TEST_F(EpochHistoryTest, KeepsTheCutsAfterThePrimarysCheckpoint) {
+  change_roles(1000);
+  EXPECT_EQ(record_.get_first_epoch(), Epoch{998});
+  change_roles(10, false);
+  EXPECT_EQ(record_.get_first_epoch(), Epoch{1000});
+  change_roles(1);
+  EXPECT_EQ(record_.history.size(), kMaxEpochCount);
+}
+
+TEST_F(EpochHistoryTest, AbsentSiteTruncatesAtTheFirstCutThatItMissed) {
+  change_roles(9);
+  update_absent_site();
+  set_tails("c", 500, 500);
+  change_roles(2);
+  EXPECT_EQ(get_follow_plan("c").limit.epoch, Epoch{10});
+  EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({110}, kThreadCount));
+}
+
+TEST_F(EpochHistoryTest, SiteThatNeedsADroppedCutMustBeSeeded) {
+  change_roles(9);
+  update_absent_site();
+  change_roles(2);
+  statuses_["c"].storage.checkpoint.scn = {95};
+  EXPECT_THAT(get_follow_refusal(), HasSubstr("seed c --discard-data"));
+  statuses_["c"].storage.checkpoint.scn = {500};
+  EXPECT_EQ(get_follow_refusal(), "accepted");
+  change_roles(2);
+  EXPECT_THAT(get_follow_refusal(), HasSubstr("seed c --discard-data"));
+  statuses_.erase(record_.configuration.primary_site);
+  EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {true}, true)),
+              HasSubstr("has not followed"));
+}
+
+TEST_F(EpochHistoryTest, DeposedSiteBringsBackItsOwnCuts) {
+  change_roles(9);
+  update_absent_site();
+  set_tails("c", 115, 115);
+  statuses_["c"].storage.checkpoint.page_scn_limit = {115};
+  change_roles(2);
+  restart_storage(record_.configuration.primary_site);
+  promote_site("c", {true});
+  ASSERT_TRUE(is_record_valid(record_));
+  EXPECT_EQ(record_.get_first_epoch(), Epoch{7});
+  EXPECT_EQ(record_.configuration.epoch, Epoch{13});
+  EXPECT_EQ(get_follow_plan("a").limit.kept, ScnVector::make_uniform({110}, kThreadCount));
+  EXPECT_TRUE(get_follow_plan("a").needs_export);
+}
+
+TEST_F(RoleRulesTest, StatusCallsOnlyASiteDeposedThatCannotFollowUnaided) {
+  const auto get_role_of_c = [&] {
+    return summarize_cluster(sites_, {.record = record_, .statuses = statuses_},
+                             {{"a", {}}, {"b", {}}, {"c", {}}})
+        .sites.back()
+        .role;
+  };
+  promote_site("b");
+  statuses_["c"].storage.view.record.role = SiteRole::kClosed;
+  EXPECT_EQ(get_role_of_c(), "synchronous");
+  statuses_["c"].storage.checkpoint.page_scn_limit = {11};
+  EXPECT_EQ(get_role_of_c(), "deposed");
 }
 
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {

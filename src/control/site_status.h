@@ -18,6 +18,9 @@ struct SiteStatus {
   [[nodiscard]] bool is_verified() const { return storage.view.verification.protection_term != 0; }
   // The site has no database, or an incomplete copy.
   [[nodiscard]] bool is_empty() const { return control.epoch_ids.empty() || control.copy; }
+  [[nodiscard]] bool is_foreign_to(const ClusterRecord& record) const {
+    return !control.epoch_ids.empty() && get_configuration().database_id != record.configuration.database_id;
+  }
   [[nodiscard]] bool is_in_epoch_of(const ClusterRecord& record) const {
     return !control.epoch_ids.empty() && control.epoch_ids.back() == record.get_epoch_id();
   }

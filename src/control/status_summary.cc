@@ -18,7 +18,11 @@ std::string get_role_name(const ClusterRecord& record, const std::string& site, 
   if (site == record.configuration.primary_site) {
     return status.is_in_epoch_of(record) ? "primary" : "promoting";
   }
-  if (status.get_role() != SiteRole::kStandby && !status.is_in_epoch_of(record)) return "deposed";
+  // Every site is closed for a moment while it adopts an epoch.
+  if (status.get_role() != SiteRole::kStandby && !status.is_in_epoch_of(record) &&
+      !can_follow_unaided(record, site, status)) {
+    return "deposed";
+  }
   return site == record.configuration.synchronous_site ? "synchronous" : "asynchronous";
 }
 

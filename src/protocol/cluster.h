@@ -2,6 +2,7 @@
 
 // The configuration record that etcd holds, and the static topology.
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -53,7 +54,8 @@ struct ClusterConfiguration {
   // The `version` that last changed epoch, synchronous_site or the result of requires_standby; at least 1.
   uint64_t protection_term = 0;
   std::string switchover_target;  // Not empty: the primary starts no new commit.
-  std::vector<EpochCut> cuts;     // Ascending by epoch. Complete up to `epoch` on a site that is not closed.
+  // Of consecutive epochs, up to the one before `epoch`. The oldest are dropped eventually.
+  std::vector<EpochCut> cuts;
   // Set if the epoch began with a restart of the primary, whose cut keeps records that the synchronous
   // standby may lack: the SCN up to which earlier epochs are known to be protected.
   std::optional<Scn> restart_protected_scn;
@@ -62,10 +64,13 @@ struct ClusterConfiguration {
     return protection_mode != ProtectionMode::kMaximumPerformance && !is_degraded;
   }
   [[nodiscard]] const EpochCut* find_cut(Epoch ended_epoch) const {
-    for (const EpochCut& cut : cuts) {
-      if (cut.epoch == ended_epoch) return &cut;
-    }
-    return nullptr;
+    const auto cut = std::ranges::lower_bound(cuts, ended_epoch, {}, &EpochCut::epoch);
+    return cut != cuts.end() && cut->epoch == ended_epoch ? &*cut : nullptr;
+  }
+  [[nodiscard]] bool has_dropped_cuts() const { return !cuts.empty() && cuts.front().epoch > Epoch{1}; }
+  // `cuts` tells of every record above this SCN whether it is void.
+  [[nodiscard]] Scn get_history_start_scn() const {
+    return has_dropped_cuts() ? cuts.front().get_last_scn() : Scn{};
   }
   // The highest SCN that precedes the current epoch.
   [[nodiscard]] Scn get_epoch_base_scn() const { return cuts.empty() ? Scn{} : cuts.back().get_last_scn(); }

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "simulation/seed_runner.h"
+#include "simulation/simulated_cluster.h"
 
 namespace redoguard {
 namespace {
@@ -39,6 +40,13 @@ int run_simulator(int argument_count, char** arguments) {
   app.add_option("--seeds", seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
   app.add_option("--jobs", job_count, "Seeds that run in parallel")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", max_failure_count, "Stop after this many failed seeds");
+  const auto set_max_epoch_count = [&](size_t count) {
+    options.adjust_settings = [count](ClusterSettings& settings) {
+      settings.instance.agent.max_epoch_count = count;
+    };
+  };
+  app.add_option_function<size_t>("--max-epochs", set_max_epoch_count, "The epochs that the history keeps")
+      ->check(CLI::Range(2, 700));
   app.add_option("--mutation", options.mutation, "Enable a deliberate protocol bug")
       ->transform(CLI::CheckedTransformer(get_mutation_names()));
   app.add_flag_function(

@@ -66,6 +66,28 @@ class Scenario : public ScenarioContext {
       throw Violation("site {} was not promoted", site);
   }
 
+  // The result becomes true when an instance leaves its site.
+  std::shared_ptr<bool> observe_departures() {
+    auto has_left = std::make_shared<bool>();
+    environment.get_network().add_observer([has_left](const Host&, const Host&, const Message& message) {
+      *has_left |= message.type == LeaveSite::kType;
+    });
+    return has_left;
+  }
+
+  void run_switchovers(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string site = cluster_operator.get_configuration().primary_site == "a" ? "b" : "a";
+      const auto is_primary = [&] { return cluster_operator.get_configuration().primary_site == site; };
+      for (int attempt = 0; !is_primary(); ++attempt) {
+        if (attempt == 20) throw Violation("no switchover: {}", cluster_operator.describe_status());
+        cluster_operator.start_switchover(site);
+        workload.start_burst(10ms);
+        environment.get_scheduler().run_until(is_primary, 1s);
+      }
+    }
+  }
+
   // Restarts site a with `image`.
   void roll_back_primary(const SimulatedDisk::Image& image) {
     stop_site("a");
@@ -74,19 +96,19 @@ class Scenario : public ScenarioContext {
   }
 };
 
-void check_scenario(const std::function<void(Scenario&)>& script) {
+void check_scenario(const std::function<void(Scenario&)>& script, SimulationOptions options = {}) {
   const auto run_scenario = [&](const ScenarioContext& context) {
     Scenario scenario(context);
     scenario.run_load(50ms);
     script(scenario);
   };
   const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
-  run_seeds(
-      {.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone, .run_scenario = run_scenario}, 8,
-      is_traced ? 1 : 2, [](const SimulationResult& result) {
-        EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
-        return true;
-      });
+  options.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone;
+  options.run_scenario = run_scenario;
+  run_seeds(options, 8, is_traced ? 1 : 2, [](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    return true;
+  });
 }
 
 TEST(ScenarioTest, SynchronousStandbyTakesOverFromADestroyedPrimaryUnaided) {
@@ -160,6 +182,50 @@ TEST(ScenarioTest, DegradedStandbyIsNotPromoted) {
     scenario.run_for(8s);
     scenario.expect_primary("a", false);
     scenario.start_site("a");
+  });
+}
+
+// Without a bound, this many epochs exceed the simulated site record.
+TEST(ScenarioTest, RoleChangesOutliveTheEpochHistoryAndAnAbsentSiteIsSeeded) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.stop_site("c");
+        scenario.run_switchovers(30);
+        if (!scenario.cluster_operator.get_configuration().has_dropped_cuts())
+          throw Violation("no epoch was dropped");
+        scenario.start_site("c");
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.storage.max_control_record_size = 16 * kKibibyte;
+        settings.instance.agent.max_epoch_count = 6;
+        settings.instance.applier.checkpoint_interval = settings.instance.applier.idle_checkpoint_interval =
+            200ms;
+      }});
+}
+
+// No other instance would write the redo any faster, and each departure stops all commits for a moment.
+TEST(ScenarioTest, NoInstanceLeavesWhenAllShareASlowDisk) {
+  check_scenario([](Scenario& scenario) {
+    const std::shared_ptr<bool> has_left = scenario.observe_departures();
+    for (const Duration latency : {220ms, 260ms, 300ms}) {
+      scenario.cluster.get_disk("a").set_extra_latency(latency);
+      scenario.run_load(10s);
+    }
+    scenario.cluster.get_disk("a").set_extra_latency({});
+    if (*has_left) throw Violation("an instance left its site");
+  });
+}
+
+TEST(ScenarioTest, InstanceWithASlowLinkToStorageLeaves) {
+  check_scenario([](Scenario& scenario) {
+    if (scenario.cluster.list_instances("a").size() == 1) return;
+    const std::shared_ptr<bool> has_left = scenario.observe_departures();
+    Link& link = scenario.environment.get_network().get_link({"a", {2}}, {"a"});
+    link.extra_delay = 280ms;
+    // The decision takes up to 2 s, and so does the drain.
+    scenario.run_load(5s);
+    link.extra_delay = {};
+    if (!*has_left) throw Violation("instance a.2 stayed in its site");
   });
 }
 
@@ -243,6 +309,35 @@ TEST(RegressionTest, OutdatedStoreReadsDoNotProlongTheWaitForLeases) {
       scenario.run_for(1s);
     }
   });
+}
+
+// With one window per round trip of 30 ms, two returning sites needed 45 s for the redo of 25 s.
+TEST(RegressionTest, SingleThreadCatchesUpFasterThanOneWindowPerRoundTrip) {
+  static constexpr uint64_t kWindowSize = 256 * kKibibyte;
+  static constexpr int kWindowCount = 16;
+  check_scenario(
+      [](Scenario& scenario) {
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        scenario.stop_site("c");
+        const auto appended_sizes = std::make_shared<std::map<std::string, uint64_t>>();
+        scenario.environment.get_network().add_observer(
+            [appended_sizes](const Host& source, const Host&, const Message& message) {
+              if (message.type == AppendFrames::kType)
+                (*appended_sizes)[source.site] += message.payload.size();
+            });
+        while ((*appended_sizes)["a"] < kWindowCount * kWindowSize) scenario.run_load(100ms);
+        scenario.start_site("c");
+        scheduler.run_until([&] { return appended_sizes->contains("c"); }, 10s);
+        scenario.run_for((kWindowCount - 4) * 30ms);
+        if ((*appended_sizes)["c"] < kWindowCount * kWindowSize) {
+          throw Violation("site c has not caught up: appended_size={}", (*appended_sizes)["c"]);
+        }
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        for (SiteTopology& site : settings.sites) site.instance_count = 1;
+        settings.storage.max_retained_redo_size = 256 * kMebibyte;
+        settings.instance.shipping.window_size = kWindowSize;
+      }});
 }
 
 // The last frames of site a carry times an hour ahead, so site c seems to lag behind it for that long.

@@ -113,13 +113,12 @@ std::string SimulatedOperator::describe_status() const {
 
 std::vector<ReportedLoss> SimulatedOperator::list_reported_losses() const {
   std::vector<ReportedLoss> losses;
-  for (size_t index = 0; index < record_.history.size(); ++index) {
-    const EpochRecord& epoch = record_.history[index];
+  for (const auto& [number, epoch] : epochs_) {
     if (epoch.promotion.is_lossless) continue;
     if (!sites_accepting_loss_.contains(epoch.promotion.target)) {
-      throw Violation("data loss without consent: epoch={} site={}", index + 1, epoch.promotion.target);
+      throw Violation("data loss without consent: epoch={} site={}", number, epoch.promotion.target);
     }
-    losses.push_back({{index}, epoch.complete_scn, !epoch.promotion.keeps_durable_vector});
+    losses.push_back({{number.value - 1}, epoch.complete_scn, !epoch.promotion.keeps_durable_vector});
   }
   if (has_rewound_site_ && losses.empty() && !has_lowered_protection_) {
     throw Violation("unprotected page in a data file: a rejoin copied pages after a lossless failover");
@@ -156,7 +155,13 @@ void SimulatedOperator::poll_status() {
     status_time_ = start_time;
     poll_timer_->start_after(kPollInterval);
     const std::optional<ClusterRecord>& record = status_.state.record;
-    if (record && record->configuration.version > record_.configuration.version) record_ = *record;
+    if (record && record->configuration.version > record_.configuration.version) {
+      record_ = *record;
+      epochs_.erase(epochs_.lower_bound(record_.get_first_epoch()), epochs_.end());
+      for (Epoch epoch = record_.get_first_epoch(); epoch <= record_.configuration.epoch; ++epoch.value) {
+        epochs_[epoch] = record_.get_epoch(epoch);
+      }
+    }
     spdlog::debug("status: {}", describe_status());
     if (record_.is_initialized && !command_ && is_primary_open() &&
         scheduler_.draw_percent(repair_percent_)) {

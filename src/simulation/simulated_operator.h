@@ -57,7 +57,8 @@ class SimulatedOperator {
   std::unique_ptr<Timer> poll_timer_;
   ClusterStatus status_;
   ClusterRecord record_;
-  Duration status_time_{};  // When the collection of `status_` started.
+  std::map<Epoch, EpochRecord> epochs_;  // Also those that the record has dropped.
+  Duration status_time_{};               // When the collection of `status_` started.
   std::unique_ptr<OperatorClient> command_;
   uint64_t command_id_ = 0;
   Duration command_end_time_{};

@@ -17,13 +17,19 @@ constexpr Duration kForcedRecoveryDelay = 10s;
 // Per request. A long run can have more than kMaxRequestPageCount pages.
 constexpr uint64_t kDigestPageCount = 16384;
 
+ClusterSettings draw_settings(Scheduler& scheduler, const SimulationOptions& options) {
+  ClusterSettings settings = ClusterSettings::draw_settings(scheduler);
+  if (options.adjust_settings) options.adjust_settings(settings);
+  return settings;
+}
+
 class Simulation {
  public:
   explicit Simulation(const SimulationOptions& options)
       : environment_(options.seed),
         scheduler_(environment_.get_scheduler()),
         log_(environment_, options.trace_level),
-        cluster_(environment_, ClusterSettings::draw_settings(scheduler_)),
+        cluster_(environment_, draw_settings(scheduler_, options)),
         operator_(environment_, cluster_),
         workload_(scheduler_, cluster_, history_),
         faults_(environment_, cluster_, operator_, workload_, history_),

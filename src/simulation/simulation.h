@@ -16,6 +16,7 @@ class Environment;
 class SimulatedCluster;
 class SimulatedOperator;
 class Workload;
+struct ClusterSettings;
 struct History;
 
 // A complete cluster under load, with a as the primary, b as the synchronous standby and c as the
@@ -31,7 +32,8 @@ struct ScenarioContext {
 struct SimulationOptions {
   uint64_t seed = 0;
   Mutation mutation = Mutation::kNone;
-  TraceLevel trace_level = TraceLevel::kNone;  // The trace goes to standard output.
+  TraceLevel trace_level = TraceLevel::kNone;             // The trace goes to standard output.
+  std::function<void(ClusterSettings&)> adjust_settings;  // Changes what the seed has drawn.
   // Replaces the random faults. It ends its own faults, and may throw Violation.
   std::function<void(const ScenarioContext&)> run_scenario;
 };

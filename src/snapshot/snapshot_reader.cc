@@ -141,8 +141,12 @@ class SnapshotReader::Implementation {
     const std::vector<EpochCut> previous_cuts = std::exchange(cuts_, configuration.cuts);
     if (!point_) return;
     if (database_id_ != previous_database_id) return reset_history(Epoch{});
+    const Epoch first_epoch = configuration.has_dropped_cuts() ? cuts_.front().epoch : Epoch{};
+    if (configuration.has_dropped_cuts() && point_->epoch <= first_epoch)
+      return reset_history(configuration.epoch);
     // A forced promotion can replace earlier cuts, so that equal SCNs name other records.
     for (const EpochCut& previous : previous_cuts) {
+      if (previous.epoch < first_epoch) continue;
       const EpochCut* cut = configuration.find_cut(previous.epoch);
       if (previous.epoch < point_->epoch && (cut == nullptr || cut->kept != previous.kept)) {
         return reset_history(configuration.epoch);

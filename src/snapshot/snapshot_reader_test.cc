@@ -161,6 +161,19 @@ TEST(SnapshotReaderTest, ReplacedEarlierCutResetsReader) {
   EXPECT_EQ(site.reader.get_reset_count(), 1);
 }
 
+TEST(SnapshotReaderTest, DroppedCutResetsOnlyAReaderThatNeedsIt) {
+  ReaderSite site(SiteRole::kStandby);
+  for (int count = 0; count < 2; ++count) site.change_epoch(SiteRole::kStandby, site.storage.tails);
+  site.commit_and_wait({1});
+  site.change_epoch(SiteRole::kClosed, site.storage.tails);
+  std::vector<EpochCut>& cuts = site.view.record.configuration.cuts;
+  for (const int expected_reset_count : {0, 1}) {
+    cuts.erase(cuts.begin());
+    site.distribute_view();
+    EXPECT_EQ(site.reader.get_reset_count(), expected_reset_count);
+  }
+}
+
 TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {
   for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
     ReaderSite site(role);

@@ -66,7 +66,7 @@ Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSe
                       status->threads.size());
   }
   // Below the newest start, some thread's records are gone and the sequence would have gaps.
-  Scn recycled_scn;
+  Scn recycled_scn = status->view.record.configuration.get_history_start_scn();
   for (ThreadIndex thread = 0; thread < status->threads.size(); ++thread) {
     if (selection.thread.value_or(thread) != thread) continue;
     recycled_scn = std::max(recycled_scn, status->threads[thread].start.scn);
