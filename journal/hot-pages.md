@@ -47,3 +47,5 @@ mark it contended, and waiting transactions are forwarded as soon as one of thei
 Sending changed inner pages to all writers ([tree.md](tree.md#outdated-hints)) had already shortened that stall, on an earlier
 commit: from 450 to 262 ms for the default and from 378 to 235 ms for increasing keys, but not for text keys (325 and 342 ms).
 The cause of the remaining 85 ms is not known.
+
+[one-writer-under-load.md](one-writer-under-load.md) reverses the verdict on forwarding everything, for high rates.

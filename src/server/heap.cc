@@ -37,14 +37,12 @@ void reserve_heap(uint64_t size, uint32_t thread_count) {
   mi_option_set(mi_option_segment_decommit_delay, kDecommitDelayMilliseconds);
   size = size / kArenaAlignment * kArenaAlignment;
   if (size == 0) return;
-  char* heap = add_arena(size, /*is_large=*/thread_count > 0);
-  if (thread_count > 0) {
-    char* segments = add_arena(thread_count * kSegmentSize, /*is_large=*/false);
-    const uint64_t prefaulted_size =
-        std::min(round_up(size / kFirstSegmentDivisor, kHugePageSize), kSegmentSize);
-    for (uint32_t index = 0; index < thread_count; ++index) {
-      start_prefaulting(segments + index * kSegmentSize, prefaulted_size).detach();
-    }
+  char* heap = add_arena(size, /*is_large=*/true);
+  char* segments = add_arena(thread_count * kSegmentSize, /*is_large=*/false);
+  const uint64_t prefaulted_size =
+      std::min(round_up(size / kFirstSegmentDivisor, kHugePageSize), kSegmentSize);
+  for (uint32_t index = 0; index < thread_count; ++index) {
+    start_prefaulting(segments + index * kSegmentSize, prefaulted_size).detach();
   }
   start_prefaulting(heap, size).detach();
 }

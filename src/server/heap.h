@@ -8,9 +8,9 @@ namespace redoguard {
 // faults and TLB misses otherwise dominate the writer, above all in a virtual machine. Call it once, at
 // start-up.
 //
-// Each thread that allocates takes 32 MiB of them, however little it uses. With `thread_count`, threads start
-// in separate huge pages instead, of which only a few are prefaulted, and `size` is left for those that need
+// Each thread that allocates would take 32 MiB of them, however little it uses. So `thread_count` threads
+// start in separate huge pages, of which only a few are prefaulted, and `size` is left for those that need
 // more.
-void reserve_heap(uint64_t size, uint32_t thread_count = 0);
+void reserve_heap(uint64_t size, uint32_t thread_count);
 
 }  // namespace redoguard

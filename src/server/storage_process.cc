@@ -14,7 +14,8 @@ namespace redoguard {
 Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   const SignalWaiter signals({SIGTERM, SIGINT});
   if (auto result = dedicate_cores(site.storage.dedicated_cores); !result) return result;
-  reserve_heap(std::min(config.cache_size / 8, 512 * kMebibyte));
+  constexpr uint32_t kThreadCount = 48;  // Most of them make blocking disk calls.
+  reserve_heap(std::min(config.cache_size / 8, 512 * kMebibyte), kThreadCount);
   const auto runtime = IoRuntime::create_for_process(config, {site.name});
   if (!runtime) return tl::unexpected(runtime.error());
   const auto disk = open_uring_disk(site.storage.data_directory);
