@@ -67,5 +67,8 @@ spent in the test process, whose more than 30 threads share one interpreter lock
 | SCHED_BATCH | 51 ms |
 | Time slices of 100 µs | 164 ms, and the leases lapsed |
 
-An instance with fewer than 3 cores now uses no network thread, which had 3,400 of 52,000 runs per second; that gain was not measured alone. The harness
-keeps SCHED_BATCH below 5 cores, because scenario 19 fails without it.
+An instance with fewer than 3 cores now uses no network thread, which had 3,400 of 52,000 runs per second; that gain was not measured alone.
+
+A later build, which also had pipelined redo writes and other heap arenas, waited about 50 s under SCHED_BATCH and about 155 s without, one run each. How much
+of the gain was the code and how much a quieter host is not known. The harness keeps SCHED_BATCH below 5 cores, because the margin without it is too small.
+The other 80 fault tests passed without it in 53 minutes, on the build of the fifth row of the table of idle costs.
