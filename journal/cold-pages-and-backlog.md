@@ -97,6 +97,8 @@ whether the backlog limit, the commit path or the builds cause the rest was not 
 cache nor the change buffer, which may take a quarter of `cache_size`. Reading the code showed two more structures that grow with cache misses.
 The pool of receive buffers kept up to 128 MiB and now keeps 16 MiB. The index of evicted pages' histories gained an entry at every
 eviction, and now only if the page has changed. No heap profile was taken, and neither change was measured by itself.
+With both, on 8 cores at 15,000/s, `data-1x` and `data-10x` had gaps of 265 and 214 ms, and their largest instances took 355 and 492 MiB.
+`data-10x` had taken 428 MiB before the change buffer, so **the target is still missed, and that peak has risen.**
 
 ## Writes of the control record
 
