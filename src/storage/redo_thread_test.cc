@@ -37,7 +37,7 @@ TEST_F(RedoTest, GroupsPipelinedAppendsAndAnswersInOrder) {
   }
   EXPECT_EQ(site.wait_for_response(responses.back()).value(), tails[0]);
   for (const auto& response : responses) EXPECT_TRUE(response->has_value() && response->value());
-  EXPECT_LT(write_count, 10 + site.settings.max_redo_write_count);
+  EXPECT_LT(write_count, 9 + site.settings.max_redo_write_count);
 }
 
 TEST_F(RedoTest, RefusesInvalidFramesUntilReopened) {
