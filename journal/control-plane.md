@@ -124,6 +124,10 @@ epoch follows from the current one and the list's length. The bound stays at 700
 A cut is needed by a site that was away, and by any applier whose checkpoint precedes it. So a promotion drops only cuts that its target's
 checkpoint has passed, and a site with an older checkpoint is refused and seeded. 400 seeds with `--max-epochs 3` passed, with 126 such refusals.
 
+A review found that this could drop the target's own epoch. The epochs that a deposed target missed become empty, so its checkpoint may have
+passed all their cuts. If it was in the oldest listed epoch, the new primary then refused to adopt its own promotion. That epoch now stays.
+With 8 threads and site names of 32 characters, 701 epochs fit into the site record, which a test checks.
+
 ## Leaving the site on a shared slow disk
 
 An instance left after three samples in which its oldest append was over 200 ms and every peer's under 50 ms. When all writes take 220 to

@@ -116,11 +116,12 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   return next;
 }
 
-void trim_history(ClusterRecord& record, Scn checkpoint_scn, size_t max_epoch_count) {
+void trim_history(ClusterRecord& record, const SiteStatus& target, size_t max_epoch_count) {
   std::vector<EpochCut>& cuts = record.configuration.cuts;
   size_t dropped_count = 0;
   while (record.history.size() - dropped_count > max_epoch_count && dropped_count + 1 < cuts.size() &&
-         cuts[dropped_count + 1].get_last_scn() <= checkpoint_scn) {
+         cuts[dropped_count].epoch < target.get_configuration().epoch &&
+         cuts[dropped_count + 1].get_last_scn() <= target.storage.checkpoint.scn) {
     ++dropped_count;
   }
   cuts.erase(cuts.begin(), cuts.begin() + static_cast<ptrdiff_t>(dropped_count));

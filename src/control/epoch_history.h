@@ -9,9 +9,9 @@ namespace redoguard {
 // Returns `record` with its pending promotion turned into a new epoch. The target's tails are final.
 [[nodiscard]] ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
                                         const SiteStatuses& statuses);
-// Drops the oldest epochs beyond `max_epoch_count`, but none whose cut the primary needs to apply the redo
-// after `checkpoint_scn`.
-void trim_history(ClusterRecord& record, Scn checkpoint_scn, size_t max_epoch_count);
+// Drops the oldest epochs beyond `max_epoch_count`, but none that `target` needs to adopt the new epoch of
+// `record` and to apply the redo after its checkpoint.
+void trim_history(ClusterRecord& record, const SiteStatus& target, size_t max_epoch_count);
 
 // What a site of an earlier epoch or another history must do before it adopts the current epoch.
 struct FollowPlan {

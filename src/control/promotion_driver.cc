@@ -106,10 +106,7 @@ Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& 
     const std::string& site = entry.first;
     if (site == inputs.site) continue;
     Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
-    if (!status || status->is_empty() ||
-        status->get_configuration().database_id != record.configuration.database_id) {
-      continue;
-    }
+    if (!status || status->is_empty() || status->is_foreign_to(record)) continue;
     const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
     const uint64_t version = status->control.newest_record->configuration.version;
     if (version > record.configuration.version && !is_dormant_detached_site(*status)) {
@@ -270,7 +267,7 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     co_return co_await task;
   }
   ClusterRecord next = begin_epoch(record, context_.identity.sites, *statuses);
-  trim_history(next, status.storage.checkpoint.scn, context_.settings.max_epoch_count);
+  trim_history(next, status, context_.settings.max_epoch_count);
   next.history.back().fenced_time = fenced_time_;
   next.history.back().cut_time = context_.loop.get_wall_time();
   auto task = context_.commit_record(inputs, std::move(next));

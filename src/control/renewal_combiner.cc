@@ -41,8 +41,8 @@ void RenewalCombiner::execute_transaction(StoreTransaction transaction, Duration
                                                                  : settings_.combined_renewal_timeout);
   clients_.get_client({identity_.site, members.front().instance, Service::kAgent})
       .send_request(CombineRenewal{renewal_->transaction}, timeout,
-                    [this, number = finished_count_](Result<StoreResponse> response) {
-                      if (number != finished_count_) return;
+                    [this, renewal_index = finished_count_](Result<StoreResponse> response) {
+                      if (renewal_index != finished_count_) return;
                       if (response) return finish_renewal(std::move(response));
                       if (renewal_->fallback_timer) execute_directly();
                     });
@@ -54,8 +54,8 @@ void RenewalCombiner::execute_directly() {
     return finish_renewal(make_error(ErrorCode::kTimeout, "the combined lease renewal timed out"));
   }
   store_.execute_transaction(renewal_->transaction, renewal_->deadline - loop_.get_time(),
-                             [this, number = finished_count_](Result<StoreResponse> response) {
-                               if (number == finished_count_) finish_renewal(std::move(response));
+                             [this, renewal_index = finished_count_](Result<StoreResponse> response) {
+                               if (renewal_index == finished_count_) finish_renewal(std::move(response));
                              });
 }
 

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "control/agent_settings.h"
 #include "control/status_collector.h"
+#include "storage/storage_settings.h"
 
 namespace redoguard {
 namespace {
@@ -58,7 +60,10 @@ class RoleRulesTest : public testing::Test {
     ClusterRecord next = plan_failover(record_, site, statuses_, options, true).value();
     next.promotion->id = ++last_promotion_id_;
     store_record(next);
-    store_record(begin_epoch(record_, sites_, statuses_));
+    next = begin_epoch(record_, sites_, statuses_);
+    trim_history(next, statuses_[site], max_epoch_count_);
+    store_record(next);
+    EXPECT_EQ(get_refusal(plan_following(record_, site, statuses_[site])), "accepted");
     adopt_record(site);
   }
 
@@ -76,6 +81,7 @@ class RoleRulesTest : public testing::Test {
   ClusterRecord record_;
   SiteStatuses statuses_;
   uint64_t last_promotion_id_ = 100;
+  size_t max_epoch_count_ = AgentSettings().max_epoch_count;
 };
 
 TEST_F(RoleRulesTest, OnlyTheSynchronousStandbyIsEligible) {
@@ -256,6 +262,8 @@ class EpochHistoryTest : public RoleRulesTest {
  protected:
   static constexpr size_t kMaxEpochCount = 4;
 
+  EpochHistoryTest() { max_epoch_count_ = kMaxEpochCount; }
+
   // Sites a and b take turns while site c is away. Epoch n ends at SCN 10 * (n + 1).
   void change_roles(int count, bool writes_checkpoints = true) {
     for (int index = 0; index < count; ++index) {
@@ -265,7 +273,6 @@ class EpochHistoryTest : public RoleRulesTest {
         if (writes_checkpoints) statuses_[site].storage.checkpoint.scn = {scn};
       }
       promote_site(record_.configuration.primary_site == "a" ? "b" : "a", {true});
-      trim_history(record_, statuses_["a"].storage.checkpoint.scn, kMaxEpochCount);
       ASSERT_TRUE(is_record_valid(record_));
       for (const char* site : {"a", "b"}) adopt_record(site);
     }
@@ -316,12 +323,39 @@ TEST_F(EpochHistoryTest, DeposedSiteBringsBackItsOwnCuts) {
   statuses_["c"].storage.checkpoint.page_scn_limit = {115};
   change_roles(2);
   restart_storage(record_.configuration.primary_site);
+  max_epoch_count_ = SIZE_MAX;
   promote_site("c", {true});
   ASSERT_TRUE(is_record_valid(record_));
   EXPECT_EQ(record_.get_first_epoch(), Epoch{7});
   EXPECT_EQ(record_.configuration.epoch, Epoch{13});
   EXPECT_EQ(get_follow_plan("a").limit.kept, ScnVector::make_uniform({110}, kThreadCount));
   EXPECT_TRUE(get_follow_plan("a").needs_export);
+}
+
+// The epochs that it missed become empty, so its checkpoint has passed all their cuts.
+TEST_F(EpochHistoryTest, DeposedSiteOfTheOldestListedEpochCanAdoptItsPromotion) {
+  change_roles(9);
+  update_absent_site();
+  set_tails("c", 115, 115);
+  statuses_["c"].storage.checkpoint.scn = statuses_["c"].storage.checkpoint.page_scn_limit = {115};
+  change_roles(3);
+  ASSERT_EQ(record_.get_first_epoch(), Epoch{10});
+  restart_storage(record_.configuration.primary_site);
+  promote_site("c", {true});
+  EXPECT_EQ(record_.get_first_epoch(), Epoch{10});
+}
+
+TEST(SiteRecordSizeTest, HoldsAFullHistoryWithTheLongestSiteNames) {
+  const std::string site(32, 's');
+  const EpochRecord epoch{.promotion = {.target = site}, .opened_time = WallTime{}};
+  const size_t epoch_count = AgentSettings().max_epoch_count + 1;
+  ClusterRecord record{.promotion = epoch.promotion, .history = std::vector(epoch_count, epoch)};
+  record.configuration.cuts.assign(epoch_count - 1, {.ends = std::vector<ThreadPosition>(kMaxThreadCount)});
+  const SiteRecord site_record{
+      .configuration = record.configuration,
+      .control_state = encode_control_value(SiteControlState{record, record.get_epoch_ids()})};
+  // Storage leaves half of its control record to the site record.
+  EXPECT_LT(encode_value(site_record).size(), StorageSettings().max_control_record_size / 2 - kKibibyte);
 }
 
 TEST_F(RoleRulesTest, StatusCallsOnlyASiteDeposedThatCannotFollowUnaided) {
