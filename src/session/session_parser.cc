@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <thread>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <future>
+#include <variant>
 
 #include "base/thread_setup.h"
 #include "fiber/await.h"
@@ -14,6 +17,16 @@ namespace {
 constexpr size_t kMinHelperQuerySize = 64 * kKibibyte;
 
 }  // namespace
+
+struct SessionParser::HelperThread {
+  HelperThread() { asio::post(pool, leave_dedicated_core); }
+
+  asio::thread_pool pool{1};
+};
+
+SessionParser::SessionParser() = default;
+
+SessionParser::~SessionParser() = default;
 
 std::vector<sql::ParsedStatement> SessionParser::parse_simple_query(std::string_view query) {
   if (!should_use_helper(query)) return parser_.parse_simple_query(query);
@@ -34,20 +47,27 @@ bool SessionParser::should_use_helper(std::string_view query) const {
 }
 
 void SessionParser::run_on_helper(const std::function<void(sql::QueryParser&)>& parse_query) {
+  if (!helper_) helper_ = std::make_unique<HelperThread>();
+  std::exception_ptr error;
+  std::future<void> completion;
   is_helper_running_ = true;
-  const absl::Cleanup release_helper = [this] { is_helper_running_ = false; };
-  std::jthread helper;
-  const auto error = await_callback<std::exception_ptr>(
+  const absl::Cleanup release_helper = [&] {
+    // If the scheduler stops this fiber, the helper still uses its stack.
+    if (completion.valid()) completion.wait();
+    is_helper_running_ = false;
+  };
+  std::ignore = await_callback<std::monostate>(
       [&](auto callback) {
-        helper = std::jthread([this, &parse_query, callback] {
-          leave_dedicated_core();
+        std::packaged_task<void()> task([&, callback] {
           try {
             parse_query(helper_parser_);
-            callback(nullptr);
           } catch (...) {
-            callback(std::current_exception());
+            error = std::current_exception();
           }
+          callback({});
         });
+        completion = task.get_future();
+        asio::post(helper_->pool, [task = std::move(task)]() mutable { task(); });
       },
       [] { return kNoDeadline; });
   if (error) std::rethrow_exception(error);
