@@ -146,7 +146,7 @@ class MemoryStorage {
       const auto page = pages.find(request.page_ids[index]);
       if (page != pages.end()) store_unaligned(&images[index * kPageSize], page->second);
     }
-    return PageImages{SharedBytes(std::move(images))};
+    return PageImages{SharedBytes(std::move(images)), request.page_ids};
   }
 
   Result<EmptyResponse> execute_request(const WritePages& request) {

@@ -11,12 +11,12 @@ constexpr int kPageReadAttemptCount = 20;
 Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& transfer,
                               const std::vector<PageId>& page_ids) {
   const OperatorSettings& settings = context.settings;
-  const auto start_read = [&](const ReadPages& request) {
+  const auto start_read = [&](std::vector<PageId> batch) {
+    const ReadPages request{.page_ids = std::move(batch), .omits_unused_pages = transfer.skips_unused_pages};
     return context.clients.send_request(transfer.source_site, {}, Service::kPageStorage, request,
                                         settings.request_timeout);
   };
   struct Read {
-    ReadPages request;
     Future<Result<PageImages>> response;
     int attempt_count = 1;
   };
@@ -25,8 +25,7 @@ Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& tran
   for (auto next = page_ids.begin(); next != page_ids.end() || !reads.empty() || !writes.empty();) {
     while (next != page_ids.end() && reads.size() < settings.copy_batch_count) {
       const auto end = next + std::min<ptrdiff_t>(settings.copy_batch_page_count, page_ids.end() - next);
-      const ReadPages request{{std::exchange(next, end), end}};
-      reads.push_back({request, start_read(request)});
+      reads.push_back({start_read({std::exchange(next, end), end})});
     }
     if (reads.empty() || writes.size() >= settings.copy_batch_count) {
       const auto write = writes.front();
@@ -43,24 +42,22 @@ Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& tran
     if (!images) co_return tl::unexpected(images.error());
     // A torn page of the target is copied again, because the progress is stored later.
     WritePages request{.token = transfer.target_token, .may_tear = true, .is_urgent = true};
-    ReadPages invalid_pages;
+    std::vector<PageId> invalid_page_ids;
     Bytes pages;
     pages.reserve(images->pages.size());
-    for (size_t index = 0; index < read.request.page_ids.size(); ++index) {
-      const PageId page_id = read.request.page_ids[index];
+    for (size_t index = 0; index < images->page_ids.size(); ++index) {
+      const PageId page_id = images->page_ids[index];
       const ByteSpan page = images->pages.get_span().substr(index * kPageSize, kPageSize);
       const Result<> validity = validate_page(page, transfer.database_id, page_id);
       if (!validity && read.attempt_count == kPageReadAttemptCount) co_return validity;
       if (!validity) {
-        invalid_pages.page_ids.push_back(page_id);
-      } else if (!transfer.skips_unused_pages || page.find_first_not_of('\0') != ByteSpan::npos) {
+        invalid_page_ids.push_back(page_id);
+      } else {
         request.page_ids.push_back(page_id);
         pages.append(page);
       }
     }
-    if (!invalid_pages.page_ids.empty()) {
-      reads.push_back({invalid_pages, start_read(invalid_pages), read.attempt_count + 1});
-    }
+    if (!invalid_page_ids.empty()) reads.push_back({start_read(invalid_page_ids), read.attempt_count + 1});
     if (request.page_ids.empty()) continue;
     request.pages = SharedBytes(std::move(pages));
     writes.push_back(context.clients.send_request(transfer.target_site, {}, Service::kPageStorage, request,

@@ -141,7 +141,8 @@ struct ReleaseRedo {
 };
 
 struct PageImages {
-  SharedBytes pages;  // kPageSize bytes for each requested page, as stored; the caller validates them.
+  SharedBytes pages;  // kPageSize bytes for each of `page_ids`, as stored; the caller validates them.
+  std::vector<PageId> page_ids;  // Those of the request, in its order, except for omitted ones.
 };
 
 struct ReadPages {
@@ -150,6 +151,7 @@ struct ReadPages {
   std::vector<PageId> page_ids;
   // An applier sends its token: storage may have restarted with an old disk while its lease still holds.
   std::optional<FencingToken> token;
+  bool omits_unused_pages = false;  // The extents of idle threads can be most of a data file.
 };
 
 // `token` is the applier's; while the role is kEmpty it is the record's revision.

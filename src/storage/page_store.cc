@@ -22,6 +22,19 @@ Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
 
 Scn get_page_scn(ByteSpan page) { return load_unaligned<PageHeader>(page.data()).scn; }
 
+void remove_unused_pages(std::vector<PageId>& page_ids, Bytes& pages) {
+  const Page unused_page{};
+  size_t kept_count = 0;
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
+    if (page == get_object_bytes(unused_page)) continue;
+    std::memmove(&pages[kept_count * kPageSize], page.data(), kPageSize);
+    page_ids[kept_count++] = page_ids[index];
+  }
+  page_ids.resize(kept_count);
+  pages.resize(kept_count * kPageSize);
+}
+
 }  // namespace
 
 PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
@@ -83,7 +96,7 @@ void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> call
   if (reads_.size() >= kMaxConcurrentReadCount) {
     return callback(make_error(ErrorCode::kUnavailable, "too many page reads: read_count={}", reads_.size()));
   }
-  tasks_.start_task(run_read(std::move(request.page_ids), std::move(callback)));
+  tasks_.start_task(run_read(std::move(request), std::move(callback)));
 }
 
 void PageStore::add_replacements(PendingRead& read) const {
@@ -113,9 +126,9 @@ void PageStore::invalidate_outdated_pages(const PendingRead& read, const std::ve
   }
 }
 
-Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback) {
+Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callback) {
   const auto read = reads_.emplace(reads_.end());
-  read->page_ids = std::move(page_ids);
+  read->page_ids = request.page_ids;
   read->overlaps_discard = is_discarding_;
   add_replacements(*read);
   const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(read->page_ids);
@@ -135,7 +148,8 @@ Task<> PageStore::run_read(std::vector<PageId> page_ids, ResultCallback<PageImag
     report_status();
   }
   reads_.erase(read);
-  callback(PageImages{SharedBytes(std::move(pages))});
+  if (request.omits_unused_pages) remove_unused_pages(request.page_ids, pages);
+  callback(PageImages{SharedBytes(std::move(pages)), std::move(request.page_ids)});
 }
 
 Result<> PageStore::check_token(FencingToken token) const {

@@ -58,7 +58,7 @@ class PageStore {
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
-  Task<> run_read(std::vector<PageId> page_ids, ResultCallback<PageImages> callback);
+  Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);
   Task<> run_writes();
   Task<> start_batch();
   [[nodiscard]] Duration get_batch_duration() const;

@@ -16,6 +16,14 @@ TEST_F(PageTest, StoresPagesPastFourTerabytes) {
   EXPECT_GT(site.get_status().page_limit, high_page);
 }
 
+TEST_F(PageTest, OmitsUnusedPagesOnRequest) {
+  ASSERT_TRUE(site.send_request(make_page_write({{1}, {4}}, 1), 0, Service::kPageStorage));
+  const ReadPages request{.page_ids = {{0}, {1}, {2}, {4}, {999999}}, .omits_unused_pages = true};
+  const auto images = site.send_request(request, 0, Service::kPageStorage);
+  EXPECT_THAT(images->page_ids, testing::ElementsAre(PageId{1}, PageId{4}));
+  EXPECT_EQ(images->pages.get_span(), make_test_page({1}, 1) + make_test_page({4}, 1));
+}
+
 TEST_F(PageTest, CoalescesAdjacentPagesAndSkipsCopiesIfTheyMayTear) {
   std::vector<std::string> written_files;
   site.on_disk_request = [&](const DiskRequest& request) {
