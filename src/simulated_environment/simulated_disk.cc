@@ -32,8 +32,9 @@ void SimulatedDisk::submit_request(EventLoop& loop, DiskRequest request, DiskCal
   scheduler_.schedule_after(delay, [this, operation] { start_operation(operation); });
 }
 
-void SimulatedDisk::set_hanging(bool is_hanging) {
+void SimulatedDisk::set_hanging(bool is_hanging, std::string file_prefix) {
   is_hanging_ = is_hanging;
+  hanging_file_prefix_ = std::move(file_prefix);
   for (const OperationPointer& operation : std::exchange(hanging_operations_, {})) {
     scheduler_.schedule_after(scheduler_.draw_duration(10us, 1ms),
                               [this, operation] { start_operation(operation); });
@@ -73,7 +74,8 @@ void SimulatedDisk::flip_bit(const std::string& file_name, uint64_t offset) {
 
 void SimulatedDisk::start_operation(const OperationPointer& operation) {
   if (!operation->loop.get_process().is_alive()) return complete_operation(operation);
-  if (is_hanging_) return hanging_operations_.push_back(operation);
+  if (is_hanging_ && operation->request.file_name.starts_with(hanging_file_prefix_))
+    return hanging_operations_.push_back(operation);
   const bool is_failing = failure_percent_ != 0 && scheduler_.draw_percent(failure_percent_);
   if (!is_failing || scheduler_.draw_percent(50)) operation->response = execute_request(*operation);
   if (is_failing) {

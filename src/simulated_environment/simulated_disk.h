@@ -20,8 +20,9 @@ class SimulatedDisk final : public Disk {
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override;
 
-  // Requests that start meanwhile wait until the disk stops hanging.
-  void set_hanging(bool is_hanging);
+  // Requests that start meanwhile, for files whose names start with `file_prefix`, wait until the disk stops
+  // hanging.
+  void set_hanging(bool is_hanging, std::string file_prefix = {});
   // The share of requests that fail with kIoError. A failed write may have been applied.
   void set_failure_percent(uint64_t percent) { failure_percent_ = percent; }
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
@@ -60,6 +61,7 @@ class SimulatedDisk final : public Disk {
   uint64_t last_operation_id_ = 0;
   std::set<uint64_t> pending_operation_ids_;
   bool is_hanging_ = false;
+  std::string hanging_file_prefix_;
   std::vector<OperationPointer> hanging_operations_;
   uint64_t failure_percent_ = 0;
   Duration extra_latency_{};

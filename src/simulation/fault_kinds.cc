@@ -17,7 +17,7 @@ void FaultInjector::crash_at_protocol_step() {
   if (scheduler_.draw_percent(60)) lose_primary();
 }
 
-// Storage keeps running, so each successor can start from the handoff log, and may still have deferred
+// Storage keeps running, so each successor can start from the handoff log, and may still have buffered
 // changes when it is replaced.
 void FaultInjector::replace_applier() {
   const std::string site = draw_site();

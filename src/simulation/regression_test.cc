@@ -121,6 +121,24 @@ TEST(ScenarioTest, SynchronousStandbyTakesOverFromADestroyedPrimaryUnaided) {
   });
 }
 
+TEST(RegressionTest, StatusReportsCommitsThatWaitForAStalledApplier) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_disk("b").set_hanging(true, "data-");
+        scenario.run_load(10s);
+        scenario.expect_primary("a", false);
+        scenario.cluster.get_disk("b").set_hanging(false);
+        scenario.run_for(3s);
+        scenario.expect_primary("a", true);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        // Apply must wait for its first page writes.
+        settings.instance.applier.worker_count = 1;
+        settings.instance.applier.cache_size = 16 * kPageSize;
+        settings.instance.applier.change_buffer_size = kKibibyte;
+      }});
+}
+
 TEST(ScenarioTest, SynchronousStandbyTakesOverFromAHangingDisk) {
   check_scenario([](Scenario& scenario) {
     scenario.cluster.get_disk("a").set_hanging(true);

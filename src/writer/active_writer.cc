@@ -232,6 +232,7 @@ void ActiveWriter::process_tick() {
   advance_idle_clock(now);
   process_batch();
   const Admission admission = get_admission(now);
+  if (!admission.is_pacing) pause_start_time_ = now;
   scheduler_.expire_transactions(
       admission.is_outage ? TimePoint::max() : now, false, CommitOutcome::kUnavailable,
       admission.obstacle != nullptr ? admission.obstacle : "timed out waiting for pages or for protection");
@@ -286,8 +287,11 @@ WriterStatus ActiveWriter::get_status() const {
   WriterStatus status = shared_.statistics;
   status.configuration_version = get_configuration().version;
   status.is_open = is_open_;
-  const Admission admission = get_admission(loop_.get_time());
-  const char* obstacle = admission.is_pacing ? nullptr : admission.obstacle;
+  const TimePoint now = loop_.get_time();
+  const Admission admission = get_admission(now);
+  // Commits fail during a longer pause.
+  const bool is_short_pause = admission.is_pacing && now - pause_start_time_ < settings_.commit_timeout;
+  const char* obstacle = is_short_pause ? nullptr : admission.obstacle;
   status.refusal = obstacle != nullptr ? obstacle : "";
   status.is_idle =
       !scheduler_.has_unanswered_commits() && (obstacle != nullptr || !scheduler_.has_waiting_transactions());

@@ -91,6 +91,7 @@ class ActiveWriter final : private ShipperHost {
   TimePoint next_gossip_time_;
   Scn idle_scn_;
   TimePoint idle_start_time_;
+  TimePoint pause_start_time_;  // The last tick at which no applier paused the commits.
   std::vector<PeerLinkDelay> peer_delays_;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> heartbeat_timer_;
