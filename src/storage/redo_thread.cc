@@ -27,7 +27,10 @@ Result<ThreadPosition> validate_append(ByteSpan frames, DatabaseId database_id, 
 }  // namespace
 
 RedoThread::RedoThread(RedoContext& context, ThreadIndex thread)
-    : context_(context), thread_(thread), progress_(context.loop) {}
+    : context_(context),
+      thread_(thread),
+      read_ahead_timer_(context.loop.create_timer([this] { read_ahead_.reset(); })),
+      progress_(context.loop) {}
 
 template <typename Function>
 auto RedoThread::run_checksum_function(size_t size, Function function) {
@@ -251,17 +254,19 @@ Task<ThreadPosition> RedoThread::scan_frames(ThreadPosition start, RedoOffset ta
 }
 
 void RedoThread::start_read_ahead(RedoOffset offset, uint64_t max_size) {
-  const TimePoint now = context_.loop.get_time();
   // A second reader does not displace the first, which would waste the reads of both.
-  if (tail_.offset.value - offset.value < max_size || offset < get_start().offset ||
-      (read_ahead_ && now < read_ahead_->expiry_time)) {
+  if (read_ahead_ || offset < get_start().offset ||
+      tail_.offset.value - offset.value < std::max<uint64_t>(max_size, 1)) {
     return;
   }
-  read_ahead_ = ReadAhead{offset, max_size, now + kReadAheadLifetime};
-  tasks_.start_task(run_read_ahead(*read_ahead_));
+  read_ahead_ = ReadAhead{offset, max_size};
+  read_ahead_timer_->start_after(kReadAheadLifetime);
+  tasks_.start_task(run_read_ahead());
 }
 
-Task<> RedoThread::run_read_ahead(ReadAhead read) {
+Task<> RedoThread::run_read_ahead() {
+  // A parameter would keep the frames until the scope destroys the finished task.
+  const ReadAhead read = *read_ahead_;
   ValidFrames valid = co_await read_valid_frames(read.offset, tail_.offset, read.max_size);
   read.frames.set_value(std::move(valid));
 }
@@ -273,8 +278,7 @@ Task<Result<FrameRange>> RedoThread::read_frames(RedoOffset offset, uint64_t max
   ValidFrames valid;
   ThreadPosition scan_end;
   if (offset >= get_start().offset && offset.value % kFrameAlignment == 0) {
-    if (read_ahead_ && read_ahead_->offset == offset && read_ahead_->max_size == max_size &&
-        context_.loop.get_time() < read_ahead_->expiry_time) {
+    if (read_ahead_ && read_ahead_->offset == offset && read_ahead_->max_size == max_size) {
       const Future<ValidFrames> frames = std::exchange(read_ahead_, std::nullopt)->frames;
       valid = co_await frames;
     } else {

@@ -59,7 +59,6 @@ class RedoThread {
   struct ReadAhead {
     RedoOffset offset;
     uint64_t max_size = 0;
-    TimePoint expiry_time;
     Future<ValidFrames> frames;
   };
 
@@ -79,7 +78,7 @@ class RedoThread {
   Task<ValidFrames> read_valid_frames(RedoOffset offset, RedoOffset limit, uint64_t max_size);
   // A reader learns its next offset only from a response, so it cannot overlap its reads by itself.
   void start_read_ahead(RedoOffset offset, uint64_t max_size);
-  Task<> run_read_ahead(ReadAhead read);
+  Task<> run_read_ahead();
   // Follows the checksum chain from `start` until it breaks or reaches `target`.
   Task<ThreadPosition> scan_frames(ThreadPosition start, RedoOffset target, RedoOffset limit);
   template <typename Function>
@@ -90,6 +89,7 @@ class RedoThread {
   std::vector<ThreadPosition> boundaries_{ThreadPosition{}};
   uint64_t truncation_count_ = 0;
   std::optional<ReadAhead> read_ahead_;
+  std::unique_ptr<Timer> read_ahead_timer_;  // Releases an unused one, which holds at least a whole frame.
 
   // tail_ <= written_end_ <= submitted_end_ <= accepted_end_ <= prepared_end_
   ThreadPosition tail_;

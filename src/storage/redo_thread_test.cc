@@ -40,6 +40,30 @@ TEST_F(RedoTest, GroupsPipelinedAppendsAndAnswersInOrder) {
   EXPECT_LT(write_count, 9 + site.settings.max_redo_write_count);
 }
 
+TEST_F(RedoTest, DurableWriteAfterALostOneIsNeitherAcknowledgedNorRecovered) {
+  const ThreadPosition tail = append_frames(1);
+  std::array<Bytes, 2> frames;
+  std::vector<TestSite::PendingResponse<AppendFrames>> responses;
+  site.stalled_files.insert(kFirstSegment);
+  for (Bytes& frame : frames) {
+    append_test_frame(frame, 0, tails[0], 100);
+    responses.push_back(
+        site.start_request(AppendFrames{0, view.thread_writers[0].token, SharedBytes(frame)}));
+    site.scheduler.run_for(50ms);
+    site.stalled_files.clear();
+  }
+  Bytes stored(tails[0].offset.value, '\0');
+  site.disk.copy_image().at(kFirstSegment).read_range(0, stored);
+  ASSERT_TRUE(stored.ends_with(frames[1]));
+  for (const auto& response : responses) EXPECT_FALSE(response->has_value());
+  restart_and_open();
+  EXPECT_EQ(tails[0], tail);
+  // The second frame would continue the checksum chain of the repeated first one.
+  const ThreadPosition repeated_tail = send_frames(frames[0]).value();
+  restart_and_open();
+  EXPECT_EQ(tails[0], repeated_tail);
+}
+
 TEST_F(RedoTest, RefusesInvalidFramesUntilReopened) {
   const ThreadPosition tail = append_frames(1);
   const auto make_frame = [](ThreadPosition start, ThreadIndex thread = 0, Epoch epoch = {1}) {
@@ -178,6 +202,21 @@ TEST_F(RedoTest, ReadsAheadAndForgetsTruncatedFrames) {
   expected_frames.clear();
   append_frames(1, 77);
   EXPECT_EQ(site.send_request(ReadFrames{0, end.offset, kReadSize})->frames.get_span(), expected_frames);
+}
+
+TEST_F(RedoTest, ReleasesAnUnusedReadAhead) {
+  append_frames(1, 100);
+  append_frames(1, 5 * kDiskBlockSize);
+  ASSERT_TRUE(site.send_request(ReadFrames{0, {}, kDiskBlockSize}));
+  site.scheduler.run_for(50ms);
+  EXPECT_FALSE(site.last_read_buffer.expired());
+  site.scheduler.run_for(1s);
+  EXPECT_TRUE(site.last_read_buffer.expired());
+}
+
+TEST_F(RedoTest, DoesNotReadAheadAtTheTail) {
+  append_frames(1);
+  EXPECT_EQ(site.send_request(ReadFrames{0, {}, 0})->frames.get_span(), expected_frames);
 }
 
 TEST_F(RedoTest, RefusesTruncationBelowCheckpointedRecords) {

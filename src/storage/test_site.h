@@ -127,12 +127,20 @@ class TestSite : private Disk {
   SimulatedProcess* process = nullptr;
   std::function<void(const DiskRequest&)> on_disk_request;
   std::set<std::string> stalled_files;  // Requests for these never run.
+  std::weak_ptr<SharedBytes> last_read_buffer;
 
  private:
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
     if (on_disk_request) on_disk_request(request);
     if (stalled_files.contains(request.file_name)) return;
-    disk.submit_request(loop, std::move(request), std::move(callback));
+    disk.submit_request(loop, std::move(request), [this, callback](Result<DiskResponse> response) {
+      if (response && !response->data.empty()) {
+        const auto owner = std::make_shared<SharedBytes>(response->data);
+        last_read_buffer = owner;
+        response->data = SharedBytes(owner, owner->get_span());
+      }
+      callback(std::move(response));
+    });
   }
 
   EventLoop& client_loop_;
