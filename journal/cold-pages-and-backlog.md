@@ -104,3 +104,16 @@ With both, on 8 cores at 15,000/s, `data-1x` and `data-10x` had gaps of 265 and 
 
 Page writes raised `page_scn_limit` about 100 times per second and site. It is now raised at most every 40 ms unless a worker is short of
 space or has five writes pending. The effect on commit latency was not measured.
+
+## Review
+
+**A stalled applier stopped all commits while `status` said that they were accepted.** A pause never counted as a refusal, and it keeps the
+backlog below the size limit that did. With site b's data files hanging, the simulator showed it after 10 s of load
+(`StatusReportsCommitsThatWaitForAStalledApplier`). A pause now counts once it has lasted for `commit_timeout`. Maximum availability
+still does not degrade in that state, because the standby keeps storing redo; that was read in the code, not tested.
+
+Reading redo ahead had two faults, each shown by a unit test. An unused range, at least one whole frame, stayed in memory until
+the next one replaced it; a timer now releases it. And a request with `max_size` 0, which no component sends, started an empty read at the
+tail, whose header AddressSanitizer reported as a read beyond the buffer.
+
+The review of the change buffer against the checkpoint, the handoff log, cuts and old versions found nothing.

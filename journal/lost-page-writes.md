@@ -33,3 +33,9 @@ whose merge reads and writes most of the 3 GB table in ranges of 256 KiB.
   begins with an empty record, which fits one sector.
 
 The simulator has a fault that drops a page write, and fails any run that reports a lost write without one.
+
+## Review
+
+A review of the crash windows of the log switch, the merge, seeds and rewinds found no fault. It noted two limits, neither tested. An interrupted
+rewind is correct only because it copies all its pages again, which replaces the entries that the crash dropped. And when the disk has no
+free block for the sparse table, a full log refuses even writes of existing pages, until space is freed.
