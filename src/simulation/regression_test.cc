@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "control/messages.h"
 #include "simulation/seed_runner.h"
 #include "simulation/simulated_operator.h"
 #include "simulation/workload.h"
@@ -173,6 +174,34 @@ TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
     EXPECT_FALSE(scenario.environment.get_scheduler().run_until(has_lapsed, 3s));
     EXPECT_EQ(scenario.workload.get_access_mode(instances[0]), AccessMode::kUnavailable);
     for (const std::string& site : sites) network.heal_link(instances[0], MemoryStore::get_member_host(site));
+  });
+}
+
+// The standby counts the lease from the write, so the delay of the coordinator's answer must not prolong it.
+TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
+  check_scenario([](Scenario& scenario) {
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    if (instances.size() == 1) return;
+    const Host& coordinator = instances[0];
+    const Host& holder = instances[1];
+    Network& network = scenario.environment.get_network();
+    const std::vector<std::string> sites = scenario.cluster.list_sites();
+    for (const std::string& site : sites) network.cut_link(holder, MemoryStore::get_member_host(site));
+    network.get_link(coordinator, holder).extra_delay = 300ms;
+    scenario.run_for(1s);
+    const auto has_request_arrived = std::make_shared<bool>();
+    network.add_observer([=](const Host& source, const Host&, const Message& message) {
+      *has_request_arrived |= source == holder && message.type == CombineRenewal::kType;
+    });
+    EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *has_request_arrived; }, 1s));
+    network.cut_link(holder, coordinator);
+    scenario.run_for(900ms);
+    EXPECT_EQ(scenario.workload.get_access_mode(holder), AccessMode::kReadWrite);
+    scenario.run_for(100ms);
+    EXPECT_EQ(scenario.workload.get_access_mode(holder), AccessMode::kUnavailable);
+    network.heal_link(holder, coordinator);
+    network.get_link(coordinator, holder).extra_delay = {};
+    for (const std::string& site : sites) network.heal_link(holder, MemoryStore::get_member_host(site));
   });
 }
 
