@@ -38,4 +38,4 @@ threads start in a second arena of huge pages, of which only 1/128 of the heap's
 | Standby instances that do not apply, and have no load | 283, 284 | 324 to 327 |
 | The standbys' appliers | 1,092 to 1,107 | 1,152 to 1,155 |
 
-The later runs also include other changes of that day, such as the applier's change buffer. Idle instances pay about 40 MiB for the first huge pages of their threads. The storage process still has the old layout.
+The later runs also include other changes, such as the applier's change buffer. Idle instances pay about 40 MiB for the first huge pages of their threads. The storage process got the same layout later; its memory was not measured here.
