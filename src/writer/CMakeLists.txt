@@ -1,1 +1,2 @@
-redoguard_add_component(writer DEPENDS redoguard_shipping redoguard_fiber TEST_DEPENDS redoguard_simulated_environment)
+redoguard_add_component(writer DEPENDS redoguard_shipping redoguard_fiber
+                        TEST_DEPENDS redoguard_simulated_environment redoguard_sql)
