@@ -61,3 +61,17 @@ slices and drop only around the commit. That points to the record: it is stored,
 of its thread wait behind it. I did not time those stages separately. `large-copy` runs on instance 1, whose thread carries most payments.
 
 Sending a large program from instance 1 to another one would move that wait off the busy thread. It was not built.
+
+## Review
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| Livelock. A repeated sliced run waited with its pins at the end of the queue, so each run before it on another instance timed out on those pages | With all programs sliced and a slow disk for 30 s, seeds 62, 69 and 106 of 120 made no progress for 40 s afterwards. In seed 62 an instance with 1,000 queued programs committed none in 28 s | A repeated run precedes the first runs, which queue without pins. Only seed 106 still failed |
+| Each slice extended the deadlines of the whole queue, so an overloaded queue refused almost nothing | Seed 106 | Only a run that has lasted a tenth of `commit_timeout` extends them. All 120 seeds pass |
+| The parser started a thread per long query, and libpg_query leaks a pthread key in each thread | After 1,025 long queries of different shapes, `pthread_key_create` failed with EAGAIN | One helper per session thread, which is kept |
+
+`sliced_execution_test` runs large SQL programs beside small ones on one writer, with refusals and membership changes between slices. It compares
+results with a serial execution in SCN order, and pages with the applied redo. It passed 200 seeds, and fails without the read lock.
+
+Version 0.1.0 cannot have used the two pages of the ring: a thread's first allocated extent is its second one, and the catalog tree
+starts with a new extent too. No test fills the ring's 1,017 entries.

@@ -250,17 +250,31 @@ TEST(ScenarioTest, RoleChangesOutliveTheEpochHistoryAndAnAbsentSiteIsSeeded) {
       }});
 }
 
+void run_load_on_slow_disk(Scenario& scenario) {
+  for (const Duration latency : {220ms, 260ms, 300ms}) {
+    scenario.cluster.get_disk("a").set_extra_latency(latency);
+    scenario.run_load(10s);
+  }
+  scenario.cluster.get_disk("a").set_extra_latency({});
+}
+
 // No other instance would write the redo any faster, and each departure stops all commits for a moment.
 TEST(ScenarioTest, NoInstanceLeavesWhenAllShareASlowDisk) {
   check_scenario([](Scenario& scenario) {
     const std::shared_ptr<bool> has_left = scenario.observe_departures();
-    for (const Duration latency : {220ms, 260ms, 300ms}) {
-      scenario.cluster.get_disk("a").set_extra_latency(latency);
-      scenario.run_load(10s);
-    }
-    scenario.cluster.get_disk("a").set_extra_latency({});
+    run_load_on_slow_disk(scenario);
     if (*has_left) throw Violation("an instance left its site");
   });
+}
+
+// Repeated runs waited with their pins behind the whole queue, and each slice extended all deadlines.
+TEST(RegressionTest, QueuesOfSlicedProgramsDrainAfterASlowDisk) {
+  const auto slice_all_programs = [](ClusterSettings& settings) {
+    settings.instance.writer.max_unsliced_work_count = 0;
+    settings.instance.writer.sliced_page_timeout = 200ms;
+  };
+  for (const uint64_t first_seed : {62, 106})
+    check_scenario(run_load_on_slow_disk, {.seed = first_seed, .adjust_settings = slice_all_programs});
 }
 
 TEST(ScenarioTest, InstanceWithASlowLinkToStorageLeaves) {

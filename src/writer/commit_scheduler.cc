@@ -134,6 +134,11 @@ void CommitScheduler::unpin_pages(WriterTransaction& transaction, PageOwnership&
   }
 }
 
+void CommitScheduler::clear_needed_pages(WriterTransaction& transaction, PageOwnership& ownership) {
+  unpin_pages(transaction, ownership);
+  transaction.needed_pages.clear();
+}
+
 bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
   batch_time_ = loop_.get_time();
   if (contention_.take_new_page_flag()) forward_waiting_programs(ownership);
@@ -150,12 +155,10 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
       run_transaction(transaction, ownership, thread);
     }
     if (!transaction.is_abandoned && transaction.is_sliced) {
-      transaction.may_forward = false;
-      sliced_queue_.push_back(&transaction);
+      enqueue_sliced_transaction(transaction, ownership);
       has_ready_slice = true;
     } else if (!transaction.is_abandoned && execution_.needs_locked_page()) {
-      unpin_pages(transaction, ownership);
-      transaction.needed_pages.clear();
+      clear_needed_pages(transaction, ownership);
       blocked_queue_.push_back(&transaction);
     } else {
       release_transaction(transaction, execution_, ownership);

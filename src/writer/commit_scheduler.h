@@ -87,6 +87,7 @@ class CommitScheduler {
   WriterTransaction& add_transaction(SharedBytes program, CommitCallback callback, InstanceId origin);
   bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
+  static void clear_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
   // After a complete run, whose output is in `output_`.
   void answer_program(WriterTransaction& transaction, WriterPageAccess& execution, bool should_commit,
@@ -97,9 +98,11 @@ class CommitScheduler {
   // Releases the pins of the last run. Then erases the transaction, or prepares its next run.
   void release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
                            PageOwnership& ownership);
+  void enqueue_sliced_transaction(WriterTransaction& transaction, PageOwnership& ownership);
   // Returns true if it can continue without waiting for an event.
   bool advance_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
   void finish_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
+  void record_sliced_progress(WriterTransaction& transaction);
   void extend_sliced_deadlines();
   void drop_abandoned_sliced_runs();
   void unblock_transactions();
@@ -130,7 +133,8 @@ class CommitScheduler {
   std::deque<WriterTransaction*> sliced_queue_;  // The first one runs.
   std::unique_ptr<SlicedExecution> sliced_execution_;
   std::deque<WriterTransaction*> blocked_queue_;
-  TimePoint sliced_deadline_;   // Both queues wait at least until then, because the sliced run advances.
+  TimePoint sliced_start_time_;
+  TimePoint sliced_deadline_;   // Both queues wait at least until then, because a long sliced run advances.
   size_t unblocked_count_ = 0;  // This many ready transactions precede the next sliced run.
   uint32_t busy_batch_count_ = 0;
   bool has_abandoned_transactions_ = false;

@@ -7,8 +7,23 @@ namespace {
 
 // While a full batch of other transactions is ready, only one batch in this many includes a slice.
 constexpr uint32_t kBusyBatchesPerSlice = 4;
+// A run is long once it has taken this fraction of commit_timeout.
+constexpr int kLongRunTimeoutDivisor = 10;
 
 }  // namespace
+
+// Pins must not wait behind the whole queue: each run before them could time out on a page that another
+// instance has pinned in the same way. So a first run queues without pins, and a repeated one precedes those.
+void CommitScheduler::enqueue_sliced_transaction(WriterTransaction& transaction, PageOwnership& ownership) {
+  transaction.may_forward = false;
+  if (!transaction.has_sliced_run) {
+    clear_needed_pages(transaction, ownership);
+    return sliced_queue_.push_back(&transaction);
+  }
+  // The running transaction has the flag too, so it stays the first.
+  sliced_queue_.insert(std::ranges::find(sliced_queue_, false, &WriterTransaction::has_sliced_run),
+                       &transaction);
+}
 
 bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter& thread) {
   if (sliced_queue_.empty()) return false;
@@ -20,6 +35,8 @@ bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter&
   if (!sliced_execution_) {
     if (unblocked_count_ > 0 && !ready_queue_.empty()) return true;
     ++transaction.run_count;
+    transaction.has_sliced_run = true;
+    sliced_start_time_ = batch_time_;
     sliced_execution_ = std::make_unique<SlicedExecution>(
         SlicedExecution::Dependencies{loop_, settings_, ownership, executor_, execution_,
                                       [this, &ownership, &thread] {
@@ -33,8 +50,7 @@ bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter&
   const SlicedExecution::Progress progress = sliced_execution_->run_slice();
   if (progress == SlicedExecution::Progress::kWaitingForPage) return false;
   if (progress == SlicedExecution::Progress::kRunnable) {
-    if (transaction.run_count < kMaxExtendedRunCount)
-      sliced_deadline_ = batch_time_ + settings_.commit_timeout;
+    if (transaction.run_count < kMaxExtendedRunCount) record_sliced_progress(transaction);
     return true;
   }
   // The record is too large to be copied behind others, so it starts a frame.
@@ -62,6 +78,15 @@ void CommitScheduler::finish_sliced_run(PageOwnership& ownership, ThreadWriter& 
     answer_program(transaction, *execution, outcome.should_commit, outcome.wait_id, ownership, thread);
   }
   release_transaction(transaction, *execution, ownership);
+}
+
+// Only a long run extends the deadlines of the waiting transactions. Otherwise an overloaded queue would
+// never refuse any.
+void CommitScheduler::record_sliced_progress(WriterTransaction& transaction) {
+  const TimePoint deadline = batch_time_ + settings_.commit_timeout;
+  transaction.deadline = std::max(transaction.deadline, deadline);
+  if (batch_time_ - sliced_start_time_ >= settings_.commit_timeout / kLongRunTimeoutDivisor)
+    sliced_deadline_ = deadline;
 }
 
 void CommitScheduler::extend_sliced_deadlines() {

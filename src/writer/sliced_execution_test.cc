@@ -1,4 +1,4 @@
-// Runs large SQL programs in slices beside small ones. The simulator's programs are small and free no pages.
+// Runs large SQL programs in slices beside small ones, on one writer without I/O.
 
 #include <gtest/gtest.h>
 

@@ -17,7 +17,8 @@ struct WriterTransaction {
   bool may_forward = true;
   bool is_abandoned = false;  // Answered, forwarded or returned; only its pins remain.
   bool is_large = false;
-  bool is_sliced = false;  // Its further runs are in slices.
+  bool is_sliced = false;       // Its further runs are in slices.
+  bool has_sliced_run = false;  // One of those has started.
   TimePoint deadline;
   uint32_t run_count = 0;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
