@@ -172,3 +172,27 @@ The process suite ran on 2 cores in five shards, one per machine, and 301 of 304
 
 After these runs `907b688` was reverted, because it had changed the workload of scenario 19 to get past a timeout. The original passed once on 32 cores, in
 68 s. On 2 cores it had exceeded its 180 s, so expect it to fail there; the count above used the changed workload.
+
+## Review of the edits to tests from 418288e to 526936c
+
+No existing test in `tests/faults` or `tests/history` changed, nor did the harness or a limit of the simulator. Commits that only add test cases are not listed.
+
+| Edit | Verdict |
+|---|---|
+| `e7d8fff`, `GroupsPipelinedAppendsAndAnswersInOrder` | **Weaker, restored.** Three more writes in flight raised the limit of 10 by four. `e4406a2` raises it by three; the count is 10 |
+| `36ace2f`, `test_lost_page_write` | As strict. It deletes the page SCN files, which would now detect the page, so it still runs the runbook with the same assertions |
+| `36ace2f`, `test_storage_detects_its_lost_page_write` and the storage crash test | Stricter: a second case with a restart, and more crash points |
+| `b233187`, `ComputesTheKeyOnlyOfAStatementOnOneRow` | Follows an intended change: an insert without a primary key now has a key. Only its size is compared. Another statement takes its place among those without a key |
+| `31c0395`, `GatewayFormatTest` | As strict, for the read of one range; it also checks a missing key and one that was not requested |
+| `6a1463c`, `MatchesModelThroughRandomFaults` | Stricter: the same seeds and faults, and 3 of 7 with a small change buffer |
+| `6a1463c`, the size of the change buffer in its test and in the simulator | The same sizes through a new setting |
+| `4d6186f`, `TreePropertyTest` | Stricter: seeds 0 to 23 are unchanged, and 16 more run in slices |
+| `4d6186f`, `d7473c2`, `36ace2f`: the simulator's settings, workload and faults | Stricter: slices, forwarding, an atomic batch, lost page writes and a check for false damage. `pipelined_frame_size = 1` keeps small frames overlapping. **The new draws change what each seed runs**, so an old failing seed says something only at its own commit. All 11 mutations are still detected |
+| `df82eed`, the simulator's loss reports | As strict: it remembers the epochs that the record drops. One that it never saw would leave a loss unexplained, which fails the seed |
+| `b3bb570`, the faulty disk; `07c2b8a`, `set_hanging`; `526936c`, the slow disk scenario | The existing faults behave as before |
+| `787aef9`, `RoleRulesTest` | Stricter: the target of every promotion must be able to adopt it |
+| `e7d8fff`, the target of the fault benchmarks | Harder: it is the instance that runs all payments. It may also be the applier |
+| `80bcb98`, `38b76ee`, `tpcb` | Not a fault test, and its checks are unchanged. **1,000 clients instead of 400 and the pinning of pgbench raise the rate by themselves**, so a comparison must run the old binary under the new case |
+| `ddd4f82`, `apply-*` | The same holds: the backlog grows for 20 s instead of 8, and with a small cache for 10 s instead of 5 |
+
+A lease that counted from the coordinator's answer, not from before the request, passed 300 random seeds. `CombinedRenewalCountsFromBeforeItsRequest` fails with that change.
