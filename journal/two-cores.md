@@ -72,3 +72,9 @@ An instance with fewer than 3 cores now uses no network thread, which had 3,400 
 A later build, which also had pipelined redo writes and other heap arenas, waited about 50 s under SCHED_BATCH and about 155 s without, one run each. How much
 of the gain was the code and how much a quieter host is not known. The harness keeps SCHED_BATCH below 5 cores, because the margin without it is too small.
 The other 80 fault tests passed without it in 53 minutes, on the build of the fifth row of the table of idle costs.
+
+## A timer that libfaketime lost
+
+With less idle traffic, the test of wall clock jumps failed once on 32 cores: the proxy stopped forwarding on several links, and etcd lost its
+leader. A five-line program showed that under a positive offset libfaketime fails `timerfd_settime` with EINVAL for the absolute time 1 ns, which is how
+asio arms a timer that is already due. That fits the stall, which was not reproduced. `redoguard_faulty` now makes that system call itself; the test is unchanged.
