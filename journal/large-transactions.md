@@ -74,4 +74,4 @@ Sending a large program from instance 1 to another one would move that wait off 
 results with a serial execution in SCN order, and pages with the applied redo. It passed 200 seeds, and fails without the read lock.
 
 Version 0.1.0 cannot have used the two pages of the ring: a thread's first allocated extent is its second one, and the catalog tree
-starts with a new extent too. No test fills the ring's 1,017 entries.
+starts with a new extent too. `page_allocator_test` fills the ring and wraps around it.
