@@ -17,6 +17,8 @@ INSTANCE_COUNT = 2
 CHECKPOINTED_IDS = range(-100, 400)
 REDO_ONLY_IDS = range(400, 420)
 DELETED_ID = 7
+# From format 2 on. One COPY takes spare extents, and its redo names no values for rows in new leaves.
+BULK_ROWS = [(row_id, f"{row_id:0100}") for row_id in range(10000)]
 LARGE_VALUE_SIZE = 9000  # Exceeds a page.
 SCHEMA = """
     CREATE TABLE entries (
@@ -102,6 +104,10 @@ def write_archive(directory: Path, archive: Path) -> None:
         insert_rows(cluster, "b", REDO_ONLY_IDS)
         with cluster.connect("b.1") as connection:
             connection.execute("DELETE FROM entries WHERE id = %s", [DELETED_ID])
+            connection.execute("CREATE TABLE bulk (id bigint PRIMARY KEY, label text)")
+            with connection.cursor().copy("COPY bulk FROM STDIN") as copy:
+                for row in BULK_ROWS:
+                    copy.write_row(row)
         cluster.run_dev("down")
         options = ["--create", "--sparse", "--xz", "--owner=0", "--group=0", "--numeric-owner"]
         names = [f"{site}.storage" for site in SITES]

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from compatibility.stored_database import (
+    BULK_ROWS,
     CHECKPOINTED_IDS,
     DELETED_ID,
     INSTANCE_COUNT,
@@ -22,7 +23,18 @@ def read_rows(cluster, instance):
         return sorted(connection.execute("SELECT * FROM entries").fetchall())
 
 
-@pytest.mark.parametrize("format_version", [1])
+def check_bulk_rows(cluster, transactions):
+    with cluster.connect("b.1") as connection:
+        assert sorted(connection.execute("SELECT * FROM bulk").fetchall()) == BULK_ROWS
+    assert BULK_ROWS == [
+        (int(change["key"]["id"]), change["values"]["label"])
+        for transaction in transactions
+        for change in transaction["changes"]
+        if change.get("table") == "bulk" and change["operation"] == "insert"
+    ]
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
 def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_version):
     directory = output_directory / "cluster"
     directory.mkdir(mode=0o700)
@@ -36,7 +48,7 @@ def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_v
         for standby in ("a.2", "c.1"):
             wait_until(lambda: read_rows(cluster, standby) == expected_rows, f"the rows on {standby}")
 
-        transactions = map(json.loads, cluster.run_command("redo", "dump").stdout.splitlines())
+        transactions = list(map(json.loads, cluster.run_command("redo", "dump").stdout.splitlines()))
         changes = [
             (change["operation"], int(change["key"]["id"]))
             for transaction in transactions
@@ -45,6 +57,8 @@ def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_v
         ]
         inserts = [("insert", row_id) for row_id in [*CHECKPOINTED_IDS, *REDO_ONLY_IDS]]
         assert sorted(changes[:-1]) == inserts and changes[-1] == ("delete", DELETED_ID)
+        if format_version >= 2:
+            check_bulk_rows(cluster, transactions)
 
         with cluster.connect("b.2") as connection:
             assert connection.execute("DELETE FROM entries").rowcount == len(expected_rows)
