@@ -78,3 +78,16 @@ The other 80 fault tests passed without it in 53 minutes, on the build of the fi
 With less idle traffic, the test of wall clock jumps failed once on 32 cores: the proxy stopped forwarding on several links, and etcd lost its
 leader. A five-line program showed that under a positive offset libfaketime fails `timerfd_settime` with EINVAL for the absolute time 1 ns, which is how
 asio arms a timer that is already due. That fits the stall, which was not reproduced. `redoguard_faulty` now makes that system call itself; the test is unchanged.
+
+## The fault tests at `1385c37`
+
+80 of 82 passed on two 2-core machines, in 22 minutes each. Both failures were on the slower machine.
+
+**`test_15_torn_writes_are_repaired`.** After a failover, the new coordinator lost its write lease and did not regain it in 60 s; the other three instances kept
+committing. Its etcd member logged 734 connections that the client had closed during the handshake, in bursts of up to 99 every 3.2 s. So the storm of handshakes had
+only moved from 600 ms to 3 s: nothing bounded the requests in flight, and each took a new connection. A member now gets at most 8. That failure
+was not reproduced. On one core, with etcd paused twice for 4 s, the aborted handshakes fell from 877 to 603 beside six busy loops and from 325 to 189 without
+them, but neither version committed anything there, so this is weak evidence.
+
+**`test_slow_data_files_slow_the_primary_and_leave_a_small_backlog_for_the_takeover`** was wrong on a slow machine. The cluster reached 770 to 1,270 payments/s, whose pages
+fit the injected limit of 4 MB/s, so apply never fell behind. The limit is now 1 MB/s, which is the harsher fault; its checks are unchanged.

@@ -22,6 +22,10 @@ constexpr Duration kMaxExtraDelay = 200ms;
 // An HTTP request may outlive its transaction. Aborting it closes the connection, and the TLS handshakes of
 // the replacements would keep a slow member overloaded.
 constexpr Duration kMinHttpTimeout = 3s;
+// Each unanswered request takes a connection. On an overloaded machine, the handshakes of ever new ones would
+// make all of them time out. So a member with this many gets no further request, and with half as many no
+// copy.
+constexpr size_t kMaxPendingCount = 8;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
@@ -52,14 +56,15 @@ class EtcdStore final : public ConfigurationStore {
     const Duration extra_delay = std::min(2 * mean_latency_, kMaxExtraDelay);
     request.hedge_timer->start_after(kHedgeDelay + extra_delay);
     request.resend_timer =
-        loop_.create_timer([this, request_id] { send_request(request_id, preferred_member_); });
+        loop_.create_timer([this, request_id] { send_copy(request_id, preferred_member_); });
     request.deadline_timer = loop_.create_timer([this, request_id, timeout] {
       finish_request(request_id,
                      make_error(ErrorCode::kTimeout, "no member answered: timeout_ms={}", timeout / 1ms));
     });
     request.deadline_timer->start_after(timeout);
     if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay + extra_delay);
-    send_request(request_id, request.first_member);
+    if (members_[request.first_member].pending_count < kMaxPendingCount)
+      send_request(request_id, request.first_member);
   }
 
   void prefer_leader_site(const std::string& site, const std::function<void()>& on_finished) override {
@@ -79,6 +84,7 @@ class EtcdStore final : public ConfigurationStore {
   struct Member {
     std::string name;
     std::string url;
+    size_t pending_count = 0;  // Includes requests that have outlived their transaction.
   };
   struct Request {
     std::string body;
@@ -107,19 +113,25 @@ class EtcdStore final : public ConfigurationStore {
   void send_request(uint64_t request_id, size_t member) {
     Request& request = requests_.at(request_id);
     ++request.pending_count;
+    ++members_[member].pending_count;
     post_request(members_[member].url + "/v3/kv/txn", request.body, request.deadline - loop_.get_time(),
                  [=, this](const Result<std::string>& body) { handle_response(request_id, member, body); });
+  }
+
+  void send_copy(uint64_t request_id, size_t member) {
+    if (members_[member].pending_count < kMaxPendingCount / 2) send_request(request_id, member);
   }
 
   void hedge_request(uint64_t request_id) {
     Request& request = requests_.at(request_id);
     for (size_t member = 0; member < members_.size(); ++member) {
-      if (member != request.first_member) send_request(request_id, member);
+      if (member != request.first_member) send_copy(request_id, member);
     }
     request.hedge_timer.reset();
   }
 
   void handle_response(uint64_t request_id, size_t member, const Result<std::string>& body) {
+    --members_[member].pending_count;
     const auto entry = requests_.find(request_id);
     if (entry == requests_.end()) return;
     Request& request = entry->second;

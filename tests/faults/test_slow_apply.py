@@ -18,7 +18,7 @@ def read_metric(scenario, instance, name):
 def test_slow_data_files_slow_the_primary_and_leave_a_small_backlog_for_the_takeover(start_scenario):
     scenario = start_scenario(rate=3000)
     applier = scenario.wait_for_receiver("b")
-    scenario.set_disk_faults("b", "slow-data 4")
+    scenario.set_disk_faults("b", "slow-data 1")
     wait_until(lambda: read_metric(scenario, applier, "applier_backlog_seconds") > 1, "apply to fall behind")
     for _ in range(6):
         scenario.keep_fault(1)
