@@ -5,6 +5,9 @@ claim. A number is a scenario of `tests/faults`; every scenario runs every `chec
 `src/simulation`. "Tried" is a single run as a user on an 8-core machine, with no test in the repository. The figures of
 `docs/performance.md` are measurements and are not listed.
 
+The audit ran for version 0.1.0 and again, by another such model, for version 0.2.0. **The second audit found no violation** in
+the [histories](#histories-of-version-020) of commit `ffe08c1`. It did not repeat the entries marked "tried" or the input variants.
+
 ## The promises
 
 | Claim | Covered by |
@@ -30,6 +33,19 @@ claim. A number is a scenario of `tests/faults`; every scenario runs every `chec
 | Wall clocks do not affect safety; without an etcd majority the primary stops and resumes | 20 |
 
 Not covered: monotonic clocks of unequal rate (the simulator's have equal rates), and whether a real disk honours a flush.
+
+## New in version 0.2.0
+
+| Claim | Covered by | In the histories |
+|---|---|---|
+| The promises hold while one writer runs all short transactions | `SharingTest`; simulator | In run 1, a.1 committed 399,077 transactions and the others 309 before the first fault. The runs kill a.1 25 times |
+| A large transaction is atomic and serializable, also through kills | `test_large_transactions.py`, `SlicedExecutionTest`; simulator | All runs |
+| Combined lease renewals keep one writable site | `CombinedRenewalCountsFromBeforeItsRequest`; 9, 20 | Every failover; the paused primary of run 2; the partitions on separate machines |
+| A lost page write is never served, also after a restart | `test_storage_detects_its_lost_page_write` | A separate trial, below |
+| Commits slow down to the speed of apply, so a slow disk does not lengthen a takeover | `test_slow_apply.py`, `BacklogLimiterTest` | Run 3: a takeover in 0.44 s after 4 s with b's data files at 60 MB/s |
+| Apply buffers the changes of cold pages | Simulator | Run 6, and the runs on separate machines |
+| `bench` says when the offered rate was not met | | It said so in all 7 runs |
+| `seed` omits unused pages; the history drops old epochs; data of 0.1.0 opens; the memory bound; the idle lag | Not audited | Not exercised |
 
 ## README and docs
 
@@ -68,7 +84,7 @@ Not covered: monotonic clocks of unequal rate (the simulator's have equal rates)
 
 Not run: the systemd units under systemd (the test runs their command lines), and the largest sizes, such as a record of 3 GiB.
 
-## Findings
+## Findings in version 0.1.0
 
 | Finding | Fix |
 |---|---|
@@ -91,7 +107,61 @@ checkpoint, or a read after each write, on the disk that already limits throughp
 I/O and covers the likely case, a page that is evicted and read again. After a restart of storage the wrong answer remained possible,
 until [lost-page-writes.md](lost-page-writes.md).
 
-## Histories at full rate
+## Histories of version 0.2.0
+
+Commit `ffe08c1`, with all three sites and the clients on one 32-core machine. Each run offered 60,000 payments/s on 4,000
+connections and 1,000,000 accounts, under `scripts/check-history`, with dedicated cores and a checkpoint every 5 s. Runs 3 and 6 used
+`redoguard_faulty`, which loses unflushed writes. The verification of earlier runs overlapped the load of runs 2 to 7, most in run 4;
+run 7 repeats it on a less loaded machine.
+
+A further client, which is not in the repository, ran large transactions beside the payments. Two sessions updated the same 6,000 rows,
+one changed single rows among them, and two replaced 3,000 rows each, with INSERT and with COPY after DELETE or TRUNCATE. Each
+transaction also inserted its number into a log table, and was sent again after an unknown outcome. A reader on every instance required
+the rows to match the logs of its snapshot, and all snapshots to be prefixes of the final state and of each other. It also required a
+current answer on the primary, and on a standby after `wait_for_scn`. That client was not itself tested against a mutation.
+
+| Run | Data on | Faults | Promotions | Acknowledged bench payments | Achieved | Checker commits; reads | Large commits; reads |
+|---|---|---|---|---|---|---|---|
+| 1 | Disk | a.1 killed 3 times, paused, its link late and cut; the applier, a.3 and a's storage killed | 1 | 2,366,006 | 53,727/s for 44 s | 3,325; 2,639 | 355; 1,046 |
+| 2 | tmpfs | The receiver killed twice and paused; a.1, b.1, c.1, an etcd member and the storage of b and c killed; 2 cut links; a switchover; the primary site paused | 2 | 2,469,256 | 49,401/s for 50 s | 2,623; 2,111 | 374; 900 |
+| 3 | Disk | Torn writes and an exit of the storage of b, then of a; slow redo of a.1; slow data files on b; a.1 and b.1 killed | 1 | 1,102,587 | 32,407/s for 34 s | 1,305; 1,639 | 217; 630 |
+| 4 | tmpfs, 400 characters | 8 kills of a.1 alternating with 8 of other instances; then a.1 and a's storage together | 1 | 1,371,727 | 28,603/s for 48 s | 1,877; 2,211 | 604; 816 |
+| 5 | tmpfs | a.1 and c.1 killed; c isolated, b and a killed, c promoted by force | 1 | 1,594,125 | 48,625/s for 33 s | 1,820; 1,286 | 89; 247 |
+| 6 | tmpfs, a 128 MiB cache | The applier, the receiver, a.1 and each storage killed; all of a and b killed together | 1 | 595,588 | 15,535/s for 38 s | 1,298; 2,407 | 219; 845 |
+| 7 | tmpfs, 400 characters | As run 4 | 0 | 2,340,739 | 57,974/s for 40 s | 4,489; 3,857 | 1,346; 1,229 |
+
+**No check failed** in these 77 faults, 11,840,028 acknowledged payments and 3,204 large commits, and `verify` found identical pages on
+all three sites after every run. 66 attempts of large transactions ended with an unknown outcome, some of them on a connection that was
+already closed. The rates include the outages. **Only runs 1 and 7 kept up with 60,000/s through their faults**, run 1 until its
+failover after 30 s; it then achieved about 40,000/s, with the synchronous standby 30 ms away. The others dropped payments in the client.
+
+Run 5 lost 103,277 confirmed payments, all after the reported SCN, which `status` had also named before the loss. The export of b holds
+exactly those. The export of a holds them and 4,000 unacknowledged ones, which their clients sent again to c. The large transactions
+ended before that loss.
+
+In a trial without load, the primary's disk dropped 10 page writes, and all processes were restarted twice. Each time, 9 of 40 sampled
+rows failed with XX001 and 31 were right, among them one of the 10 changed rows. None was outdated, and `status` named the damage.
+
+| Claims | Evidence in these records and those on [separate machines](separate-machines.md#runs-of-version-020) |
+|---|---|
+| 1: durability, dependencies, refusal without the standby, protected reads, unknown commits | All runs. Unflushed writes were lost in runs 3 and 6 and on separate machines |
+| 2: snapshots, commit order, monotonic reads, `max_standby_lag`, `wait_for_scn` | All runs |
+| 2: the reported lag | One `status` in run 5: 1.66 s, about that long after the cut |
+| 3: one writable site; a paused instance or site is fenced | All runs; runs 1 and 2, and separate machines |
+| 4: the reported tail and its export | Run 5, and separate machines |
+| Maximum availability, cancellation, full, old and empty disks, seeding, wall clocks; the README and docs | Not exercised; the tests above cover them |
+
+These observations affect only availability:
+
+- **The loss of an instance together with its storage takes over 1 s.** The gap was 1.34 s in run 4 and 1.89 s in run 7, where the
+  storage returned first and a reopened. A killed instance cannot release its lease, so the new epoch waits for its expiry. The loss
+  of the storage alone took 0.21, 0.44 and 0.25 s, and the paused primary site 1.22 s.
+- **CPU overload still makes a healthy instance leave the primary** for 2 s, "because only this instance's redo writes exceed 200 ms":
+  once in run 2 and twice in run 4, on tmpfs.
+- **Overload lengthens the gaps.** The switchover of run 2 took 0.78 s, and a kill of the applier in run 4 took 2.9 s. None of the 16
+  single kills of run 7 took more than 0.4 s.
+
+## Histories of version 0.1.0
 
 Commit `7948c74`, with all three sites and the clients on one 32-core machine, and 60,000 payments/s offered. Runs 1 and 2 inject a
 fixed list of faults with `redoguard dev` under `scripts/check-history`, on the release binary with dedicated cores and 4,000
@@ -150,6 +220,9 @@ Two observations affect only speed; [control-plane.md](control-plane.md) follows
 | `68de33d`, `e9554e7` | A log line; parallel queries in the checker | No check changes |
 | `907b688` | 19 moves its rows on three connections, because it timed out on 2 cores | As strict: the same rows, moves, generations and timeout, with concurrent splits and at least 40 s of scans |
 | `b33e5d4` | `LostPageWriteStopsApply` lets a commit point pass a change whose page is not read yet | As strict: the page is never served, the checkpoint stays, and a second successor is checked too |
+| `ddd4f82`, `f206357` | New tests of slow apply and of large transactions | They change no existing test |
+| `ffe08c1` | The slow data files of `test_slow_apply.py` take 1 MB/s instead of 4 | As strict: the load and the bound are the same, and without pacing the backlog would grow faster |
 
 The changes to protocol components from `ed08099` to `e9554e7` were also read, without finding a way to lose data or give a wrong
 answer. That reading missed the damaged page in the double-write file which `ddcd180` then fixed.
+The second audit did not review the protocol code.

@@ -103,3 +103,42 @@ Neither affects a promise. [control-plane.md](control-plane.md) follows them up.
 2. **A rejoin took 1.5 to 17 s with a checkpoint interval of 30 s**, and at most 3.2 s with 2 to 5 s, when it copied no pages. In the
    slowest, 13 s passed before the site followed the new epoch. The probable cause is the export's read of redo through the command,
    which ran on the clients' machine.
+
+## Runs of version 0.2.0
+
+Commit `ffe08c1`, on three 8-core machines with one site each. The clients ran on the machine of site c, which therefore lost no
+power. No delay was added between the machines. The cache had 256 MiB and the checkpoint interval was 5 s. The loop of `rejoin` and
+`switchover` ran again, and so did the large transactions and readers that [audit.md](audit.md#histories-of-version-020) describes.
+
+| Run | Faults | Offered/s, message size | Bench payments | Checker commits; reads | Large commits; reads | Result |
+|---|---|---|---|---|---|---|
+| 14 | Power loss on a (twice), on b, and on both; a isolated, a cut from b, a one-way partition; a paused primary; 6 kills | 6,000, 1,000 characters | 1,050,752 | 16,304; 10,938 | 932; 5,589 | No violation |
+| 15 | Power loss on a, on b, and twice on both; 9 kills. Then c was killed, a and b lost power, and c was started and promoted by force | 2,000, 4,000 characters | 376,950 | 13,342; 8,474 | 561; 3,210 | Only the reported tail is lost |
+
+Including the outages, the runs achieved 5,728/s for 177 s and 1,920/s for 193 s. The kills hit the applier, the receiver or another
+instance during the recovery from a power loss. `verify` found identical pages on all three sites after both runs.
+
+Run 15 lost 7,398 confirmed bench payments, and its history fails without `--loss`. The export of b holds exactly those. The export of a
+holds them and 76 that exist on c, where their clients had sent them again. The large transactions ended before that loss.
+
+Not run: power loss on c, a destroyed machine, a seed, packet loss and slow disks.
+
+### Times
+
+| Event | Count | Gap |
+|---|---|---|
+| Automatic failover after power loss on the primary | 3 | 1.17 to 1.23 s |
+| After the isolation of the primary | 1 | 1.19 s |
+| After a pause of the primary | 1 | 1.14 s |
+| After a one-way partition in which the primary sends but receives nothing | 1 | **2.36 s** |
+| Switchover under load | 6 | 0.21 to 0.28 s |
+| Power loss on b, which was started again about 2 s later | 2 | 2.6 and 2.8 s |
+| Power loss on a and b, likewise | 3 | 5.8 to 6.2 s |
+
+A rejoin after an automatic failover took 2.9 to 4.3 s.
+
+### Finding
+
+**The one-way partition missed the takeover target of 2 s.** Site b saw the leases as ended only 2.3 s after the last commit, and then
+took over in 50 ms. The probable cause is that a's lease renewals still reached etcd's leader until a's own member gave up that leader,
+0.9 s into the partition. The lease period then ran from the last of them. It was one run, and no promise is affected.
