@@ -196,3 +196,9 @@ No existing test in `tests/faults` or `tests/history` changed, nor did the harne
 | `ddd4f82`, `apply-*` | The same holds: the backlog grows for 20 s instead of 8, and with a small cache for 10 s instead of 5 |
 
 A lease that counted from the coordinator's answer, not from before the request, passed 300 random seeds. `CombinedRenewalCountsFromBeforeItsRequest` fails with that change.
+
+## Review of the edit in ffe08c1
+
+`test_slow_apply.py` limits the standby's data files to 1 MB/s instead of 4, so that apply falls behind on a 2-core machine too.
+**It is as strict.** The offered rate, the bound of 16 MiB, the 6 s of observation and the checks of the history are unchanged, and without
+pacing the backlog would grow faster than before. The auditor, who did not write the change, read it and did not run the test.
