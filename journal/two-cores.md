@@ -91,3 +91,14 @@ them, but neither version committed anything there, so this is weak evidence.
 
 **`test_slow_data_files_slow_the_primary_and_leave_a_small_backlog_for_the_takeover`** was wrong on a slow machine. The cluster reached 770 to 1,270 payments/s, whose pages
 fit the injected limit of 4 MB/s, so apply never fell behind. The limit is now 1 MB/s, which is the harsher fault; its checks are unchanged.
+
+## The process suite at `ffe08c1`
+
+310 of 315 passed on four 2-core machines, in 21 to 28 minutes each. The package test had no build directory there. None of the four failures was a violation of a promise.
+
+| Test | Failure | Fixed |
+|---|---|---|
+| `test_slow_interactive_client_is_not_starved` | 40001 came from the UPDATE, as it can after a reservation has expired, and the test caught it only at COMMIT | The test catches both; it still allows 12 attempts |
+| `test_12_etcd_member_with_replaced_disk_does_not_restore_an_old_primary[empty]` | The two remaining etcd members missed heartbeats and reached term 13. Twice the launcher's `member/add` was applied but timed out, so it removed the member again. Commits did not resume in 60 s | No |
+| `test_large_transaction_is_atomic_when_a_process_is_killed[storage]` | Before any fault, storage and etcd stalled for about 7 s, and the first COPY ended as 08007 | No; the cause is not known |
+| `test_01_late_link_is_routed_around` | A median latency of 168 ms against its limit of 150 ms | No |

@@ -113,10 +113,12 @@ def test_slow_interactive_client_is_not_starved(shared_cluster: Cluster, connect
     def try_increment(client: Connection) -> bool:
         value = client.execute("SELECT n FROM psycopg_rows WHERE id = 1").fetchall()[0][0]
         is_finished.wait(0.05)  # The application's own work, during which the row changes many times.
-        client.execute("UPDATE psycopg_rows SET n = %s WHERE id = 1", [value + 1])
         try:
+            # After a reservation has expired, this statement reports the conflict.
+            client.execute("UPDATE psycopg_rows SET n = %s WHERE id = 1", [value + 1])
             client.commit()
         except psycopg.errors.SerializationFailure:
+            client.rollback()
             return False
         return True
 
