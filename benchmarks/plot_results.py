@@ -12,6 +12,7 @@ from matplotlib.ticker import NullFormatter, StrMethodFormatter
 
 Report = dict[str, Any]
 SERIES_INTERVAL = 0.1
+GRID_COLUMN_COUNT = 3
 
 
 def load_series(text: str) -> tuple[str, list[Report]]:
@@ -63,11 +64,31 @@ def plot_timeline(series: list[tuple[str, list[Report]]]) -> Figure:
     return figure
 
 
+def plot_throughput(series: list[tuple[str, list[Report]]]) -> Figure:
+    row_count = math.ceil(len(series) / GRID_COLUMN_COUNT)
+    figure = Figure(figsize=(11, 0.5 + 1.5 * row_count), layout="constrained")
+    for index, (label, reports) in enumerate(series, start=1):
+        axes = figure.add_subplot(row_count, GRID_COLUMN_COUNT, index)
+        for report in reports:
+            intervals = report["time_series"]
+            times = [interval["time_s"] for interval in intervals]
+            throughputs = [interval["committed"] / (times[1] - times[0]) for interval in intervals]
+            axes.step(times, throughputs, where="post", linewidth=1)
+        longest_gap = max(report["longest_gap_ms"] for report in reports)
+        axes.set_title(f"{label}: gap {longest_gap:,.0f} ms", loc="left", fontsize="medium")
+        axes.set_ylim(bottom=0)
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
+        axes.grid(alpha=0.3)
+    figure.supxlabel("seconds", fontsize="medium")
+    figure.supylabel("payments/s", fontsize="medium")
+    return figure
+
+
 def main() -> None:
-    plots = {"latency": plot_latency, "timeline": plot_timeline}
+    plots = {"latency": plot_latency, "timeline": plot_timeline, "throughput": plot_throughput}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "plot", choices=plots, help="latency against load, or throughput and latency over time"
+        "plot", choices=plots, help="latency against load; throughput over time, with or without latency"
     )
     parser.add_argument("output_file", type=Path, help="a .png or .svg file")
     parser.add_argument("series", nargs="+", type=load_series, metavar="LABEL=FILE[,FILE...]")
