@@ -125,3 +125,17 @@ receiver-killed 58 61 61 57 59 64 47 57 56 56 59 67 64 67 63 69 60 61 59 60 60 5
 receiver-paused 62 73 68 71 71 18 0 0 29 66 66 52 53 45 62 54 55 55 60 57 65 70 68 65 70
 standby-lost 64 61 67 56 60 13 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 8 53 44 46 38 49 54 57 63
 ```
+
+## Commit 83f9a61, on the development machine
+
+Its source equals `ffe08c1`. The host was busy.
+
+```text
+# --warmup 4
+one-client@0 tps=168 ms=5.5/11.0/53.1 lag=34.4/60.6 gap=53 disk=14/14 send_p99=0.0 PASS 46s steal=10s
+applier-killed@60000 tps=37990 ms=3468/4296/4332 lag=49.0/93.3 gap=455 disk=894/559 full_s=never end_p99=3194 PASS 44s steal=30s
+data-1x@30000 tps=29731 ms=32.4/194/237 gap=199 disk=145/126 refused=7 full_s=0.3 rss_mib=521/168 data_mib=367 PASS 38s steal=5s
+data-10x@30000 tps=26600 ms=156/492/593 gap=258 disk=338/244 refused=986 full_s=0.4 rss_mib=571/214 data_mib=3241 PASS 78s steal=9s
+small-cache@0 tps=12041 ms=63.3/274/570 lag=122/137 gap=50 disk=476/392 send_p99=1.6 rss_mib=226/76 data_mib=631 PASS 36s steal=2s
+apply-small-cache@0 apply_tps=55643 mb_s=216 backlog_mb=535 seconds=2.48 primary_tps=13683 PASS 42s steal=1s
+```
