@@ -139,3 +139,18 @@ data-10x@30000 tps=26600 ms=156/492/593 gap=258 disk=338/244 refused=986 full_s=
 small-cache@0 tps=12041 ms=63.3/274/570 lag=122/137 gap=50 disk=476/392 send_p99=1.6 rss_mib=226/76 data_mib=631 PASS 36s steal=2s
 apply-small-cache@0 apply_tps=55643 mb_s=216 backlog_mb=535 seconds=2.48 primary_tps=13683 PASS 42s steal=1s
 ```
+
+## Shortly before 1385c37, on the development machine
+
+The build had temporary probes, which were switched off. With tpcb-like, the eight pgbench threads were 58 to 78% busy and waited for a core in most of the remaining time.
+
+```text
+# --accounts 100000 --warmup 3; the second with --connections 1600
+tpcb@0 tps=47421 ms=19.7/39.9/88.0 clients=1000 retried=24 failed=0 init_s=15 PASS 45s steal=7s
+tpcb@0 tps=47292 ms=30.4/104/204 clients=1600 retried=28 failed=0 init_s=16 PASS 48s steal=7s
+
+# --warmup 4
+data-1x@30000 tps=29797 ms=35.9/286/336 gap=236 disk=139/126 refused=3 full_s=0.3 rss_mib=372/214 data_mib=367 PASS 32s steal=3s
+data-10x@30000 tps=29446 ms=38.0/216/290 gap=228 disk=353/289 refused=759 full_s=0.3 rss_mib=554/212 data_mib=3253 PASS 82s steal=3s
+apply-4000@0 apply_tps=235252 mb_s=831 backlog_mb=4982 seconds=5.99 primary_tps=70456 PASS 114s steal=5s
+```
