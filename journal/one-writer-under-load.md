@@ -47,6 +47,8 @@ tail. It is switched on by the rate of alternations on cold pages, so that clien
 The price: while it is on, more instances add session capacity only, the loss of that instance leaves every open commit
 unknown, and only every fourth extent is used, so the data files are sparse.
 
+Those holes made `seed` send up to four times the data, as zeros, so storage now omits unused pages for it. That gain was not timed.
+
 Two mistakes on the way. The first prototype ran each program at its origin first; the origin never got the catalog's page and
 parsed every statement again, which added 55 ms. And 17% of the payments still missed a page, because filled overflow pages
 displaced accounts from the writer's cache. Formatted pages now have a queue of their own: 8,700 misses/s became fewer than 25.
