@@ -20,6 +20,8 @@ using nlohmann::json;
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 200ms;
+// After a removal the others need every remaining vote, so a slow one can hide their majority for a while.
+constexpr Duration kRemovalOutcomeTimeout = 15s;
 constexpr int kAttemptsPerWarning = 25;
 constexpr const char* kBootstrapMarker = "bootstrap";
 constexpr const char* kStateDirectory = "member";  // etcd creates it.
@@ -67,9 +69,28 @@ bool has_peer_url(const json& entry, const EtcdMemberConfig& member) {
   return entry.value("peerURLs", json::array()) == json::array({member.get_peer_url()});
 }
 
+// The value of --initial-cluster for the `members` of a gateway response.
+std::string format_initial_cluster(const json& members, const Config& config) {
+  std::vector<std::string> entries;
+  for (const json& entry : members) {
+    std::string name = entry.value("name", entry.value("ID", ""));
+    for (const EtcdMemberConfig& member : config.etcd_members) {
+      if (has_peer_url(entry, member)) name = member.name;
+    }
+    for (const json& url : entry.at("peerURLs")) entries.push_back(name + "=" + url.get<std::string>());
+  }
+  return fmt::format("{}", fmt::join(entries, ","));
+}
+
+// The requests of earlier attempts. etcd may have applied one that failed.
+struct RejoinProgress {
+  TimePoint removal_deadline;  // Until then, the own data may be that of a removed member.
+  bool has_sent_addition = false;
+};
+
 // Replaces the membership of `self` by a new one. Returns the value of --initial-cluster.
-Result<std::string> rejoin_cluster(GatewayClient& client, const Config& config,
-                                   const EtcdMemberConfig& self) {
+Result<std::string> rejoin_cluster(GatewayClient& client, const Config& config, const EtcdMemberConfig& self,
+                                   RejoinProgress& progress) {
   // A member that joins before a new cluster has agreed on its version exits.
   const auto version = client.send_request("/version");
   if (!version || version->value("etcdcluster", "") == "not_decided") {
@@ -77,8 +98,13 @@ Result<std::string> rejoin_cluster(GatewayClient& client, const Config& config,
   }
   const auto list = client.send_request("/v3/cluster/member/list", json::object());
   if (!list) return tl::unexpected(list.error());
-  for (const json& entry : list->value("members", json::array())) {
+  const json members = list->value("members", json::array());
+  for (const json& entry : members) {
     if (!has_peer_url(entry, self)) continue;
+    // A missing name alone does not prove that a member has never run: it votes before it publishes its name.
+    if (progress.has_sent_addition && entry.value("name", "").empty())
+      return format_initial_cluster(members, config);
+    progress.removal_deadline = std::chrono::steady_clock::now() + kRemovalOutcomeTimeout;
     const auto removal = client.send_request("/v3/cluster/member/remove", {{"ID", entry.at("ID")}});
     if (!removal) return tl::unexpected(removal.error());
   }
@@ -88,18 +114,11 @@ Result<std::string> rejoin_cluster(GatewayClient& client, const Config& config,
     std::filesystem::remove_all(previous_directory);
     std::filesystem::rename(state_directory, previous_directory);
   }
+  progress.has_sent_addition = true;
   const auto addition =
       client.send_request("/v3/cluster/member/add", {{"peerURLs", json::array({self.get_peer_url()})}});
   if (!addition) return tl::unexpected(addition.error());
-  std::vector<std::string> entries;
-  for (const json& entry : addition->value("members", json::array())) {
-    std::string name = entry.value("name", entry.value("ID", ""));
-    for (const EtcdMemberConfig& member : config.etcd_members) {
-      if (has_peer_url(entry, member)) name = member.name;
-    }
-    for (const json& url : entry.at("peerURLs")) entries.push_back(name + "=" + url.get<std::string>());
-  }
-  return fmt::format("{}", fmt::join(entries, ","));
+  return format_initial_cluster(addition->value("members", json::array()), config);
 }
 
 // Waits until the member may start. Returns the arguments that tell etcd how.
@@ -110,17 +129,20 @@ std::vector<std::string> prepare_membership(const Config& config, const EtcdMemb
   for (const EtcdMemberConfig& member : config.etcd_members)
     entries.push_back(member.name + "=" + member.get_peer_url());
   const std::string all_members = fmt::format("--initial-cluster={}", fmt::join(entries, ","));
+  RejoinProgress progress;
   for (int attempt = 0;; ++attempt, std::this_thread::sleep_for(kRetryInterval)) {
     const bool has_state = std::filesystem::exists(self.data_directory / kStateDirectory);
     if (std::filesystem::remove(marker) && !has_state) return {all_members, "--initial-cluster-state=new"};
     if (const auto client = find_majority(config, self)) {
-      const auto members = rejoin_cluster(*client, config, self);
+      const auto members = rejoin_cluster(*client, config, self, progress);
       if (members) {
         spdlog::info("etcd member {} rejoins as a new member", self.name);
         return {"--initial-cluster=" + *members, "--initial-cluster-state=existing"};
       }
       spdlog::warn("etcd member {} cannot rejoin yet: {}", self.name, members.error().message);
     } else if (has_state) {
+      // etcd exits if it starts from the data of a removed member.
+      if (std::chrono::steady_clock::now() < progress.removal_deadline) continue;
       spdlog::info("etcd member {} starts from its own data, because the others have no majority", self.name);
       return {all_members, "--initial-cluster-state=existing"};
     } else if (attempt % kAttemptsPerWarning == 0) {
