@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <libpq-fe.h>
 
+#include "admin/cluster_session.h"
 #include "admin/initialize.h"
 #include "server/etcd_member.h"
 #include "server/site_credentials.h"
@@ -12,8 +13,10 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kInitializeAttemptTimeout = 5s;
+constexpr Duration kStatusTimeout = 2s;
 constexpr const char* kCommitProbe =
     "CREATE TABLE redoguard_dev_probe (id integer PRIMARY KEY); DROP TABLE redoguard_dev_probe";
+constexpr const char* kReadProbe = "SELECT current_scn()";  // Needs a snapshot.
 
 Result<> check_unchanged(const ClusterDirectory& files, const ClusterLayout& stored,
                          const ClusterLayout& layout) {
@@ -108,38 +111,56 @@ Result<> execute_sql(const DevCluster& cluster, const InstanceConfig& instance, 
   return make_error(ErrorCode::kUnavailable, "port {}: {}", instance.postgres_port, message);
 }
 
-// All instances of one site must commit. In a new cluster the standbys must also answer; in an older one they
-// may be waiting for `rejoin` or `seed`.
-Result<> probe_cluster(const DevCluster& cluster, bool is_new) {
-  std::vector<std::string> failures;
-  bool has_committed = false;
-  for (const SiteConfig& site : cluster.get_config().sites) {
-    const bool expects_commit = !is_new || site.name == cluster.get_config().initial_primary;
-    Result<> result;
-    for (const InstanceConfig& instance : site.instances) {
-      if (result) result = execute_sql(cluster, instance, expects_commit ? kCommitProbe : "SELECT 1");
-    }
-    has_committed = has_committed || (result && expects_commit);
-    if (!result) failures.push_back(fmt::format("site {}: {}", site.name, result.error().message));
-  }
-  if (has_committed && (!is_new || failures.empty())) return {};
-  return make_error(ErrorCode::kUnavailable, "{}", fmt::join(failures, "\n"));
+// The site serves nothing until the operator runs `rejoin` or `seed`.
+bool needs_repair(const SiteReport& report, const SiteStatus& status) {
+  return report.role == "deposed" || report.needs_seed || !status.storage.damage.empty();
 }
 
-Result<> wait_for_commits(const DevCluster& cluster, Duration timeout) {
-  const bool is_new = !std::filesystem::exists(cluster.get_directory().ready_file);
-  bool is_initialized = !is_new;
+Result<> probe_site(const DevCluster& cluster, const ClusterState& state, const SiteReport& report) {
+  const ClusterRecord& record = state.record.value();
+  const SiteStatus* status = find_site_status(state.statuses, report.name);
+  const bool is_primary = report.name == record.configuration.primary_site;
+  if (status != nullptr && !is_primary && needs_repair(report, *status)) return {};
+  // A standby that still serves in an earlier epoch closes when it adopts this one.
+  if (status == nullptr || !status->is_in_epoch_of(record) || !status->is_verified()) {
+    return make_error(ErrorCode::kUnavailable, "not open in epoch {}: {}", record.configuration.epoch,
+                      fmt::join(report.reasons, "; "));
+  }
+  for (const InstanceConfig& instance : cluster.get_config().find_site(report.name).value()->instances) {
+    if (auto result = execute_sql(cluster, instance, is_primary ? kCommitProbe : kReadProbe); !result)
+      return result;
+  }
+  return {};
+}
+
+Result<> probe_cluster(const DevCluster& cluster, ClusterSession<StatusCollector>& session) {
+  const auto status = session.wait_for_result<ClusterStatus>(
+      [](StatusCollector& collector, auto callback) { collector.collect_status(callback); });
+  const std::optional<ClusterRecord>& record = status.state.record;
+  if (!record) return make_error(ErrorCode::kUnavailable, "{}", status.refusal);
+  for (const SiteReport& report : status.sites) {
+    if (const auto result = probe_site(cluster, status.state, report); !result)
+      return make_error(ErrorCode::kUnavailable, "site {}: {}", report.name, result.error().message);
+  }
+  return {};
+}
+
+Result<> wait_until_ready(const DevCluster& cluster, Duration timeout) {
+  auto runtime = IoRuntime::create_for_client(cluster.get_config());
+  if (!runtime) return tl::unexpected(runtime.error());
+  ClusterSession<StatusCollector> session(std::move(*runtime), cluster.get_config(), kStatusTimeout);
+  bool is_initialized = std::filesystem::exists(cluster.get_directory().ready_file);
   Result<> result;
   const auto is_settled = [&] {
     result = DevCluster::check_running(cluster.list_processes());
     if (!result) return true;
     if (!is_initialized) result = initialize_cluster(cluster.get_config(), kInitializeAttemptTimeout);
     is_initialized = result.has_value();
-    if (result) result = probe_cluster(cluster, is_new);
+    if (result) result = probe_cluster(cluster, session);
     return result.has_value();
   };
   if (!wait_until(is_settled, timeout, kPollInterval)) {
-    return make_error(ErrorCode::kTimeout, "no commit succeeded within {} s; see the logs in {}\n{}",
+    return make_error(ErrorCode::kTimeout, "the cluster was not ready within {} s; see the logs in {}\n{}",
                       timeout / 1s, cluster.get_directory().log_directory.string(), result.error().message);
   }
   return result.and_then([&] { return write_private_file(cluster.get_directory().ready_file, ""); });
@@ -159,7 +180,7 @@ Result<DevCluster> start_cluster(const std::filesystem::path& directory,
                 [](const auto* entry) { return entry->process.get_state() != ProcessState::kStopped; });
   const Result<> result = prepare_processes(*cluster)
                               .and_then([&] { return cluster->start_processes(stopped_processes); })
-                              .and_then([&] { return wait_for_commits(*cluster, timeout); });
+                              .and_then([&] { return wait_until_ready(*cluster, timeout); });
   if (result) return cluster;
   // An existing cluster that cannot commit keeps running, so that the operator can inspect and repair it.
   if (!std::filesystem::exists(files.ready_file)) std::ignore = DevCluster::kill_processes(stopped_processes);

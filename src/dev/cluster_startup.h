@@ -5,9 +5,9 @@
 
 namespace redoguard {
 
-// Creates the cluster in `directory` unless it exists, starts its stopped processes and waits until a commit
-// succeeds. `change_layout` edits the stored layout, or the default one for a new cluster. If a new cluster
-// fails to start, its processes are stopped.
+// Creates the cluster in `directory` unless it exists, starts its stopped processes and waits until every
+// instance serves, except on a standby that needs `rejoin` or `seed`. `change_layout` edits the stored
+// layout, or the default one for a new cluster. If a new cluster fails to start, its processes are stopped.
 [[nodiscard]] Result<DevCluster> start_cluster(const std::filesystem::path& directory,
                                                const std::function<void(ClusterLayout&)>& change_layout,
                                                Duration timeout);

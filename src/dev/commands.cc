@@ -77,7 +77,7 @@ struct UpOptions {
 void register_up_command(CLI::App& dev) {
   auto options = std::make_shared<UpOptions>();
   CLI::App& command =
-      add_command(dev, "up", "Start every process and wait until commits succeed", [options, &dev] {
+      add_command(dev, "up", "Start every process and wait until all instances serve", [options, &dev] {
         const auto change_layout = [&](ClusterLayout& stored) {
           options->change_layout(*dev.get_subcommand("up"), stored);
         };
@@ -113,7 +113,7 @@ void register_up_command(CLI::App& dev) {
                    "Dedicate no core to a thread, so that several clusters can run side by side");
   command.add_option("--set", options->settings, "A top-level key of the configuration file")
       ->type_name("KEY=VALUE");
-  add_duration_option(command, "--timeout", options->timeout, "How long to wait for a commit");
+  add_duration_option(command, "--timeout", options->timeout, "How long to wait for the instances");
 }
 
 Result<> print_environment(const DevCluster& cluster) {

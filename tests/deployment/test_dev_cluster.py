@@ -46,6 +46,23 @@ def test_up_after_down_keeps_the_data_and_the_options(start_cluster):
         assert connection.execute("SELECT id FROM kept").fetchall() == [(7,)]
 
 
+def test_up_after_down_waits_for_a_distant_standby(start_cluster):
+    cluster = start_cluster(instance_count=2, arguments=["--async-rtt", "300ms"])
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+    for instance in reversed(cluster.endpoints):
+        with cluster.connect(instance) as connection:
+            assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (instance[0] != "a",)
+
+
+def test_up_does_not_wait_for_a_standby_that_needs_a_seed(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    cluster.run_dev("down")
+    cluster.run_dev("destroy", "c.storage")
+    cluster.run_dev("up")
+    assert cluster.get_status()["sites"]["c"]["needs_seed"]
+
+
 def test_up_names_a_port_in_use_and_leaves_nothing_running(output_directory):
     directory = output_directory / "cluster"
     with reserve_ports() as base_port, socket.create_server(("127.0.0.1", base_port)):
