@@ -72,6 +72,7 @@ class FaultyDisk final : public Disk {
 
   [[nodiscard]] bool is_held(const HeldRequest& held) const {
     return faults_.contains("hang") || faults_.contains("power-loss") ||
+           (faults_.contains("hang-data") && held.request.file_name.starts_with("data-")) ||
            held.loop->get_time() < held.release_time;
   }
 

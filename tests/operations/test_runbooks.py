@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 import re
 import shlex
 import urllib.request
@@ -118,6 +119,22 @@ def lose_page_write(cluster):
     wait_until(lambda: "disk faults: lose-page-write" in cluster.read_log("a.storage"), "the fault")
     commit_and_wait_for_checkpoint(cluster, "UPDATE accounts SET balance = balance + 10")
     assert "lost page write" in cluster.read_log("a.storage")
+
+
+def stall_apply(runbook, site):
+    """Hangs the data files of `site`, and writes on site a until its unwritten pages fill the cache."""
+    cluster = runbook.cluster
+    (cluster.directory / f"{site}.storage.faults").write_text("hang-data\n")
+    content = random.Random(1).randbytes(2**20)
+    with cluster.connect("a.1") as connection, pytest.raises(psycopg.errors.CannotConnectNow):
+        connection.execute("CREATE TABLE IF NOT EXISTS documents (content bytea)")
+        for _ in range(1000):
+            connection.execute("INSERT INTO documents VALUES (%s)", [content])
+    runbook.wait_for_status(
+        lambda status: status["refusal"] == "redo apply is slower than the commits", "refused commits"
+    )
+    sites = cluster.get_status()["sites"]
+    assert max(sites, key=lambda name: sites[name]["apply_lag_ms"]) == site
 
 
 def restart_without_files(cluster, *file_patterns):
@@ -247,6 +264,18 @@ def test_full_disk(start_runbook):
     assert "the disk of site a is full" in runbook.run_next_block()
     fault_file.write_text("")
     runbook.insert_row("a")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_stalled_apply(start_runbook):
+    runbook = start_runbook(environment=FAULTY_DISK, cache_size="16MiB")
+    for stalled_site, next_primary in (("b", "a"), ("a", "b")):
+        stall_apply(runbook, stalled_site)
+        runbook.run_next_block()
+        runbook.insert_row(next_primary)
+        (runbook.cluster.directory / f"{stalled_site}.storage.faults").write_text("")
+        runbook.wait_for_rows(stalled_site)
     runbook.run_next_block()
     runbook.assert_recovered(ORIGINAL_ROLES)
 
