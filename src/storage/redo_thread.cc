@@ -43,7 +43,7 @@ auto RedoThread::run_checksum_function(size_t size, Function function) {
 void RedoThread::set_extent(std::vector<ThreadPosition> boundaries, const ThreadPosition& tail) {
   boundaries_ = std::move(boundaries);
   tail_ = accepted_end_ = tail;
-  written_end_ = submitted_end_ = prepared_end_ = required_end_ = tail.offset;
+  written_end_ = prepared_end_ = required_end_ = tail.offset;
   writer_peer_ = 0;
   ++truncation_count_;
   read_ahead_.reset();
@@ -166,12 +166,13 @@ Task<> RedoThread::prepare_segments() {
 
 // Each write carries all appends that arrived while the limit of writes was in flight.
 void RedoThread::start_writes() {
-  while (submitted_end_ < accepted_end_.offset && writes_.size() < context_.settings.max_redo_write_count) {
-    const uint64_t end =
-        std::min({accepted_end_.offset.value, context_.segments.get_segment_end(submitted_end_),
-                  submitted_end_.value + context_.settings.max_redo_write_size});
+  while (writes_.size() < context_.settings.max_redo_write_count) {
+    const RedoOffset start = writes_.empty() ? written_end_ : writes_.back().end;
+    if (start >= accepted_end_.offset) return;
+    const uint64_t end = std::min({accepted_end_.offset.value, context_.segments.get_segment_end(start),
+                                   start.value + context_.settings.max_redo_write_size});
     std::vector<ByteSpan> parts;
-    uint64_t offset = submitted_end_.value;
+    uint64_t offset = start.value;
     for (auto append = appends_.begin(); offset < end; ++append) {
       if (!append->end || append->end->offset.value <= offset) continue;
       const uint64_t append_start = append->end->offset.value - append->frames.size();
@@ -179,8 +180,7 @@ void RedoThread::start_writes() {
       offset += parts.back().size();
     }
     writes_.push_back(
-        {{end}, context_.segments.write_range(thread_, submitted_end_, context_.disk.gather_bytes(parts))});
-    submitted_end_.value = end;
+        {{end}, context_.segments.write_range(thread_, start, context_.disk.gather_bytes(parts))});
   }
 }
 

@@ -91,10 +91,9 @@ class RedoThread {
   std::optional<ReadAhead> read_ahead_;
   std::unique_ptr<Timer> read_ahead_timer_;  // Releases an unused one, which holds at least a whole frame.
 
-  // tail_ <= written_end_ <= submitted_end_ <= accepted_end_ <= prepared_end_
+  // tail_ <= written_end_ <= the ends of writes_ <= accepted_end_ <= prepared_end_
   ThreadPosition tail_;
   RedoOffset written_end_;
-  RedoOffset submitted_end_;
   ThreadPosition accepted_end_;
   RedoOffset prepared_end_;
   RedoOffset required_end_;  // Segments are prepared up to here.
