@@ -135,21 +135,36 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
   const WriteLease lease{snapshot.record->get_epoch_id(), holder_id_, false};
   // The lease counts from before the request, so it ends before any observer of the write thinks so.
   const TimePoint deadline = loop_.get_time() + settings_.write_lease_duration;
-  StoreTransaction renewal{{{kRecordKey, snapshot.record_revision}},
-                           {{get_lease_key(identity_.instance), encode_control_value(lease)}}};
-  // Commits wait for an acquisition, so it does not wait for other instances.
-  auto task = holds_stored_lease() && epoch_id_ == lease.epoch_id
+  const std::string key = get_lease_key(identity_.instance);
+  const uint64_t lease_revision = get_own_lease().revision;
+  const bool is_first_attempt = lease_revision > max_condition_revision_;
+  max_condition_revision_ = std::max(max_condition_revision_, lease_revision);
+  // Without the condition on `key`, an instance that can send but not receive would restart the standby's
+  // wait with every request, and never get a lease from it.
+  StoreTransaction renewal{{{kRecordKey, snapshot.record_revision}, {key, lease_revision}},
+                           {{key, encode_control_value(lease)}}};
+  // Commits wait for an acquisition, so it does not wait for other instances. After a failed renewal,
+  // `lease_revision` may be outdated, which would fail their renewals too.
+  auto task = holds_stored_lease() && epoch_id_ == lease.epoch_id && was_last_renewal_applied_
                   ? observer_.execute_transaction(std::move(renewal), renewal_store_)
                   : observer_.execute_transaction(std::move(renewal));
   const Result<bool> is_applied = co_await task;
-  if (is_applied.value_or(false)) {
-    if (!holds_stored_lease()) spdlog::info("acquired the write lease");
-    epoch_id_ = lease.epoch_id;
-    deadline_ = deadline;
-    on_change_();
-    notify_standby();
-  }
-  co_return is_applied;
+  was_last_renewal_applied_ = false;
+  if (!is_applied) co_return is_applied;
+
+  // The store may run a transaction twice and report the second outcome. All earlier renewals of this holder
+  // require a revision below that of a first attempt, so none of them can have written a later one.
+  const ClusterObserver::ObservedLease& observed = get_own_lease();
+  was_last_renewal_applied_ =
+      *is_applied || (is_first_attempt && observed.revision > lease_revision &&
+                      observed.lease.holder_id == holder_id_ && !observed.lease.is_released);
+  if (!was_last_renewal_applied_) co_return false;
+  if (!holds_stored_lease()) spdlog::info("acquired the write lease");
+  epoch_id_ = lease.epoch_id;
+  deadline_ = deadline;
+  on_change_();
+  notify_standby();
+  co_return true;
 }
 
 Task<Result<bool>> LeaseHolder::release_lease() {

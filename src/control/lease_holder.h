@@ -44,6 +44,8 @@ class LeaseHolder {
   uint64_t holder_id_;
   uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
   TimePoint deadline_;
+  uint64_t max_condition_revision_ = 0;  // The highest revision of the own key that a renewal has required.
+  bool was_last_renewal_applied_ = false;
   std::tuple<bool, bool, uint64_t> role_;  // What update_role last saw.
   TimePoint request_time_;                 // When the last request to the store started.
   uint64_t expected_revision_ = 0;

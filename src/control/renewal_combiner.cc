@@ -5,9 +5,13 @@
 namespace redoguard {
 namespace {
 
-// The combined transaction must have the same outcome for each part, and may write a key only once.
+// The conditions of the combined transaction must be satisfiable, and it may write a key only once.
 bool can_combine(const StoreTransaction& first, const StoreTransaction& second) {
-  return first.conditions == second.conditions && first.read_keys == second.read_keys &&
+  for (const StoreTransaction::Condition& condition : first.conditions) {
+    const auto other = std::ranges::find(second.conditions, condition.key, &StoreTransaction::Condition::key);
+    if (other != second.conditions.end() && *other != condition) return false;
+  }
+  return first.read_keys == second.read_keys &&
          std::ranges::find_first_of(first.writes, second.writes, {}, &StoreTransaction::Write::key,
                                     &StoreTransaction::Write::key) == first.writes.end();
 }
@@ -72,6 +76,11 @@ void RenewalCombiner::add_to_batch(StoreTransaction transaction, Responder<Combi
     batch_ = std::move(transaction);
     batch_timer_->start_after(settings_.renewal_batch_delay);
   } else {
+    for (StoreTransaction::Condition& condition : transaction.conditions) {
+      if (std::ranges::find(batch_.conditions, condition) == batch_.conditions.end()) {
+        batch_.conditions.push_back(std::move(condition));
+      }
+    }
     std::ranges::move(transaction.writes, std::back_inserter(batch_.writes));
   }
   responders_.push_back(responder);

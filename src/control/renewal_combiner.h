@@ -14,7 +14,8 @@ class RenewalCombiner final : public ConfigurationStore {
   RenewalCombiner(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
                   const SiteMember& member, ConfigurationStore& store, RpcServer& server);
 
-  // One call at a time. Other instances must not write the keys of `transaction`.
+  // One call at a time. Other instances must not write the keys of `transaction`. It is not applied if a
+  // condition of another instance's renewal in the same batch fails.
   void execute_transaction(StoreTransaction transaction, Duration timeout,
                            std::function<void(Result<StoreResponse>)> callback) override;
 

@@ -31,15 +31,19 @@ class Scenario : public ScenarioContext {
     for (const Host& host : cluster.list_processes(site)) cluster.start_host(host);
   }
 
-  // Both directions.
-  void set_cut(const std::string& first_site, const std::string& second_site, bool is_cut) {
+  void set_one_way_cut(const std::string& source_site, const std::string& destination_site, bool is_cut) {
     const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
-    for (const Host& first : cluster.list_hosts(first_site)) {
-      for (const Host& second : cluster.list_hosts(second_site)) {
-        (environment.get_network().*change_link)(first, second);
-        (environment.get_network().*change_link)(second, first);
+    for (const Host& source : cluster.list_hosts(source_site)) {
+      for (const Host& destination : cluster.list_hosts(destination_site)) {
+        (environment.get_network().*change_link)(source, destination);
       }
     }
+  }
+
+  // Both directions.
+  void set_cut(const std::string& first_site, const std::string& second_site, bool is_cut) {
+    set_one_way_cut(first_site, second_site, is_cut);
+    set_one_way_cut(second_site, first_site, is_cut);
   }
 
   // From the instances of site a to all other instances.
@@ -61,10 +65,10 @@ class Scenario : public ScenarioContext {
                     cluster_operator.describe_status());
   }
 
-  void run_until_primary(const std::string& site) {
+  void run_until_primary(const std::string& site, Duration timeout = 10s) {
     const auto is_primary = [&] { return workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite; };
-    if (!environment.get_scheduler().run_until(is_primary, 10s))
-      throw Violation("site {} was not promoted", site);
+    if (!environment.get_scheduler().run_until(is_primary, timeout))
+      throw Violation("site {} was not promoted: timeout_ms={}", site, timeout / 1ms);
   }
 
   // The result becomes true when an instance leaves its site.
@@ -157,6 +161,41 @@ TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
     scenario.set_cut("a", "b", false);
     scenario.run_for(4s);
     scenario.expect_primary("a", true);
+  });
+}
+
+// Each renewal that reached the store restarted the standby's wait, although site a got no answer.
+TEST(RegressionTest, StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive) {
+  check_scenario([](Scenario& scenario) {
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut(site, "a", true);
+    scenario.run_until_primary("b", 1500ms);
+    scenario.run_load(200ms);
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut(site, "a", false);
+  });
+}
+
+TEST(ScenarioTest, StandbyTakesOverFromAPrimaryThatReceivesButDoesNotSend) {
+  check_scenario([](Scenario& scenario) {
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut("a", site, true);
+    scenario.run_until_primary("b", 1500ms);
+    scenario.run_load(200ms);
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut("a", site, false);
+  });
+}
+
+// The coordinator's transaction is applied, so the direct copy of each renewal fails its condition.
+TEST(ScenarioTest, LeaseOutlastsLostAnswersOfTheCoordinator) {
+  check_scenario([](Scenario& scenario) {
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    if (instances.size() == 1) return;
+    scenario.environment.get_network().cut_link(instances[0], instances[1]);
+    const auto has_lapsed = [&] {
+      return scenario.workload.get_access_mode(instances[0]) != AccessMode::kReadWrite ||
+             scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
+    };
+    if (scenario.environment.get_scheduler().run_until(has_lapsed, 3s))
+      throw Violation("a write lease lapsed");
+    scenario.environment.get_network().heal_link(instances[0], instances[1]);
   });
 }
 
