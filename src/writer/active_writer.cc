@@ -135,8 +135,9 @@ ActiveWriter::Admission ActiveWriter::get_admission(TimePoint now) const {
   if (leave_client_) return {"this instance is leaving the site", true};
   if (state_.view->is_disk_full) return {"the primary's disk is full", true};
   if (silence > settings_.standby_silence_limit || !protection_.has_standby_answered()) {
+    // A promoted standby becomes silent, which must not make an instance without a lease queue commits again.
     return {"the synchronous standby is unreachable or has not caught up",
-            silence > settings_.outage_timeout};
+            std::max(silence, lease_overrun) > settings_.outage_timeout};
   }
   if (lease_overrun >= 0s)
     return {"this instance has no valid lease", lease_overrun > settings_.outage_timeout};
