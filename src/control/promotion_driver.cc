@@ -9,6 +9,8 @@ namespace {
 
 // A primary whose storage still shows running instances gets this many lease durations to reach the store.
 constexpr int kLivePrimaryLeaseCount = 5;
+// Marks a lease that a standby has released after its expiry. That is no sign of a failure of the primary.
+constexpr uint64_t kNoHolderId = 0;
 
 }  // namespace
 
@@ -127,7 +129,34 @@ Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& 
   co_return statuses;
 }
 
+// A restarted instance sees its predecessor's lease for the first time, and would wait a whole lease duration
+// for a lease that this site has already seen expire.
+StoreTransaction PromotionDriver::plan_expired_lease_release(const ClusterRecord& record) const {
+  StoreTransaction release;
+  if (!record.is_restart_pending() || !context_.is_stored(record) ||
+      context_.observer.get_remaining_lease_time() > Duration::zero()) {
+    return release;
+  }
+  const std::vector<ClusterObserver::ObservedLease>& leases = context_.observer.get_snapshot().leases;
+  for (uint32_t index = 0; index < leases.size(); ++index) {
+    const WriteLease& lease = leases[index].lease;
+    if (lease.epoch_id != record.get_epoch_id() || lease.is_released) continue;
+    const std::string key = get_lease_key({index + 1});
+    // Only this revision is known to have expired.
+    release.conditions.push_back({key, leases[index].revision});
+    release.writes.push_back({key, encode_control_value(WriteLease{lease.epoch_id, kNoHolderId, true})});
+  }
+  return release;
+}
+
 Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
+  if (StoreTransaction release = plan_expired_lease_release(inputs.record); !release.writes.empty()) {
+    auto task = context_.observer.execute_transaction(std::move(release));
+    const Result<bool> is_applied = co_await task;
+    if (is_applied.value_or(false))
+      spdlog::info("released the expired write leases of the restarted primary");
+    co_return get_step_result(is_applied);
+  }
   const TimePoint now = context_.loop.get_time();
   if (!context_.settings.is_automatic_failover_enabled || inputs.record.is_detached ||
       !check_eligibility(inputs.record, inputs.site, inputs.statuses)) {
@@ -168,7 +197,7 @@ bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eli
   const TimePoint observation_start = std::max(eligible_time, snapshot.record_change_time);
   const auto is_just_released = [&](const ClusterObserver::ObservedLease& observed) {
     return observed.lease.epoch_id == inputs.record.get_epoch_id() && observed.lease.is_released &&
-           observed.change_time > observation_start;
+           observed.lease.holder_id != kNoHolderId && observed.change_time > observation_start;
   };
   TimePoint activity_time = observation_start;
   for (const auto& observed : snapshot.leases) activity_time = std::max(activity_time, observed.change_time);

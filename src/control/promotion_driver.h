@@ -22,6 +22,8 @@ class PromotionDriver {
   Task<StepResult> continue_promotion(const RoleInputs& inputs);
 
  private:
+  // Has no writes unless a pending restart waits for leases that have all expired.
+  [[nodiscard]] StoreTransaction plan_expired_lease_release(const ClusterRecord& record) const;
   [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
   [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
   // Returns the statuses of this site and of the reachable others, whose tails are then final.

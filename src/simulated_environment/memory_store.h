@@ -22,6 +22,8 @@ class MemoryStore {
   // No member answers for this long, as during an election.
   void start_outage(Duration duration) { outage_end_time_ = scheduler_.get_time() + duration; }
   void enable_anomalies() { anomaly_percent_ = 3; }
+  // For tests with a time limit: a lost response costs a whole timeout here, because no request is hedged.
+  void disable_anomalies() { anomaly_percent_ = 0; }
 
  private:
   class Client;

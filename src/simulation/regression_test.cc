@@ -71,6 +71,13 @@ class Scenario : public ScenarioContext {
       throw Violation("site {} was not promoted: timeout_ms={}", site, timeout / 1ms);
   }
 
+  void expect_no_writable_instance(const std::string& site) {
+    for (const Host& host : cluster.list_instances(site)) {
+      if (workload.get_access_mode(host) == AccessMode::kReadWrite)
+        throw Violation("instance {} is writable", host.get_name());
+    }
+  }
+
   // The result becomes true when an instance leaves its site.
   std::shared_ptr<bool> observe_departures() {
     auto has_left = std::make_shared<bool>();
@@ -167,6 +174,7 @@ TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
 // Each renewal that reached the store restarted the standby's wait, although site a got no answer.
 TEST(RegressionTest, StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive) {
   check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
     for (const char* site : {"b", "c"}) scenario.set_one_way_cut(site, "a", true);
     scenario.run_until_primary("b", 1500ms);
     scenario.run_load(200ms);
@@ -176,6 +184,7 @@ TEST(RegressionTest, StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive) {
 
 TEST(ScenarioTest, StandbyTakesOverFromAPrimaryThatReceivesButDoesNotSend) {
   check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
     for (const char* site : {"b", "c"}) scenario.set_one_way_cut("a", site, true);
     scenario.run_until_primary("b", 1500ms);
     scenario.run_load(200ms);
@@ -183,9 +192,81 @@ TEST(ScenarioTest, StandbyTakesOverFromAPrimaryThatReceivesButDoesNotSend) {
   });
 }
 
+// The first answer shows a revision that the instance wrote, and that the standby has already seen expire.
+TEST(ScenarioTest, LeaseDoesNotCountFromTheRetryOfAnUnansweredRenewal) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    const auto change_store_links = [&](auto change_link) {
+      for (const std::string& site : scenario.cluster.list_sites()) {
+        for (const Host& instance : scenario.cluster.list_instances("a"))
+          (scenario.environment.get_network().*change_link)(MemoryStore::get_member_host(site), instance);
+      }
+    };
+    scenario.run_for(1s);
+    change_store_links(&Network::cut_link);
+    scenario.run_for(1500ms);
+    change_store_links(&Network::heal_link);
+    scenario.run_until_primary("a");
+    for (const char* site : {"b", "c"}) scenario.set_cut("a", site, true);
+    scenario.run_until_primary("b");
+    scenario.expect_no_writable_instance("a");
+    for (const char* site : {"b", "c"}) scenario.set_cut("a", site, false);
+  });
+}
+
+// The killed instance cannot release its lease, so the takeover waits for one lease duration.
+TEST(ScenarioTest, StandbyTakesOverWhenAnInstanceDiesWithTheStorage) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    const std::vector<Host> hosts{{"a", {1}}, {"a"}};
+    for (const Host& host : hosts) scenario.cluster.stop_host(host);
+    scenario.run_until_primary("b", 1300ms);
+    for (const Host& host : hosts) scenario.cluster.start_host(host);
+  });
+}
+
+// The restart precedes the standby's failover, and counted the old lease from the start of the new process.
+TEST(RegressionTest, RestartedPrimaryWaitsOnlyOnceForTheLeaseOfAKilledInstance) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(2s);
+    const std::vector<Host> hosts{{"a", {1}}, {"a"}};
+    for (const Host& host : hosts) scenario.cluster.stop_host(host);
+    scenario.run_for(600ms);
+    for (const Host& host : hosts) scenario.cluster.start_host(host);
+    scenario.run_for(200ms);
+    scenario.expect_no_writable_instance("a");
+    scenario.run_until_primary("a", 500ms);
+    scenario.run_load(200ms);
+  });
+}
+
+// The silence of the promoted standby hid the missing lease, so commits waited for another outage_timeout.
+TEST(RegressionTest, DeposedPrimaryWithPausedStorageRefusesCommitsImmediately) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.run_for(2s);
+        scenario.cluster.pause_host({"a"});
+        scenario.run_until_primary("b");
+        scenario.run_for(300ms);
+        const auto is_refused = std::make_shared<bool>();
+        scenario.workload.submit_program({"a", {1}}, scenario.workload.draw_payment(0),
+                                         [is_refused](const CommitAttempt& attempt) {
+                                           *is_refused = attempt.outcome == CommitOutcome::kUnavailable;
+                                         });
+        scenario.run_for(150ms);
+        if (!*is_refused) throw Violation("instance a.1 has not refused the commit");
+        scenario.cluster.resume_host({"a"});
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.writer.standby_silence_limit = 200ms;
+      }});
+}
+
 // The coordinator's transaction is applied, so the direct copy of each renewal fails its condition.
 TEST(ScenarioTest, LeaseOutlastsLostAnswersOfTheCoordinator) {
   check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
     const std::vector<Host> instances = scenario.cluster.list_instances("a");
     if (instances.size() == 1) return;
     scenario.environment.get_network().cut_link(instances[0], instances[1]);
