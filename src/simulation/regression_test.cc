@@ -175,6 +175,8 @@ TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
 TEST(RegressionTest, StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive) {
   check_scenario([](Scenario& scenario) {
     scenario.cluster.get_store().disable_anomalies();
+    // An unanswered write of the epoch's opening time would fail all later renewals.
+    scenario.run_for(1s);
     for (const char* site : {"b", "c"}) scenario.set_one_way_cut(site, "a", true);
     scenario.run_until_primary("b", 1500ms);
     scenario.run_load(200ms);
@@ -185,6 +187,7 @@ TEST(RegressionTest, StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive) {
 TEST(ScenarioTest, StandbyTakesOverFromAPrimaryThatReceivesButDoesNotSend) {
   check_scenario([](Scenario& scenario) {
     scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(1s);
     for (const char* site : {"b", "c"}) scenario.set_one_way_cut("a", site, true);
     scenario.run_until_primary("b", 1500ms);
     scenario.run_load(200ms);
