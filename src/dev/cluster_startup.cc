@@ -133,11 +133,27 @@ Result<> probe_site(const DevCluster& cluster, const ClusterState& state, const 
   return {};
 }
 
-Result<> probe_cluster(const DevCluster& cluster, ClusterSession<StatusCollector>& session) {
-  const auto status = session.wait_for_result<ClusterStatus>(
-      [](StatusCollector& collector, auto callback) { collector.collect_status(callback); });
-  const std::optional<ClusterRecord>& record = status.state.record;
-  if (!record) return make_error(ErrorCode::kUnavailable, "{}", status.refusal);
+ClusterStatus collect_status(ClusterSession<StatusCollector>& session) {
+  return session.wait_for_result<ClusterStatus>(
+      [](StatusCollector& collector, const auto& callback) { collector.collect_status(callback); });
+}
+
+// As `init` does for a new cluster. Otherwise the primary would move the leader a second after it has opened,
+// and on a slow machine the transfer can outlast the write leases.
+Result<> move_etcd_leader(ClusterSession<StatusCollector>& session) {
+  const ClusterState state = collect_status(session).state;
+  if (state.record && state.record->is_detached) return {};
+  if (!state.record || !state.has_store_majority)
+    return make_error(ErrorCode::kUnavailable, "etcd has no majority or no configuration record");
+  session.wait_for_result<bool>([&](StatusCollector& collector, const auto& callback) {
+    collector.get_store().prefer_leader_site(state.record->configuration.synchronous_site,
+                                             [callback] { callback(true); });
+  });
+  return {};
+}
+
+Result<> probe_cluster(const DevCluster& cluster, const ClusterStatus& status) {
+  if (!status.state.record) return make_error(ErrorCode::kUnavailable, "{}", status.refusal);
   for (const SiteReport& report : status.sites) {
     if (const auto result = probe_site(cluster, status.state, report); !result)
       return make_error(ErrorCode::kUnavailable, "site {}: {}", report.name, result.error().message);
@@ -149,14 +165,18 @@ Result<> wait_until_ready(const DevCluster& cluster, Duration timeout) {
   auto runtime = IoRuntime::create_for_client(cluster.get_config());
   if (!runtime) return tl::unexpected(runtime.error());
   ClusterSession<StatusCollector> session(std::move(*runtime), cluster.get_config(), kStatusTimeout);
-  bool is_initialized = std::filesystem::exists(cluster.get_directory().ready_file);
+  const bool is_new = !std::filesystem::exists(cluster.get_directory().ready_file);
+  bool is_prepared = false;
   Result<> result;
   const auto is_settled = [&] {
     result = DevCluster::check_running(cluster.list_processes());
     if (!result) return true;
-    if (!is_initialized) result = initialize_cluster(cluster.get_config(), kInitializeAttemptTimeout);
-    is_initialized = result.has_value();
-    if (result) result = probe_cluster(cluster, session);
+    if (!is_prepared) {
+      result = is_new ? initialize_cluster(cluster.get_config(), kInitializeAttemptTimeout)
+                      : move_etcd_leader(session);
+    }
+    is_prepared = result.has_value();
+    if (result) result = probe_cluster(cluster, collect_status(session));
     return result.has_value();
   };
   if (!wait_until(is_settled, timeout, kPollInterval)) {
