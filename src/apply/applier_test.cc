@@ -389,5 +389,23 @@ TEST(ApplierTest, MatchesModelThroughRandomFaults) {
   }
 }
 
+TEST(PageWriterTest, LimitsTheCopiesOfPendingWritesOverAllWorkers) {
+  constexpr uint64_t kWrittenPageCount = 32 * kMebibyte / kPageSize;
+  ApplierSettings settings = TestSite::make_small_settings();
+  settings.cache_size = 64 * kMebibyte;
+  settings.io_page_count = 128;
+  settings.checkpoint_redo_size = kGibibyte;
+  TestSite site(SiteRole::kPrimary, settings);
+  site.storage.fails_page_writes = true;
+  for (uint64_t page_id = 0; page_id < kWrittenPageCount; ++page_id) site.commit_pages(0, {page_id});
+  site.append_heartbeats();
+  site.scheduler.run_for(5s);
+  const uint64_t copied_size = site.storage.rejected_page_ids.size() * kPageSize;
+  EXPECT_GT(copied_size, 0);
+  EXPECT_LT(copied_size, 16 * kMebibyte);
+  site.storage.fails_page_writes = false;
+  EXPECT_TRUE(site.wait_until_checkpointed(site.last_scn));
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -5,8 +5,18 @@
 namespace redoguard {
 namespace {
 
+constexpr size_t kMinPendingWriteCount = 4;
 constexpr size_t kMaxPendingWriteCount = 8;
 constexpr int kTicksPerTimerInterval = 5;
+
+// A pending write holds a copy of its pages here and another in the storage process. The copies of all
+// workers take about an eighth of the cache, but at least two of storage's batches, which keep its disk busy.
+size_t compute_max_write_count(const ApplierSettings& settings, size_t target_page_count) {
+  const uint64_t max_size = std::max(settings.cache_size / 8, 16 * kMebibyte) / settings.worker_count;
+  // A write exceeds its target by up to one group.
+  const uint64_t write_size = (target_page_count + kGroupPageCount) * kPageSize;
+  return std::clamp(max_size / write_size, kMinPendingWriteCount, kMaxPendingWriteCount);
+}
 
 }  // namespace
 
@@ -14,6 +24,7 @@ PageWriter::PageWriter(EventLoop& loop, const ShardContext& context, PageCache& 
                        std::function<void()> on_progress)
     : context_(context),
       cache_(cache),
+      max_write_count_(compute_max_write_count(context.settings, get_target_page_count())),
       on_progress_(std::move(on_progress)),
       storage_(loop, context.get_page_storage_address()),
       timer_(loop.create_timer([this] { handle_timer(); })),
@@ -72,7 +83,7 @@ bool PageWriter::needs_space() const {
 
 void PageWriter::write_due_pages() {
   if (is_draining_ || unwritten_count_ == 0) return;
-  while (writes_.size() < kMaxPendingWriteCount) {
+  while (writes_.size() < max_write_count_) {
     const size_t dirty_count = formatted_.pages.size() + changed_.pages.size();
     const bool prefers_formatted = formatted_.pages.size() * 8 > dirty_count;
     // When both lists are due, the one that holds back the checkpoint goes first.
@@ -155,7 +166,7 @@ bool PageWriter::copy_pages(DirtyList& list, std::vector<CachedPage*> pages) {
   list.credit = std::max(list.credit, -static_cast<double>(kGroupPageCount));
   if (write.newest_scn > page_scn_limit_) {
     context_.on_page_scn_limit_needed(write.newest_scn,
-                                      write.request.is_urgent || writes_.size() >= kMaxPendingWriteCount / 2);
+                                      write.request.is_urgent || writes_.size() >= max_write_count_ / 2);
   }
   writes_.push_back(std::move(write));
   if (!has_write_failed_) send_covered_writes();

@@ -80,6 +80,7 @@ class PageWriter {
 
   const ShardContext& context_;
   PageCache& cache_;
+  const size_t max_write_count_;  // Limits `writes_`.
   std::function<void()> on_progress_;
   RpcClient storage_;
   std::unique_ptr<Timer> timer_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "apply/test_redo.h"
 #include "base/check.h"
@@ -68,6 +69,7 @@ class MemoryStorage {
   uint64_t page_read_request_count = 0;
 
   std::map<PageId, uint64_t> write_counts;
+  std::set<PageId> rejected_page_ids;  // Of the writes that `fails_page_writes` rejected.
   // Pages whose last write had may_tear, with the checkpoint SCN at that time.
   std::map<PageId, Scn> tearable_writes;
 
@@ -151,7 +153,10 @@ class MemoryStorage {
 
   Result<EmptyResponse> execute_request(const WritePages& request) {
     if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
-    if (fails_page_writes) return make_error(ErrorCode::kDiskFull, "injected failure");
+    if (fails_page_writes) {
+      rejected_page_ids.insert(request.page_ids.begin(), request.page_ids.end());
+      return make_error(ErrorCode::kDiskFull, "injected failure");
+    }
     for (size_t index = 0; index < request.page_ids.size(); ++index) {
       const PageId page_id = request.page_ids[index];
       if (first_discarded_page_id && page_id >= *first_discarded_page_id) continue;
