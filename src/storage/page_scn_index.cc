@@ -5,8 +5,10 @@ namespace redoguard::storage {
 Task<> PageScnIndex::recover_index() {
   co_await table_.open_file();
   const PageScnLog::Content content = co_await log_.open_files();
-  for (const PageVersion& version : content.previous_file) previous_entries_[version.page_id] = {version.scn};
-  for (const PageVersion& version : content.current_file) current_entries_[version.page_id] = {version.scn};
+  for (const PageVersion& version : content.previous_file)
+    previous_entries_[{version.page_id.value, false}] = version.scn;
+  for (const PageVersion& version : content.current_file)
+    current_entries_[{version.page_id.value, false}] = version.scn;
   recovered_max_scn_ = log_.get_max_scn();
   tasks_.start_task(run_merge());
 }
@@ -41,7 +43,8 @@ Task<bool> PageScnIndex::reserve_space(size_t page_count, DatabaseId database_id
 
 void PageScnIndex::record_write(PageVersion version) {
   unlogged_versions_.push_back(version);
-  current_entries_[version.page_id] = {version.scn, true};
+  current_entries_.erase({version.page_id.value, false});
+  current_entries_[{version.page_id.value, true}] = version.scn;
 }
 
 Task<> PageScnIndex::flush_log(DatabaseId database_id) {
@@ -57,13 +60,13 @@ Task<> PageScnIndex::flush_log(DatabaseId database_id) {
 Task<> PageScnIndex::run_merge() {
   is_merging_ = true;
   bool is_written = true;
-  for (PageId range_end; is_written;) {
-    auto entry = previous_entries_.lower_bound(range_end);
+  for (uint64_t range_end = 0; is_written;) {
+    auto entry = previous_entries_.lower_bound({range_end, false});
     if (entry == previous_entries_.end()) break;
-    range_end = {round_up(entry->first.value + 1, PageScnTable::kRangePageCount)};
+    range_end = round_up(entry->first.page_id + 1, PageScnTable::kRangePageCount);
     std::vector<PageVersion> versions;
-    for (; entry != previous_entries_.end() && entry->first < range_end; ++entry) {
-      versions.push_back({entry->first, entry->second.scn});
+    for (; entry != previous_entries_.end() && entry->first.page_id < range_end; ++entry) {
+      versions.push_back({PageId{entry->first.page_id}, entry->second});
     }
     is_written = co_await table_.write_scns(versions);
   }
@@ -72,11 +75,13 @@ Task<> PageScnIndex::run_merge() {
   task_finished_.notify_all();
 }
 
-const PageScnIndex::Entry* PageScnIndex::find_entry(PageId page_id) const {
+std::optional<PageScnIndex::Entry> PageScnIndex::find_entry(PageId page_id) const {
   for (const Entries* entries : {&current_entries_, &previous_entries_}) {
-    if (const auto entry = entries->find(page_id); entry != entries->end()) return &entry->second;
+    const auto entry = entries->lower_bound({page_id.value, false});
+    if (entry != entries->end() && entry->first.page_id == page_id.value)
+      return Entry{entry->second, entry->first.is_exact};
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
@@ -98,7 +103,7 @@ Task<> PageScnIndex::run_lookup(std::vector<PageId> page_ids, Future<std::vector
   std::vector<size_t> merged_indexes;
   std::vector<PageVersion> merged_versions;
   for (size_t index = 0; index < page_ids.size(); ++index) {
-    if (const Entry* entry = find_entry(page_ids[index])) {
+    if (const std::optional<Entry> entry = find_entry(page_ids[index])) {
       ranges[index] = get_expected_range(*entry);
     } else {
       merged_indexes.push_back(index);

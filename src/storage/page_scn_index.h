@@ -42,9 +42,18 @@ class PageScnIndex {
     Scn scn;
     bool is_exact = false;  // This process wrote the page, so no crash has hidden a later write.
   };
-  using Entries = absl::btree_map<PageId, Entry>;
+  // There are up to two million entries. `is_exact` is in the key, because in the value it would take 8
+  // bytes.
+  struct EntryKey {
+    uint64_t page_id : 63;
+    bool is_exact : 1;
 
-  [[nodiscard]] const Entry* find_entry(PageId page_id) const;
+    auto operator<=>(const EntryKey&) const = default;
+  };
+  static_assert(sizeof(EntryKey) == sizeof(PageId));
+  using Entries = absl::btree_map<EntryKey, Scn>;  // At most one per page.
+
+  [[nodiscard]] std::optional<Entry> find_entry(PageId page_id) const;
   [[nodiscard]] ScnRange get_expected_range(const Entry& entry) const;
   Task<> run_lookup(std::vector<PageId> page_ids, Future<std::vector<ScnRange>> result);
   Task<> run_merge();

@@ -52,6 +52,14 @@ TEST_F(LostWriteTest, IsDetectedFromTheLogAfterARestart) {
   expect_lost_write({1});
 }
 
+TEST_F(LostWriteTest, IsDetectedForAPageThatIsWrittenAgainAfterARestart) {
+  write_pages({{1}}, 1);
+  advance_checkpoint(1);
+  restart_and_open();
+  lose_write({1}, 2);
+  expect_lost_write({1});
+}
+
 TEST_F(LostWriteTest, IsDetectedFromTheTablePastThreeTerabytes) {
   const PageId high_page{3500 * kGibibyte / kPageSize};
   lose_write(high_page, 1);
