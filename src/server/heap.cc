@@ -16,6 +16,9 @@ constexpr uint64_t kArenaAlignment = 64 * kMebibyte;
 constexpr uint64_t kHugePageSize = 2 * kMebibyte;
 // This fraction of the heap's size is prefaulted in the first segment of each thread.
 constexpr uint64_t kFirstSegmentDivisor = 128;
+// The caches that would use a smaller heap fit into the first segments of their threads, and the partly used
+// huge pages would exceed them.
+constexpr uint64_t kMinHeapSize = 128 * kMebibyte;
 
 // The allocator does not take the first segment of a thread from an arena with `is_large`.
 char* add_arena(uint64_t size, bool is_large) {
@@ -36,7 +39,7 @@ void reserve_heap(uint64_t size, uint32_t thread_count) {
   mi_option_set(mi_option_decommit_delay, kDecommitDelayMilliseconds);
   mi_option_set(mi_option_segment_decommit_delay, kDecommitDelayMilliseconds);
   size = size / kArenaAlignment * kArenaAlignment;
-  if (size == 0) return;
+  if (size < kMinHeapSize) return;
   char* heap = add_arena(size, /*is_large=*/true);
   char* segments = add_arena(thread_count * kSegmentSize, /*is_large=*/false);
   const uint64_t prefaulted_size =
