@@ -39,7 +39,7 @@ class Shipper {
 
   // The offset before which this standby needs no frame of `thread` from memory.
   [[nodiscard]] RedoOffset get_needed_offset(ThreadIndex thread) const;
-  [[nodiscard]] std::optional<Duration> get_link_delay() const { return link_.get_delay(); }
+  [[nodiscard]] std::optional<Duration> get_link_delay() const { return link_.get_delay_with_stalls(); }
   [[nodiscard]] const std::string& get_site() const { return site_; }
   [[nodiscard]] StandbyLinkStatus get_status() const;
 

@@ -1,6 +1,14 @@
 #include "shipping/standby_link.h"
 
 namespace redoguard {
+namespace {
+
+// A stall can precede the send of a probe, the next tick, and the read of its reply. A probe that outlasts
+// more was delayed by the link; discounting them all would hide any delay from a loop that always waits for a
+// core.
+constexpr int kMaxDiscountedStallCount = 3;
+
+}  // namespace
 
 StandbyLink::StandbyLink(EventLoop& loop, const SiteTopology& standby, const ShippingSettings& settings,
                          std::function<void(const Acknowledgement&)> on_acknowledgement)
@@ -22,6 +30,7 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
     discount_stall();
     endpoint.last_message_time = loop_.get_time();
     endpoint.round_trip = endpoint.last_message_time - endpoint.probe_time;
+    endpoint.round_trip_with_stalls = endpoint.last_message_time - endpoint.probe_send_time;
     endpoint.is_probe_pending = false;
   });
   client.handle_notification<Acknowledgement>([this, &endpoint](const Acknowledgement& acknowledgement) {
@@ -33,9 +42,15 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
     if (receiver_ == &endpoint) receiver_ = nullptr;
   });
   endpoint.round_trip.reset();
-  endpoint.last_message_time = endpoint.probe_time = loop_.get_time();
+  endpoint.last_message_time = loop_.get_time();
+  send_probe(endpoint);
+}
+
+void StandbyLink::send_probe(Endpoint& endpoint) {
+  endpoint.probe_send_time = endpoint.probe_time = loop_.get_time();
+  endpoint.probe_stall_count = 0;
   endpoint.is_probe_pending = true;
-  client.send_notification(LinkProbe{});
+  endpoint.client->send_notification(LinkProbe{});
 }
 
 // Time in which this loop was stalled says nothing about the link.
@@ -45,7 +60,8 @@ void StandbyLink::discount_stall() {
   if (stall <= settings_.stall_threshold) return;
   for (Endpoint& endpoint : endpoints_) {
     endpoint.last_message_time = std::min(endpoint.last_message_time + stall, now);
-    endpoint.probe_time = std::min(endpoint.probe_time + stall, now);
+    if (++endpoint.probe_stall_count <= kMaxDiscountedStallCount)
+      endpoint.probe_time = std::min(endpoint.probe_time + stall, now);
   }
 }
 
@@ -68,9 +84,7 @@ void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
                                           : is_probe_due) {
       connect_endpoint(endpoint);
     } else if (is_probe_due && !endpoint.is_probe_pending) {
-      endpoint.probe_time = now;
-      endpoint.is_probe_pending = true;
-      endpoint.client->send_notification(LinkProbe{});
+      send_probe(endpoint);
     }
   }
 }
@@ -87,6 +101,12 @@ std::optional<Duration> StandbyLink::get_delay() const {
   if (receiver_ == nullptr) return std::nullopt;
   if (!receiver_->is_probe_pending) return receiver_->round_trip;
   return std::max(receiver_->round_trip.value_or(0s), loop_.get_time() - receiver_->probe_time);
+}
+
+std::optional<Duration> StandbyLink::get_delay_with_stalls() const {
+  if (!get_delay()) return std::nullopt;
+  return std::max(receiver_->round_trip_with_stalls,
+                  receiver_->is_probe_pending ? loop_.get_time() - receiver_->probe_send_time : 0ns);
 }
 
 }  // namespace redoguard

@@ -17,21 +17,28 @@ class StandbyLink {
   void probe_connections(bool has_unacknowledged_frames);
   // Drops the message if no receiver is connected.
   void send_frames(const ShipFrames& message);
-  // The round trip to the receiver, or the age of an unanswered probe if that is longer.
+  // The round trip to the receiver, or the age of an unanswered probe if that is longer. It excludes
+  // stalls of the own loop.
   [[nodiscard]] std::optional<Duration> get_delay() const;
+  // What a peer must expect for the frames that this instance relays.
+  [[nodiscard]] std::optional<Duration> get_delay_with_stalls() const;
 
  private:
   struct Endpoint {
     Address address;
     std::optional<RpcClient> client;
     TimePoint last_message_time;
-    TimePoint probe_time;
+    TimePoint probe_send_time;
+    TimePoint probe_time;  // `probe_send_time` plus the discounted stalls.
+    int probe_stall_count = 0;
     bool is_probe_pending = false;
     std::optional<Duration> round_trip;
+    Duration round_trip_with_stalls{};
   };
 
   [[nodiscard]] Duration get_probe_interval(const Endpoint& endpoint, bool has_unacknowledged_frames) const;
   void discount_stall();
+  void send_probe(Endpoint& endpoint);
   void connect_endpoint(Endpoint& endpoint);
 
   EventLoop& loop_;
