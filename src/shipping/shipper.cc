@@ -108,11 +108,21 @@ void Shipper::maintain_link(std::span<const PeerLinkDelay> peer_delays) {
   if (route_.get_assistant() != previous_assistant) {
     spdlog::info("shipping route changed: standby={} shipper={}", site_,
                  route_.get_assistant() == InstanceId{} ? instance_ : route_.get_assistant());
-    restart_cursors();
+    // The next acknowledgement can be a keepalive interval away, and the receiver skips what it already has.
+    for (auto& [thread, cursor] : cursors_) {
+      if (cursor.attempt != 0) start_attempt(thread, cursor);
+      ship_thread(thread);
+      cursor.last_send_time = {};
+    }
   }
   for (auto& [thread, cursor] : cursors_) {
     if (now - cursor.last_send_time >= settings_.keepalive_interval) send_frames(thread, cursor, {});
   }
+}
+
+void Shipper::start_attempt(ThreadIndex thread, Cursor& cursor) {
+  cursor.attempt = loop_.generate_random() | 1;
+  cursor.sent_offset = acknowledgement_.threads[thread].durable_offset;
 }
 
 void Shipper::restart_cursors() {
@@ -161,10 +171,8 @@ void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   acknowledgement_ = acknowledgement;
   acknowledgement_time_ = loop_.get_time();
   for (auto& [thread, cursor] : cursors_) {
-    if (cursor.attempt == 0 || cursor.attempt == acknowledgement.threads[thread].rejected_attempt) {
-      cursor.attempt = loop_.generate_random() | 1;
-      cursor.sent_offset = acknowledgement.threads[thread].durable_offset;
-    }
+    if (cursor.attempt == 0 || cursor.attempt == acknowledgement.threads[thread].rejected_attempt)
+      start_attempt(thread, cursor);
     ship_thread(thread);
   }
   host_.process_acknowledgement(site_, acknowledgement);

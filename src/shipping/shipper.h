@@ -56,6 +56,7 @@ class Shipper {
 
   void process_direct_acknowledgement(const Acknowledgement& acknowledgement);
   void process_acknowledgement(const Acknowledgement& acknowledgement);
+  void start_attempt(ThreadIndex thread, Cursor& cursor);
   void restart_cursors();
   void read_frames(ThreadIndex thread, Cursor& cursor);
   void send_frames(ThreadIndex thread, Cursor& cursor, SharedBytes frames);
