@@ -1,48 +1,37 @@
 #pragma once
 
 #include <sched.h>
-#include <sys/epoll.h>
-
-#include <span>
 
 #include "base/time.h"
 
 namespace redoguard {
 
 // Waits for one thread's events. Waking a sleeping core costs tens of microseconds on both sides, and a
-// commit crosses dozens of threads. So while events arrive densely, an enabled poller polls instead of
-// sleeping.
+// commit crosses dozens of threads. So an enabled poller polls instead of sleeping while its events arrive
+// densely or its thread takes part in commits.
 class BusyPoller {
  public:
+  static constexpr Duration kCommitPollTime = 8ms;  // Longer than a commit over a 2 ms link.
+
   explicit BusyPoller(bool is_enabled = false) : is_enabled_(is_enabled) {}
+
+  // Makes the calling thread's poller poll for kCommitPollTime. The events of a single client are as sparse
+  // as the timers and heartbeats of an idle cluster, so only the caller can distinguish them.
+  static void record_commit_activity() { commit_poll_deadline_ = Clock::now() + kCommitPollTime; }
 
   // `poll` does not block and returns whether there was an event. `block` returns after an event.
   void wait_for_event(auto poll, auto block) {
     if (!is_enabled_) return block();
     const Clock::time_point start_time = Clock::now();
     update_mode(start_time);
-    while (is_polling_) {
+    const auto deadline = std::max(commit_poll_deadline_, start_time + (is_polling_ ? kMaxPollTime : 0ms));
+    for (Clock::time_point now = start_time; now < deadline; now = Clock::now()) {
       if (poll()) return;
       sched_yield();
-      if (Clock::now() - start_time > kMaxPollTime) break;
     }
     block();
     const Duration wait_time = Clock::now() - start_time;
     if (wait_time > kMaxPollTime) long_wait_time_ += wait_time;
-  }
-
-  // Like epoll_wait, but it can exceed a positive `timeout_ms` by 1 ms.
-  int wait_for_epoll(int descriptor, std::span<epoll_event> events, int timeout_ms) {
-    int event_count = 0;
-    const auto wait = [&](int timeout) {
-      event_count = epoll_wait(descriptor, events.data(), static_cast<int>(events.size()), timeout);
-    };
-    const auto poll = [&] {
-      wait(0);
-      return event_count != 0 || timeout_ms == 0;
-    };
-    wait_for_event(poll, [&] { wait(timeout_ms); });
-    return event_count;
   }
 
  private:
@@ -59,6 +48,7 @@ class BusyPoller {
     long_wait_time_ = {};
   }
 
+  static inline thread_local Clock::time_point commit_poll_deadline_;
   bool is_enabled_;
   bool is_polling_ = false;
   Clock::time_point window_start_time_ = Clock::now();

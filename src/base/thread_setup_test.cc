@@ -15,6 +15,26 @@ int count_polls(BusyPoller& poller, Duration wait_time) {
   return poll_count;
 }
 
+TEST(BusyPollerTest, SparseEventsArePolledOnlyAfterCommitActivityOfTheSameThread) {
+  BusyPoller poller(true);
+  const auto wait_for_sparse_events = [&] {
+    for (int count = 0; count < 2; ++count) count_polls(poller, 30ms);
+  };
+  wait_for_sparse_events();
+  std::thread(BusyPoller::record_commit_activity).join();
+  EXPECT_EQ(count_polls(poller, 0s), 0);
+  // The thread can lose its core for longer than kCommitPollTime between the two calls.
+  int poll_count = 0;
+  for (int attempt = 0; attempt < 100 && poll_count == 0; ++attempt) {
+    wait_for_sparse_events();
+    BusyPoller::record_commit_activity();
+    poll_count = count_polls(poller, 0s);
+  }
+  EXPECT_EQ(poll_count, 1);
+  wait_for_sparse_events();
+  EXPECT_EQ(count_polls(poller, 0s), 0);
+}
+
 TEST(BusyPollerTest, PollsOnlyWhileEventsAreDense) {
   BusyPoller poller(true);
   EXPECT_EQ(count_polls(poller, 0s), 0);

@@ -128,7 +128,13 @@ const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint dea
     timerfd_settime(timer_descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
   }
   std::array<epoll_event, 128> events;
-  const int event_count = poller_.wait_for_epoll(epoll_descriptor_, events, -1);
+  int event_count = 0;
+  const auto wait_for_sockets = [&](int timeout_ms) {
+    event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), timeout_ms);
+    return event_count != 0;
+  };
+  BusyPoller::record_commit_activity();
+  poller_.wait_for_event([&] { return wait_for_sockets(0); }, [&] { wait_for_sockets(-1); });
   ready_slots_.clear();
   for (int index = 0; index < event_count; ++index) {
     if (events[index].data.ptr != nullptr)

@@ -170,7 +170,8 @@ void FiberScheduler::poll_sockets(BusyPoller& poller) {
       [&] {
         wait_for_sockets(0);
         return event_count != 0 || !ready_fibers_.empty() ||
-               mailbox_->has_changes.load(std::memory_order_relaxed);
+               mailbox_->has_changes.load(std::memory_order_relaxed) ||
+               (!deadlines_.empty() && deadlines_.begin()->first <= TimePoint::clock::now());
       },
       [&] { wait_for_sockets(prepare_to_sleep()); });
   REDOGUARD_CHECK(event_count >= 0 || errno == EINTR, "errno={}", errno);

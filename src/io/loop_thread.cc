@@ -116,6 +116,15 @@ WallTime LoopThread::get_wall_time() const {
   return std::chrono::time_point_cast<WallTime::duration>(std::chrono::system_clock::now());
 }
 
+void LoopThread::record_commit_activity() {
+  BusyPoller::record_commit_activity();
+  commit_time_.store(get_time(), std::memory_order_relaxed);
+}
+
+bool LoopThread::has_commit_activity() const {
+  return get_time() - commit_time_.load(std::memory_order_relaxed) < BusyPoller::kCommitPollTime;
+}
+
 std::unique_ptr<Timer> LoopThread::create_timer(std::function<void()> callback) {
   return std::make_unique<LoopTimer>(*this, std::move(callback), false);
 }

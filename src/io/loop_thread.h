@@ -30,6 +30,7 @@ class LoopThread : public EventLoop {
   [[nodiscard]] TimePoint get_time() const override { return BootClock::now(); }
   [[nodiscard]] WallTime get_wall_time() const override;
   [[nodiscard]] uint64_t generate_random() override { return random_generator_(); }
+  void record_commit_activity() override;
   [[nodiscard]] std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
   // With delay 0 it runs last in the iteration.
   [[nodiscard]] std::unique_ptr<Timer> create_output_timer(std::function<void()> callback);
@@ -37,6 +38,8 @@ class LoopThread : public EventLoop {
   [[nodiscard]] asio::io_context& get_context() { return context_; }
   // Whether the thread recently used much of a core. Called on the loop.
   [[nodiscard]] bool is_busy();
+  // Thread-safe.
+  [[nodiscard]] bool has_commit_activity() const;
 
   void start_thread();
   void stop_thread();
@@ -63,6 +66,7 @@ class LoopThread : public EventLoop {
   std::thread thread_;
   std::mt19937_64 random_generator_;
 
+  std::atomic<TimePoint> commit_time_;
   std::mutex task_mutex_;
   std::vector<std::function<void()>> posted_tasks_;
   bool is_discarding_ = false;

@@ -96,6 +96,7 @@ void SocketChannel::deliver_batch(MessageBatch batch) {
     inbox_->deliver_batch(std::move(batch));
     return read_next();
   }
+  if (owner_loop_.has_commit_activity()) socket_loop_.record_commit_activity();
   const bool is_paused = (undelivered_size_ += size) > kMaxUndeliveredSize;
   owner_loop_.post_task([self = shared_from_this(), batch = std::move(batch), size, is_paused]() mutable {
     self->undelivered_size_ -= size;

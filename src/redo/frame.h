@@ -59,6 +59,11 @@ ThreadPosition seal_frame(Bytes& frame, FrameHeader header, const ThreadPosition
 [[nodiscard]] Result<ThreadPosition> validate_frames(ByteSpan frames, DatabaseId database_id,
                                                      ThreadIndex thread, const ThreadPosition& start);
 
+// Requires that `frames` is not empty and passed validate_frames.
+[[nodiscard]] inline bool starts_with_heartbeat(ByteSpan frames) {
+  return load_unaligned<FrameHeader>(frames.data()).records_size == 0;
+}
+
 // Removes the first frame from `frames`, which passed validate_frames, and returns it.
 inline Frame take_frame(ByteSpan& frames) {
   const auto header = load_unaligned<FrameHeader>(frames.data());

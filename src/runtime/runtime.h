@@ -86,6 +86,8 @@ class EventLoop {
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
   [[nodiscard]] virtual uint64_t generate_random() = 0;
+  // A hint that a client waits for this process, which then avoids sleeping for a few milliseconds.
+  virtual void record_commit_activity() {}
   [[nodiscard]] virtual std::unique_ptr<Timer> create_timer(std::function<void()> callback) = 0;
   // Returns at once; messages queue until the connection is established. A connection to a service of the
   // same process passes payloads by reference.

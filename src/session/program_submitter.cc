@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/busy_poller.h"
 #include "session/errors.h"
 #include "session/recording_page_access.h"
 
@@ -54,6 +55,7 @@ ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& bui
                                                              WallTime transaction_time) {
   ReservationRequest request = make_request(ProgramKind::kCommit, transaction_time);
   const TimePoint start_time = TimePoint::clock::now();
+  BusyPoller::record_commit_activity();
   for (TimePoint submission_time = start_time;; submission_time = TimePoint::clock::now()) {
     request.ignores_reservations = submission_time - start_time > kMaxCommitDelay;
     SharedBytes program =

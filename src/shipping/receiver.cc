@@ -111,6 +111,7 @@ void Receiver::receive_frames(const ShipFrames& message) {
   }
   thread.refusal.clear();
   thread.shipper = message.shipper;
+  if (!starts_with_heartbeat(frames.get_span())) loop_.record_commit_activity();
   if (configuration.synchronous_site == identity_.site)
     return thread.appender->append_frames(std::move(frames), *end);
   thread.appender->append_frames_lazily(std::move(frames), *end, settings_.lazy_append_size,

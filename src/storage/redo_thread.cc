@@ -128,6 +128,7 @@ Task<> RedoThread::run_append(AppendFrames request, PeerId peer, bool is_overloa
     const auto validation = run_checksum_function(request.frames.size(), validate);
     end = co_await validation;
     if (end) {
+      if (!starts_with_heartbeat(request.frames.get_span())) context_.loop.record_commit_activity();
       // All space is reserved before the first write, so a full disk never leaves part of an append.
       required_end_.value = end->offset.value + context_.segments.get_segment_size() / 2;
       if (prepared_end_ < required_end_ && !is_preparing_) tasks_.start_task(prepare_segments());
