@@ -77,6 +77,9 @@ class ProgramExecutor {
   virtual ~ProgramExecutor() = default;
   // Appends the answer for the client to `output`. Returns false to roll back.
   virtual bool execute_program(ByteSpan program, PageAccess& pages, Bytes& output) = 0;
+  // A hint that `programs` run next, in this order. It may read `pages`, to overlap the programs' cache
+  // misses.
+  virtual void prefetch_programs(std::span<const ByteSpan> /*programs*/, PageAccess& /*pages*/) {}
 
   // The following methods let programs wait for each other. They affect only where and when a program runs.
   [[nodiscard]] virtual ProgramPlacement get_placement(ByteSpan /*program*/) const { return {}; }

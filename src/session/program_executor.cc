@@ -26,8 +26,11 @@ class SqlProgramExecutor final : public ProgramExecutor {
       recorder.get_needed_keys().push_back(get_leaf_key(page_id));
     }
     ProgramRunner& runner = pages.is_sliced() ? sliced_runner_ : runner_;
-    if (!pages.is_sliced() && runner.request_row_leaves(*program, pages) && pages.is_incomplete())
+    const bool is_prefetched = std::erase(prefetched_programs_, encoded_program.data()) != 0;
+    if (!pages.is_sliced() && !is_prefetched && runner.add_rows(*program, pages) &&
+        runner.request_row_leaves(pages) && pages.is_incomplete()) {
       return false;
+    }
     ProgramRunner::Outcome outcome = runner.run_statements(*program, pages, recorder);
     if (pages.is_incomplete()) return false;
     wait_id_ = 0;
@@ -37,6 +40,17 @@ class SqlProgramExecutor final : public ProgramExecutor {
     if (request.kind == ProgramKind::kCommit && wait_id_ == 0) reservations_.release_keys(request.owner_id);
     append_output(outcome, runner, recorder, output);
     return request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
+  }
+
+  void prefetch_programs(std::span<const ByteSpan> encoded_programs, PageAccess& pages) override {
+    prefetched_programs_.clear();
+    for (const ByteSpan encoded_program : encoded_programs) {
+      const std::optional<DecodedProgram> program = decode_program(encoded_program);
+      if (program && runner_.add_rows(*program, pages))
+        prefetched_programs_.push_back(encoded_program.data());
+    }
+    runner_.request_row_leaves(pages);
+    if (pages.is_incomplete()) prefetched_programs_.clear();
   }
 
   [[nodiscard]] ProgramPlacement get_placement(ByteSpan encoded_program) const override {
@@ -86,6 +100,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
   sql::PlanCache plans_;
   ProgramRunner runner_{plans_};
   ProgramRunner sliced_runner_{plans_};
+  std::vector<const char*> prefetched_programs_;  // Those for which prefetch_programs missed no page.
   ReservationTable reservations_;
   uint64_t wait_id_ = 0;
 };

@@ -93,14 +93,17 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
 }  // namespace
 
-bool ProgramRunner::request_row_leaves(const DecodedProgram& program, PageAccess& pages) {
+bool ProgramRunner::request_row_leaves(PageAccess& pages) {
+  return request_leaves(pages, std::span(rows_).first(std::exchange(row_count_, 0)));
+}
+
+bool ProgramRunner::add_rows(const DecodedProgram& program, PageAccess& pages) {
   const ProgramHeader& header = program.header;
   if (header.statement_count > kMaxPreplannedStatementCount) return false;
-  bool has_all_keys = header.statement_count <= kMaxRequestedRowCount;
+  bool has_all_keys = row_count_ + header.statement_count <= kMaxRequestedRowCount;
   sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
   Decoder decoder(program.statements);
-  std::array<RowAddress, kMaxRequestedRowCount> rows;
-  size_t row_count = 0;
+  size_t row_count = row_count_;
   for (uint32_t index = 0; index < header.statement_count; ++index) {
     ProgramStatement statement;
     if (!read_statement(program, decoder, statement, context)) return false;
@@ -117,9 +120,10 @@ bool ProgramRunner::request_row_leaves(const DecodedProgram& program, PageAccess
     Bytes& key = row_keys_[row_count];
     const std::optional<TreeId> tree = executor_.compute_row_key(*plan, parameters, context, key);
     has_all_keys = tree.has_value();
-    if (tree) rows[row_count++] = {*tree, key, plan->kind == sql::StatementKind::kInsert};
+    if (tree) rows_[row_count++] = {*tree, key, plan->kind == sql::StatementKind::kInsert};
   }
-  return has_all_keys && request_leaves(pages, std::span(rows).first(row_count));
+  if (has_all_keys) row_count_ = row_count;
+  return has_all_keys;
 }
 
 ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, PageAccess& pages,

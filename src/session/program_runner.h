@@ -21,10 +21,12 @@ class ProgramRunner {
 
   explicit ProgramRunner(sql::PlanCache& plans) : plans_(plans) {}
 
-  // Plans the statements of a short program. If each accesses one row by its key, reads the leaves of those
-  // rows. That costs a fraction of run_statements. Returns true if that would probably find no other missing
-  // page.
-  [[nodiscard]] bool request_row_leaves(const DecodedProgram& program, PageAccess& pages);
+  // Plans the statements of a short program. If each accesses one row by its key, adds those rows to the next
+  // request_row_leaves and returns true.
+  [[nodiscard]] bool add_rows(const DecodedProgram& program, PageAccess& pages);
+  // Reads the leaves of the added rows, which costs a fraction of run_statements. Returns true if that would
+  // probably find no other missing page.
+  bool request_row_leaves(PageAccess& pages);
   // `recorder` wraps `pages`. The outcome is meaningless if pages.is_incomplete().
   [[nodiscard]] Outcome run_statements(const DecodedProgram& program, PageAccess& pages,
                                        RecordingPageAccess& recorder);
@@ -47,6 +49,8 @@ class ProgramRunner {
   Bytes messages_;
   Bytes results_;
   std::array<Bytes, kMaxRequestedRowCount> row_keys_;
+  std::array<RowAddress, kMaxRequestedRowCount> rows_;
+  size_t row_count_ = 0;
 };
 
 }  // namespace redoguard

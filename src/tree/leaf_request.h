@@ -4,7 +4,7 @@
 
 namespace redoguard {
 
-inline constexpr size_t kMaxRequestedRowCount = 16;
+inline constexpr size_t kMaxRequestedRowCount = 48;
 
 struct RowAddress {
   TreeId tree;

@@ -1,5 +1,7 @@
 #include "writer/commit_scheduler.h"
 
+#include <ranges>
+
 #include "base/mutation.h"
 #include "base/prefetch.h"
 
@@ -144,12 +146,12 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
   if (contention_.take_new_page_flag()) forward_waiting_programs(ownership);
   bool has_ready_slice = advance_sliced_run(ownership, thread);
   resume_programs();
+  if (!ready_queue_.empty()) loop_.record_commit_activity();
+  prefetch_batch(ownership);
   for (size_t count = 0; count < kBatchTransactionCount && !ready_queue_.empty(); ++count) {
     WriterTransaction& transaction = *ready_queue_.front();
     ready_queue_.pop_front();
     if (unblocked_count_ > 0) --unblocked_count_;
-    // Another thread wrote the next program, so it is not in this core's cache.
-    if (!ready_queue_.empty()) prefetch_bytes(ready_queue_.front()->program.get_span().substr(0, kPageSize));
     if (!transaction.is_abandoned) {
       if (!pin_needed_pages(transaction, ownership)) continue;
       run_transaction(transaction, ownership, thread);
@@ -165,6 +167,23 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
     }
   }
   return has_ready_slice || !ready_queue_.empty();
+}
+
+void CommitScheduler::prefetch_batch(PageOwnership& ownership) {
+  if (ready_queue_.size() < 2 ||
+      (contention_.are_all_pages_contended() && may_forward(*ready_queue_.front())))
+    return;
+  absl::InlinedVector<ByteSpan, kBatchTransactionCount> programs;
+  for (const WriterTransaction* transaction : ready_queue_ | std::views::take(kBatchTransactionCount)) {
+    const ByteSpan program = transaction->program.get_span();
+    // For a later run it would make the pages that were loaded for it count as used twice.
+    if (transaction->is_abandoned || transaction->run_count > 0 || program.size() > kPageSize) continue;
+    // Another thread wrote the program, so it is not in this core's cache.
+    prefetch_bytes(program);
+    programs.push_back(program);
+  }
+  execution_.start_run(ownership, settings_.max_unsliced_work_count, false);
+  executor_.prefetch_programs(programs, execution_);
 }
 
 void CommitScheduler::release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
@@ -393,8 +412,12 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
   contention_.expire_pages(now);
   expire_suspended_programs(time);
   extend_sliced_deadlines();
-  for (WriterTransaction& transaction : transactions_) {
-    if (transaction.deadline <= time) abandon_transaction(transaction, CommitResult{refusal, {}, reason});
+  if (earliest_deadline_ <= time) {
+    earliest_deadline_ = now + settings_.commit_timeout;
+    for (WriterTransaction& transaction : transactions_) {
+      earliest_deadline_ = std::min(earliest_deadline_, transaction.deadline);
+      if (transaction.deadline <= time) abandon_transaction(transaction, CommitResult{refusal, {}, reason});
+    }
   }
   replies_.release_expired(time, [&](Reply& reply) {
     const bool has_record = reply.result.scn != Scn{};

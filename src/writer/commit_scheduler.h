@@ -88,6 +88,7 @@ class CommitScheduler {
   bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void clear_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
+  void prefetch_batch(PageOwnership& ownership);
   void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
   // After a complete run, whose output is in `output_`.
   void answer_program(WriterTransaction& transaction, WriterPageAccess& execution, bool should_commit,
@@ -129,6 +130,8 @@ class CommitScheduler {
   TimePoint batch_time_;
   Bytes output_;
   std::list<WriterTransaction> transactions_;
+  // No transaction expires earlier. Reading all deadlines at each tick would slow an overloaded writer.
+  TimePoint earliest_deadline_;
   std::deque<WriterTransaction*> ready_queue_;
   std::deque<WriterTransaction*> sliced_queue_;  // The first one runs.
   std::unique_ptr<SlicedExecution> sliced_execution_;
