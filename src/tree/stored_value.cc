@@ -210,8 +210,10 @@ std::optional<ByteSpan> resolve_value(ByteSpan stored_value, Bytes& buffer,
   return payload;
 }
 
-PageId get_first_overflow_page(ByteSpan stored_value) {
-  return get_reference(stored_value.substr(1), 0).get_page_id();
+void append_first_overflow_pages(ByteSpan stored_value, std::vector<PageId>& page_ids) {
+  const ByteSpan references = stored_value.substr(1);
+  for (size_t index = 0; index < std::min<size_t>(get_reference_count(references), 2); ++index)
+    page_ids.push_back(get_reference(references, index).get_page_id());
 }
 
 }  // namespace redoguard

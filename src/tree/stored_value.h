@@ -33,7 +33,7 @@ void free_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value);
     ByteSpan stored_value, Bytes& buffer, absl::FunctionRef<const Page*(PageId)> read_page,
     absl::FunctionRef<void(std::span<const PageId>)> prefetch_pages);
 
-// The page of the first chunk of a value that is not inline.
-[[nodiscard]] PageId get_first_overflow_page(ByteSpan stored_value);
+// Appends up to two pages of a value that is not inline, because even a short one can span two.
+void append_first_overflow_pages(ByteSpan stored_value, std::vector<PageId>& page_ids);
 
 }  // namespace redoguard

@@ -137,11 +137,13 @@ void TreeCursor::prefetch_overflow_pages() {
   const Node leaf(*leaf_);
   std::vector<PageId> page_ids;
   const size_t row_count = std::min(end_index_ - begin_index_ + 1, get_prefetch_count(overflow_read_count_));
+  next_overflow_prefetch_ = overflow_read_count_;
   for (size_t distance = 0; distance < row_count; ++distance) {
     const ByteSpan value = leaf.get_entry(is_forward() ? row_index_ + distance : row_index_ - distance).value;
-    if (!is_inline_value(value)) page_ids.push_back(get_first_overflow_page(value));
+    if (is_inline_value(value)) continue;
+    append_first_overflow_pages(value, page_ids);
+    ++next_overflow_prefetch_;
   }
-  next_overflow_prefetch_ = overflow_read_count_ + page_ids.size();
   store_.get_pages().prefetch_pages(page_ids);
 }
 

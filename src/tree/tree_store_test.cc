@@ -133,6 +133,22 @@ TEST_F(TreeStoreTest, StoresAndFreesAValueWithIndirectReferences) {
   EXPECT_EQ(page_counts.size(), 1);
 }
 
+TEST_F(TreeStoreTest, ScanPrefetchesBothPagesOfAValueThatSpansTwo) {
+  constexpr size_t kRowCount = 2000;
+  insert_rows(0, kRowCount, 8000);
+  // Without every second row, no row starts in the page where the previous one ends.
+  run_transaction([&] {
+    for (uint64_t number = 0; number < kRowCount; number += 2) store_.erase_row(tree_, make_key(number));
+  });
+  SnapshotPageAccess snapshot = open_snapshot();
+  TreeStore store(snapshot);
+  size_t total_size = 0;
+  for (TreeCursor cursor(store, tree_, {}); cursor.advance_row();)
+    total_size += cursor.read_value().value_or("").size();
+  EXPECT_EQ(total_size, kRowCount / 2 * 8000);
+  EXPECT_LT(fetch_count_, kRowCount / 20);
+}
+
 TEST_F(TreeStoreTest, QueueReusesPagesThatAnotherThreadFrees) {
   constexpr uint64_t kBatchSize = 3000;
   size_t settled_page_count = 0;
