@@ -8,7 +8,7 @@ namespace redoguard {
 struct ShippingSettings {
   bool is_assistance_enabled = true;
   // A link is late when its round trip exceeds twice the best peer's by this much.
-  Duration late_link_margin = 15ms;
+  Duration late_link_margin = 6ms;
   // A longer time between two calls of maintain_link is a stall of the own loop, not a delay of the link.
   Duration stall_threshold = 15ms;
   // A late link is used again once it has been healthy for this long.
