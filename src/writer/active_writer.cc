@@ -175,8 +175,6 @@ void ActiveWriter::process_batch() {
   TimePoint heartbeat_time = TimePoint::max();
   for (const auto& [thread, writer] : threads_) {
     heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now, heartbeat_delay));
-    if (!writer->get_appender().is_open()) continue;
-    for (const auto& shipper : shippers_) shipper->ship_thread(thread);
   }
   if (heartbeat_time != TimePoint::max() &&
       (!heartbeat_timer_->is_scheduled() || heartbeat_time < heartbeat_time_)) {
@@ -199,8 +197,6 @@ void ActiveWriter::release_replies() {
   const ReplyWindow window{state_.evicted_lease_deadline,
                            std::min(state_.membership_deadline, state_.write_lease_deadline)};
   ScnVector revealable = protection_.get_protected_vector();
-  revealable[own_thread_] =
-      std::min(revealable[own_thread_], get_own_thread_writer().get_appender().get_durable_tail().scn);
   // A published SCN needs no confirmation: every thread's writer has already sealed a frame at or above it.
   shared_.read_gate.update_limits(revealable, window);
   if (!window.contains(loop_.get_time())) return;

@@ -15,7 +15,10 @@ ThreadWriter::ThreadWriter(EventLoop& loop, const std::string& site,
                    recent_frames_.emplace(appender_.get_durable_tail().offset);
                    on_open();
                  },
-                 std::move(callbacks.on_durable)}) {
+                 [this, on_durable = std::move(callbacks.on_durable)](const FrameBatch& batch) {
+                   recent_frames_->add_batch(batch);
+                   on_durable(batch);
+                 }}) {
   header_.database_id = configuration.database_id;
   header_.epoch = configuration.epoch;
   header_.thread = thread;
@@ -46,9 +49,7 @@ TimePoint ThreadWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_dela
   // Slightly more than the last frame, so that most frames are neither copied while growing nor mostly
   // unused.
   expected_frame_size_ = std::min<size_t>(frame_.size() + frame_.size() / 2, kMebibyte);
-  const SharedBytes frames(std::exchange(frame_, {}));
-  recent_frames_->add_batch({appender_.get_appended_tail().offset, end, frames});
-  appender_.append_frames(frames, end);
+  appender_.append_frames(SharedBytes(std::exchange(frame_, {})), end);
   heartbeat_time_ = now + settings_.heartbeat_interval;
   return heartbeat_time_;
 }
