@@ -237,7 +237,7 @@ void ActiveWriter::process_tick() {
   scheduler_.expire_transactions(
       admission.is_outage ? TimePoint::max() : now, false, CommitOutcome::kUnavailable,
       admission.obstacle != nullptr ? admission.obstacle : "timed out waiting for pages or for protection");
-  scheduler_.drop_abandoned_transactions(*ownership_);
+  scheduler_.drop_finished_transactions(*ownership_);
 }
 
 void ActiveWriter::advance_idle_clock(TimePoint now) {

@@ -15,8 +15,6 @@ constexpr size_t kLargePageCount = 64;
 constexpr size_t kLargeCacheDivisor = 16;
 // A result that a departed instance sent before it left can arrive after the membership change.
 constexpr Duration kDepartedExecutorTimeout = 50ms;
-// A program that waits for another one is answered after this time, and its session submits it again.
-constexpr Duration kSuspensionTimeout = 1s;
 
 Duration get_size_allowance(uint64_t size) { return std::chrono::milliseconds(size / (16 * kKibibyte)); }
 
@@ -51,37 +49,6 @@ WriterTransaction& CommitScheduler::add_transaction(SharedBytes program, CommitC
 
 void CommitScheduler::submit_program(SharedBytes program, CommitCallback callback) {
   add_transaction(std::move(program), std::move(callback), peers_.get_instance());
-}
-
-void CommitScheduler::process_message(ForwardProgram message) {
-  WriterTransaction& transaction = add_transaction(std::move(message.program), {}, message.origin);
-  transaction.forward_id = message.forward_id;
-  transaction.may_forward = false;
-  if (message.executor_incarnation != peers_.get_incarnation(peers_.get_instance())) {
-    abandon_transaction(transaction, std::nullopt);
-  }
-}
-
-void CommitScheduler::process_message(ForwardedResult message) {
-  auto node = forwarded_.extract(message.forward_id);
-  if (node.empty()) return;
-  ForwardedProgram& forwarded = node.mapped();
-  if (message.result) {
-    const CommitOutcome outcome = message.result->outcome;
-    if (outcome != CommitOutcome::kCommitted && outcome != CommitOutcome::kRolledBack) {
-      return forwarded.callback(std::move(*message.result));
-    }
-    // The executor has waited for protection; only the leases of this instance remain to be checked.
-    checked_revealable_.reset();
-    return replies_.add_reply({}, forwarded.deadline,
-                              {{std::move(forwarded.callback)}, std::move(*message.result)});
-  }
-  add_transaction(std::move(forwarded.program), std::move(forwarded.callback), peers_.get_instance())
-      .may_forward = false;
-}
-
-void CommitScheduler::process_message(const AnnounceContention& message) {
-  contention_.mark_contended(message.page_id, loop_.get_time() + message.lifetime);
 }
 
 void CommitScheduler::change_membership() {
@@ -152,14 +119,14 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
     WriterTransaction& transaction = *ready_queue_.front();
     ready_queue_.pop_front();
     if (unblocked_count_ > 0) --unblocked_count_;
-    if (!transaction.is_abandoned) {
+    if (!transaction.is_finished) {
       if (!pin_needed_pages(transaction, ownership)) continue;
       run_transaction(transaction, ownership, thread);
     }
-    if (!transaction.is_abandoned && transaction.is_sliced) {
+    if (!transaction.is_finished && transaction.is_sliced) {
       enqueue_sliced_transaction(transaction, ownership);
       has_ready_slice = true;
-    } else if (!transaction.is_abandoned && execution_.needs_locked_page()) {
+    } else if (!transaction.is_finished && execution_.needs_locked_page()) {
       clear_needed_pages(transaction, ownership);
       blocked_queue_.push_back(&transaction);
     } else {
@@ -177,7 +144,7 @@ void CommitScheduler::prefetch_batch(PageOwnership& ownership) {
   for (const WriterTransaction* transaction : ready_queue_ | std::views::take(kBatchTransactionCount)) {
     const ByteSpan program = transaction->program.get_span();
     // For a later run it would make the pages that were loaded for it count as used twice.
-    if (transaction->is_abandoned || transaction->run_count > 0 || program.size() > kPageSize) continue;
+    if (transaction->is_finished || transaction->run_count > 0 || program.size() > kPageSize) continue;
     // Another thread wrote the program, so it is not in this core's cache.
     prefetch_bytes(program);
     programs.push_back(program);
@@ -189,7 +156,7 @@ void CommitScheduler::prefetch_batch(PageOwnership& ownership) {
 void CommitScheduler::release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
                                           PageOwnership& ownership) {
   unpin_pages(transaction, ownership);
-  if (!transaction.is_abandoned) return request_needed_pages(transaction, execution, ownership);
+  if (!transaction.is_finished) return request_needed_pages(transaction, execution, ownership);
   large_transaction_count_ -= transaction.is_large ? 1 : 0;
   transactions_.erase(transaction.position);
   if (!suspended_.empty()) resume_programs();
@@ -227,44 +194,10 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
     contention_.announce_page(page->page_id, batch_time_, placement.contention_lifetime);
 }
 
-void CommitScheduler::suspend_program(WriterTransaction& transaction, uint64_t wait_id) {
-  Reply reply{{std::move(transaction.callback), transaction.origin, transaction.forward_id},
-              {CommitOutcome::kRolledBack, {}, std::move(output_)}};
-  suspended_.emplace(wait_id, SuspendedProgram{std::move(transaction.program), std::move(reply),
-                                               batch_time_ + kSuspensionTimeout});
-}
-
-void CommitScheduler::resume_programs() {
-  for (const uint64_t wait_id : executor_.take_resumed_wait_ids(batch_time_)) {
-    auto node = suspended_.extract(wait_id);
-    if (node.empty()) continue;
-    Recipient& recipient = node.mapped().reply.recipient;
-    WriterTransaction& transaction =
-        add_transaction(std::move(node.mapped().program), std::move(recipient.callback), recipient.origin);
-    transaction.forward_id = recipient.forward_id;
-    transaction.may_forward = false;
-    // Ahead of new transactions, because further programs wait for this one.
-    ready_queue_.pop_back();
-    ready_queue_.push_front(&transaction);
-  }
-}
-
-void CommitScheduler::expire_suspended_programs(TimePoint time) {
-  for (auto entry = suspended_.begin(); entry != suspended_.end();) {
-    if (entry->second.deadline > time) {
-      ++entry;
-      continue;
-    }
-    executor_.cancel_wait(entry->first);
-    send_result(entry->second.reply.recipient, std::move(entry->second.reply.result));
-    entry = suspended_.erase(entry);
-  }
-}
-
 void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageAccess& execution,
                                      bool should_commit, uint64_t wait_id, PageOwnership& ownership,
                                      ThreadWriter& thread) {
-  transaction.is_abandoned = true;
+  transaction.is_finished = true;
   if (wait_id != 0) {
     execution.roll_back_changes();
     return suspend_program(transaction, wait_id);
@@ -313,44 +246,6 @@ Scn CommitScheduler::end_run(WriterPageAccess& execution, uint64_t record_size, 
   return scn;
 }
 
-bool CommitScheduler::may_forward(const WriterTransaction& transaction) const {
-  return transaction.may_forward && peers_.get_forwarding_target() != peers_.get_instance();
-}
-
-bool CommitScheduler::needs_contended_page() const {
-  const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
-  return std::ranges::any_of(execution_.get_missing_pages(), is_contended) ||
-         std::ranges::any_of(execution_.get_used_pages(), is_contended, &WriterPage::page_id);
-}
-
-// Transactions that began to wait before their page was found contended would keep it moving.
-void CommitScheduler::forward_waiting_programs(PageOwnership& ownership) {
-  if (peers_.get_forwarding_target() == peers_.get_instance()) return;
-  const auto is_contended = [this](PageId page_id) { return contention_.is_contended(page_id); };
-  for (WriterTransaction& transaction : transactions_) {
-    const bool is_waiting = transaction.pinned_count < transaction.needed_pages.size();
-    if (is_waiting && transaction.may_forward && !transaction.is_abandoned && !transaction.is_large &&
-        std::ranges::any_of(transaction.needed_pages, is_contended)) {
-      forward_program(transaction);
-      has_abandoned_transactions_ = true;
-    }
-  }
-  drop_abandoned_transactions(ownership);
-}
-
-void CommitScheduler::forward_program(WriterTransaction& transaction) {
-  const InstanceId target = peers_.get_forwarding_target();
-  const Assignment executor{target, peers_.get_incarnation(target)};
-  peers_.find_client(target)->send_notification(
-      ForwardProgram{transaction.origin, executor.token, ++last_forward_id_, transaction.program});
-  // The executor answers after at most one timeout for pages and one for protection.
-  forwarded_.emplace(last_forward_id_, ForwardedProgram{executor, std::move(transaction.program),
-                                                        std::move(transaction.callback),
-                                                        transaction.deadline + 2 * settings_.commit_timeout});
-  ++statistics_.forwarded_count;
-  transaction.is_abandoned = true;
-}
-
 void CommitScheduler::request_needed_pages(WriterTransaction& transaction, const WriterPageAccess& execution,
                                            PageOwnership& ownership) {
   auto& needed = transaction.needed_pages;
@@ -391,19 +286,12 @@ void CommitScheduler::send_result(Recipient& recipient, std::optional<CommitResu
 
 void CommitScheduler::abandon_transaction(WriterTransaction& transaction,
                                           std::optional<CommitResult> result) {
-  if (std::exchange(transaction.is_abandoned, true)) return;
-  has_abandoned_transactions_ = true;
+  if (std::exchange(transaction.is_finished, true)) return;
+  has_finished_transactions_ = true;
   if (result) ++statistics_.refused_count;
   transaction.program = {};
   Recipient recipient{std::move(transaction.callback), transaction.origin, transaction.forward_id};
   send_result(recipient, std::move(result));
-}
-
-void CommitScheduler::return_forwarded_programs() {
-  expire_suspended_programs(TimePoint::max());
-  for (WriterTransaction& transaction : transactions_) {
-    if (transaction.forward_id != 0) abandon_transaction(transaction, std::nullopt);
-  }
 }
 
 void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarded, CommitOutcome refusal,
@@ -436,15 +324,15 @@ void CommitScheduler::expire_transactions(TimePoint time, bool includes_forwarde
   });
 }
 
-void CommitScheduler::drop_abandoned_transactions(PageOwnership& ownership) {
-  if (!std::exchange(has_abandoned_transactions_, false)) return;
-  const auto is_abandoned = [](const WriterTransaction* transaction) { return transaction->is_abandoned; };
-  drop_abandoned_sliced_runs();
-  std::erase_if(ready_queue_, is_abandoned);
+void CommitScheduler::drop_finished_transactions(PageOwnership& ownership) {
+  if (!std::exchange(has_finished_transactions_, false)) return;
+  const auto is_finished = [](const WriterTransaction* transaction) { return transaction->is_finished; };
+  drop_finished_sliced_runs();
+  std::erase_if(ready_queue_, is_finished);
   std::list<WriterTransaction> abandoned;
   for (auto next = transactions_.begin(); next != transactions_.end();) {
     const auto transaction = next++;
-    if (!transaction->is_abandoned) continue;
+    if (!transaction->is_finished) continue;
     large_transaction_count_ -= transaction->is_large ? 1 : 0;
     abandoned.splice(abandoned.end(), transactions_, transaction);
     if (transaction->pinned_count == transaction->needed_pages.size()) continue;

@@ -48,7 +48,7 @@ class CommitScheduler {
   void expire_transactions(TimePoint time, bool includes_forwarded, CommitOutcome refusal,
                            const std::string& reason);
   // Releases the pins of transactions that ended while they waited.
-  void drop_abandoned_transactions(PageOwnership& ownership);
+  void drop_finished_transactions(PageOwnership& ownership);
 
   [[nodiscard]] bool has_unanswered_commits() const { return !replies_.is_empty() || !forwarded_.empty(); }
   // Evicting now could drop hints and pages that such a transaction has fetched and cannot pin yet.
@@ -105,7 +105,7 @@ class CommitScheduler {
   void finish_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
   void record_sliced_progress(WriterTransaction& transaction);
   void extend_sliced_deadlines();
-  void drop_abandoned_sliced_runs();
+  void drop_finished_sliced_runs();
   void unblock_transactions();
   void suspend_program(WriterTransaction& transaction, uint64_t wait_id);
   void resume_programs();
@@ -140,7 +140,7 @@ class CommitScheduler {
   TimePoint sliced_deadline_;   // Both queues wait at least until then, because a long sliced run advances.
   size_t unblocked_count_ = 0;  // This many ready transactions precede the next sliced run.
   uint32_t busy_batch_count_ = 0;
-  bool has_abandoned_transactions_ = false;
+  bool has_finished_transactions_ = false;
   size_t large_transaction_count_ = 0;
   absl::btree_map<uint64_t, ForwardedProgram> forwarded_;
   uint64_t last_forward_id_;

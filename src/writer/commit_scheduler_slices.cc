@@ -28,8 +28,8 @@ void CommitScheduler::enqueue_sliced_transaction(WriterTransaction& transaction,
 bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter& thread) {
   if (sliced_queue_.empty()) return false;
   WriterTransaction& transaction = *sliced_queue_.front();
-  if (transaction.is_abandoned) {
-    drop_abandoned_transactions(ownership);
+  if (transaction.is_finished) {
+    drop_finished_transactions(ownership);
     return true;
   }
   if (!sliced_execution_) {
@@ -97,14 +97,14 @@ void CommitScheduler::extend_sliced_deadlines() {
   }
 }
 
-void CommitScheduler::drop_abandoned_sliced_runs() {
-  const auto is_abandoned = [](const WriterTransaction* transaction) { return transaction->is_abandoned; };
-  std::erase_if(blocked_queue_, is_abandoned);
-  if (sliced_execution_ && sliced_queue_.front()->is_abandoned) {
+void CommitScheduler::drop_finished_sliced_runs() {
+  const auto is_finished = [](const WriterTransaction* transaction) { return transaction->is_finished; };
+  std::erase_if(blocked_queue_, is_finished);
+  if (sliced_execution_ && sliced_queue_.front()->is_finished) {
     std::exchange(sliced_execution_, nullptr)->roll_back_changes();
     unblock_transactions();
   }
-  std::erase_if(sliced_queue_, is_abandoned);
+  std::erase_if(sliced_queue_, is_finished);
 }
 
 void CommitScheduler::unblock_transactions() {

@@ -154,7 +154,7 @@ TEST_P(SlicedExecutionTest, MatchesSerialExecutionInScnOrder) {
     if (choice == 0) change_membership();
     if (choice == 1) {
       scheduler_.expire_transactions(TimePoint::max(), true, CommitOutcome::kUnavailable, "injected");
-      scheduler_.drop_abandoned_transactions(*ownership_);
+      scheduler_.drop_finished_transactions(*ownership_);
     }
     if (choice < 6) finish_queries();
   }

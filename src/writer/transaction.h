@@ -15,7 +15,7 @@ struct WriterTransaction {
   InstanceId origin;        // The instance of the client.
   uint64_t forward_id = 0;  // Not 0 if another instance forwarded it.
   bool may_forward = true;
-  bool is_abandoned = false;  // Answered, forwarded or returned; only its pins remain.
+  bool is_finished = false;  // Answered, forwarded or returned; only its pins remain.
   bool is_large = false;
   bool is_sliced = false;       // Its further runs are in slices.
   bool has_sliced_run = false;  // One of those has started.
