@@ -96,13 +96,21 @@ writer alone being the limit. That thread needs 11 to 18 µs per payment dependi
 120,000/s needs 8.3 µs per payment in that thread and 2.7 GB/s from the disk. The next steps would be several executing threads in one
 writer, and storing a large value once.
 
-## One client
+## Finding the leaves of a batch together
 
-Mean ms, with polling: link 2.07, two appends 0.29 and 0.30, pages 0.04 to 0.10, client and session 0.24. So 2.66 ms is the floor
-on this disk, and the target of 2.8 ms leaves 0.14 ms for everything else.
+The speed of the host changes within seconds, which had hidden any gain below 30%. So a temporary build switched between variants every 80 ms
+within one closed-loop run, on two instances, and counted commits. Median payments/s of 22 to 44 intervals each:
 
-| Attempt | p50, ms | Kept |
-|---|---|---|
-| Poll for 1 ms, as before | 3.71; 3.67 | Yes |
-| Poll for 3, 4 and 4.5 ms, so that no thread sleeps between two commits | 3.31; 3.21; 3.10 and 2.96 | No: an idle cluster then uses 5.2 instead of 1.3 cores, and still misses |
-| Heartbeats 10 instead of 1 ms apart, so that they do not precede the commit's append | 3.84 against 3.61 | No gain here; kept for the disk under load |
+| Programs whose descents overlap | 100 characters | 4,000 | 4,000, ten minutes later |
+|---|---|---|---|
+| 1, as before | 80,737 | 65,050 | 92,008 |
+| 4 | 83,475 | 67,705 | |
+| **8, kept** | 86,916 | 70,012 | 100,290 |
+| 16 | 88,391 | 70,514 | |
+
+That is 8 to 9%. The last column shows the host's part: the same binary ran 43% faster. Each tick also read the deadline of every queued
+transaction, 3.3% of an overloaded writer; it now does so only when one can be due. What remains is 26% for finding the leaves, 41% for
+executing, of which 12% repeats the descents in the cache, 7% for the record and 4% for replies. No function exceeds 9%.
+
+A trace of 60,000/s for 25 s on a quiet host (two instances, p50 4.5 ms, p99 26 ms) had 40 episodes under load in which a frame took over 9.5 ms. In each, the longest step was an append or the wait
+for an earlier one. The p99 of an append rose from 2.6 ms to 9 ms after about 25 GB of writes.
