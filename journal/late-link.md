@@ -4,7 +4,7 @@ The target is a p99 of 10 ms at 60,000/s while one instance's link to b is 300 m
 
 ## Profile
 
-A temporary build logged each step of each frame. At 60,000/s with two instances on a quiet host, mean / p99 in ms:
+A temporary build logged each step of each frame. At 60,000/s with two instances on a quiet host, one run each, mean / p99 in ms:
 
 | Route | Filling the frame | Append | To the assistant | To b | Its append | Acknowledgement | Total |
 |---|---|---|---|---|---|---|---|

@@ -108,9 +108,9 @@ within one closed-loop run, on two instances, and counted commits. Median paymen
 | **8, kept** | 86,916 | 70,012 | 100,290 |
 | 16 | 88,391 | 70,514 | |
 
-That is 8 to 9%. The last column shows the host's part: the same binary ran 43% faster. Each tick also read the deadline of every queued
+That is 8 to 9%. The last column shows the host's part: the same code ran 43% faster. Each tick also read the deadline of every queued
 transaction, 3.3% of an overloaded writer; it now does so only when one can be due. What remains is 26% for finding the leaves, 41% for
 executing, of which 12% repeats the descents in the cache, 7% for the record and 4% for replies. No function exceeds 9%.
 
-A trace of 60,000/s for 25 s on a quiet host (two instances, p50 4.5 ms, p99 26 ms) had 40 episodes under load in which a frame took over 9.5 ms. In each, the longest step was an append or the wait
+A trace of 60,000/s for 25 s on a quiet host (two instances, p50 4.5 ms, p99 26 ms) had about 40 episodes under load in which a frame took over 9.5 ms. In each, the longest step was an append or the wait
 for an earlier one. The p99 of an append rose from 2.6 ms to 9 ms after about 25 GB of writes.
