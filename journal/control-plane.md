@@ -113,8 +113,6 @@ An idle cluster of 16 processes used 1.8 cores: the three etcd members 0.58, the
 storage services 0.19. No instance exceeded 0.14. The intervals of heartbeats and leases also bound lag and takeover time, so they
 were left alone at first; [two-cores.md](two-cores.md) has the later reductions.
 
-were left alone.
-
 ## Bounding the epoch history
 
 About 700 epochs filled the site record, and then no role change succeeded. A larger record would only move the limit, and the record

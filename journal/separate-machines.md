@@ -142,3 +142,4 @@ A rejoin after an automatic failover took 2.9 to 4.3 s.
 **The one-way partition missed the takeover target of 2 s.** Site b saw the leases as ended only 2.3 s after the last commit, and then
 took over in 50 ms. The probable cause is that a's lease renewals still reached etcd's leader until a's own member gave up that leader,
 0.9 s into the partition. The lease period then ran from the last of them. It was one run, and no promise is affected.
+[takeover-delays.md](takeover-delays.md) has the reproduction and the fix.
