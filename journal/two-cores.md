@@ -99,6 +99,72 @@ fit the injected limit of 4 MB/s, so apply never fell behind. The limit is now 1
 | Test | Failure | Fixed |
 |---|---|---|
 | `test_slow_interactive_client_is_not_starved` | 40001 came from the UPDATE, as it can after a reservation has expired, and the test caught it only at COMMIT | The test catches both; it still allows 12 attempts |
-| `test_12_etcd_member_with_replaced_disk_does_not_restore_an_old_primary[empty]` | The two remaining etcd members missed heartbeats and reached term 13. Twice the launcher's `member/add` was applied but timed out, so it removed the member again. Commits did not resume in 60 s | No |
+| `test_12_etcd_member_with_replaced_disk_does_not_restore_an_old_primary[empty]` | The two remaining etcd members missed heartbeats and reached term 13. Twice the launcher's `member/add` was applied but timed out, so it removed the member again. Commits did not resume in 60 s | [The launcher](#the-rejoin-of-an-etcd-member) |
 | `test_large_transaction_is_atomic_when_a_process_is_killed[storage]` | Before any fault, storage and etcd stalled for about 7 s, and the first COPY ended as 08007 | No; the cause is not known |
-| `test_01_late_link_is_routed_around` | A median latency of 168 ms against its limit of 150 ms | No |
+| `test_01_late_link_is_routed_around` | A median latency of 168 ms against its limit of 150 ms | [In part](#the-late-link) |
+
+The sections below are from 2 cores of a 32-core machine that also ran builds, so the cores' speed varied by a factor of three. Busy loops
+in sessions of their own stood in for a slower machine.
+
+## The rejoin of an etcd member
+
+In etcd's source, `member/list` is a local read in 3.4, and a joining member takes its identifier from the entry with its peer URL. So the launcher needs
+no response to `member/add`: after a linearizable read, it uses the nameless entry that its own request left. Using every nameless entry would be
+simpler, but a member votes before it publishes its name. Reading the loop showed a second bug: after a removal that was applied but timed out, one failed
+majority check started etcd from the removed member's data. The launcher now waits 15 s for the majority first. That delays recovery if the
+removal was not applied and another member fails just then.
+
+A mock gateway that loses responses reproduces both bugs. The original failure did not recur, also beside 16 busy loops, so why its two remaining members
+missed heartbeats is still not known.
+
+## Refused connections after `dev up`
+
+For a restarted cluster, `dev up` returned as soon as one site committed, because a standby may be waiting for `rejoin` or `seed`. The benchmark suite
+reads from every site next. `dev up` now asks for the status, and skips only those standbys. A restart also left the transfer of etcd's leader to the primary.
+
+| 8 restarts each, then 1.5 s of connections to all instances | Before | After |
+|---|---|---|
+| Restarts with a refusal | 1, by `c.1` | 0 |
+| Leader transfers after the return | 7 | 0 |
+| Duration of `dev up` | 2.1 to 2.7 s | 2.0 to 2.6 s |
+
+The regression test puts site c 300 ms away, and failed before the change.
+
+## The late link
+
+The scenario's load takes 26,000 to 36,000 thread runs per second. Half of the CPU time is in the kernel, and no function of ours exceeds 1%. Of 1.95 cores, the writers took
+0.33, sessions 0.29, the test process 0.20, storage 0.24, appliers 0.19, etcd 0.13 and the proxy 0.12. A commit passes many threads, so its latency follows the wait for a core:
+
+| Busy loops | Cores left | Wait of a writer per run | Median latencies of the four instances |
+|---|---|---|---|
+| 0 | 1.95 | 1.1 ms | 29 to 37 ms |
+| 16 | 0.91 | 7.4 ms | 108 to 167 ms |
+| 28 | 0.57 | 9.8 ms | 148 to 245 ms |
+
+**Wrong guess:** the test's interpreter lock. A separate `pgbench` needed 131 ms where the test measured 168 ms, and 213 ms where it measured 227 ms.
+
+The logs also showed a bug. `a.4` returned to its 300 ms link twice, and two healthy instances chose it as their assistant. Every gap of more than 15 ms between a writer's
+ticks was subtracted from the pending probe, so the most starved instance reported the best link. Now at most three stalls are subtracted, and peers get the whole round trip.
+
+| 9 s beside 28 busy loops, four alternating runs | Before | After |
+|---|---|---|
+| Route changes for site b | 19, 19, 11, 16 | 2, 2, 0, 0 |
+| Of those, onto the late link | 7, 4, 3, 3 | 0, 0, 0, 0 |
+| Worst median in ms (cores left) | 435 (0.76), 56 (1.04), 59 (1.11), 204 (0.60) | 28 (1.07), 177 (0.79), 26 (1.04), 127 (0.95) |
+
+Only the runs with 1.04 cores or more are comparable, and there the worst median halves. Beside 16 busy loops on the busy machine the test still failed, at 168 ms.
+
+## Review of two test edits
+
+By a model that wrote neither.
+
+- **40001 from the UPDATE in the starvation test.** As strict about starvation: each such error uses one of the 12 attempts, and the final sum must still be exact. The test no
+  longer requires that the error comes at COMMIT. That is promised only without reservations, where `test_conflict_raises_at_commit` checks it.
+- **`timer_passthrough.cc`.** As strict. The EINVAL under `+48h` reproduces, and the direct system call succeeds. Every timer descriptor of the program uses the monotonic
+  clock, which a real jump does not move. The wall clock still jumps, which the test checks through `now()`, and `redoguard` itself does not contain the function.
+
+## The runbook for stalled apply
+
+With data files that hang on the synchronous standby, the runbook was right. For the primary it had no remedy, and the obvious one fails: a switchover makes the stalled
+site synchronous, so commits stay refused. A stalled standby is also reported as ready and can be promoted, after which it serves nothing until its disk works. The runbook now
+says both, and has a test.
