@@ -50,7 +50,7 @@ The two figures of the audit have different causes.
 
 **With a restart, the lease was waited for twice.** The restarted primary stored its promotion before the standby's failover was due. Its new
 coordinator then counted the old lease from its own first read. Now a standby that has seen the leases expire marks them as released. Its mark has holder 0,
-because an ordinary release would make the standby start a failover against the restart. With a start 0.8 s after the kill, the gaps were 1,146 to 1,176 ms.
+because an ordinary release would make the standby start a failover against the restart. With a start 0.8 s after the kill, site b took over first, in 1,146 to 1,176 ms.
 Skipping the wait on a restart was rejected: the restarted storage may be a copy on another machine, beside a running original.
 
 The test of this fix first failed in one seed. 30% of the seeds lose store responses, and the simulated store does not hedge, so one lost poll costs 600 ms.
