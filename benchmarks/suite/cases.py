@@ -14,6 +14,8 @@ from suite.tpcb import measure_tpcb
 
 NO_ASSISTANCE = "--set assisted_shipping=false"
 SMALL_CACHE = "--cache-size 64MiB"
+# A tenth of the accounts is several times this size.
+FULL_CACHE = "--cache-size 8MiB"
 STORAGE_KILLED = Fault(((1, "dev kill a.storage"),), moves_primary=True)
 
 make_workload_case = functools.partial(Case, measure_payments)
@@ -46,14 +48,17 @@ def make_apply_case(message_size: int, cluster_options: str = "") -> Case:
     )
 
 
-def make_size_case(factor: int) -> Case:
-    """Both sizes exceed the cache. Small messages keep the data from growing during the measurement."""
+def make_size_case(factor: int, preload_size: int, cluster_options: str, bench_options: str = "") -> Case:
+    """`factor` multiplies `preload_size` and the accounts.
+
+    Small messages keep the data from growing during the measurement.
+    """
     return make_isolated_case(
-        TakeoverAtSize(factor * 400_000_000, STORAGE_KILLED),
-        "--message-size 100",
+        TakeoverAtSize(factor * preload_size, STORAGE_KILLED),
+        f"--message-size 100 {bench_options}",
         duration=4,
         rate_per_connection=15,
-        cluster_options="--cache-size 256MiB",
+        cluster_options=cluster_options,
         account_divisor=10 // factor,
     )
 
@@ -114,8 +119,11 @@ CASES: dict[str, Case] = {
     "large-copy": Case(BatchWork("copy", 1_000_000, period=10)),
     "standby-scans": Case(measure_standby_scans, duration=8),
     "small-cache": make_isolated_case(measure_memory, "--distribution uniform", cluster_options=SMALL_CACHE),
-    "data-1x": make_size_case(1),
-    "data-10x": make_size_case(10),
+    **{f"data-{factor}x": make_size_case(factor, 400_000_000, "--cache-size 256MiB") for factor in (1, 10)},
+    **{
+        f"full-cache-{factor}x": make_size_case(factor, 0, FULL_CACHE, "--distribution uniform")
+        for factor in (1, 10)
+    },
     "4000-connections": make_isolated_case(
         measure_memory, connection_count=4000, cluster_options="--cache-size 1GiB"
     ),

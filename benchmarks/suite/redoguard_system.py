@@ -47,20 +47,28 @@ class RedoGuardSystem(System):
             match = re.search(rf"^redoguard_{name} (\S+)$", response.read().decode(), re.MULTILINE)
         return float(match[1]) if match else 0
 
+    def read_peak_resident_sizes(self, names: list[str]) -> list[int]:
+        """In bytes, of those processes in `names` that are running."""
+        processes = self.cluster.list_processes()
+        pids = [processes[name]["pid"] for name in names]
+        statuses = (Path(f"/proc/{pid}/status").read_text() for pid in pids if pid)
+        return [int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) * 1024 for status in statuses]
+
     def measure_memory(self) -> tuple[int, int]:
         """The highest and the median peak resident size of the running instances, in bytes.
 
         The highest is an applier's.
         """
-        processes = self.cluster.list_processes()
-        pids = [processes[endpoint.name]["pid"] for endpoint in self.endpoints]
-        statuses = (Path(f"/proc/{pid}/status").read_text() for pid in pids if pid)
-        sizes = [int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) * 1024 for status in statuses]
+        sizes = self.read_peak_resident_sizes([endpoint.name for endpoint in self.endpoints])
         return max(sizes), statistics.median_low(sizes)
 
     def wait_until_idle(self) -> None:
-        (scn,) = self.fetch_row("SELECT current_scn()")
-        for applier in map(self.get_applier, SITES):
+        self.wait_for_checkpoints(SITES)
+
+    def wait_for_checkpoints(self, sites: tuple[str, ...]) -> None:
+        """Returns when each of `sites` has checkpointed every earlier commit; the first is the primary."""
+        (scn,) = self.fetch_row("SELECT current_scn()", sites[0])
+        for applier in map(self.get_applier, sites):
             wait_until(
                 lambda: self.read_metric(applier, "applier_checkpoint_scn") >= scn,
                 f"a checkpoint on {applier}",

@@ -10,6 +10,7 @@ from suite.redoguard_system import RedoGuardSystem, get_redoguard_system
 DISK_SAMPLE_INTERVAL = 5
 PRELOAD_MESSAGE_SIZE = 32_000
 PRELOAD_RATE = 20_000
+SURVIVING_SITES = ("b", "c")
 
 
 def format_memory(system: RedoGuardSystem) -> str:
@@ -56,7 +57,7 @@ def measure_sustained_load(run: Run) -> Report:
 
 @dataclass(frozen=True)
 class TakeoverAtSize:
-    """Stores `preload_size` bytes of payments, and then runs `fault`."""
+    """Stores `preload_size` bytes of payments, and then runs `fault`, which moves the primary to b."""
 
     preload_size: int
     fault: Fault
@@ -65,7 +66,8 @@ class TakeoverAtSize:
         system = get_redoguard_system(run)
         preload_duration = self.preload_size / PRELOAD_MESSAGE_SIZE / PRELOAD_RATE
         options = f"--message-size {PRELOAD_MESSAGE_SIZE} --max-queue-delay 80s --recovery-timeout 80s"
-        run_preload(run, PRELOAD_RATE, preload_duration, f"{options} --connections 256")
+        if self.preload_size:
+            run_preload(run, PRELOAD_RATE, preload_duration, f"{options} --connections 256")
         system.wait_until_idle()
         # The peak memory must not include the buffers that the preload filled.
         system.cluster.run_dev("down")
@@ -74,8 +76,12 @@ class TakeoverAtSize:
         system.wait_for_failover_target()
         report = self.fault(run)
         del report["figures"]["end_p99"]
+        # The page writes after the load cause the peak, and a short verification would end before them.
+        system.wait_for_checkpoints(SURVIVING_SITES)
+        storage_sizes = system.read_peak_resident_sizes([f"{site}.storage" for site in SURVIVING_SITES])
         report["figures"] |= {
             "rss_mib": format_memory(system),
+            "storage_mib": str(max(storage_sizes) // 2**20),
             "data_mib": str(measure_data_size(system) // 2**20),
         }
         return report
