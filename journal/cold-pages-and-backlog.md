@@ -99,6 +99,7 @@ The pool of receive buffers kept up to 128 MiB and now keeps 16 MiB. The index o
 eviction, and now only if the page has changed. No heap profile was taken, and neither change was measured by itself.
 With both, on 8 cores at 15,000/s, `data-1x` and `data-10x` had gaps of 265 and 214 ms, and their largest instances took 355 and 492 MiB.
 `data-10x` had taken 428 MiB before the change buffer, so **the target is still missed, and that peak has risen.**
+A later [heap profile](instance-memory.md#memory-and-the-size-of-the-data) found other causes.
 
 ## Writes of the control record
 
