@@ -5,8 +5,8 @@ claim. A number is a scenario of `tests/faults`; every scenario runs every `chec
 `src/simulation`. "Tried" is a single run as a user on an 8-core machine, with no test in the repository. The figures of
 `docs/performance.md` are measurements and are not listed.
 
-The audit ran for version 0.1.0 and again, by another such model, for version 0.2.0. **The second audit found no violation** in
-the [histories](#histories-of-version-020) of commit `ffe08c1`. It did not repeat the entries marked "tried" or the input variants.
+The audit ran for versions 0.1.0, 0.2.0 and 0.3.0, each time by another such model. **The second and the [third](#version-030) found no
+violation.** They did not repeat the entries marked "tried" or the input variants.
 
 ## The promises
 
@@ -106,6 +106,67 @@ and drops it breaks a stated assumption. Complete detection would need a durable
 checkpoint, or a read after each write, on the disk that already limits throughput. Neither was built. The table in memory costs no
 I/O and covers the likely case, a page that is evicted and read again. After a restart of storage the wrong answer remained possible,
 until [lost-page-writes.md](lost-page-writes.md).
+
+## Version 0.3.0
+
+Commit `739164c`, with all sites and clients on 30 cores of one machine. Each run offered 60,000 payments/s on 2,400 connections and
+1,000,000 accounts, with the recorder and checks of `tests/history` and a checkpoint every 5 s. Run 1 had 3 instances per site and dedicated
+cores; the others had 4 and shared cores. The verification of earlier runs overlapped runs 2 to 10, and the simulator and a build the first of them.
+Runs 6, 7 and 9 used `redoguard_faulty`, which loses unflushed writes. Each run was made once, after one trial of the driver at 300/s.
+
+A further client, which is not in the repository and was not tested against a mutation, incremented 4,000 rows per transaction. On
+random instances it read them before and after a sum of all accounts, and required one value, the initial sum, and a current answer on the primary.
+
+| Run | Data on; characters | Faults | Count; promotions | Confirmed bench payments | Achieved |
+|---|---|---|---|---|---|
+| 1 | Disk; 4,000 | a.1 killed, paused and its link late; both appliers, the receiver and a's storage killed | 7; 1 | 1,061,446 | 42,921/s for 25 s |
+| 2 | tmpfs; 400 | Instance 1 killed with its storage, 3 times; storage and the primary site killed and paused; a switchover | 9; 6 | 1,634,813 | 32,037/s for 51 s |
+| 3 | tmpfs; 400 | One-way cuts of the primary in each direction, from one site or both; a full cut; 2 etcd members restarted | 8; 4 | 2,022,189 | 42,957/s for 47 s |
+| 4 | tmpfs; 400 | a.1, both appliers, the receiver and c.1 killed and paused; 4 late links, the last with kills of peers and storage | 18; 1 | 2,798,172 | 57,548/s for 49 s |
+| 5 | tmpfs; 1,000 | a.1 and c.1 killed; c isolated, b and a killed, c promoted by force | 4; 1 | 1,057,622 | 41,753/s for 25 s |
+| 6 | Disk; 1,000 | Torn writes and a kill of b, of a, and of all sites together; hung data files; the applier killed | 5; 1 | 909,510 | 30,040/s for 30 s |
+| 7 | tmpfs; 400 | With a 64 MiB cache and uniform accounts: each applier killed, one paused; torn writes and a kill of a | 6; 1 | 538,929 | 13,908/s for 39 s |
+| 8 | tmpfs; 400 | a.1 and its storage restarted within a lease, 5 times, twice with a.2 paused; a.1 paused; etcd members paused and restarted | 10; 0 | 1,737,457 | 45,483/s for 38 s |
+| 9 | tmpfs; 400 | 29 random delays, caps and cuts of instances' links; during them, 3 kills each of the receiver and the primary's storage | 35; 3 | 2,391,324 | 59,196/s for 40 s |
+| 10 | tmpfs; 400 | One-way cuts of the primary for 0.4 to 1.25 s, in each direction | 10; 3 | 1,939,490 | 49,429/s for 39 s |
+| 11 | tmpfs; 4,000 | a.1, the applier and the receiver killed; 2 late links; a one-way cut | 6; 1 | 1,701,535 | 53,885/s for 32 s |
+
+**No check failed** in these 118 faults, 17,792,487 bench payments, 32,230 commits and 27,030 reads of the checker, 1,208 large commits and
+595 scans. No process exited unexpectedly, and `verify` found identical pages after every run. The rates include the outages. **Only runs 4, 9
+and 11 dropped no payment in the client.** The simulator passed 5,000 new seeds on the same source: 91000000 to 91001999 and 92000000 to 92002999.
+
+Run 5 lost 111,221 confirmed bench payments, all in the reported tail, whose SCN `status` had named before the loss. The export of b holds exactly
+those, and that of a also 2,400 unacknowledged ones. The reported lag was 0.64, 1.22 and 1.80 s at 0.50, 1.08 and 1.66 s after the cut.
+
+These claims are new, or were missing from the lists above:
+
+| Claim | Covered by | In the histories |
+|---|---|---|
+| A primary that sends but does not receive cannot keep delaying a takeover | `StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive` | Gaps of 1.40 to 1.64 s in 4 takeovers; 1.19 to 1.30 s in 3 with the opposite cut |
+| A standby releases only expired leases, and a restarted primary waits for them once | `RestartedPrimaryWaitsOnlyOnceForTheLeaseOfAKilledInstance` | 7 releases, 2 with an instance paused. Gaps of 1.35 to 1.52 s in run 8 |
+| A deposed primary with paused storage refuses commits | `DeposedPrimaryWithPausedStorageRefusesCommitsImmediately` | A gap of 0.95 s in run 2 |
+| Frames that are sent again after a route change are stored once | Simulator | 1,003 route changes. One late link caused a gap of at most 0.03 s |
+| Batched page lookups and fewer pending page writes change no result | `ProgramRunnerTest`, `PageWriterTest` | All runs; run 7 |
+| An etcd member rejoins also after a lost response | `test_etcd_launcher.py` | 8 rejoins; no loss of a response was injected |
+| Stalled apply refuses commits, and its runbook resumes them | `test_stalled_apply` | Not exercised: the hang of run 6 lasted 1.5 s |
+| `dev up` waits for every instance of a restarted cluster | `test_dev_cluster.py` | Not exercised |
+| A new epoch starts 2^32 above the cut; a switchover keeps everything | `check_scn_is_commit_order` checks the order; 17 | 22 promotions; run 2 |
+
+Also not exercised: separate machines and real power loss; maximum availability; cancellation; `wait_for_scn`; full, old and empty disks; lost
+page writes, although their index changed; clocks; the memory figures; and the commands of the README.
+
+The commits from `b7aa78b` to `739164c` were read, without finding a way to lose data, give a wrong answer or have two primaries. Three outdated
+sentences in the documents were corrected. None of the commits edits `tests/faults` or `tests/history`. `0a3ef48` turns off the store's repeated
+requests and outdated reads in three timed simulator tests that `9bda444` had just added, so their time limits hold only without those; random seeds
+keep them. `3b39b60` starts two of those cuts later, so that a pending write of the record cannot hide the defect.
+
+These observations affect only availability:
+
+- **Scheduling delays do change routes.** Site a logged 8 to 24 route changes before the first fault of each run, about 2 per second under load in
+  run 11. Each sends the unacknowledged frames again. Version 0.2.0, with its wider margin, was not compared.
+- **A cut of a peer's link stopped commits for 0.53 s**, twice in run 9, while a.1's own link was late or cut. That matches the 500 ms before a change of the relaying peer.
+- **The etcd launcher also waits 15 s after a removal that etcd has refused.** If a second member fails then, the majority returns that much later.
+  This was found by reading, and not reproduced.
 
 ## Histories of version 0.2.0
 
