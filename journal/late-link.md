@@ -28,3 +28,6 @@ an 8 s run, which is more than half of what a p99 allows.
 Steal confounds the p99. The first change also removes a stall from the return to the own link and from each needless change, which made the second affordable.
 With 4 ms, two runs at 60,000/s with 8 and 21 s of steal changed no route. The product uses 6 ms, just above the writer's tick. With the first change alone, a run at
 60,000/s on the quiet host had a p99 of 9.4 ms.
+
+The cost shows only under heavy jitter. With four instances, an overloaded writer and 172 to 251 s of steal, a run of 50 s logged 132 route changes, and 0.2.0 logged 28.
+They committed 45,873/s and 41,769/s, so the changes did no visible harm.
