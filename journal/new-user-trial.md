@@ -57,3 +57,18 @@ without its call of `scripts/build`.
   refused 18 payments. The demo's exit status was 0.
 - Under load, one `status` showed site c with a published SCN above its watermark, probably because they are sampled at different times.
 - The demo's mean latency was 106 to 167 ms before its fault and 43 to 77 ms after the recovery, with site a gone. The cause was not examined.
+
+## Version 0.3.0
+
+A model followed the README as the user `nobody`, in a clean clone of commit `739164c`, on 2 cores, with an empty ccache. The packages were already
+installed. The machine's other cores and its disk were busy, so the times are no benchmark. Each is one run.
+
+| Step | Time | Result |
+|---|---|---|
+| `scripts/demo`, with its build | 14 min | Takeover in 877 ms at 240 payments/s; none lost; `verify` passed |
+| `scripts/test unit` | 10 min | 23 of 23 programs passed |
+| `scripts/test mutations` | 10 min | Passed |
+| The process tests, run with pytest in 12 parts at once, each on 2 cores | 84 min in sum | **320 of 321 passed**; see [two-cores.md](two-cores.md#the-process-suite-at-739164c) |
+| `dev up`, beside those 12 parts | 47 s | |
+| `bench --rate 1000`, the same | 24 s | Verified and none dropped, but only 808/s |
+| psql on site b, `status`, `dev down` | | Worked; the standby had all 14,972 payments |

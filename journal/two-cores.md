@@ -168,3 +168,10 @@ By a model that wrote neither.
 With data files that hang on the synchronous standby, the runbook was right. For the primary it had no remedy, and the obvious one fails: a switchover makes the stalled
 site synchronous, so commits stay refused. A stalled standby is also reported as ready and can be promoted, after which it serves nothing until its disk works. The runbook now
 says both, and has a test.
+
+## The process suite at `739164c`
+
+320 of 321 passed, among them the four that had failed at `ffe08c1`. The suite ran in 12 parts at once, each on 2 cores of one machine with one disk and a busy host.
+
+Scenario 19 reached generation 2 of 5 in its 180 s. No lease lapsed, no instance left and no scan was wrong; the logs have 226 route changes. It was neither changed nor rerun.
+It also needed 103 s on 22 busy cores, so its 1,200 sequential commits leave little margin on a slow machine.
