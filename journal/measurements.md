@@ -39,7 +39,7 @@ baseline:sustained@60000x50 tps=41769 ms=5028/5072/5132 lag=67.3/105 gap=46 disk
 
 ## Commit 739164c, on the development machine
 
-Nothing else ran on it, but its host was busy throughout. In the last two blocks the virtual CPUs waited for up to a fifth of the time.
+It had Linux 7.3, where those of version 0.2.0 had 6.18. Nothing else ran on it, but its host was busy throughout. In the last two blocks the virtual CPUs waited for up to a fifth of the time.
 
 ```text
 # --postgresql-directory /opt/postgresql/bin

@@ -29,6 +29,8 @@ Two things made the larger figures:
   is busy: there, polling took the p50 from 5.45, 5.31 and 4.93 ms to 4.39, 4.31 and 3.55 ms.
 - **The 5.5 ms were on a new cluster,** whose writer had no leaves of the accounts. A payment that misses one waits 0.7 ms for the applier.
 
+The figures of 0.1.0 and 0.2.0 came from different machines. Alternating on new clusters on one starved host, 0.1.0 took 9.6 and 11.1 ms, and 0.3.0 took 7.7 and 7.9 ms.
+
 ## Polling after commits
 
 The timers and heartbeats of an idle cluster are as dense as one client's events, so no rule about gaps can separate them. The session, the writer,
