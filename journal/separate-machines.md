@@ -143,3 +143,19 @@ A rejoin after an automatic failover took 2.9 to 4.3 s.
 took over in 50 ms. The probable cause is that a's lease renewals still reached etcd's leader until a's own member gave up that leader,
 0.9 s into the partition. The lease period then ran from the last of them. It was one run, and no promise is affected.
 [takeover-delays.md](takeover-delays.md) has the reproduction and the fix.
+
+## Runs of version 0.3.0
+
+Commit `739164c`, run by a model that had not written it, on three machines of 2 cores with one site each: 2 + 2 + 1 instances, maximum protection and no added delay.
+`scripts/check-history` recorded `bench --rate 500` on 100,000 accounts. **No check failed** for 73,906 checked payments, 8,018 further commits and 7,287 reads, and `verify`
+found identical pages on all sites after both runs. `rejoin a` succeeded twice under load.
+
+| Fault, once each | Gap in commits |
+|---|---|
+| Power loss on b, restarted after 2 s | 2.92 s |
+| Power loss on b and 0.6 s later on a; both restarted after 3.6 s | 7.87 s |
+| Power loss on a, with a failover | 1.40 s |
+| The primary sends but receives nothing, with a failover | 1.45 s |
+
+After the double loss, the new epoch began 2.1 s after storage was up, probably waiting for etcd; a.1 logged its attempt every 100 ms. The logs have 114 route changes.
+Not exercised: power loss on c, a forced promotion, large transactions and higher rates. This power loss tears no block and loses no direct write.
