@@ -152,7 +152,8 @@ These claims are new, or were missing from the lists above:
 | `dev up` waits for every instance of a restarted cluster | `test_dev_cluster.py` | Not exercised |
 | A new epoch starts 2^32 above the cut; a switchover keeps everything | `check_scn_is_commit_order` checks the order; 17 | 22 promotions; run 2 |
 
-Also not exercised: separate machines and real power loss; maximum availability; cancellation; `wait_for_scn`; full, old and empty disks; lost
+Power loss was [checked on separate machines](separate-machines.md#runs-of-version-030).
+Also not exercised: maximum availability; cancellation; `wait_for_scn`; full, old and empty disks; lost
 page writes, although their index changed; clocks; the memory figures; and the commands of the README.
 
 The commits from `b7aa78b` to `739164c` were read, without finding a way to lose data, give a wrong answer or have two primaries. Three outdated
