@@ -89,3 +89,15 @@ gap between UUID and text keys did not reproduce on 8 cores.
 
 With all changes, at a time when that machine was slower, 600 connections gave 18,662/s for the default, 17,613 for UUID, 17,156 for
 text, 18,252 for composite and 17,526 for increasing keys, with a p99 of 62 to 71 ms.
+
+## Prefetching values that span two pages
+
+A scan of payments with 4,000-character messages was slow although its threads mostly polled. It prefetched only the page of each value's first chunk,
+so each value that continued in a second page waited for a read of its own. It now prefetches two. One run each, in a table of 1.6 million payments on a busy machine:
+
+| Prefetched pages per value | Scan |
+|---|---|
+| 1 | 100,000 rows exceeded a timeout of 8 s; 30,000 rows then took 2.0 s |
+| 2 | 100,000 rows took 3.4 s, after a restart |
+
+A scan still reads a large row's whole value, even if it needs only a small column.
