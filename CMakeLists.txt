@@ -42,7 +42,7 @@ if(REDOGUARD_FUZZERS)
 endif()
 
 include(cmake/component.cmake)
-file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB component_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt)
 foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

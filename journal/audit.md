@@ -2,7 +2,7 @@
 
 A model that had not written the code listed what the four promises, the README and `docs/` claim, and looked for the test of each
 claim. A number is a scenario of `tests/faults`; every scenario runs every `check_*` of `tests/history/checks.py`. "Simulator" is
-`src/simulation`. "Tried" is a single run as a user on an 8-core machine, with no test in the repository. The figures of
+`src/testing/simulation`. "Tried" is a single run as a user on an 8-core machine, with no test in the repository. The figures of
 `docs/performance.md` are measurements and are not listed.
 
 The audit ran for versions 0.1.0, 0.2.0 and 0.3.0, each time by another such model. **The second and the [third](#version-030) found no

@@ -1,4 +1,4 @@
-"""Stops a process of redoguard_faulty at a request to storage; see src/fault_injection/README.md."""
+"""Stops a process of redoguard_faulty at a request to storage; see src/testing/fault_injection/README.md."""
 
 import re
 from dataclasses import dataclass

@@ -13,7 +13,7 @@ from harness import wait_until
 UNASSISTED = {"assisted_shipping": False}
 DELAY = 0.3
 MAX_MEMORY_GROWTH = 512 * 2**20
-# kMaxThreadCount in src/base/identifiers.h. An SCN modulo this value is the index of its redo thread.
+# kMaxThreadCount in src/common/base/identifiers.h. An SCN modulo this value is the index of its redo thread.
 MAX_THREAD_COUNT = 8
 
 

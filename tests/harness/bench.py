@@ -12,7 +12,7 @@ from harness.program import get_binary_path, get_clean_environment
 from harness.waiting import TIMEOUT_SCALE, wait_until
 
 MAX_DURATION = 24 * 3600
-# PaymentRecord in src/bench/payment.h.
+# PaymentRecord in src/commands/bench/payment.h.
 RECORD_TYPE = numpy.dtype(
     [
         ("payment_id", "<u8"),

@@ -13,7 +13,7 @@ from history.checks import CLOCK_TOLERANCE, check_history, summarize_violations
 from history.model import History
 from history.recorder import Recorder
 
-# Outcome in src/bench/payment.h.
+# Outcome in src/commands/bench/payment.h.
 ACKNOWLEDGED, DUPLICATE, REFUSED = 1, 2, 3
 QUERY_ROW_COUNT = 50_000
 PARALLEL_QUERY_COUNT = 8

@@ -1,2 +1,0 @@
-redoguard_add_component(admin
-  DEPENDS redoguard_control redoguard_etcd redoguard_io redoguard_tools)

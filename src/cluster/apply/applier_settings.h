@@ -1,0 +1,45 @@
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/base/time.h"
+
+namespace redoguard {
+
+// Sizes are totals over all workers or threads. Memory is used only while the instance has the role.
+struct ApplierSettings {
+  uint32_t worker_count = 4;
+  uint64_t cache_size = 2 * kGibibyte;
+  // Before-images for reads at older SCNs. A read that needs more fails with kSnapshotTooOld.
+  uint64_t version_history_size = 512 * kMebibyte;
+  // Changes of pages that are not worth a dirty slot in the cache.
+  uint64_t change_buffer_size = 512 * kMebibyte;
+  // Frames that wait for the merge. Each thread may always hold one frame, whatever its size.
+  uint64_t frame_queue_size = 256 * kMebibyte;
+  uint64_t redo_read_size = 4 * kMebibyte;
+  // The merge hands the workers at most `max_batch_count` batches of about `batch_size` redo bytes.
+  uint64_t batch_size = 2 * kMebibyte;
+  uint32_t max_batch_count = 8;
+  // While no page request or reader of a primary waits for commit points, batches are this far apart.
+  Duration merge_interval = 10ms;
+  // A worker serves page requests after at most this many page changes.
+  uint32_t slice_change_count = 128;
+  // The most pages in one storage request.
+  uint32_t io_page_count = 128;
+  // The checkpoint trails apply by about `checkpoint_redo_size` bytes of redo and at most
+  // `checkpoint_interval`; without new records, by `idle_checkpoint_interval`.
+  uint64_t checkpoint_redo_size = 2 * kGibibyte;
+  Duration checkpoint_interval = 30s;
+  Duration idle_checkpoint_interval = 2s;
+  // It also trails by at most about this many bytes of changes to pages that are not newly formatted, which
+  // storage keeps in memory for the next applier.
+  uint64_t handoff_log_size = 256 * kMebibyte;
+  // The primary slows down while its own applier or that of its synchronous standby would need longer than
+  // this for its backlog. Under lasting overload the second limit applies.
+  Duration max_backlog_time = 450ms;
+  Duration overload_backlog_time = 40ms;
+  Duration tick_interval = 10ms;  // Progress reports, page writing and retries.
+  Duration tail_poll_interval = 50ms;
+  Duration storage_timeout = 30s;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,364 @@
+#include "cluster/apply/apply_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/mutation.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint64_t kTicksPerCheckpointStep = 10;
+constexpr uint64_t kLongBacklogDivisor = 8;
+
+bool is_primary_or_synchronous(const SiteRecord& record, const std::string& site) {
+  return record.role == SiteRole::kPrimary || record.configuration.synchronous_site == site;
+}
+
+}  // namespace
+
+template <typename Function>
+auto ApplySession::bind_to_loop(Function function) {
+  return [&loop = loop_, lifetime = std::weak_ptr(lifetime_), function](auto... arguments) {
+    loop.post_task([lifetime, function, arguments...] {
+      if (!lifetime.expired()) function(arguments...);
+    });
+  };
+}
+
+ApplySession::ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSettings& settings,
+                           std::string site, const SiteView& view, const RecoveryStart& start,
+                           Callbacks callbacks)
+    : loop_(loop),
+      workers_(workers),
+      settings_(settings),
+      site_(std::move(site)),
+      token_(view.applier.token),
+      recovery_end_scn_(start.checkpoint.page_scn_limit),
+      callbacks_(std::move(callbacks)),
+      record_(view.record),
+      checkpointer_(loop, settings, site_, token_, start.checkpoint, [this] { handle_checkpoint_write(); }),
+      handoff_writer_(loop, settings, site_, token_, start.get_redo_scn()),
+      announced_page_scn_limit_(start.checkpoint.page_scn_limit),
+      backlog_limiter_(settings),
+      limits_primary_(is_primary_or_synchronous(record_, site_)),
+      merged_{start.checkpoint.scn, start.checkpoint.starts},
+      applied_(merged_),
+      merge_timer_(loop.create_timer([this] { merge_records(); })) {
+  workers_.create_shards(make_shard_context(start.get_redo_scn()));
+  submit_handoff_log(start);
+  open_feed();
+}
+
+// Each segment takes the place of the redo that it covers.
+void ApplySession::submit_handoff_log(const RecoveryStart& start) {
+  for (const HandoffSegment& segment : start.segments) {
+    const Scn written_scn = std::max(start.checkpoint.scn, start.segments.back().written_scn);
+    if (segment.scn <= start.checkpoint.scn) continue;
+    merged_ = {segment.scn, segment.starts};
+    expected_change_count_ = segment.changes.size() / kMinListedChangeSize / workers_.get_worker_count();
+    const auto batch = std::make_shared<ApplyBatch>();
+    batch->changes.resize(workers_.get_worker_count());
+    batch->buffers.push_back(segment.changes);
+    for (ByteSpan changes = segment.changes.get_span(); !changes.empty();) {
+      const char* change = changes.data() + sizeof(Scn);
+      const ListedChange listed = take_listed_change(changes);
+      if (listed.scn > written_scn)
+        add_change(*batch, {listed.change.header.page_id, listed.scn, nullptr, change});
+    }
+    workers_.submit_batch(batch);
+    batches_.push_back({batch, merged_});
+  }
+  // No worker reports a batch without changes.
+  bind_to_loop([this] { finish_batches(); })();
+}
+
+ShardContext ApplySession::make_shard_context(Scn handoff_scn) {
+  return {.settings = settings_,
+          .site = site_,
+          .token = token_,
+          .database_id = record_.configuration.database_id,
+          .thread_count = record_.configuration.thread_count,
+          .recovery_end_scn = recovery_end_scn_,
+          .handoff_scn = handoff_scn,
+          .on_batch_applied = bind_to_loop([this] {
+            finish_batches();
+            merge_records();
+          }),
+          .on_query_finished =
+              bind_to_loop([](const std::shared_ptr<PageQuery>& query) { query->on_finished(*query); }),
+          .on_page_scn_limit_needed = bind_to_loop(
+              [this](Scn scn, bool is_urgent) { checkpointer_.request_page_scn_limit(scn, is_urgent); }),
+          .on_failure = bind_to_loop([this](const std::string& failure) {
+            if (!failure_.empty()) return;
+            failure_ = failure;
+            spdlog::critical("apply has stopped: {}", failure);
+            callbacks_.on_failure(failure);
+          })};
+}
+
+bool ApplySession::update_record(const SiteRecord& record) {
+  const ClusterConfiguration& configuration = record.configuration;
+  // A backlog from before this site became synchronous slows commits down, but must not stop them.
+  const bool limits_primary = is_primary_or_synchronous(record, site_);
+  if (std::exchange(limits_primary_, limits_primary) != limits_primary)
+    backlog_limiter_ = BacklogLimiter(settings_);
+  const bool is_same_epoch = configuration.epoch == record_.configuration.epoch;
+  if (record.role == record_.role && is_same_epoch &&
+      configuration.cuts.size() == record_.configuration.cuts.size()) {
+    return true;
+  }
+  close_feed();
+  for (const EpochCut& cut : configuration.cuts) {
+    if (record_.configuration.find_cut(cut.epoch) != nullptr) continue;
+    if (std::max(merged_.scn, recovery_end_scn_) > cut.kept.get_minimum(configuration.thread_count))
+      return false;
+    // Heartbeats beyond the cut may have been merged, and storage has dropped them.
+    clamp_positions(merged_.starts, cut);
+    clamp_positions(applied_.starts, cut);
+    for (PendingBatch& pending : batches_) clamp_positions(pending.end.starts, cut);
+    checkpointer_.apply_cut(cut);
+  }
+  protected_scn_ = {};
+  record_ = record;
+  open_feed();
+  return true;
+}
+
+// While the site is closed its threads may be truncated, so nothing is read or merged.
+void ApplySession::open_feed() {
+  if (record_.role != SiteRole::kPrimary && record_.role != SiteRole::kStandby) return;
+  merger_ = std::make_unique<RedoMerger>(record_.configuration, merged_.starts, merged_.scn);
+  feed_ = std::make_unique<RedoFeed>(loop_, settings_, site_, *merger_, record_.configuration.thread_count,
+                                     [this] { schedule_merge(); });
+  update_write_limit();
+  schedule_merge();
+}
+
+void ApplySession::close_feed() {
+  feed_.reset();
+  merger_.reset();
+  backlog_limiter_ = BacklogLimiter(settings_);
+  checkpointer_.set_write_limit({}, {});
+}
+
+void ApplySession::offer_frames(const OfferFrames& offer) {
+  if (!is_open() || offer.thread >= record_.configuration.thread_count) return;
+  if (offer.protected_scn > protected_scn_) {
+    protected_scn_ = offer.protected_scn;
+    update_write_limit();
+  }
+  feed_->offer_frames(offer.thread, offer.frames);
+  schedule_merge();
+}
+
+Scn ApplySession::get_merge_limit() const {
+  if (record_.role == SiteRole::kPrimary) return kMaxScn;
+  return std::max({protected_scn_, recovery_end_scn_, merged_.scn});
+}
+
+void ApplySession::update_write_limit() {
+  const bool is_limited =
+      record_.role == SiteRole::kPrimary && !is_mutation_enabled(Mutation::kWriteUnprotectedPage);
+  checkpointer_.set_write_limit(record_.configuration.epoch,
+                                is_limited
+                                    ? std::max(protected_scn_, record_.configuration.get_protected_base_scn())
+                                    : get_merge_limit());
+}
+
+// A posted task lets page requests and further offers run between batches.
+void ApplySession::schedule_merge() {
+  if (std::exchange(is_merge_scheduled_, true)) return;
+  bind_to_loop([this] {
+    is_merge_scheduled_ = false;
+    merge_records();
+  })();
+}
+
+// After a full batch or queue the next batch follows at once. Otherwise records gather, at least while the
+// workers are busy, because each batch costs a wake-up of every worker.
+bool ApplySession::is_batch_due() {
+  if (has_backlog_) {
+    return batches_.size() < settings_.max_batch_count &&
+           merged_size_ - applied_size_ < settings_.batch_size * settings_.max_batch_count;
+  }
+  if (!batches_.empty()) return false;
+  const Duration delay = last_batch_time_ + settings_.merge_interval - loop_.get_time();
+  if (delay <= 0s || callbacks_.is_commit_point_awaited()) return true;
+  if (!merge_timer_->is_scheduled()) merge_timer_->start_after(delay);
+  return false;
+}
+
+void ApplySession::merge_records() {
+  if (!is_open() || !failure_.empty()) return;
+  feed_->fill_queues();
+  if (!is_batch_due()) return;
+  PendingBatch pending = build_batch();
+  const bool is_first_commit_point =
+      !has_commit_point_ && batches_.empty() && merged_.scn >= recovery_end_scn_;
+  if (pending.end.scn == merged_.scn && pending.end.starts == merged_.starts && !is_first_commit_point)
+    return;
+  merged_ = pending.end;
+  workers_.submit_batch(pending.batch);
+  last_batch_time_ = loop_.get_time();
+  has_backlog_ = feed_->fill_queues() || pending.size >= settings_.batch_size;
+  if (has_backlog_) schedule_merge();
+  batches_.push_back(std::move(pending));
+  finish_batches();
+}
+
+void ApplySession::add_change(ApplyBatch& batch, const ChangeReference& reference) {
+  std::vector<ChangeReference>& references =
+      batch.changes[get_worker_index(reference.page_id, batch.changes.size())];
+  if (references.empty()) references.reserve(expected_change_count_);
+  references.push_back(reference);
+  page_limit_.value = std::max(page_limit_.value, reference.page_id.value + 1);
+}
+
+ApplySession::PendingBatch ApplySession::build_batch() {
+  PendingBatch pending{.batch = std::make_shared<ApplyBatch>()};
+  ApplyBatch& batch = *pending.batch;
+  const uint32_t worker_count = workers_.get_worker_count();
+  batch.changes.resize(worker_count);
+  std::array<const char*, kMaxThreadCount> retained_buffers{};
+  const Scn limit = get_merge_limit();
+  size_t change_count = 0;
+  while (pending.size < settings_.batch_size) {
+    std::optional<MergedRecord> merged = merger_->take_next_record(limit);
+    if (!merged) break;
+    if (merged->is_void) continue;
+    if (std::exchange(retained_buffers[merged->thread], merged->buffer->data()) != merged->buffer->data()) {
+      batch.buffers.push_back(*merged->buffer);
+    }
+    pending.size += merged->bytes.size();
+    ++pending.record_count;
+    const char* record = merged->bytes.data();
+    for (ByteSpan changes = take_record(merged->bytes).changes; !changes.empty(); ++change_count) {
+      const char* change = changes.data();
+      add_change(batch, {take_page_change(changes).header.page_id, merged->scn, record, change});
+    }
+  }
+  if (change_count != 0) expected_change_count_ = 2 * change_count / worker_count;
+  merged_size_ += pending.size;
+  batch.merged_size = merged_size_;
+  pending.end = {merger_->get_merged_scn(), merger_->get_merged_positions()};
+  return pending;
+}
+
+void ApplySession::finish_batches() {
+  std::vector<std::shared_ptr<ApplyBatch>> finished;
+  for (; !batches_.empty() && batches_.front().batch->unfinished_worker_count == 0; batches_.pop_front()) {
+    PendingBatch& pending = batches_.front();
+    applied_ = std::move(pending.end);
+    applied_size_ += pending.size;
+    applied_record_count_ += pending.record_count;
+    finished.push_back(std::move(pending.batch));
+    checkpointer_.record_applied_position(applied_);
+  }
+  if (finished.empty()) return;
+  // Below recovery_end_scn_ some stored pages are ahead of the others.
+  if (applied_.scn < recovery_end_scn_) return;
+  if (!std::exchange(has_commit_point_, true)) {
+    spdlog::info("apply reached its first commit point: scn={} applied_size={}", applied_.scn, applied_size_);
+    workers_.visit_shards(&ApplyShard::resume_background_io);
+  }
+  callbacks_.on_published(finished);
+}
+
+void ApplySession::submit_query(const std::shared_ptr<PageQuery>& query) {
+  if (query->requests.empty()) return bind_to_loop([query] { query->on_finished(*query); })();
+  workers_.submit_query(query);
+}
+
+void ApplySession::handle_tick() {
+  if (!is_open()) return;
+  merge_records();
+  if (has_commit_point_) update_backlog_limiter();
+  if (++tick_count_ % kTicksPerCheckpointStep == 0 && unreported_worker_count_ == 0) collect_write_progress();
+}
+
+void ApplySession::update_backlog_limiter() {
+  const ApplierStatus status = get_status();
+  uint64_t applied_offset = 0;
+  for (const ThreadPosition& position : applied_.starts) applied_offset += position.offset.value;
+  backlog_limiter_.add_sample({loop_.get_time(), std::min(status.watermark_scn, get_merge_limit()),
+                               applied_.scn, applied_offset, status.progress.backlog_size});
+}
+
+void ApplySession::collect_write_progress() {
+  unreported_worker_count_ = workers_.get_worker_count();
+  write_progress_ = {applied_.scn, applied_.scn};
+  const auto report = bind_to_loop([this](const WriteProgress& progress) {
+    write_progress_ = {std::min(write_progress_.written_scn, progress.written_scn),
+                       std::min(write_progress_.handoff_scn, progress.handoff_scn)};
+    if (--unreported_worker_count_ != 0) return;
+    extend_handoff_log();
+    checkpointer_.advance_checkpoint(write_progress_.written_scn);
+  });
+  workers_.visit_shards([report](ApplyShard& shard) { report(shard.get_write_progress()); });
+}
+
+void ApplySession::extend_handoff_log() {
+  // A site that is far behind cannot take over quickly anyway, and catches up sooner without the log.
+  if (get_status().progress.backlog_size > settings_.checkpoint_redo_size / kLongBacklogDivisor &&
+      !limits_primary_) {
+    return workers_.visit_shards([](ApplyShard& shard) { shard.get_handoff_buffer().discard_changes(); });
+  }
+  const MergePosition* end = checkpointer_.find_position(write_progress_.handoff_scn);
+  if (!is_open() || end == nullptr ||
+      !handoff_writer_.start_segment(record_.configuration.epoch, *end, write_progress_.written_scn)) {
+    return;
+  }
+  const auto report = bind_to_loop(
+      [this](const std::shared_ptr<HandoffPart>& part) { handoff_writer_.add_part(std::move(*part)); });
+  workers_.visit_shards([report, scn = end->scn](ApplyShard& shard) {
+    report(std::make_shared<HandoffPart>(shard.get_handoff_buffer().take_changes(scn)));
+  });
+}
+
+void ApplySession::handle_checkpoint_write() {
+  const Scn limit = checkpointer_.get_durable_checkpoint().page_scn_limit;
+  if (std::exchange(announced_page_scn_limit_, limit) != limit) {
+    workers_.visit_shards([limit](ApplyShard& shard) { shard.get_page_writer().set_page_scn_limit(limit); });
+  }
+  if (on_drained_) bind_to_loop([this] { report_if_drained(); })();
+}
+
+void ApplySession::drain_writes(std::function<void()> on_drained) {
+  close_feed();
+  on_drained_ = std::move(on_drained);
+  undrained_worker_count_ = workers_.get_worker_count();
+  const auto report = bind_to_loop([this] {
+    --undrained_worker_count_;
+    report_if_drained();
+  });
+  workers_.visit_shards([report](ApplyShard& shard) { shard.get_page_writer().drain_writes(report); });
+}
+
+void ApplySession::report_if_drained() {
+  if (on_drained_ && undrained_worker_count_ == 0 && !checkpointer_.is_writing())
+    std::exchange(on_drained_, {})();
+}
+
+WallTime ApplySession::get_published_time() const {
+  return has_commit_point_ ? std::ranges::min(applied_.starts, {}, &ThreadPosition::time).time : WallTime{};
+}
+
+ApplierStatus ApplySession::get_status() const {
+  std::vector<ThreadPosition> tails = merged_.starts;
+  for (ThreadIndex thread = 0; is_open() && thread < tails.size(); ++thread)
+    tails[thread] = feed_->get_tail(thread);
+  const Checkpoint& checkpoint = checkpointer_.get_durable_checkpoint();
+  std::string failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_;
+  return {.progress = {token_, get_published_scn(), get_published_time(),
+                       has_commit_point_ ? get_redo_distance(applied_.starts, tails) : 0,
+                       get_redo_distance(checkpoint.starts, tails),
+                       limits_primary_ && failure.empty() && backlog_limiter_.should_pause_commits()},
+          .watermark_scn = std::ranges::min(tails, {}, &ThreadPosition::scn).scn,
+          .checkpoint_scn = checkpoint.scn,
+          .applied_size = applied_size_,
+          .applied_record_count = applied_record_count_,
+          .backlog_time = backlog_limiter_.get_backlog_time(),
+          .failure = std::move(failure)};
+}
+
+}  // namespace redoguard

@@ -1,0 +1,119 @@
+#pragma once
+
+#include "cluster/apply/backlog_limiter.h"
+#include "cluster/apply/handoff_writer.h"
+#include "cluster/apply/recovery_reader.h"
+#include "cluster/apply/redo_feed.h"
+#include "cluster/apply/worker_pool.h"
+
+namespace redoguard {
+
+// One run of apply from a checkpoint, under one applier token: merges, hands batches to the workers and
+// tracks what they have applied. Used on the coordinator's loop. Its owner destroys the shards with it.
+class ApplySession {
+ public:
+  struct Callbacks {
+    // The commit point has advanced. `batches` hold all changes since the previous call.
+    std::function<void(const std::vector<std::shared_ptr<ApplyBatch>>& batches)> on_published;
+    std::function<void(const std::string& failure)> on_failure;
+    // Whether a reader or a page request waits for the next commit point.
+    std::function<bool()> is_commit_point_awaited;
+  };
+
+  ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSettings& settings, std::string site,
+               const SiteView& view, const RecoveryStart& start, Callbacks callbacks);
+
+  // Returns false if a new cut voids redo that may be applied. The caller must then drain the session and
+  // start another.
+  [[nodiscard]] bool update_record(const SiteRecord& record);
+  // Stops all work. `on_drained` runs, not inside a method of the session, when no write to storage is in
+  // flight.
+  void drain_writes(std::function<void()> on_drained);
+  void offer_frames(const OfferFrames& offer);
+  // Call when a commit point becomes awaited.
+  void schedule_merge();
+  // Call every `tick_interval`.
+  void handle_tick();
+  // The SCNs of `query` must be published.
+  void submit_query(const std::shared_ptr<PageQuery>& query);
+
+  // False while the site is closed or the session drains; the commit point may then be of an abandoned
+  // history.
+  [[nodiscard]] bool is_open() const { return feed_ != nullptr; }
+  [[nodiscard]] bool has_commit_point() const { return has_commit_point_; }
+  [[nodiscard]] Scn get_published_scn() const { return has_commit_point_ ? applied_.scn : Scn{}; }
+  [[nodiscard]] WallTime get_published_time() const;
+  [[nodiscard]] PageId get_page_limit() const { return page_limit_; }
+  [[nodiscard]] const std::string& get_permanent_failure() const { return failure_; }
+  [[nodiscard]] ApplierStatus get_status() const;
+
+ private:
+  struct PendingBatch {
+    std::shared_ptr<ApplyBatch> batch;
+    MergePosition end;
+    uint64_t size = 0;
+    uint64_t record_count = 0;
+  };
+
+  // Returns a thread-safe function that runs `function` on the coordinator's loop if the session still
+  // exists.
+  template <typename Function>
+  auto bind_to_loop(Function function);
+  [[nodiscard]] ShardContext make_shard_context(Scn handoff_scn);
+  void submit_handoff_log(const RecoveryStart& start);
+  void add_change(ApplyBatch& batch, const ChangeReference& reference);
+  void open_feed();
+  void close_feed();
+  [[nodiscard]] Scn get_merge_limit() const;
+  void update_write_limit();
+  void merge_records();
+  [[nodiscard]] bool is_batch_due();
+  [[nodiscard]] PendingBatch build_batch();
+  void finish_batches();
+  void update_backlog_limiter();
+  void collect_write_progress();
+  void extend_handoff_log();
+  void handle_checkpoint_write();
+  void report_if_drained();
+
+  EventLoop& loop_;
+  WorkerPool& workers_;
+  const ApplierSettings& settings_;
+  const std::string site_;
+  const FencingToken token_;
+  const Scn recovery_end_scn_;
+  Callbacks callbacks_;
+  SiteRecord record_;
+  Scn protected_scn_;  // The highest offered in this epoch.
+  std::unique_ptr<RedoMerger> merger_;
+  std::unique_ptr<RedoFeed> feed_;
+  Checkpointer checkpointer_;
+  HandoffWriter handoff_writer_;
+  Scn announced_page_scn_limit_;
+  BacklogLimiter backlog_limiter_;
+  bool limits_primary_ = false;  // This site is the primary or the synchronous standby.
+
+  MergePosition merged_;  // The end of the last batch.
+  MergePosition applied_;
+  std::deque<PendingBatch> batches_;
+  uint64_t merged_size_ = 0;
+  uint64_t applied_size_ = 0;
+  uint64_t applied_record_count_ = 0;
+  size_t expected_change_count_ = 0;  // Per worker, in the next batch.
+  PageId page_limit_;
+  bool has_commit_point_ = false;
+  bool is_merge_scheduled_ = false;
+  bool has_backlog_ = false;
+  TimePoint last_batch_time_;
+  std::unique_ptr<Timer> merge_timer_;
+  std::string failure_;
+
+  uint64_t tick_count_ = 0;
+  uint32_t unreported_worker_count_ = 0;  // Of the running collect_write_progress.
+  WriteProgress write_progress_;
+  uint32_t undrained_worker_count_ = 0;
+  std::function<void()> on_drained_;
+  std::shared_ptr<const void> lifetime_ = std::make_shared<char>();  // Posted tasks hold weak references.
+};
+
+}  // namespace redoguard

@@ -1,0 +1,274 @@
+#include "cluster/apply/apply_shard.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint64_t kLongRecoveryDivisor = 8;
+// A page with more changes per period is worth a slot in the cache.
+constexpr size_t kMaxBufferedSizePerPage = kPageSize / 4;
+
+using MergeState = ChangeBuffer::MergeState;
+
+void add_changed_lines(LineMask& lines, const PageChange& change) {
+  if (change.header.is_format != 0) lines = LineMask::make_full();
+  for (ByteSpan ranges = change.ranges; !ranges.empty();) {
+    const ByteRange range = take_byte_range(ranges);
+    lines.add_range(sizeof(PageHeader) + range.offset, range.bytes.size());
+  }
+}
+
+}  // namespace
+
+ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_index)
+    : loop_(loop),
+      context_(std::move(context)),
+      worker_index_(worker_index),
+      history_(context_.settings.version_history_size / context_.settings.worker_count,
+               context_.thread_count),
+      cache_(context_.settings.cache_size / context_.settings.worker_count, history_),
+      loader_(loop, context_, cache_, std::bind_front(&ApplyShard::handle_loaded_pages, this)),
+      writer_(loop, context_, cache_, [this] { schedule_slice(); }),
+      queries_(context_, cache_, history_, loader_),
+      buffer_(context_.settings),
+      handoff_buffer_(context_.handoff_scn,
+                      context_.settings.handoff_log_size / context_.settings.worker_count) {}
+
+WriteProgress ApplyShard::get_write_progress() const {
+  const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
+  const Scn first_scn = std::min(
+      {formatted_scn, writer_.get_first_unwritten_scn(DirtyState::kChanged), buffer_.get_first_scn()});
+  return {{first_scn.value - 1}, {formatted_scn.value - 1}};
+}
+
+void ApplyShard::add_batch(std::shared_ptr<ApplyBatch> batch) {
+  batches_.push_back(std::move(batch));
+  if (!*is_slice_scheduled_) run_slice();
+}
+
+void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes) {
+  queries_.add_query(std::move(query), std::move(indexes));
+  schedule_slice();
+}
+
+void ApplyShard::resume_background_io() {
+  is_background_io_paused_ = false;
+  schedule_slice();
+}
+
+// A posted task, unlike a timer, runs after the requests that other threads have posted meanwhile.
+void ApplyShard::schedule_slice() {
+  if (std::exchange(*is_slice_scheduled_, true)) return;
+  loop_.post_task([this, is_scheduled = std::weak_ptr(is_slice_scheduled_)] {
+    if (is_scheduled.expired()) return;
+    *is_slice_scheduled_ = false;
+    run_slice();
+  });
+}
+
+void ApplyShard::run_slice() {
+  bool can_apply_more = apply_changes();
+  const bool can_answer_more = queries_.process_queries();
+  loader_.send_reads();
+  if (!is_background_io_paused_) {
+    can_apply_more |= merge_due_changes() && !batches_.empty();
+    loader_.send_queued_reads();
+    writer_.write_due_pages();
+  }
+  if (can_apply_more || can_answer_more) schedule_slice();
+}
+
+bool ApplyShard::apply_changes() {
+  for (uint32_t count = 0; !batches_.empty() && !has_failed_; ++count) {
+    if (count == context_.settings.slice_change_count) return true;
+    ApplyBatch& batch = *batches_.front();
+    const std::vector<ChangeReference>& changes = batch.changes[worker_index_];
+    prefetch_memory(changes);
+    if (!process_change(changes[next_change_index_])) {
+      is_background_io_paused_ = false;
+      return false;
+    }
+    if (++next_change_index_ < changes.size()) continue;
+    next_change_index_ = 0;
+    if (batch.merged_size > context_.settings.checkpoint_redo_size / kLongRecoveryDivisor)
+      is_background_io_paused_ = false;
+    writer_.advance_redo_clock(batch.merged_size, handoff_buffer_.get_total_size());
+    if (--batch.unfinished_worker_count == 0) context_.on_batch_applied();
+    batches_.pop_front();
+  }
+  return false;
+}
+
+bool ApplyShard::process_change(const ChangeReference& reference) {
+  const PageChange change = reference.get_change();
+  CachedPage* cached = cache_.find_page(reference.page_id);
+  if (cached == nullptr || cached->dirty_state == DirtyState::kClean) {
+    const ChangeBuffer::Entry* entry = buffer_.find_entry(reference.page_id);
+    // The handoff log omits changes that the data files hold, so even its formats need the stored page.
+    const bool needs_stored_page =
+        change.header.is_format == 0 || reference.record == nullptr || entry != nullptr;
+    const bool starts_merge = should_merge(entry, change);
+    if (!starts_merge || (cached == nullptr ? needs_stored_page : cached->state == PageState::kLoading))
+      return buffer_change(cached, reference, starts_merge);
+    if ((cached == nullptr || !cached->is_unwritten()) && !writer_.can_add_dirty_page()) return false;
+    if (cached == nullptr) cached = &cache_.insert_page(reference.page_id);
+    if (entry != nullptr) finish_merge(*cached, *entry);
+  }
+  if (!apply_change(*cached, change, reference.scn, reference.get_dependencies())) return false;
+  cached->is_referenced = true;
+  if (std::exchange(cached->stored_history, std::nullopt)) {
+    writer_.add_dirty_page(*cached,
+                           change.header.is_format != 0 ? DirtyState::kFormatted : DirtyState::kChanged,
+                           reference.scn, writer_.get_clock());
+  }
+  if (cached->dirty_state == DirtyState::kChanged) handoff_buffer_.add_change(reference.scn, change);
+  return true;
+}
+
+// While all pages with unwritten changes fit into the cache, they are kept there.
+bool ApplyShard::should_merge(const ChangeBuffer::Entry* entry, const PageChange& change) const {
+  return change.header.is_format != 0 ||
+         writer_.get_unwritten_count() + buffer_.get_waiting_count() < cache_.get_capacity() / 2 ||
+         (entry != nullptr ? entry->changes.size() : 0) + change.ranges.size() > kMaxBufferedSizePerPage;
+}
+
+bool ApplyShard::buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge) {
+  const ChangeBuffer::Entry* previous = buffer_.find_entry(reference.page_id);
+  if (previous != nullptr && previous->merge_state != MergeState::kNotStarted) starts_merge = false;
+  if (buffer_.is_full() || (starts_merge && !writer_.can_add_dirty_page())) return false;
+  const PageChange change = reference.get_change();
+  if (cached != nullptr && cached->state != PageState::kLoading) {
+    if (!apply_change(*cached, change, reference.scn, reference.get_dependencies())) return false;
+    cached->is_referenced = true;
+  }
+  ChangeBuffer::Entry& entry = buffer_.add_change(reference.scn, change, writer_.get_clock());
+  if (starts_merge) start_merge(reference.page_id, cached, entry, MergeState::kLoadingToCache);
+  handoff_buffer_.add_change(reference.scn, change);
+  return true;
+}
+
+bool ApplyShard::merge_due_changes() {
+  // After a failure the entries must keep the checkpoint back.
+  if (has_failed_ || buffer_.get_waiting_count() == 0) return false;
+  writer_.start_timer();
+  const size_t max_loading_count =
+      std::min<size_t>(2 * context_.settings.io_page_count, cache_.get_capacity() / 8);
+  const size_t entry_count = buffer_.get_waiting_count() + buffer_.get_loading_count();
+  while (buffer_.get_loading_count() < max_loading_count && writer_.can_add_dirty_page()) {
+    const std::optional<PageId> page_id = buffer_.find_due_page(writer_.get_clock());
+    if (!page_id) break;
+    merge_group(*page_id);
+  }
+  return buffer_.get_waiting_count() + buffer_.get_loading_count() < entry_count;
+}
+
+// Adjacent pages are read and written together. `due_page_id` comes first, because the cache may fill.
+void ApplyShard::merge_group(PageId due_page_id) {
+  const PageId group_start = get_group_start(due_page_id);
+  for (uint64_t index = 0; index < kGroupPageCount && writer_.can_add_dirty_page(); ++index) {
+    const PageId page_id{group_start.value + (due_page_id.value + index) % kGroupPageCount};
+    ChangeBuffer::Entry* entry = buffer_.find_entry(page_id);
+    if (entry == nullptr || entry->merge_state != MergeState::kNotStarted) continue;
+    CachedPage* cached = cache_.find_page(page_id);
+    if (cached != nullptr && cached->state != PageState::kLoading) {
+      finish_merge(*cached, *entry);
+    } else {
+      start_merge(page_id, cached, *entry, MergeState::kLoadingToWrite);
+      ++loading_counts_[group_start];
+    }
+  }
+  if (!loading_counts_.contains(group_start)) writer_.add_due_group(group_start);
+}
+
+void ApplyShard::start_merge(PageId page_id, const CachedPage* cached, ChangeBuffer::Entry& entry,
+                             MergeState state) {
+  buffer_.set_merge_state(page_id, entry, state);
+  writer_.add_merging_page();
+  if (cached == nullptr) loader_.queue_page(page_id);
+}
+
+void ApplyShard::finish_merge(CachedPage& cached, const ChangeBuffer::Entry& entry) {
+  if (std::exchange(cached.stored_history, std::nullopt))
+    writer_.add_dirty_page(cached, DirtyState::kChanged, entry.get_first_scn(), entry.first_clock);
+  buffer_.remove_entry(cached.page_id);
+}
+
+void ApplyShard::apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry& entry) {
+  bool is_applied = true;
+  for (ByteSpan changes = entry.changes; is_applied && !changes.empty();) {
+    const auto [scn, change] = take_listed_change(changes);
+    is_applied = apply_change(cached, change, scn, nullptr);
+  }
+  if (entry.merge_state == MergeState::kNotStarted) return;
+  writer_.remove_merging_page();
+  const PageId group_start = get_group_start(cached.page_id);
+  if (entry.merge_state == MergeState::kLoadingToCache) {
+    cached.is_referenced = true;
+  } else if (--loading_counts_.at(group_start) == 0) {
+    loading_counts_.erase(group_start);
+    writer_.add_due_group(group_start);
+  }
+  if (is_applied) return finish_merge(cached, entry);
+  buffer_.set_merge_state(cached.page_id, entry, MergeState::kNotStarted);
+}
+
+void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
+  for (CachedPage* page : pages) {
+    if (ChangeBuffer::Entry* entry = buffer_.find_entry(page->page_id)) apply_buffered_changes(*page, *entry);
+    queries_.handle_loaded_page(*page);
+  }
+  run_slice();
+}
+
+bool ApplyShard::apply_change(CachedPage& cached, const PageChange& change, Scn scn,
+                              const char* dependencies) {
+  const bool is_format = change.header.is_format != 0;
+  const bool is_valid = cached.state == PageState::kValid;
+  // No stored page is newer than recovery_end_scn, so beyond it a newer page is of another history.
+  const bool is_recovering = scn <= context_.recovery_end_scn;
+  if (is_valid ? is_recovering && cached.page->header.scn >= scn : !is_format) return true;
+
+  const bool was_damaged = is_format && loader_.clear_damage(cached.page_id);
+  const HistoryPosition history =
+      is_recovering || was_damaged
+          ? HistoryPosition{}
+          : history_.save_before_image(is_valid ? cached.page : nullptr, cached.metadata, change);
+  if (apply_page_change(*cached.page, change, scn) != ChangeOutcome::kApplied) {
+    report_mismatch(cached, change, scn);
+    return false;
+  }
+  cached.state = PageState::kValid;
+  if (cached.dirty_state == DirtyState::kClean && !cached.stored_history)
+    cached.stored_history = cached.metadata.history;
+  cached.metadata = {dependencies != nullptr ? load_unaligned<ScnVector>(dependencies)
+                                             : ScnVector::make_uniform(scn, context_.thread_count),
+                     history};
+  if (cached.dirty_state != DirtyState::kFormatted) add_changed_lines(cached.changed_lines, change);
+  return true;
+}
+
+// A change touches the redo, the index, a slot and a page, each of which is usually a processor cache miss.
+void ApplyShard::prefetch_memory(const std::vector<ChangeReference>& changes) const {
+  constexpr size_t kStageDistance = 4;
+  if (const size_t index = next_change_index_ + 3 * kStageDistance; index < changes.size()) {
+    cache_.prefetch_index_entry(changes[index].page_id);
+    __builtin_prefetch(changes[index].change);
+    __builtin_prefetch(changes[index].change + sizeof(PageChangeHeader));
+    __builtin_prefetch(changes[index].get_dependencies());
+  }
+  if (const size_t index = next_change_index_ + 2 * kStageDistance; index < changes.size())
+    cache_.prefetch_slot(changes[index].page_id);
+  if (const size_t index = next_change_index_ + kStageDistance; index < changes.size())
+    cache_.prefetch_page_bytes(changes[index].page_id, changes[index].get_change().ranges);
+}
+
+void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, Scn scn) {
+  has_failed_ = true;
+  const Scn page_scn = cached.page->header.scn;
+  const Scn expected_scn = change.header.previous_scn;
+  context_.on_failure(fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}",
+                                  describe_page_mismatch(page_scn, expected_scn, scn), cached.page_id,
+                                  page_scn, expected_scn, scn));
+  loader_.mark_damaged(cached);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "cluster/apply/applier_settings.h"
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard {
+
+// A point of the merged order.
+struct MergePosition {
+  Scn scn;
+  std::vector<ThreadPosition> starts;  // Per thread, at or before the first record above `scn`.
+};
+
+// Moves back each of `positions` that lies beyond the end of its thread in `cut`.
+void clamp_positions(std::vector<ThreadPosition>& positions, const EpochCut& cut);
+// The sum over the threads of how far `ends` is ahead of `starts`.
+[[nodiscard]] uint64_t get_redo_distance(const std::vector<ThreadPosition>& starts,
+                                         const std::vector<ThreadPosition>& ends);
+
+// Writes the checkpoint record: raises page_scn_limit when a page write needs it, and advances the recovery
+// start behind the page writes.
+class Checkpointer {
+ public:
+  // `on_write_finished` runs after each write, whether or not it succeeded.
+  Checkpointer(EventLoop& loop, const ApplierSettings& settings, const std::string& site, FencingToken token,
+               const Checkpoint& checkpoint, std::function<void()> on_write_finished);
+
+  // Neither SCN of the checkpoint is raised above `limit`, and nothing is written while `epoch` is 0.
+  void set_write_limit(Epoch epoch, Scn limit);
+  void record_applied_position(const MergePosition& position);
+  // A page with `page_scn` waits to be written.
+  void request_page_scn_limit(Scn page_scn, bool is_urgent);
+  // The data files hold every change up to `written_scn`, which is applied.
+  void advance_checkpoint(Scn written_scn);
+  // No applied record lies beyond `cut`.
+  void apply_cut(const EpochCut& cut);
+
+  // The newest applied position up to `scn` that no cut can void; nullptr if it is not after the checkpoint.
+  [[nodiscard]] const MergePosition* find_position(Scn scn) const;
+  [[nodiscard]] const Checkpoint& get_durable_checkpoint() const { return durable_; }
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
+
+ private:
+  void write_if_needed();
+
+  EventLoop& loop_;
+  const ApplierSettings& settings_;
+  FencingToken token_;
+  std::function<void()> on_write_finished_;
+  RpcClient storage_;
+  Checkpoint durable_;
+  Checkpoint next_;  // Never behind a write that was sent, since a failed write may have taken effect.
+  Epoch epoch_;
+  Scn write_limit_;
+  Scn applied_scn_;
+  std::deque<MergePosition> candidates_;  // Ascending; all after `next_`.
+  TimePoint last_candidate_time_;
+  uint64_t last_candidate_distance_ = 0;  // The redo that the last candidate has absorbed.
+  absl::btree_set<Scn> requested_limits_;
+  TimePoint last_advance_time_;
+  TimePoint last_raise_time_;
+  Scn urgent_page_scn_;  // Up to it, page_scn_limit is raised without delay.
+  bool needs_write_ = false;
+  bool is_writing_ = false;
+  bool has_write_failed_ = false;
+};
+
+}  // namespace redoguard

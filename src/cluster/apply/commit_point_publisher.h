@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cluster/apply/shard_protocol.h"
+
+namespace redoguard {
+
+// Sends commit points, with the changed pages, to the snapshot readers of the site.
+class CommitPointPublisher {
+ public:
+  explicit CommitPointPublisher(RpcServer& server) : server_(server) {}
+
+  void add_subscriber(PeerId peer, bool lists_pages);
+  void remove_subscriber(PeerId peer) { subscribers_.erase(peer); }
+  // Closes the subscribers' connections and forgets the commit point.
+  void close_subscriptions();
+  // `batches` hold all changes since the previous commit point, if there is one.
+  void publish_commit_point(CommitPointPublished point,
+                            const std::vector<std::shared_ptr<ApplyBatch>>& batches);
+  // Sends the newest commit point to the subscribers that lack it.
+  void update_subscribers();
+  // Whether any subscriber has active readers.
+  [[nodiscard]] bool is_listing_pages() const;
+
+ private:
+  struct Subscriber {
+    bool lists_pages = false;
+    bool is_outdated = true;
+  };
+
+  void send_commit_point(PeerId peer, Subscriber& subscriber, const CommitPointPublished& point);
+
+  RpcServer& server_;
+  absl::btree_map<PeerId, Subscriber> subscribers_;
+  std::optional<CommitPointPublished> point_;  // Without a list.
+};
+
+}  // namespace redoguard

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/apply/version_history.h"
+#include "common/protocol/line_mask.h"
+
+namespace redoguard {
+
+enum class PageState : uint8_t { kLoading, kValid, kDamaged };
+
+// The list of PageWriter that holds a page.
+enum class DirtyState : uint8_t {
+  kClean,
+  kFormatted,  // Its first unwritten change is a format.
+  kChanged,
+};
+
+struct CachedPage {
+  Page* page = nullptr;
+  PageState state = PageState::kLoading;
+  DirtyState dirty_state = DirtyState::kClean;
+  bool is_being_written = false;
+  bool is_referenced = false;
+  bool is_probationary = false;
+  bool is_read_queued = false;  // kLoading, and PageLoader has not started the read.
+  PageId page_id;
+  LineMask changed_lines;  // Since the page was loaded or copied for a write.
+  VersionMetadata metadata;
+  Scn first_dirty_scn;
+  double first_dirty_clock = 0;
+  // Set while `page` is clean but has changes of the ChangeBuffer applied: the history of the stored version.
+  std::optional<HistoryPosition> stored_history;
+
+  [[nodiscard]] bool is_unwritten() const { return dirty_state != DirtyState::kClean || is_being_written; }
+};
+
+// A fixed number of page slots with CLOCK replacement. Pages that are loading or unwritten are not evicted;
+// the callers keep them below the capacity.
+class PageCache {
+ public:
+  PageCache(size_t size, VersionHistory& history);
+
+  [[nodiscard]] CachedPage* find_page(PageId page_id) const {
+    const auto entry = index_.find(page_id);
+    return entry == index_.end() ? nullptr : entry->second;
+  }
+  // Processor cache hints; call each a few changes after the previous one.
+  void prefetch_index_entry(PageId page_id) const { index_.prefetch(page_id); }
+  void prefetch_slot(PageId page_id) const;
+  void prefetch_page_bytes(PageId page_id, ByteSpan ranges) const;
+  // `page_id` must not be cached. The slot is kLoading, has arbitrary content, and continues the page's
+  // history.
+  CachedPage& insert_page(PageId page_id);
+  // Unless it is referenced again, `page` is evicted before others, so that a stream of appended pages
+  // neither displaces the working set nor touches all the memory of the cache.
+  void mark_probationary(CachedPage& page);
+  [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
+
+ private:
+  [[nodiscard]] Page* get_slot_page(const CachedPage& slot) const {
+    return reinterpret_cast<Page*>(memory_.data()) + (&slot - slots_.data());
+  }
+  // nullptr if a slot that was never used is the better choice.
+  CachedPage* select_victim();
+
+  VersionHistory& history_;
+  MappedMemory memory_;
+  std::vector<CachedPage> slots_;  // Never reallocated.
+  size_t clock_index_ = 0;
+  std::deque<CachedPage*> probationary_slots_;  // Oldest first.
+  absl::flat_hash_map<PageId, CachedPage*> index_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cluster/apply/applier_settings.h"
+#include "common/protocol/handoff_messages.h"
+
+namespace redoguard {
+
+// Where a session starts.
+struct RecoveryStart {
+  Checkpoint checkpoint;                 // Has a start for each thread.
+  std::vector<HandoffSegment> segments;  // Validated; empty if all redo after the checkpoint is needed.
+
+  // The position from which redo is merged.
+  [[nodiscard]] Scn get_redo_scn() const { return segments.empty() ? checkpoint.scn : segments.back().scn; }
+};
+
+// Reads the checkpoint and the handoff log of a site.
+class RecoveryReader {
+ public:
+  // `on_finished` runs once, with nothing if a request failed, and may destroy the reader.
+  RecoveryReader(EventLoop& loop, const ApplierSettings& settings, const std::string& site,
+                 const SiteView& view, std::function<void(std::optional<RecoveryStart>)> on_finished);
+
+ private:
+  void open_log(Epoch epoch);
+  void add_segment(HandoffSegment segment, uint32_t segment_count);
+  [[nodiscard]] bool is_segment_valid(const HandoffSegment& segment) const;
+  void finish_reading(std::optional<RecoveryStart> start);
+
+  const Duration timeout_;
+  const FencingToken token_;
+  const Epoch epoch_;
+  const ThreadIndex thread_count_;
+  std::function<void(std::optional<RecoveryStart>)> on_finished_;
+  RpcClient storage_;
+  RpcClient page_storage_;
+  RecoveryStart start_;
+  bool is_log_valid_ = true;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,124 @@
+#include "cluster/apply/redo_merger.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kPrefetchSize = 4 * kCacheLineSize;
+
+Scn get_first_scn(ByteSpan records) {
+  return load_unaligned<Scn>(records.data() + offsetof(RecordHeader, scn));
+}
+
+Result<> validate_frame_content(const Frame& frame, Scn previous_scn) {
+  if (auto valid = validate_records(frame.records); !valid) return valid;
+  for (ByteSpan records = frame.records; !records.empty();) {
+    const Scn scn = take_record(records).header.scn;
+    if (scn <= previous_scn || scn > frame.header.last_scn) {
+      return make_error(ErrorCode::kCorruption,
+                        "redo record outside the SCN range of its frame: scn={} previous_scn={} last_scn={}",
+                        scn, previous_scn, frame.header.last_scn);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+RedoMerger::RedoMerger(ClusterConfiguration configuration, const std::vector<ThreadPosition>& starts,
+                       Scn merged_scn)
+    : configuration_(std::move(configuration)),
+      threads_(starts.size()),
+      skipped_scn_(merged_scn),
+      merged_scn_(merged_scn) {
+  for (size_t thread = 0; thread < starts.size(); ++thread) {
+    threads_[thread].merged = threads_[thread].end = starts[thread];
+  }
+}
+
+Result<> RedoMerger::add_frames(ThreadIndex thread, SharedBytes frames) {
+  if (frames.empty()) return {};
+  ThreadQueue& queue = threads_[thread];
+  const auto end = validate_frames(frames.get_span(), configuration_.database_id, thread, queue.end);
+  if (!end) return tl::unexpected(end.error());
+  Scn previous_scn = queue.end.scn;
+  for (ByteSpan remaining = frames.get_span(); !remaining.empty();) {
+    const Frame frame = take_frame(remaining);
+    if (frame.header.epoch > configuration_.epoch) {
+      return make_error(ErrorCode::kConflict,
+                        "frame of a later epoch: thread={} offset={} frame_epoch={} epoch={}", thread + 1,
+                        frame.header.offset, frame.header.epoch, configuration_.epoch);
+    }
+    if (auto valid = validate_frame_content(frame, previous_scn); !valid) {
+      return make_error(ErrorCode::kCorruption, "{} thread={} offset={}", valid.error().message, thread + 1,
+                        frame.header.offset);
+    }
+    previous_scn = frame.header.last_scn;
+  }
+  queue.end = *end;
+  queue.buffers.push_back(std::move(frames));
+  return {};
+}
+
+bool RedoMerger::seek_record(ThreadQueue& queue, Scn limit_scn) const {
+  while (queue.records.empty()) {
+    if (queue.frame) {
+      if (queue.frame->last_scn > limit_scn) return false;
+      queue.merged = queue.frame->get_end_position();
+      queue.frame.reset();
+      if (queue.later_frames.empty()) queue.buffers.pop_front();
+    }
+    if (queue.later_frames.empty()) {
+      if (queue.buffers.empty()) return false;
+      queue.later_frames = queue.buffers.front().get_span();
+    }
+    const Frame frame = take_frame(queue.later_frames);
+    queue.frame = frame.header;
+    queue.records = frame.records;
+    queue.cut = configuration_.find_cut(frame.header.epoch);
+    while (!queue.records.empty() && get_first_scn(queue.records) <= skipped_scn_) take_record(queue.records);
+  }
+  return true;
+}
+
+std::optional<MergedRecord> RedoMerger::take_next_record(Scn limit_scn) {
+  limit_scn = std::min(limit_scn, get_watermark());
+  ThreadQueue* next_queue = nullptr;
+  Scn next_scn = limit_scn;
+  for (ThreadQueue& queue : threads_) {
+    if (seek_record(queue, limit_scn) && get_first_scn(queue.records) <= next_scn) {
+      next_queue = &queue;
+      next_scn = get_first_scn(queue.records);
+    }
+  }
+  merged_scn_ = std::max(merged_scn_, next_scn);
+  if (next_queue == nullptr) return std::nullopt;
+  const char* start = next_queue->records.data();
+  const RecordHeader header = take_record(next_queue->records).header;
+  const ByteSpan next_bytes = next_queue->records.substr(0, kPrefetchSize);
+  for (size_t offset = 0; offset < next_bytes.size(); offset += kCacheLineSize)
+    __builtin_prefetch(&next_bytes[offset]);
+  return MergedRecord{.bytes = {start, header.size},
+                      .scn = header.scn,
+                      .thread = next_queue->frame->thread,
+                      .is_void = next_queue->cut != nullptr && !next_queue->cut->is_record_kept(header),
+                      .frame = &*next_queue->frame,
+                      .buffer = &next_queue->buffers.front()};
+}
+
+Scn RedoMerger::get_watermark() const {
+  Scn watermark = kMaxScn;
+  for (const ThreadQueue& queue : threads_) {
+    if (!queue.is_finished) watermark = std::min(watermark, queue.end.scn);
+  }
+  return watermark;
+}
+
+std::vector<ThreadPosition> RedoMerger::get_merged_positions() const {
+  std::vector<ThreadPosition> positions;
+  positions.reserve(threads_.size());
+  for (const ThreadQueue& queue : threads_) positions.push_back(queue.merged);
+  return positions;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,101 @@
+#include "cluster/apply/redo_merger.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/apply/test_redo.h"
+
+namespace redoguard {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RedoMergerTest : public testing::Test {
+ protected:
+  void create_merger(Scn merged_scn = {}) { merger_.emplace(configuration_, tails_, merged_scn); }
+
+  static Bytes make_records(ThreadIndex thread, const std::vector<uint64_t>& scns,
+                            ScnVector dependencies = {}) {
+    Bytes records;
+    for (const uint64_t scn : scns) {
+      dependencies[thread] = {scn};
+      records += RecordBuilder({scn}, dependencies).add_change({scn}, std::nullopt, {}).get_bytes();
+    }
+    return records;
+  }
+
+  Result<> add_frame(ThreadIndex thread, const Bytes& records, uint64_t last_scn, uint64_t epoch = 1) {
+    return merger_->add_frames(thread, make_test_frame(thread, tails_[thread], records, {last_scn}, {epoch}));
+  }
+
+  // Void records are negative.
+  std::vector<int64_t> take_records(Scn limit = kMaxScn) {
+    std::vector<int64_t> scns;
+    while (const auto record = merger_->take_next_record(limit))
+      scns.push_back(record->is_void ? -record->scn.value : record->scn.value);
+    return scns;
+  }
+
+  ClusterConfiguration configuration_{.database_id = kTestDatabaseId, .thread_count = 2, .epoch = {1}};
+  std::vector<ThreadPosition> tails_{2};
+  std::optional<RedoMerger> merger_;
+};
+
+TEST_F(RedoMergerTest, MergesInScnOrderUpToWatermark) {
+  create_merger();
+  ASSERT_TRUE(add_frame(0, make_records(0, {1, 4, 7}), 8));
+  EXPECT_THAT(take_records(), IsEmpty());
+  ASSERT_TRUE(add_frame(1, make_records(1, {2, 3}), 5));
+  EXPECT_THAT(take_records(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(merger_->get_merged_scn(), Scn{5});
+  EXPECT_THAT(merger_->get_merged_positions(), ElementsAre(ThreadPosition{}, tails_[1]));
+  merger_->finish_thread(1);
+  EXPECT_THAT(take_records(), ElementsAre(7));
+  EXPECT_EQ(merger_->get_merged_positions(), tails_);
+}
+
+TEST_F(RedoMergerTest, HonoursStartAndLimitInsideFrame) {
+  create_merger({2});
+  ASSERT_TRUE(add_frame(0, make_records(0, {1, 2, 3, 4}), 4));
+  ASSERT_TRUE(add_frame(1, {}, 9));
+  EXPECT_THAT(take_records({3}), ElementsAre(3));
+  EXPECT_THAT(take_records(), ElementsAre(4));
+}
+
+TEST_F(RedoMergerTest, MarksRecordsThatCutDoesNotKeep) {
+  configuration_.epoch = {2};
+  configuration_.cuts.push_back({.epoch = {1}, .kept = {{Scn{5}, Scn{1}}}});
+  create_merger();
+  ASSERT_TRUE(add_frame(0, make_records(0, {3}, {{Scn{}, Scn{2}}}) + make_records(0, {5}), 5));
+  ASSERT_TRUE(add_frame(0, make_records(0, {6}), 6, 2));
+  ASSERT_TRUE(add_frame(1, make_records(1, {1}), 1));
+  ASSERT_TRUE(add_frame(1, {}, 6, 2));
+  EXPECT_THAT(take_records(), ElementsAre(1, -3, 5, 6));
+}
+
+TEST_F(RedoMergerTest, RejectsFrameOfLaterEpoch) {
+  create_merger();
+  EXPECT_EQ(add_frame(0, {}, 1, 2).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(merger_->get_queue_end(0), ThreadPosition{});
+}
+
+TEST_F(RedoMergerTest, RejectsMalformedRecord) {
+  create_merger();
+  EXPECT_EQ(add_frame(0, make_records(0, {1}) + "x", 1).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(RedoMergerTest, RejectsRecordOutsideScnRangeOfItsFrame) {
+  create_merger();
+  EXPECT_EQ(add_frame(0, make_records(0, {3}), 2).error().code, ErrorCode::kCorruption);
+  ASSERT_TRUE(add_frame(1, {}, 5));
+  EXPECT_EQ(add_frame(1, make_records(1, {5}), 6).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(RedoMergerTest, RejectsFrameAfterGap) {
+  create_merger();
+  make_test_frame(0, tails_[0], {}, {1});
+  EXPECT_EQ(add_frame(0, {}, 2).error().code, ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,94 @@
+#pragma once
+
+// What the coordinator's loop and the workers' loops hand each other.
+
+#include <atomic>
+#include <functional>
+
+#include "cluster/apply/applier_settings.h"
+#include "common/protocol/applier_messages.h"
+
+namespace redoguard {
+
+// One worker owns each aligned group of this many pages, so that it can write them with one request.
+inline constexpr uint64_t kGroupPageCount = 32;
+
+[[nodiscard]] constexpr PageId get_group_start(PageId page_id) {
+  return {page_id.value / kGroupPageCount * kGroupPageCount};
+}
+
+[[nodiscard]] constexpr uint32_t get_worker_index(PageId page_id, uint32_t worker_count) {
+  constexpr uint64_t kGoldenRatioMultiplier = 0x9e3779b97f4a7c15;
+  return ((page_id.value / kGroupPageCount * kGoldenRatioMultiplier) >> 32) * worker_count >> 32;
+}
+
+// Uninitialized pages that can be sent without a copy.
+[[nodiscard]] inline std::shared_ptr<Page[]> allocate_pages(size_t page_count) {
+  return {static_cast<Page*>(operator new(page_count* kPageSize)),
+          [](Page* pages) { operator delete(pages); }};
+}
+
+[[nodiscard]] inline SharedBytes share_pages(const std::shared_ptr<Page[]>& pages, size_t page_count) {
+  return {pages, {reinterpret_cast<const char*>(pages.get()), page_count * kPageSize}};
+}
+
+struct ChangeReference {
+  PageId page_id;
+  Scn scn;
+  const char* record;  // nullptr for a change from the handoff log.
+  const char* change;
+
+  [[nodiscard]] PageChange get_change() const {
+    const auto header = load_unaligned<PageChangeHeader>(change);
+    return {header, {change + sizeof(header), header.ranges_size}};
+  }
+  // An unaligned ScnVector; nullptr without `record`.
+  [[nodiscard]] const char* get_dependencies() const {
+    return record != nullptr ? record + offsetof(RecordHeader, dependencies) : nullptr;
+  }
+};
+
+// Consecutive records of the merged order. Only workers that have changes in it receive it.
+struct ApplyBatch {
+  std::vector<std::vector<ChangeReference>> changes;  // Per worker, in SCN order.
+  std::vector<SharedBytes> buffers;                   // Own the records.
+  uint64_t merged_size = 0;                           // Record bytes of this and all earlier batches.
+  std::atomic<uint32_t> unfinished_worker_count = 0;
+};
+
+enum class QueryKind : uint8_t {
+  kCurrentPages,  // On the commit path.
+  kOldPages,
+  kDigests,
+};
+
+// Each worker fills in the elements of the pages that it owns, and the last one calls `on_finished`.
+struct PageQuery {
+  QueryKind kind = QueryKind::kOldPages;
+  std::vector<PageAsOf> requests;  // kMaxScn asks for the current version.
+  std::vector<VersionDescription> descriptions;
+  std::shared_ptr<Page[]> pages;    // Unless kDigests.
+  std::vector<PageDigest> digests;  // If kDigests.
+  std::atomic<uint32_t> unfinished_worker_count = 0;
+  std::function<void(const PageQuery&)> on_finished;  // Runs on the coordinator's loop.
+};
+
+// Everything that is fixed for the life of a shard. The callbacks are thread-safe.
+struct ShardContext {
+  ApplierSettings settings;
+  std::string site;
+  FencingToken token;
+  DatabaseId database_id;
+  ThreadIndex thread_count = 0;
+  // The page_scn_limit of the checkpoint from which apply started. No earlier version is served.
+  Scn recovery_end_scn;
+  Scn handoff_scn;  // Changes up to it are not added to the handoff log.
+  std::function<void()> on_batch_applied;
+  std::function<void(std::shared_ptr<PageQuery>)> on_query_finished;
+  std::function<void(Scn, bool is_urgent)> on_page_scn_limit_needed;
+  std::function<void(std::string)> on_failure;
+
+  [[nodiscard]] Address get_page_storage_address() const { return {site, {}, Service::kPageStorage}; }
+};
+
+}  // namespace redoguard

@@ -1,0 +1,182 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/apply/test_redo.h"
+#include "cluster/storage/page_handoff_log.h"
+#include "common/base/check.h"
+
+namespace redoguard {
+
+// For tests and the benchmark: the storage requests of the applier, served from memory. Aborts if a write
+// breaks a rule of the data files.
+class MemoryStorage {
+ public:
+  MemoryStorage(EventLoop& redo_loop, EventLoop& page_loop, ThreadIndex thread_count)
+      : tails(thread_count),
+        redo_server_(redo_loop, Service::kStorage),
+        page_server_(page_loop, Service::kPageStorage) {
+    checkpoint.starts.resize(thread_count);
+    for (ThreadIndex thread = 0; thread < thread_count; ++thread)
+      threads_.push_back(std::make_shared<Bytes>());
+    serve_request<GetStorageStatus>(redo_server_);
+    serve_request<ReadFrames>(redo_server_);
+    serve_request<ReadCheckpoint>(redo_server_);
+    serve_request<WriteCheckpoint>(redo_server_);
+    serve_request<ReadPages>(page_server_);
+    serve_request<WritePages>(page_server_);
+    serve_request<OpenHandoffLog>(page_server_);
+    serve_request<ReadHandoffSegment>(page_server_);
+    page_server_.handle_notification<AppendHandoffSegment>(
+        [this](AppendHandoffSegment message, PeerId /*peer*/) {
+          if (message.token != applier_token || fails_requests) return;
+          handoff_scn = message.segment.scn;
+          message.segment.checksum ^= damages_handoff_segments ? 1 : 0;
+          handoff_log.append_segment(std::move(message.segment));
+        });
+  }
+
+  SharedBytes append_frame(ThreadIndex thread, ByteSpan records, Scn last_scn, Epoch epoch, WallTime time) {
+    SharedBytes frame = make_test_frame(thread, tails[thread], records, last_scn, epoch, time);
+    get_unshared_thread(thread) += frame.get_span();
+    return frame;
+  }
+
+  void truncate_threads(const std::vector<ThreadPosition>& ends) {
+    tails = ends;
+    for (ThreadIndex thread = 0; thread < ends.size(); ++thread) {
+      get_unshared_thread(thread).resize(ends[thread].offset.value);
+      if (checkpoint.starts[thread].offset > ends[thread].offset) checkpoint.starts[thread] = ends[thread];
+    }
+  }
+
+  std::vector<ThreadPosition> tails;
+  FencingToken applier_token;
+  Checkpoint checkpoint;
+  std::map<PageId, Page> pages;
+  // If set, pages from this one on are not stored, and page requests share no state with the others.
+  std::optional<PageId> first_discarded_page_id;
+  bool fails_requests = false;
+  bool fails_page_writes = false;
+  bool fails_page_reads = false;
+  storage::PageHandoffLog handoff_log{kGibibyte};
+  Scn handoff_scn;  // Of the last segment that was appended.
+  bool damages_handoff_segments = false;
+  uint64_t frame_read_count = 0;
+  uint64_t checkpoint_read_count = 0;
+  uint64_t page_read_count = 0;
+  uint64_t page_read_request_count = 0;
+
+  std::map<PageId, uint64_t> write_counts;
+  std::set<PageId> rejected_page_ids;  // Of the writes that `fails_page_writes` rejected.
+  // Pages whose last write had may_tear, with the checkpoint SCN at that time.
+  std::map<PageId, Scn> tearable_writes;
+
+ private:
+  template <typename Request>
+  void serve_request(RpcServer& server) {
+    server.handle_request<Request>([this, &server](const Request& request, Responder<Request> responder) {
+      if (fails_requests)
+        return server.send_response(responder, make_error(ErrorCode::kIoError, "injected failure"));
+      server.send_response(responder, execute_request(request));
+    });
+  }
+
+  Bytes& get_unshared_thread(ThreadIndex thread) {
+    if (threads_[thread].use_count() > 1) threads_[thread] = std::make_shared<Bytes>(*threads_[thread]);
+    return *threads_[thread];
+  }
+
+  Result<StorageStatus> execute_request(const GetStorageStatus& /*request*/) {
+    StorageStatus status{.checkpoint = checkpoint};
+    for (const ThreadPosition& tail : tails) status.threads.push_back({.tail = tail});
+    return status;
+  }
+
+  Result<FrameRange> execute_request(const ReadFrames& request) {
+    ++frame_read_count;
+    const std::shared_ptr<Bytes>& redo = threads_[request.thread];
+    const ByteSpan frames = ByteSpan(*redo).substr(std::min(request.offset.value, redo->size()));
+    ByteSpan remaining = frames;
+    while (!remaining.empty() && frames.size() - remaining.size() < request.max_size) {
+      if (load_unaligned<FrameHeader>(remaining.data()).offset.value != redo->size() - remaining.size()) {
+        return make_error(ErrorCode::kInvalidArgument, "offset={} is no frame boundary", request.offset);
+      }
+      take_frame(remaining);
+    }
+    return FrameRange{tails[request.thread], {redo, frames.substr(0, frames.size() - remaining.size())}};
+  }
+
+  Result<Checkpoint> execute_request(const ReadCheckpoint& /*request*/) {
+    ++checkpoint_read_count;
+    return checkpoint;
+  }
+
+  Result<EmptyResponse> execute_request(const WriteCheckpoint& request) {
+    if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
+    REDOGUARD_CHECK(request.checkpoint.scn >= checkpoint.scn);
+    REDOGUARD_CHECK(request.checkpoint.page_scn_limit >= checkpoint.page_scn_limit);
+    checkpoint = request.checkpoint;
+    return EmptyResponse{};
+  }
+
+  Result<uint32_t> execute_request(const OpenHandoffLog& request) {
+    if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
+    return handoff_log.open_log(request.epoch, request.checkpoint_scn);
+  }
+
+  [[nodiscard]] Result<HandoffSegment> execute_request(const ReadHandoffSegment& request) const {
+    return handoff_log.read_segment(request.index);
+  }
+
+  // Requires that `image` differs from the stored page, if that is intact, only in `lines` and the header.
+  void check_changed_lines(PageId page_id, ByteSpan image, const LineMask& lines) {
+    Bytes restored(get_object_bytes(pages[page_id]));
+    if (!validate_page(restored, kTestDatabaseId, page_id)) return;
+    image.copy(restored.data(), sizeof(PageHeader));
+    lines.visit_offsets([&](size_t offset) { image.copy(&restored[offset], LineMask::kLineSize, offset); });
+    REDOGUARD_CHECK(restored == image, "page_id={}", page_id);
+  }
+
+  Result<PageImages> execute_request(const ReadPages& request) {
+    if (fails_page_reads) return make_error(ErrorCode::kIoError, "injected failure");
+    ++page_read_request_count;
+    page_read_count += request.page_ids.size();
+    Bytes images(request.page_ids.size() * kPageSize, '\0');
+    for (size_t index = 0; index < request.page_ids.size(); ++index) {
+      const auto page = pages.find(request.page_ids[index]);
+      if (page != pages.end()) store_unaligned(&images[index * kPageSize], page->second);
+    }
+    return PageImages{SharedBytes(std::move(images)), request.page_ids};
+  }
+
+  Result<EmptyResponse> execute_request(const WritePages& request) {
+    if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
+    if (fails_page_writes) {
+      rejected_page_ids.insert(request.page_ids.begin(), request.page_ids.end());
+      return make_error(ErrorCode::kDiskFull, "injected failure");
+    }
+    for (size_t index = 0; index < request.page_ids.size(); ++index) {
+      const PageId page_id = request.page_ids[index];
+      if (first_discarded_page_id && page_id >= *first_discarded_page_id) continue;
+      const ByteSpan image = request.pages.get_span().substr(index * kPageSize, kPageSize);
+      if (!first_discarded_page_id && !request.may_tear)
+        check_changed_lines(page_id, image, request.changed_lines.at(index));
+      pages[page_id] = load_unaligned<Page>(image.data());
+      if (first_discarded_page_id) continue;
+      REDOGUARD_CHECK(validate_page(image, kTestDatabaseId, page_id));
+      REDOGUARD_CHECK(pages[page_id].header.scn <= checkpoint.page_scn_limit);
+      ++write_counts[page_id];
+      tearable_writes.erase(page_id);
+      if (request.may_tear) tearable_writes[page_id] = checkpoint.scn;
+    }
+    return EmptyResponse{};
+  }
+
+  std::vector<std::shared_ptr<Bytes>> threads_;
+  RpcServer redo_server_;
+  RpcServer page_server_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,108 @@
+#include "cluster/apply/version_history.h"
+
+namespace redoguard {
+namespace {
+
+// An entry is EntryHeader, the dependency vector of the previous version, and byte ranges as in redo. A range
+// with kZeroRangeFlag in its offset has no bytes: inserts mostly overwrite zeros.
+struct EntryHeader {
+  HistoryPosition previous_entry;
+  Scn previous_scn;
+  uint32_t ranges_size;
+  uint32_t is_previous_version_stored;
+};
+
+constexpr uint16_t kZeroRangeFlag = 0x8000;
+constexpr size_t kMaxRangesSize = sizeof(ByteRangeHeader) + kPageBodySize;
+constexpr size_t kMaxEntrySize = sizeof(EntryHeader) + sizeof(ScnVector) + kMaxRangesSize;
+constexpr size_t kMinZeroRangeSize = 32;
+constexpr Page kZeroPage{};
+
+char* save_range(char* output, const Page& page, uint16_t offset, uint16_t size) {
+  const bool is_zero = size >= kMinZeroRangeSize && std::memcmp(page.body + offset, &kZeroPage, size) == 0;
+  store_unaligned(output,
+                  ByteRangeHeader{is_zero ? static_cast<uint16_t>(offset | kZeroRangeFlag) : offset, size});
+  output += sizeof(ByteRangeHeader);
+  if (is_zero) return output;
+  std::memcpy(output, page.body + offset, size);
+  return output + size;
+}
+
+}  // namespace
+
+VersionHistory::VersionHistory(size_t size, ThreadIndex thread_count)
+    : ring_(std::max(size, 2 * kMaxEntrySize)),
+      dependencies_size_(thread_count * sizeof(Scn)),
+      end_position_(ring_.size()) {}
+
+HistoryPosition VersionHistory::save_before_image(const Page* page, const VersionMetadata& metadata,
+                                                  const PageChange& change) {
+  if (ring_.size() - end_offset_ < kMaxEntrySize) {
+    end_position_ += ring_.size() - end_offset_;
+    end_offset_ = 0;
+  }
+  char* const entry = ring_.data() + end_offset_;
+  std::memcpy(entry + sizeof(EntryHeader), &metadata.dependencies, dependencies_size_);
+  char* const ranges_start = entry + sizeof(EntryHeader) + dependencies_size_;
+  char* output = ranges_start;
+  if (page != nullptr && (change.header.is_format != 0 || change.ranges.size() > kMaxRangesSize)) {
+    output = save_range(output, *page, 0, kPageBodySize);
+  } else if (page != nullptr) {
+    for (ByteSpan ranges = change.ranges; !ranges.empty();) {
+      const ByteRange range = take_byte_range(ranges);
+      output = save_range(output, *page, range.offset, range.bytes.size());
+    }
+  }
+  store_unaligned(entry, EntryHeader{metadata.history, page != nullptr ? page->header.scn : Scn{},
+                                     static_cast<uint32_t>(output - ranges_start), page == nullptr});
+  const HistoryPosition position{end_position_};
+  end_position_ += output - entry;
+  end_offset_ += output - entry;
+  return position;
+}
+
+VersionHistory::UndoOutcome VersionHistory::undo_change(Page& page, VersionMetadata& metadata) const {
+  if (!is_retained(metadata.history)) return UndoOutcome::kExpired;
+  const char* input = ring_.data() + metadata.history.value % ring_.size();
+  const auto header = load_unaligned<EntryHeader>(input);
+  metadata.history = header.previous_entry;
+  if (header.is_previous_version_stored != 0) return UndoOutcome::kPreviousVersionIsStored;
+  page.header.scn = header.previous_scn;
+  std::memcpy(metadata.dependencies.scns.data(), input + sizeof(header), dependencies_size_);
+  input += sizeof(header) + dependencies_size_;
+  for (const char* const end = input + header.ranges_size; input != end;) {
+    const auto range = load_unaligned<ByteRangeHeader>(input);
+    input += sizeof(range);
+    if ((range.offset & kZeroRangeFlag) != 0) {
+      std::memset(page.body + (range.offset ^ kZeroRangeFlag), 0, range.size);
+    } else {
+      std::memcpy(page.body + range.offset, input, range.size);
+      input += range.size;
+    }
+  }
+  return UndoOutcome::kUndone;
+}
+
+void VersionHistory::store_chain(PageId page_id, HistoryPosition position) {
+  // Removing two for each one added bounds both the containers and the time of one call.
+  for (int count = 0; count < 2 && !stored_chain_order_.empty(); ++count) {
+    const auto [oldest_page_id, oldest_position] = stored_chain_order_.front();
+    if (is_retained(oldest_position) && stored_chain_order_.size() < ring_.size() / sizeof(EntryHeader))
+      break;
+    const auto chain = stored_chains_.find(oldest_page_id);
+    if (chain != stored_chains_.end() && chain->second == oldest_position) stored_chains_.erase(chain);
+    stored_chain_order_.pop_front();
+  }
+  if (!is_retained(position)) {
+    stored_chains_.erase(page_id);
+  } else if (std::exchange(stored_chains_[page_id], position) != position) {
+    stored_chain_order_.emplace_back(page_id, position);
+  }
+}
+
+HistoryPosition VersionHistory::find_chain(PageId page_id) const {
+  const auto chain = stored_chains_.find(page_id);
+  return chain != stored_chains_.end() ? chain->second : HistoryPosition{};
+}
+
+}  // namespace redoguard

@@ -1,0 +1,98 @@
+#include "cluster/control/agent.h"
+
+#include "cluster/control/drain_controller.h"
+#include "cluster/control/messages.h"
+#include "cluster/control/renewal_combiner.h"
+#include "cluster/control/site_coordinator.h"
+
+namespace redoguard {
+
+class Agent::Implementation {
+ public:
+  Implementation(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
+                 const ConfigurationStoreFactory& create_store,
+                 std::function<void(const InstanceState&)> on_state)
+      : loop_(runtime.create_loop("agent")),
+        identity_(std::move(identity)),
+        settings_(settings),
+        on_state_(std::move(on_state)),
+        store_(create_store(loop_)),
+        server_(loop_, Service::kAgent),
+        member_(loop_, identity_, settings_, [this] { handle_membership_change(); }),
+        observer_(
+            loop_, identity_, settings_, *store_, [this] { handle_record_change(); },
+            [this] { coordinator_.schedule_step(); }),
+        renewal_combiner_(loop_, identity_, settings_, member_, *store_, server_),
+        lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_,
+                      [this] { publish_state(); }),
+        drain_controller_(loop_, identity_, settings_, member_, [this] { publish_state(); }),
+        context_{loop_, identity_, settings_, member_, observer_, lease_holder_},
+        coordinator_(context_, *store_, server_) {
+    server_.handle_notification<RecordChanged>(
+        [this](const RecordChanged& change, PeerId) { observer_.offer_record(change.record); });
+    server_.handle_notification<LeaseChanged>(
+        [this](LeaseChanged change, PeerId) { lease_holder_.expect_revision(change.revision); });
+    server_.handle_request<GetAgentStatus>([this](GetAgentStatus, auto responder) {
+      server_.send_response(responder, AgentStatus{loop_.get_time() < lease_holder_.get_deadline(),
+                                                   coordinator_.get_failure()});
+    });
+  }
+
+  void leave_site(std::function<void()> callback) {
+    loop_.post_task([this, callback = std::move(callback)] { drain_controller_.leave_site(callback); });
+  }
+
+ private:
+  void handle_membership_change() {
+    const SiteView& view = member_.get_last_view();
+    observer_.observe_own_site(view);
+    observer_.set_coordinator(member_.is_coordinator());
+    const std::pair view_key(member_.get_incarnation(), view.sequence);
+    if (std::exchange(view_key_, view_key) != view_key) coordinator_.schedule_step();
+    lease_holder_.update_role();
+    publish_state();
+  }
+
+  void handle_record_change() {
+    coordinator_.schedule_step();
+    lease_holder_.update_role();
+    publish_state();
+  }
+
+  void publish_state() {
+    InstanceState state{std::nullopt, member_.get_membership_deadline(), member_.get_evicted_lease_deadline(),
+                        lease_holder_.get_deadline(), drain_controller_.is_draining()};
+    if (member_.is_member()) {
+      state.view = member_.get_last_view();
+      state.view->record.control_state.clear();
+    }
+    on_state_(state);
+  }
+
+  EventLoop& loop_;
+  const InstanceIdentity identity_;
+  const AgentSettings settings_;
+  std::function<void(const InstanceState&)> on_state_;
+  std::unique_ptr<ConfigurationStore> store_;
+  RpcServer server_;
+  SiteMember member_;
+  ClusterObserver observer_;
+  RenewalCombiner renewal_combiner_;
+  LeaseHolder lease_holder_;
+  DrainController drain_controller_;
+  RoleContext context_;
+  SiteCoordinator coordinator_;
+  std::pair<FencingToken, uint64_t> view_key_;
+};
+
+Agent::Agent(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
+             const ConfigurationStoreFactory& create_store,
+             std::function<void(const InstanceState&)> on_state)
+    : implementation_(std::make_unique<Implementation>(runtime, std::move(identity), settings, create_store,
+                                                       std::move(on_state))) {}
+
+Agent::~Agent() = default;
+
+void Agent::leave_site(std::function<void()> callback) { implementation_->leave_site(std::move(callback)); }
+
+}  // namespace redoguard

@@ -1,0 +1,189 @@
+#include "cluster/control/cluster_observer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/control/role_rules.h"
+
+namespace redoguard {
+
+ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identity,
+                                 const AgentSettings& settings, ConfigurationStore& store,
+                                 std::function<void()> on_record, std::function<void()> on_snapshot)
+    : loop_(loop),
+      settings_(settings),
+      store_(store),
+      on_record_(std::move(on_record)),
+      on_snapshot_(std::move(on_snapshot)),
+      last_answer_time_(loop.get_time()),
+      clients_(loop) {
+  for (const SiteTopology& site : identity.sites) {
+    snapshot_.leases.resize(std::max<size_t>(snapshot_.leases.size(), site.instance_count));
+    if (site.name == identity.site) continue;
+    peers_[site.name] = {};
+    tasks_.start_task(poll_peer(site.name));
+  }
+}
+
+Task<> ClusterObserver::poll_peer(std::string site) {
+  Alarm& alarm = poll_alarms_.try_emplace(site, loop_).first->second;
+  co_await alarm.wait_for(Duration::zero());
+  while (true) {
+    const TimePoint start_time = loop_.get_time();
+    Result<SiteStatus> status = co_await clients_.fetch_site_status(site, settings_.peer_timeout);
+    Peer& peer = peers_[site];
+    peer.poll_start_time = start_time;
+    peer.is_reachable = status.has_value();
+    if (status) {
+      peer.last_status = std::move(*status);
+      peer.round_trip = std::min(loop_.get_time() - start_time, peer.round_trip + peer.round_trip / 50);
+    }
+    offer_peer_records();
+    // Only a coordinator acts on the statuses. Other agents poll often enough for are_peers_current.
+    const Duration relaxed_delay = start_time + settings_.peer_timeout / 2 - loop_.get_time();
+    co_await alarm.wait_for(std::max(settings_.peer_poll_interval, is_coordinator_ ? 0ns : relaxed_delay));
+  }
+}
+
+void ClusterObserver::set_coordinator(bool is_coordinator) {
+  if (std::exchange(is_coordinator_, is_coordinator) || !is_coordinator) return;
+  for (auto& [site, alarm] : poll_alarms_) alarm.notify_waiter();
+}
+
+void ClusterObserver::offer_peer_records() {
+  for (const auto& [site, peer] : peers_) {
+    if (!peer.is_reachable || !peer.last_status->control.newest_record) continue;
+    const ClusterRecord& record = *peer.last_status->control.newest_record;
+    const bool is_displaced = is_dormant_detached_site(*peer.last_status) &&
+                              (!are_peers_current() || is_own_site_open_primary_ ||
+                               has_other_open_primary(record, get_reachable_peers()));
+    if (!is_displaced) offer_record(record);
+  }
+}
+
+void ClusterObserver::observe_own_site(const SiteView& view) {
+  const SiteRecord& site_record = view.record;
+  is_own_site_open_primary_ =
+      site_record.role == SiteRole::kPrimary && view.verification.protection_term != 0;
+  if (site_record.control_state == own_control_state_) return;
+  own_control_state_ = site_record.control_state;
+  own_database_id_ = site_record.configuration.database_id;
+  if (newest_record_ && own_database_id_ != DatabaseId{} &&
+      newest_record_->configuration.database_id != own_database_id_) {
+    newest_record_.reset();
+  }
+  const Result<SiteControlState> control = decode_control_state(site_record);
+  if (control && control->newest_record) offer_record(*control->newest_record);
+  if (snapshot_.record) offer_record(*snapshot_.record);
+}
+
+void ClusterObserver::offer_record(const ClusterRecord& record) {
+  const ClusterConfiguration& configuration = record.configuration;
+  if (configuration.database_id != own_database_id_ || !is_record_valid(record)) return;
+  if (newest_record_ && newest_record_->configuration.version >= configuration.version) return;
+  spdlog::info("configuration: version={} epoch={} primary={} synchronous={} protection={}{}{}",
+               configuration.version, configuration.epoch, configuration.primary_site,
+               configuration.synchronous_site, get_protection_mode_name(configuration.protection_mode),
+               configuration.is_degraded ? " degraded" : "",
+               record.promotion ? " promoting=" + record.promotion->target : "");
+  newest_record_ = record;
+  on_record_();
+}
+
+Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transaction,
+                                                        ConfigurationStore& store) {
+  transaction.read_keys = {kRecordKey};
+  for (uint32_t instance = 1; instance <= snapshot_.leases.size(); ++instance) {
+    transaction.read_keys.push_back(get_lease_key({instance}));
+  }
+  const bool is_read_only = transaction.writes.empty();
+  const auto future = start_store_transaction(store, std::move(transaction), settings_.store_timeout);
+  const Result<StoreResponse> response = co_await future;
+  if (!response) {
+    uptime_start_.reset();
+    co_return tl::unexpected(response.error());
+  }
+  if (get_store_uptime() == Duration::zero()) uptime_start_ = loop_.get_time();
+  last_answer_time_ = loop_.get_time();
+  // An outdated read would restart the wait for every lease. Lower revisions that persist are those of a
+  // store that has lost its data.
+  if (!is_read_only || !is_before_snapshot(response->values)) {
+    first_outdated_read_time_.reset();
+  } else if (!first_outdated_read_time_) {
+    first_outdated_read_time_ = last_answer_time_;
+  }
+  if (!first_outdated_read_time_ ||
+      last_answer_time_ - *first_outdated_read_time_ >= settings_.store_timeout) {
+    first_outdated_read_time_.reset();
+    accept_snapshot(response->values);
+  }
+  co_return response->is_applied;
+}
+
+uint64_t ClusterObserver::StoreSnapshot::get_newest_revision() const {
+  uint64_t revision = record_revision;
+  for (const ObservedLease& lease : leases) revision = std::max(revision, lease.revision);
+  return revision;
+}
+
+bool ClusterObserver::is_before_snapshot(const std::vector<StoredValue>& values) const {
+  const uint64_t snapshot_revision = snapshot_.get_newest_revision();
+  return std::ranges::all_of(values,
+                             [&](const StoredValue& value) { return value.revision < snapshot_revision; });
+}
+
+void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {
+  const TimePoint now = loop_.get_time();
+  for (size_t index = 0; index < snapshot_.leases.size(); ++index) {
+    const StoredValue& stored = values[index + 1];
+    if (stored.revision == snapshot_.leases[index].revision) continue;
+    snapshot_.leases[index] = {stored.revision,
+                               decode_control_value<WriteLease>(stored.value).value_or(WriteLease{}), now};
+  }
+  if (values[0].revision != snapshot_.record_revision) {
+    snapshot_.record_revision = values[0].revision;
+    snapshot_.record_change_time = now;
+    snapshot_.record.reset();
+    if (Result<ClusterRecord> record = decode_cluster_record(values[0].value)) {
+      snapshot_.record = std::move(*record);
+      offer_record(*snapshot_.record);
+    }
+  }
+  on_snapshot_();
+}
+
+Duration ClusterObserver::get_store_uptime() const {
+  // A longer gap between answers means that this process was paused.
+  const Duration max_gap = settings_.store_timeout + 4 * settings_.store_poll_interval;
+  if (!uptime_start_ || get_store_downtime() > max_gap) return Duration::zero();
+  return loop_.get_time() - *uptime_start_;
+}
+
+Duration ClusterObserver::get_remaining_lease_time() const {
+  // The extra percent covers a holder whose clock runs slower than ours.
+  const Duration duration = settings_.write_lease_duration + settings_.write_lease_duration / 100;
+  Duration remaining_time{};
+  for (const ObservedLease& observed : snapshot_.leases) {
+    if (observed.lease.epoch_id != snapshot_.record->get_epoch_id() || observed.lease.is_released) continue;
+    remaining_time = std::max(remaining_time, observed.change_time + duration - loop_.get_time());
+  }
+  return remaining_time;
+}
+
+SiteStatuses ClusterObserver::get_reachable_peers() const {
+  SiteStatuses statuses;
+  for (const auto& [site, peer] : peers_) {
+    if (peer.is_reachable) statuses.emplace(site, *peer.last_status);
+  }
+  return statuses;
+}
+
+bool ClusterObserver::are_peers_polled_since(TimePoint time) const {
+  return std::ranges::all_of(peers_, [&](const auto& entry) { return entry.second.poll_start_time >= time; });
+}
+
+bool ClusterObserver::are_peers_current() const {
+  return are_peers_polled_since(loop_.get_time() -
+                                2 * (settings_.peer_timeout + settings_.peer_poll_interval));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,94 @@
+#pragma once
+
+#include "cluster/control/agent_settings.h"
+#include "cluster/control/requests.h"
+
+namespace redoguard {
+
+// What one agent knows about the cluster: the newest record from any source, the last snapshot of the
+// configuration store, and the storage status of the other sites.
+class ClusterObserver {
+ public:
+  struct ObservedLease {
+    uint64_t revision = 0;
+    WriteLease lease;
+    TimePoint change_time;  // When this revision was first seen; the holder's lease began earlier.
+  };
+
+  // The result of one transaction, so its parts are consistent with each other.
+  struct StoreSnapshot {
+    uint64_t record_revision = 0;
+    std::optional<ClusterRecord> record;
+    TimePoint record_change_time;
+    std::vector<ObservedLease> leases;  // Instance n has index n - 1.
+
+    [[nodiscard]] uint64_t get_newest_revision() const;
+  };
+
+  struct Peer {
+    std::optional<SiteStatus> last_status;
+    bool is_reachable = false;                 // The last finished poll succeeded.
+    std::optional<TimePoint> poll_start_time;  // Of the last finished poll.
+    Duration round_trip = 1h;                  // Close to the minimum of the recent polls.
+  };
+
+  // `on_record` runs when the newest record changes, `on_snapshot` after every accepted answer of the store.
+  ClusterObserver(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+                  ConfigurationStore& store, std::function<void()> on_record,
+                  std::function<void()> on_snapshot);
+
+  // Takes the record of the own site, and ignores records of other databases from then on.
+  void observe_own_site(const SiteView& view);
+  // A coordinator polls the other sites more often.
+  void set_coordinator(bool is_coordinator);
+  void offer_record(const ClusterRecord& record);
+  // Also refreshes the snapshot. Returns whether the conditions held.
+  Task<Result<bool>> execute_transaction(StoreTransaction transaction) {
+    return execute_transaction(std::move(transaction), store_);
+  }
+  // The same through `store`, another view of the same store.
+  Task<Result<bool>> execute_transaction(StoreTransaction transaction, ConfigurationStore& store);
+
+  [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
+  [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
+  // For how long the store has answered every request, or has answered none.
+  [[nodiscard]] Duration get_store_uptime() const;
+  [[nodiscard]] Duration get_store_downtime() const { return loop_.get_time() - last_answer_time_; }
+  // How long an instance may still hold a write lease of the current epoch, if none is renewed.
+  [[nodiscard]] Duration get_remaining_lease_time() const;
+
+  [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
+  [[nodiscard]] SiteStatuses get_reachable_peers() const;
+  // Every other site has answered or failed a poll that started at or after `time`.
+  [[nodiscard]] bool are_peers_polled_since(TimePoint time) const;
+  // False after a start or a pause, until a record that another site wrote without the store would be known.
+  [[nodiscard]] bool are_peers_current() const;
+
+ private:
+  Task<> poll_peer(std::string site);
+  void offer_peer_records();
+  [[nodiscard]] bool is_before_snapshot(const std::vector<StoredValue>& values) const;
+  void accept_snapshot(const std::vector<StoredValue>& values);
+
+  EventLoop& loop_;
+  const AgentSettings& settings_;
+  ConfigurationStore& store_;
+  std::function<void()> on_record_;
+  std::function<void()> on_snapshot_;
+
+  DatabaseId own_database_id_;
+  Bytes own_control_state_;
+  bool is_own_site_open_primary_ = false;
+  std::optional<ClusterRecord> newest_record_;
+  StoreSnapshot snapshot_;
+  TimePoint last_answer_time_;
+  std::optional<TimePoint> uptime_start_;
+  std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.
+  std::map<std::string, Peer> peers_;
+  bool is_coordinator_ = false;
+  std::map<std::string, Alarm> poll_alarms_;
+  RpcPool clients_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,128 @@
+#pragma once
+
+// What the control plane stores in the configuration store and in each site's record.
+
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard {
+
+enum class PromotionReason : uint8_t {
+  kInitialization,
+  kAutomaticFailover,
+  kManualFailover,
+  kSwitchover,
+  kRestart,  // The primary succeeds itself after its storage has restarted, possibly with an old disk.
+};
+
+struct Promotion {
+  uint64_t id = 0;  // Random. It identifies the resulting epoch, whose number another history may reuse.
+  std::string target;
+  PromotionReason reason = PromotionReason::kInitialization;
+  bool is_lossless = false;           // The target holds every acknowledged commit.
+  bool keeps_durable_vector = false;  // Otherwise the cut is the target's watermark.
+  uint64_t storage_start_id = 0;      // Of the target's storage when its redo was judged.
+  ProtectionMode protection_mode = ProtectionMode::kMaximumProtection;
+  std::vector<std::string> sites_off;
+  WallTime requested_time{};
+  // The target cannot follow the current epoch, so the new one continues the target's history instead.
+  bool abandons_epochs = false;
+};
+
+struct EpochRecord {
+  Promotion promotion;
+  // The target's watermark at the cut. A promotion that is not lossless may lose commits after these.
+  Scn complete_scn;
+  WallTime complete_time{};
+  WallTime fenced_time{};  // The target had stopped accepting redo.
+  WallTime cut_time{};     // The previous primary's write leases had ended.
+  std::optional<WallTime> opened_time;
+
+  [[nodiscard]] std::string describe_loss() const;
+};
+
+// Records are ordered by configuration.version. Only stored records are passed between processes.
+struct ClusterRecord {
+  ClusterConfiguration configuration;
+  bool is_initialized = false;
+  // Written without the configuration store, on the operator's statement that the other sites are off. The
+  // site record of the primary or of the promotion's target is then the authoritative copy.
+  bool is_detached = false;
+  // While this is set no write lease is renewed. The epoch changes only together with its cut, so a promotion
+  // can be cancelled or replaced at any step.
+  std::optional<Promotion> promotion;
+  std::vector<EpochRecord> history;  // The newest epochs, up to configuration.epoch.
+
+  [[nodiscard]] Epoch get_first_epoch() const { return {configuration.epoch.value + 1 - history.size()}; }
+  // Requires that `history` lists `epoch`.
+  [[nodiscard]] const EpochRecord& get_epoch(Epoch epoch) const {
+    return history[epoch.value - get_first_epoch().value];
+  }
+  [[nodiscard]] std::span<const EpochRecord> get_epochs_after(Epoch epoch) const {
+    return std::span(history).last(std::min(history.size(), configuration.epoch.value - epoch.value));
+  }
+  [[nodiscard]] uint64_t get_epoch_id() const { return history.back().promotion.id; }
+  [[nodiscard]] std::vector<uint64_t> get_epoch_ids() const;
+  [[nodiscard]] bool is_restart_pending() const {
+    return promotion && promotion->reason == PromotionReason::kRestart;
+  }
+};
+
+// Each primary instance renews its own key.
+struct WriteLease {
+  uint64_t epoch_id = 0;
+  uint64_t holder_id = 0;  // Random for each process.
+  bool is_released = false;
+};
+
+// An unfinished seed or rewind.
+struct CopyProgress {
+  bool is_rewind = false;
+  uint64_t source_start_id = 0;  // SiteView::storage_start_id of the source.
+  Checkpoint checkpoint;         // Where the site continues when the copy is complete.
+  PageId next_page_id;
+  PageId page_limit;
+  bool are_pages_copied = false;
+};
+
+// The content of SiteRecord::control_state.
+struct SiteControlState {
+  std::optional<ClusterRecord> newest_record;  // Possibly of an epoch that the site has not adopted.
+  std::vector<uint64_t> epoch_ids;             // Of the site's redo, up to the epoch of its record.
+  uint64_t verified_term = 0;                  // The last protection term whose barrier the site passed.
+  uint64_t exported_epoch_id = 0;              // What the site must drop to follow this epoch was exported.
+  std::optional<CopyProgress> copy;
+};
+
+inline constexpr const char* kRecordKey = "record";
+[[nodiscard]] std::string get_lease_key(InstanceId instance);
+
+// Adds a format version and a checksum.
+[[nodiscard]] Bytes seal_control_value(Bytes body);
+[[nodiscard]] Result<ByteSpan> unseal_control_value(ByteSpan sealed);
+
+template <typename T>
+[[nodiscard]] Bytes encode_control_value(const T& value) {
+  return seal_control_value(encode_value(value));
+}
+
+template <typename T>
+[[nodiscard]] Result<T> decode_control_value(ByteSpan sealed) {
+  return unseal_control_value(sealed).and_then([](ByteSpan body) { return decode_value<T>(body); });
+}
+
+// Checks the invariants that the other functions rely on.
+[[nodiscard]] bool is_record_valid(const ClusterRecord& record);
+[[nodiscard]] Result<ClusterRecord> decode_cluster_record(ByteSpan sealed);
+
+// Gives `next`, a changed copy of `previous`, a version above both of theirs, and its protection term.
+void advance_version(const ClusterRecord& previous, ClusterRecord& next);
+[[nodiscard]] ClusterRecord cancel_role_change(ClusterRecord record);
+// Reduces `cut` to what `limit` also keeps.
+void clamp_cut(EpochCut& cut, const EpochCut& limit);
+
+// ISO 8601 in UTC, with microseconds.
+[[nodiscard]] std::string format_wall_time(WallTime time);
+[[nodiscard]] std::string_view get_protection_mode_name(ProtectionMode mode);
+[[nodiscard]] std::string_view get_promotion_reason_name(PromotionReason reason);
+
+}  // namespace redoguard

@@ -1,0 +1,122 @@
+#include "cluster/control/drain_controller.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard {
+namespace {
+
+// An instance drains when slow samples with gaps below kMaxSampleGap span this many times the threshold, and
+// no peer was slow in between. On a shared slow disk a single sample often finds the peers early in their
+// writes.
+constexpr int kObservationThresholdCount = 3;
+constexpr Duration kMaxSampleGap = 1s;
+// A large transaction takes long on a healthy disk, so bytes beyond an ordinary append get extra time.
+constexpr uint64_t kOrdinaryAppendSize = 8 * kMebibyte;
+constexpr Duration kDurationPerMebibyte = 50ms;
+// The absence doubles while the slowness recurs within kMaxAbsence of rejoining.
+constexpr Duration kMinAbsence = 2s;
+constexpr Duration kMaxAbsence = 16s;
+constexpr Duration kPermanentAbsence = 24h * 365;
+
+}  // namespace
+
+DrainController::DrainController(EventLoop& loop, const InstanceIdentity& identity,
+                                 const AgentSettings& settings, SiteMember& member,
+                                 std::function<void()> on_change)
+    : loop_(loop),
+      identity_(identity),
+      settings_(settings),
+      member_(member),
+      on_change_(std::move(on_change)),
+      clients_(loop),
+      alarm_(loop) {
+  tasks_.start_task(run_monitor_loop());
+}
+
+void DrainController::leave_site(std::function<void()> callback) {
+  if (has_left_) return callback();
+  leave_callbacks_.push_back(std::move(callback));
+  alarm_.notify_waiter();
+}
+
+Future<Result<WriterStatus>> DrainController::request_writer_status(InstanceId instance) {
+  return clients_.send_request(identity_.site, instance, Service::kWriter, GetWriterStatus{},
+                               settings_.slow_append_threshold);
+}
+
+Task<> DrainController::run_monitor_loop() {
+  std::optional<TimePoint> first_slow_time;
+  TimePoint last_slow_time;
+  Duration absence{};
+  TimePoint rejoin_time;
+  while (leave_callbacks_.empty()) {
+    co_await alarm_.wait_for(settings_.slow_append_threshold / 4);
+    const bool is_slow = co_await is_own_writer_slow();
+    const TimePoint now = loop_.get_time();
+    if (now - last_slow_time > kMaxSampleGap) first_slow_time.reset();
+    if (is_slow) {
+      last_slow_time = now;
+      first_slow_time = first_slow_time.value_or(now);
+    }
+    if (!first_slow_time) continue;
+    const bool has_fast_peers = co_await are_peer_writers_fast();
+    if (!has_fast_peers) first_slow_time.reset();
+    if (!is_slow || !first_slow_time ||
+        now - *first_slow_time < kObservationThresholdCount * settings_.slow_append_threshold) {
+      continue;
+    }
+
+    absence =
+        now - rejoin_time < kMaxAbsence ? std::clamp(2 * absence, kMinAbsence, kMaxAbsence) : kMinAbsence;
+    spdlog::warn("leaving the site for {} ms because only this instance's redo writes exceed {} ms",
+                 absence / 1ms, settings_.slow_append_threshold / 1ms);
+    co_await drain_instance(absence);
+    rejoin_time = loop_.get_time() + absence;
+    first_slow_time.reset();
+    is_draining_ = false;
+  }
+  co_await drain_instance(kPermanentAbsence);
+  has_left_ = true;
+  for (const auto& callback : std::exchange(leave_callbacks_, {})) callback();
+}
+
+Task<bool> DrainController::is_own_writer_slow() {
+  const SiteView& view = member_.get_last_view();
+  if (!member_.is_member() || view.record.role != SiteRole::kPrimary || view.members.size() < 2) {
+    co_return false;
+  }
+  const Result<WriterStatus> writer = co_await request_writer_status(identity_.instance);
+  if (!writer) co_return false;
+  const uint64_t excess_size =
+      writer->pending_append_size - std::min(writer->pending_append_size, kOrdinaryAppendSize);
+  co_return writer->oldest_append_age >=
+      settings_.slow_append_threshold + excess_size / kMebibyte* kDurationPerMebibyte;
+}
+
+Task<bool> DrainController::are_peer_writers_fast() {
+  std::vector<Future<Result<WriterStatus>>> requests;
+  for (const Assignment& member : member_.get_last_view().members) {
+    if (member.instance != identity_.instance) requests.push_back(request_writer_status(member.instance));
+  }
+  for (const auto& request : requests) {
+    const Result<WriterStatus> peer = co_await request;
+    if (!peer || peer->oldest_append_age >= settings_.slow_append_threshold / 2) co_return false;
+  }
+  co_return !requests.empty();
+}
+
+Task<> DrainController::drain_instance(Duration absence) {
+  is_draining_ = true;
+  on_change_();
+  const TimePoint deadline = loop_.get_time() + settings_.drain_timeout;
+  while (loop_.get_time() < deadline) {
+    const Result<WriterStatus> writer = co_await request_writer_status(identity_.instance);
+    if (writer ? writer->is_idle : writer.error().code != ErrorCode::kTimeout) break;
+    co_await alarm_.wait_for(settings_.retry_interval / 4);
+  }
+  const Future<bool> departure;
+  member_.leave_site(loop_.get_time() + absence, [departure] { departure.set_value(true); });
+  co_await departure;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,31 @@
+#pragma once
+
+// How the epoch history grows and is bounded, and what a site must do to follow it.
+
+#include "cluster/control/site_status.h"
+
+namespace redoguard {
+
+// Returns `record` with its pending promotion turned into a new epoch. The target's tails are final.
+[[nodiscard]] ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                                        const SiteStatuses& statuses);
+// Drops the oldest epochs beyond `max_epoch_count`, but none that `target` needs to adopt the new epoch of
+// `record` and to apply the redo after its checkpoint.
+void trim_history(ClusterRecord& record, const SiteStatus& target, size_t max_epoch_count);
+
+// What a site of an earlier epoch or another history must do before it adopts the current epoch.
+struct FollowPlan {
+  EpochCut limit;                 // The redo that the site shares with the current history.
+  bool needs_export = false;      // It drops transactions that a client may have been told about.
+  bool needs_rewind = false;      // Its data files may hold changes of dropped transactions.
+  bool restarts_applier = false;  // Its applier may have applied dropped transactions.
+};
+
+[[nodiscard]] Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
+                                                const SiteStatus& status);
+
+// Whether the site needs neither `rejoin` nor `seed`.
+[[nodiscard]] bool can_follow_unaided(const ClusterRecord& record, const std::string& site,
+                                      const SiteStatus& status);
+
+}  // namespace redoguard

@@ -1,0 +1,193 @@
+#include "cluster/control/lease_holder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/control/messages.h"
+#include "common/protocol/status_messages.h"
+
+namespace redoguard {
+
+LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+                         const SiteMember& member, ClusterObserver& observer,
+                         ConfigurationStore& renewal_store, std::function<void()> on_change)
+    : loop_(loop),
+      identity_(identity),
+      settings_(settings),
+      member_(member),
+      observer_(observer),
+      renewal_store_(renewal_store),
+      on_change_(std::move(on_change)),
+      holder_id_(loop.generate_random()),
+      poll_timer_(loop.create_timer([this] { poll_if_outdated(); })),
+      clients_(loop),
+      alarm_(loop) {
+  tasks_.start_task(run_lease_loop());
+}
+
+bool LeaseHolder::is_lease_needed() const {
+  const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+  const SiteView& view = member_.get_last_view();
+  return record && !record->promotion && record->configuration.primary_site == identity_.site &&
+         view.record.role == SiteRole::kPrimary && view.verification.protection_term != 0 &&
+         view.record.configuration.epoch == record->configuration.epoch && !member_.has_storage_failed();
+}
+
+bool LeaseHolder::can_renew_lease() const {
+  const std::optional<ClusterRecord>& stored = observer_.get_snapshot().record;
+  return is_lease_needed() && stored && !stored->promotion &&
+         stored->get_epoch_id() == observer_.get_newest_record()->get_epoch_id() &&
+         (holds_stored_lease() || observer_.are_peers_current());
+}
+
+TimePoint LeaseHolder::get_deadline() const {
+  if (!is_lease_needed()) return {};
+  const ClusterRecord& record = *observer_.get_newest_record();
+  if (record.is_detached) return member_.get_membership_deadline();
+  return epoch_id_ == record.get_epoch_id() ? deadline_ : TimePoint{};
+}
+
+void LeaseHolder::update_role() {
+  const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+  const uint64_t version = record ? record->configuration.version : 0;
+
+  const std::tuple role(is_lease_needed(), member_.is_coordinator(), version);
+  if (std::exchange(role_, role) != role) alarm_.notify_waiter();
+}
+
+void LeaseHolder::expect_revision(uint64_t revision) {
+  expected_revision_ = std::max(expected_revision_, revision);
+  // The delay lets one poll see the renewals of all instances.
+  if (!poll_timer_->is_scheduled()) poll_timer_->start_after(settings_.retry_interval / 2);
+}
+
+void LeaseHolder::poll_if_outdated() {
+  const Duration delay = request_time_ + settings_.store_poll_interval - loop_.get_time();
+  if (delay > Duration::zero()) return poll_timer_->start_after(delay);
+  if (std::exchange(expected_revision_, 0) > observer_.get_snapshot().get_newest_revision()) {
+    alarm_.notify_waiter();
+  }
+}
+
+// The standby counts a lease from when it sees the write, so a late poll would delay its takeover.
+void LeaseHolder::notify_standby() {
+  const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+  const auto& peers = observer_.get_peers();
+  const auto standby = record ? peers.find(record->configuration.synchronous_site) : peers.end();
+  if (standby == peers.end() || !standby->second.is_reachable) return;
+  const std::vector<Assignment>& members = standby->second.last_status->storage.view.members;
+  if (members.empty()) return;
+  RpcClient& client = clients_.get_client({standby->first, members.front().instance, Service::kAgent});
+  if (client.get_queued_size() < kKibibyte) client.send_notification(LeaseChanged{get_own_lease().revision});
+}
+
+const ClusterObserver::ObservedLease& LeaseHolder::get_own_lease() const {
+  return observer_.get_snapshot().leases[identity_.instance.value - 1];
+}
+
+Duration LeaseHolder::get_poll_interval() const {
+  const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+  if (is_lease_needed()) return can_renew_lease() ? Duration::zero() : settings_.store_poll_interval;
+  // These agents only keep their view of the leases from being far out of date.
+  if (!member_.is_coordinator()) return settings_.write_lease_duration;
+  if (record && record->promotion && record->promotion->target == identity_.site) {
+    return settings_.retry_interval / 4;
+  }
+  // The synchronous standby also polls after each LeaseChanged.
+  const bool is_synchronous = record && record->configuration.synchronous_site == identity_.site;
+  return settings_.store_poll_interval * (is_synchronous ? 4 : 8);
+}
+
+// Renewals start at multiples of the interval on the wall clock, so that those of all
+// instances can be combined. The margin keeps a timer that is slightly early from causing two renewals.
+Duration LeaseHolder::get_renewal_interval() const {
+  const Duration interval = settings_.write_lease_renewal_interval;
+  const Duration margin = interval / 16;
+  const Duration phase = std::chrono::abs((loop_.get_wall_time().time_since_epoch() + margin) % interval);
+  return interval + margin - phase;
+}
+
+Task<> LeaseHolder::run_lease_loop() {
+  co_await alarm_.wait_for(Duration::zero());
+  while (true) {
+    request_time_ = loop_.get_time();
+    const WriteLease own_lease = get_own_lease().lease;
+    Duration interval = settings_.retry_interval;
+    if (can_renew_lease()) {
+      const Duration renewal_interval = get_renewal_interval();
+      const Result<bool> is_renewed = co_await renew_lease();
+      if (is_renewed.value_or(false)) interval = renewal_interval;
+      if (is_renewed == false) interval = {};
+    } else if (!is_lease_needed() && own_lease.holder_id == holder_id_ && !own_lease.is_released) {
+      co_await release_lease();
+    } else {
+      StoreTransaction poll;
+      auto task = observer_.execute_transaction(std::move(poll));
+      const Result<bool> outcome = co_await task;
+      interval = get_poll_interval();
+      if (!outcome) interval = std::max(interval, settings_.retry_interval);
+    }
+    co_await alarm_.wait_for(std::max(request_time_ + interval - loop_.get_time(), Duration::zero()));
+  }
+}
+
+Task<Result<bool>> LeaseHolder::renew_lease() {
+  const ClusterObserver::StoreSnapshot& snapshot = observer_.get_snapshot();
+  const WriteLease lease{snapshot.record->get_epoch_id(), holder_id_, false};
+  // The lease counts from before the request, so it ends before any observer of the write thinks so.
+  const TimePoint deadline = loop_.get_time() + settings_.write_lease_duration;
+  const std::string key = get_lease_key(identity_.instance);
+  const uint64_t lease_revision = get_own_lease().revision;
+  const bool is_first_attempt = lease_revision > max_condition_revision_;
+  max_condition_revision_ = std::max(max_condition_revision_, lease_revision);
+  // Without the condition on `key`, an instance that can send but not receive would restart the standby's
+  // wait with every request, and never get a lease from it.
+  StoreTransaction renewal{{{kRecordKey, snapshot.record_revision}, {key, lease_revision}},
+                           {{key, encode_control_value(lease)}}};
+  // Commits wait for an acquisition, so it does not wait for other instances. After a failed renewal,
+  // `lease_revision` may be outdated, which would fail their renewals too.
+  auto task = holds_stored_lease() && epoch_id_ == lease.epoch_id && was_last_renewal_applied_
+                  ? observer_.execute_transaction(std::move(renewal), renewal_store_)
+                  : observer_.execute_transaction(std::move(renewal));
+  const Result<bool> is_applied = co_await task;
+  was_last_renewal_applied_ = false;
+  if (!is_applied) co_return is_applied;
+
+  // The store may run a transaction twice and report the second outcome. All earlier renewals of this holder
+  // require a revision below that of a first attempt, so none of them can have written a later one.
+  const ClusterObserver::ObservedLease& observed = get_own_lease();
+  was_last_renewal_applied_ =
+      *is_applied || (is_first_attempt && observed.revision > lease_revision &&
+                      observed.lease.holder_id == holder_id_ && !observed.lease.is_released);
+  if (!was_last_renewal_applied_) co_return false;
+  if (!holds_stored_lease()) spdlog::info("acquired the write lease");
+  epoch_id_ = lease.epoch_id;
+  deadline_ = deadline;
+  on_change_();
+  notify_standby();
+  co_return true;
+}
+
+Task<Result<bool>> LeaseHolder::release_lease() {
+  deadline_ = {};
+  on_change_();
+  // The writer answers after it has processed the state without a lease. A new primary may acknowledge a
+  // write as soon as the release is stored, and this instance must not serve a read that misses it.
+  const Result<WriterStatus> barrier =
+      co_await clients_.send_request(identity_.site, identity_.instance, Service::kWriter, GetWriterStatus{},
+                                     settings_.write_lease_duration);
+  if (!barrier && barrier.error().code == ErrorCode::kTimeout) co_return tl::unexpected(barrier.error());
+
+  const ClusterObserver::ObservedLease observed = get_own_lease();
+  if (observed.lease.holder_id != holder_id_) co_return false;
+  const std::string key = get_lease_key(identity_.instance);
+  // The condition keeps a delayed release from cancelling a later acquisition.
+  auto task = observer_.execute_transaction(
+      {{{key, observed.revision}},
+       {{key, encode_control_value(WriteLease{observed.lease.epoch_id, holder_id_, true})}}});
+  const Result<bool> is_applied = co_await task;
+  if (is_applied.value_or(false)) spdlog::info("released the write lease");
+  if (is_applied) notify_standby();
+  co_return is_applied;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "cluster/control/cluster_observer.h"
+#include "cluster/control/site_member.h"
+
+namespace redoguard {
+
+// Acquires, renews and releases one instance's write lease. Polls the configuration store otherwise.
+class LeaseHolder {
+ public:
+  // `on_change` runs when the deadline changes.
+  LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+              const SiteMember& member, ClusterObserver& observer, ConfigurationStore& renewal_store,
+              std::function<void()> on_change);
+
+  // Must be called after the membership or the newest record has changed.
+  void update_role();
+  // Polls soon unless the snapshot has `revision`, but at most once per store_poll_interval.
+  void expect_revision(uint64_t revision);
+  [[nodiscard]] TimePoint get_deadline() const;
+  // The lease is held in the store, not only by virtue of a detached record.
+  [[nodiscard]] bool holds_stored_lease() const { return loop_.get_time() < deadline_; }
+
+ private:
+  [[nodiscard]] bool is_lease_needed() const;
+  [[nodiscard]] bool can_renew_lease() const;
+  [[nodiscard]] const ClusterObserver::ObservedLease& get_own_lease() const;
+  [[nodiscard]] Duration get_poll_interval() const;
+  [[nodiscard]] Duration get_renewal_interval() const;
+  void poll_if_outdated();
+  void notify_standby();
+  Task<> run_lease_loop();
+  Task<Result<bool>> renew_lease();
+  Task<Result<bool>> release_lease();
+
+  EventLoop& loop_;
+  const InstanceIdentity& identity_;
+  const AgentSettings& settings_;
+  const SiteMember& member_;
+  ClusterObserver& observer_;
+  ConfigurationStore& renewal_store_;
+  std::function<void()> on_change_;
+
+  uint64_t holder_id_;
+  uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
+  TimePoint deadline_;
+  uint64_t max_condition_revision_ = 0;  // The highest revision of the own key that a renewal has required.
+  bool was_last_renewal_applied_ = false;
+  std::tuple<bool, bool, uint64_t> role_;  // What update_role last saw.
+  TimePoint request_time_;                 // When the last request to the store started.
+  uint64_t expected_revision_ = 0;
+  std::unique_ptr<Timer> poll_timer_;
+  RpcPool clients_;
+  Alarm alarm_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard

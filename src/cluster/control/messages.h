@@ -1,0 +1,61 @@
+#pragma once
+
+// Messages of Service::kAgent. Only a site's coordinator executes requests that change roles; other agents
+// answer kUnavailable. kConflict is a refusal. A response means that the change has started.
+
+#include "cluster/control/role_rules.h"
+#include "common/runtime/configuration_store.h"
+
+namespace redoguard {
+
+// Saves the receiver a poll of the configuration store.
+struct RecordChanged {
+  static constexpr uint16_t kType = 500;
+  ClusterRecord record;
+};
+
+// To the synchronous standby's coordinator, which then polls the store. A lost one only delays that poll.
+struct LeaseChanged {
+  static constexpr uint16_t kType = 505;
+  uint64_t revision = 0;
+};
+
+// To the own site's coordinator, which executes it together with the renewals of the other instances.
+struct CombineRenewal {
+  static constexpr uint16_t kType = 506;
+  using Response = StoreResponse;
+  StoreTransaction transaction;
+};
+
+// To the site that is to be promoted.
+struct StartFailover {
+  static constexpr uint16_t kType = 501;
+  using Response = EmptyResponse;
+  FailoverOptions options;
+};
+
+// To the site that is to become the primary.
+struct StartSwitchover {
+  static constexpr uint16_t kType = 502;
+  using Response = EmptyResponse;
+};
+
+// To the primary.
+struct ChangeProtection {
+  static constexpr uint16_t kType = 503;
+  using Response = EmptyResponse;
+  ProtectionMode mode = ProtectionMode::kMaximumProtection;
+  std::string synchronous_site;  // Empty keeps the current one.
+};
+
+struct AgentStatus {
+  bool holds_write_lease = false;
+  std::string failure;  // Why the coordinator cannot bring the site into its role; empty if it can.
+};
+
+struct GetAgentStatus {
+  static constexpr uint16_t kType = 504;
+  using Response = AgentStatus;
+};
+
+}  // namespace redoguard

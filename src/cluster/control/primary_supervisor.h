@@ -1,0 +1,36 @@
+#pragma once
+
+#include "cluster/control/role_context.h"
+
+namespace redoguard {
+
+// The coordinator's steps on a primary site whose storage has run since its epoch began.
+class PrimarySupervisor {
+ public:
+  explicit PrimarySupervisor(RoleContext& context) : context_(context) {}
+
+  Task<StepResult> execute_step(const RoleInputs& inputs);
+  Task<StepResult> change_protection(const RoleInputs& inputs, ProtectionMode mode,
+                                     const std::string& synchronous_site);
+
+ private:
+  Task<StepResult> open_site(const RoleInputs& inputs);
+  // Returns the change of the record that is due, if any.
+  [[nodiscard]] std::optional<ClusterRecord> plan_record_maintenance(const RoleInputs& inputs);
+  // Whether maximum availability should start or stop waiting for the synchronous standby.
+  Task<bool> is_degradation_change_due(const ClusterConfiguration& configuration);
+
+  RoleContext& context_;
+  uint64_t opened_epoch_id_ = 0;
+  WallTime opened_wall_time_{};
+  TimePoint opened_time_;
+
+  uint64_t observed_term_ = 0;
+  TimePoint last_sample_time_;
+  std::optional<TimePoint> mismatch_start_time_;  // Since when the standby's health contradicts is_degraded.
+  Scn catch_up_scn_;
+  TimePoint catch_up_start_time_;
+  bool has_recomputed_cut_ = false;
+};
+
+}  // namespace redoguard

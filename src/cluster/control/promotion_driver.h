@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cluster/control/role_context.h"
+#include "cluster/control/role_rules.h"
+
+namespace redoguard {
+
+// The coordinator's steps on a site that may become the primary. Each one resumes from the stored state.
+class PromotionDriver {
+ public:
+  explicit PromotionDriver(RoleContext& context) : context_(context) {}
+
+  Task<StepResult> start_manual_failover(const RoleInputs& inputs, const FailoverOptions& options);
+  Task<StepResult> start_switchover(const RoleInputs& inputs);
+  // On a primary whose storage has restarted: starts a new epoch, unless a comparison shows an old disk.
+  Task<StepResult> start_restart(const RoleInputs& inputs);
+  // On a standby: starts a failover if the primary has abandoned its write lease.
+  Task<StepResult> monitor_primary(const RoleInputs& inputs);
+  // On a switchover's target: starts the promotion once this site holds all redo of the idle primary.
+  Task<StepResult> continue_switchover(const RoleInputs& inputs);
+  // On a promotion's target, which is closed: stores the cut once the write leases have ended.
+  Task<StepResult> continue_promotion(const RoleInputs& inputs);
+
+ private:
+  // Has no writes unless a pending restart waits for leases that have all expired.
+  [[nodiscard]] StoreTransaction plan_expired_lease_release(const ClusterRecord& record) const;
+  [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
+  [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
+  // Returns the statuses of this site and of the reachable others, whose tails are then final.
+  Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
+  Task<Result<SiteStatus>> fetch_idle_primary(const RoleInputs& inputs);
+
+  RoleContext& context_;
+  std::optional<TimePoint> eligible_time_;
+  TimePoint first_request_time_;  // Of the current series of failover requests, which a command repeats.
+  std::optional<TimePoint> last_request_time_;
+  uint64_t fenced_promotion_id_ = 0;
+  WallTime fenced_time_{};
+};
+
+}  // namespace redoguard

@@ -1,0 +1,53 @@
+#include "cluster/control/requests.h"
+
+#include "common/protocol/applier_messages.h"
+
+namespace redoguard {
+
+Task<Result<SiteStatus>> RpcPool::fetch_site_status(std::string site, Duration timeout) {
+  Result<StorageStatus> storage = co_await send_storage_request(site, GetStorageStatus{}, timeout);
+  co_return decode_site_status(std::move(storage));
+}
+
+Task<> RpcPool::fetch_apply_failure(std::string site, SiteStatus& status, Duration timeout) {
+  const InstanceId instance = status.storage.view.applier.instance;
+  if (instance == InstanceId{}) co_return;
+  const Result<ApplierStatus> applier =
+      co_await send_request(site, instance, Service::kApplier, GetApplierStatus{}, timeout);
+  if (applier) status.add_apply_failure(applier->failure);
+}
+
+Task<Result<SiteStatus>> RpcPool::update_site_record(std::string site, const SiteStatus& status,
+                                                     SiteRole role, const ClusterConfiguration& configuration,
+                                                     const SiteControlState& control, Duration timeout) {
+  const UpdateSiteRecord request{
+      {status.storage.view.record.revision, role, configuration, encode_control_value(control)}};
+  Result<StorageStatus> storage = co_await send_storage_request(site, request, timeout);
+  co_return decode_site_status(std::move(storage));
+}
+
+Alarm::Alarm(EventLoop& loop)
+    : timer_(loop.create_timer([this] {
+        is_notified_ = false;
+        std::exchange(waiter_, {})->set_value(true);
+      })) {}
+
+Future<bool> Alarm::wait_for(Duration delay) {
+  timer_->start_after(is_notified_ ? Duration::zero() : delay);
+  return waiter_.emplace();
+}
+
+void Alarm::notify_waiter() {
+  if (!std::exchange(is_notified_, true) && waiter_) timer_->start_after(Duration::zero());
+}
+
+Future<Result<StoreResponse>> start_store_transaction(ConfigurationStore& store, StoreTransaction transaction,
+                                                      Duration timeout) {
+  Future<Result<StoreResponse>> future;
+  store.execute_transaction(std::move(transaction), timeout, [future](Result<StoreResponse> response) {
+    future.set_value(std::move(response));
+  });
+  return future;
+}
+
+}  // namespace redoguard

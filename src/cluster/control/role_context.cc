@@ -1,0 +1,78 @@
+#include "cluster/control/role_context.h"
+
+#include "cluster/control/messages.h"
+
+namespace redoguard {
+
+bool RoleContext::is_stored(const ClusterRecord& record) const {
+  const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;
+  return stored && stored->configuration.database_id == record.configuration.database_id &&
+         stored->configuration.version == record.configuration.version;
+}
+
+Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRecord next,
+                                            bool requires_unchanged_leases) {
+  advance_version(inputs.record, next);
+  auto task = inputs.record.is_detached || next.is_detached
+                  ? store_detached_record(inputs, next)
+                  : store_record(inputs, next, requires_unchanged_leases);
+  const Result<> outcome = co_await task;
+  if (!outcome) co_return tl::unexpected(outcome.error());
+
+  observer.offer_record(next);
+  const RecordChanged notification{std::move(next)};
+  for (const SiteTopology& site : identity.sites) {
+    for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
+      RpcClient& client = clients.get_client({site.name, {instance}, Service::kAgent});
+      if (client.get_queued_size() < kMebibyte) client.send_notification(notification);
+    }
+  }
+  co_return Duration::zero();
+}
+
+Task<Result<>> RoleContext::store_record(const RoleInputs& inputs, const ClusterRecord& next,
+                                         bool requires_unchanged_leases) {
+  if (!is_stored(inputs.record)) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd has not confirmed configuration version {}",
+                         inputs.record.configuration.version);
+  }
+  const ClusterObserver::StoreSnapshot& snapshot = observer.get_snapshot();
+  const Bytes encoded_record = encode_control_value(next);
+  StoreTransaction transaction{{{kRecordKey, snapshot.record_revision}}, {{kRecordKey, encoded_record}}};
+  for (uint32_t index = 0; requires_unchanged_leases && index < snapshot.leases.size(); ++index) {
+    transaction.conditions.push_back({get_lease_key({index + 1}), snapshot.leases[index].revision});
+  }
+  auto task = observer.execute_transaction(std::move(transaction));
+  const Result<bool> is_applied = co_await task;
+  if (!is_applied) co_return tl::unexpected(is_applied.error());
+  // The store may run a transaction twice and report the second outcome.
+  if (*is_applied || (snapshot.record && encode_control_value(*snapshot.record) == encoded_record)) {
+    co_return Result<>();
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the configuration record or a write lease has changed");
+}
+
+Task<Result<>> RoleContext::store_detached_record(const RoleInputs& inputs, const ClusterRecord& next) {
+  const SiteStatus& status = inputs.get_own_status();
+  SiteControlState control = status.control;
+  if (control.newest_record && control.newest_record->configuration.version >= next.configuration.version) {
+    co_return make_error(ErrorCode::kUnavailable, "the configuration record has changed");
+  }
+  control.newest_record = next;
+  const Result<SiteStatus> updated =
+      co_await clients.update_site_record(identity.site, status, status.get_role(),
+                                          status.get_configuration(), control, settings.storage_timeout);
+  if (updated) co_return Result<>();
+  co_return make_error(ErrorCode::kUnavailable, "{}", updated.error().message);
+}
+
+Task<StepResult> RoleContext::update_site_record(const RoleInputs& inputs, SiteRole role,
+                                                 const ClusterConfiguration& configuration,
+                                                 SiteControlState control) {
+  control.newest_record = inputs.record;
+  const Result<SiteStatus> updated = co_await clients.update_site_record(
+      identity.site, inputs.get_own_status(), role, configuration, control, settings.storage_timeout);
+  co_return get_step_result(updated);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,312 @@
+#include "cluster/control/role_rules.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kMaxRoleChangeLag = 1s;
+
+template <typename... Arguments>
+tl::unexpected<Error> make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(ErrorCode::kConflict, format, std::forward<Arguments>(arguments)...);
+}
+
+Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
+  if (status.storage.damage.empty()) return {};
+  return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
+}
+
+bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
+  return std::ranges::find(sites, site) != sites.end();
+}
+
+// Returns the first thread in which `positions` has redo that `status` lacks.
+std::optional<ThreadIndex> find_missing_thread(const SiteStatus& status,
+                                               const std::vector<ThreadPosition>& positions) {
+  for (ThreadIndex thread = 0; thread < positions.size(); ++thread) {
+    const ThreadPosition& tail = status.storage.threads[thread].tail;
+    const ThreadPosition& position = positions[thread];
+    if (position.offset > tail.offset || position.scn > tail.scn ||
+        (position.offset == tail.offset && position.checksum != tail.checksum)) {
+      return thread;
+    }
+  }
+  return std::nullopt;
+}
+
+// The site protected commits in the current term, although its storage may have restarted since.
+bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
+                        const SiteStatus& status) {
+  return configuration.synchronous_site == site && configuration.requires_standby() &&
+         (status.storage.view.verification.protection_term == configuration.protection_term ||
+          status.control.verified_term == configuration.protection_term);
+}
+
+Result<> check_sites_off(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses,
+                         const FailoverOptions& options) {
+  const std::string& primary = record.configuration.primary_site;
+  const std::string& standby = record.configuration.synchronous_site;
+  const std::string cause =
+      record.is_detached ? "the last promotion was made without etcd" : "etcd has no majority";
+  for (const std::string& other : {primary, standby}) {
+    const bool must_be_off = other == primary || !statuses.contains(other);
+    if (!other.empty() && other != site && must_be_off && !is_listed(options.sites_off, other)) {
+      return make_refusal("{}, so site {} may still accept writes; switch it off and name it in --sites-off",
+                          cause, other);
+    }
+  }
+  if (options.sites_off.empty()) return make_refusal("{}; name the missing sites in --sites-off", cause);
+  if (!options.accepts_data_loss) {
+    return make_refusal("{}, so site {} cannot prove that it holds every commit; add --accept-data-loss",
+                        cause, site);
+  }
+  return {};
+}
+
+Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
+                             const SiteStatuses& statuses) {
+  const SiteStatus* status = find_site_status(statuses, site);
+  if (status == nullptr) return make_refusal("the storage of site {} is unreachable", site);
+  if (status->is_foreign_to(record)) {
+    return make_refusal("site {} holds another database: database_id={} expected_database_id={}", site,
+                        status->get_configuration().database_id, record.configuration.database_id);
+  }
+  if (status->is_empty()) {
+    const bool is_rewind = status->control.copy && status->control.copy->is_rewind;
+    return make_refusal("site {0} has no complete copy of the database; run `redoguard {1} {0}`", site,
+                        is_rewind ? "rejoin" : "seed");
+  }
+
+  if (status->get_watermark() < status->storage.checkpoint.page_scn_limit) {
+    return make_refusal("the copy on site {} is not consistent yet: watermark_scn={} required_scn={}", site,
+                        status->get_watermark(), status->storage.checkpoint.page_scn_limit);
+  }
+  if (status->storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
+  return {};
+}
+
+}  // namespace
+
+Result<> check_promotable(const ClusterRecord& record, const std::string& site,
+                          const SiteStatuses& statuses) {
+  if (Result<> copy = check_complete_copy(record, site, statuses); !copy) return copy;
+  if (statuses.at(site).is_in_epoch_of(record)) return {};
+  return make_refusal("site {} has not followed epoch {}", site, record.configuration.epoch);
+}
+
+bool is_deposed(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses) {
+  if (!check_complete_copy(record, site, statuses) || statuses.at(site).is_in_epoch_of(record)) return false;
+  // Its promotion would have to list all the epochs that it missed, and the record cannot hold them.
+  if (statuses.at(site).get_configuration().epoch < record.get_first_epoch()) return false;
+  return !can_follow_unaided(record, site, statuses.at(site));
+}
+
+Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
+                           const SiteStatuses& statuses) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& status = statuses.at(site);
+  if (site == configuration.primary_site) return make_refusal("site {} is the primary", site);
+  if (site != configuration.synchronous_site) return make_refusal("site {} is an asynchronous standby", site);
+  if (!configuration.requires_standby()) {
+    return make_refusal("the primary acknowledges commits without site {}: {}", site,
+                        configuration.is_degraded ? "maximum-availability is degraded"
+                                                  : "the protection mode is maximum-performance");
+  }
+  if (Result<> health = check_undamaged(site, status); !health) return health;
+  if (status.storage.view.verification.protection_term == configuration.protection_term) return {};
+  if (!has_passed_barrier(configuration, site, status)) {
+    return make_refusal("site {} has not caught up since it became the synchronous standby", site);
+  }
+  // Both sites restarted, and the comparison shows that the old disk is the primary's.
+  const SiteStatus* primary = find_site_status(statuses, configuration.primary_site);
+  if (primary != nullptr && !primary->is_empty() && !primary->is_foreign_to(record) &&
+      !primary->is_verified() && !check_primary_disk(record, statuses)) {
+    return {};
+  }
+  return make_refusal(
+      "the storage of site {} restarted, possibly with an old disk, and has not caught up with the primary",
+      site);
+}
+
+Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses) {
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& primary = statuses.at(configuration.primary_site);
+  if (!configuration.cuts.empty()) {
+    if (const auto thread = find_missing_thread(primary, configuration.cuts.back().ends)) {
+      return make_refusal("site {} has an old disk: thread {} ends before the start of epoch {}",
+                          configuration.primary_site, *thread + 1, configuration.epoch);
+    }
+  }
+  for (const auto& [site, status] : statuses) {
+    if (status.is_empty() || !status.is_in_epoch_of(record)) continue;
+    if (const auto thread = find_missing_thread(primary, status.get_tails())) {
+      return make_refusal("site {} has an old disk: site {} holds more of thread {}",
+                          configuration.primary_site, site, *thread + 1);
+    }
+  }
+  return {};
+}
+
+Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses) {
+  if (Result<> disk = check_primary_disk(record, statuses); !disk) return disk;
+  const ClusterConfiguration& configuration = record.configuration;
+  if (configuration.synchronous_site.empty()) return {};
+  for (const auto& [site, status] : statuses) {
+    const bool is_peer = configuration.requires_standby() ? site == configuration.synchronous_site
+                                                          : site != configuration.primary_site;
+    if (is_peer && !status.is_empty() && !status.is_foreign_to(record)) return {};
+  }
+  return make_refusal(
+      "the storage of site {0} restarted, possibly with an old disk, and cannot be compared with site {1}; "
+      "`redoguard failover --to {0} --accept-data-loss` opens it regardless",
+      configuration.primary_site, configuration.synchronous_site);
+}
+
+Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
+                                    const SiteStatuses& statuses, const FailoverOptions& options,
+                                    bool has_store_majority) {
+  const bool abandons_epochs = is_deposed(record, site, statuses);
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable && !abandons_epochs) {
+    return tl::unexpected(promotable.error());
+  }
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  if (abandons_epochs && primary != nullptr && primary->is_open_primary_of(record)) {
+    return make_refusal(
+        "site {0} lacks all commits of the open primary, site {1}; run `redoguard rejoin {0}`", site,
+        record.configuration.primary_site);
+  }
+  for (const std::string& other : options.sites_off) {
+    const SiteStatus* status = find_site_status(statuses, other);
+    if (other == site || (status != nullptr && !status->storage.view.members.empty())) {
+      return make_refusal("--sites-off names site {}, which is running", other);
+    }
+  }
+  ClusterRecord next = record;
+  next.is_detached = record.is_detached || !has_store_majority;
+  if (next.is_detached) {
+    if (Result<> off = check_sites_off(record, site, statuses, options); !off) {
+      return tl::unexpected(off.error());
+    }
+  }
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& status = statuses.at(site);
+  const Result<> eligibility = site == configuration.primary_site
+                                   ? make_refusal("site {} is not verified to hold every commit", site)
+                                   : check_eligibility(record, site, statuses);
+  if (abandons_epochs && !options.accepts_data_loss) {
+    return make_refusal(
+        "site {} has not followed epoch {}; all commits after its own epoch {} would be lost, so the "
+        "promotion needs --accept-data-loss",
+        site, configuration.epoch, status.get_configuration().epoch);
+  }
+  if (!eligibility && !options.accepts_data_loss) {
+    return make_refusal("{}; commits after SCN {} may be lost, so the promotion needs --accept-data-loss",
+                        eligibility.error().message, status.get_watermark());
+  }
+  next.promotion =
+      Promotion{.target = site,
+                .reason = PromotionReason::kManualFailover,
+                .is_lossless = eligibility && !next.is_detached,
+                .keeps_durable_vector = abandons_epochs || site == configuration.primary_site ||
+                                        has_passed_barrier(configuration, site, status),
+                .storage_start_id = status.storage.view.storage_start_id,
+                .protection_mode = options.protection_mode.value_or(configuration.protection_mode),
+                .sites_off = options.sites_off,
+                .abandons_epochs = abandons_epochs};
+  return next;
+}
+
+Result<> check_switchover(const ClusterRecord& record, const std::string& site,
+                          const SiteStatuses& statuses) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  if (record.promotion) return make_refusal("site {} is being promoted", record.promotion->target);
+  if (record.is_detached) {
+    return make_error(ErrorCode::kUnavailable, "etcd does not hold the configuration record yet");
+  }
+  const SiteStatus& target = statuses.at(site);
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  if (primary == nullptr || !primary->is_open_primary_of(record) || primary->storage.view.members.empty()) {
+    return make_refusal("the primary, site {}, is not open; use `redoguard failover`",
+                        record.configuration.primary_site);
+  }
+  if (!target.is_verified()) return make_refusal("site {} has not caught up with the primary", site);
+  if (Result<> health = check_undamaged(site, target); !health) return health;
+  return check_transport_lag(site, get_transport_lag(*primary, target));
+}
+
+Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
+                                       const SiteStatuses& statuses) {
+  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  const SiteStatus& status = statuses.at(site);
+  if (status.storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
+  return check_undamaged(site, status);
+}
+
+Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby) {
+  Duration lag{};
+  const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
+  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
+    lag = std::max<Duration>(
+        lag, primary.storage.threads[thread].tail.time - standby.storage.threads[thread].tail.time);
+  }
+  return lag;
+}
+
+Result<> check_transport_lag(const std::string& site, Duration lag) {
+  if (lag <= kMaxRoleChangeLag) return {};
+  return make_error(ErrorCode::kUnavailable, "site {} is {} ms behind; the limit for a role change is {} ms",
+                    site, lag / 1ms, kMaxRoleChangeLag / 1ms);
+}
+
+Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
+                                             const std::vector<SiteTopology>& sites, ProtectionMode mode,
+                                             const std::string& synchronous_site) {
+  ClusterRecord next = record;
+  ClusterConfiguration& configuration = next.configuration;
+  if (record.promotion || !configuration.switchover_target.empty()) {
+    return make_error(ErrorCode::kUnavailable, "a role change is in progress");
+  }
+  if (mode > ProtectionMode::kMaximumPerformance) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown protection mode={}", static_cast<int>(mode));
+  }
+  if (!synchronous_site.empty()) {
+    if (synchronous_site == configuration.primary_site ||
+        std::ranges::find(sites, synchronous_site, &SiteTopology::name) == sites.end()) {
+      return make_refusal("--sync-standby names {}, which is not a standby site", synchronous_site);
+    }
+    configuration.synchronous_site = synchronous_site;
+  }
+  configuration.protection_mode = mode;
+  if (mode != ProtectionMode::kMaximumAvailability) configuration.is_degraded = false;
+  if (configuration.requires_standby() && configuration.synchronous_site.empty()) {
+    return make_refusal("{} needs a synchronous standby; name one with --sync-standby",
+                        get_protection_mode_name(mode));
+  }
+  return next;
+}
+
+bool is_dormant_detached_site(const SiteStatus& status) {
+  const std::optional<ClusterRecord>& record = status.control.newest_record;
+  return record && record->is_detached && !status.is_verified() &&
+         record->promotion.value_or(record->history.back().promotion).storage_start_id !=
+             status.storage.view.storage_start_id;
+}
+
+bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses) {
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const SiteStatus& status = entry.second;
+    return status.get_role() == SiteRole::kPrimary && status.is_verified() && !status.is_foreign_to(record) &&
+           !status.is_in_epoch_of(record);
+  });
+}
+
+bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby) {
+  const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
+  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
+    if (standby.storage.threads[thread].tail.offset < primary.storage.threads[thread].start.offset)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,59 @@
+#pragma once
+
+// The decisions of role changes, as functions without side effects. Agents and operator commands share them.
+// A failed Result carries the reason for the operator.
+
+#include "cluster/control/epoch_history.h"
+
+namespace redoguard {
+
+struct FailoverOptions {
+  bool accepts_data_loss = false;
+  std::vector<std::string> sites_off;
+  std::optional<ProtectionMode> protection_mode;
+};
+
+// Whether `site` holds a complete copy of the current epoch's database, as every promotion requires.
+[[nodiscard]] Result<> check_promotable(const ClusterRecord& record, const std::string& site,
+                                        const SiteStatuses& statuses);
+// Whether `site` holds a complete copy of another epoch that it cannot leave without a running primary.
+[[nodiscard]] bool is_deposed(const ClusterRecord& record, const std::string& site,
+                              const SiteStatuses& statuses);
+// Whether `site` is promotable and known to hold every acknowledged commit.
+[[nodiscard]] Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
+                                         const SiteStatuses& statuses);
+// Fails if some site holds redo that the primary's disk must once have had. `statuses` includes the primary.
+[[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
+// Whether a primary whose storage restarted may open.
+[[nodiscard]] Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses);
+
+// Returns `record` with a pending manual failover to `site`. The caller sets the promotion's id and time.
+[[nodiscard]] Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
+                                                  const SiteStatuses& statuses,
+                                                  const FailoverOptions& options, bool has_store_majority);
+[[nodiscard]] Result<> check_switchover(const ClusterRecord& record, const std::string& site,
+                                        const SiteStatuses& statuses);
+// Refuses a site that cannot store the primary's redo, because every commit would wait for it.
+[[nodiscard]] Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
+                                                     const SiteStatuses& statuses);
+// Of the thread that is furthest behind, on the primary's clock.
+[[nodiscard]] Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby);
+// Fails with kUnavailable, so that a command retries while the site receives its backlog.
+[[nodiscard]] Result<> check_transport_lag(const std::string& site, Duration lag);
+// An empty `synchronous_site` keeps the current one.
+[[nodiscard]] Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
+                                                           const std::vector<SiteTopology>& sites,
+                                                           ProtectionMode mode,
+                                                           const std::string& synchronous_site);
+
+// Whether `status` is that of a site that was promoted without the configuration store, and whose storage has
+// restarted and not opened since. It may be a clone, so it does not displace an open primary of another
+// history.
+[[nodiscard]] bool is_dormant_detached_site(const SiteStatus& status);
+// Whether one of `statuses` is an open primary in an epoch other than that of `record`.
+[[nodiscard]] bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses);
+
+// Whether `primary` has recycled redo that `standby` has not received.
+[[nodiscard]] bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby);
+
+}  // namespace redoguard

@@ -1,0 +1,289 @@
+#include "cluster/control/site_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/control/messages.h"
+#include "common/base/mutation.h"
+#include "common/protocol/applier_messages.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxQueuedRequestCount = 16;
+
+SiteRole get_expected_role(const ClusterRecord& record, const std::string& site) {
+  if (record.is_restart_pending() || (record.promotion && record.promotion->target == site)) {
+    return SiteRole::kClosed;
+  }
+  return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
+}
+
+bool is_closed(const SiteStatus& status) {
+  return status.get_role() == SiteRole::kClosed || status.get_role() == SiteRole::kEmpty;
+}
+
+// Whether the primary's storage is not the process that made the cut of the current epoch.
+bool has_restarted(const ClusterRecord& record, const SiteStatus& primary) {
+  return record.history.back().promotion.storage_start_id != primary.storage.view.storage_start_id;
+}
+
+// The store's leader should survive the primary and be near it. The synchronous standby is preferred unless
+// another site is clearly nearer. Returns an empty name if no site is reachable.
+std::string select_leader_site(const ClusterObserver& observer, const ClusterConfiguration& configuration) {
+  std::pair<Duration, std::string> best{Duration::max(), {}};
+  for (const auto& [site, peer] : observer.get_peers()) {
+    const Duration cost =
+        site == configuration.synchronous_site ? peer.round_trip : 2 * peer.round_trip + 5ms;
+    if (peer.is_reachable) best = std::min(best, {cost, site});
+  }
+  return best.second;
+}
+
+}  // namespace
+
+SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server)
+    : context_(context),
+      store_(store),
+      promotion_driver_(context),
+      primary_supervisor_(context),
+      alarm_(context.loop) {
+  handle_operator_request<StartFailover>(server, [this](const RoleInputs& inputs, const auto& request) {
+    return promotion_driver_.start_manual_failover(inputs, request.options);
+  });
+  handle_operator_request<StartSwitchover>(server, [this](const RoleInputs& inputs, const auto&) {
+    return promotion_driver_.start_switchover(inputs);
+  });
+  handle_operator_request<ChangeProtection>(server, [this](const RoleInputs& inputs, const auto& request) {
+    return primary_supervisor_.change_protection(inputs, request.mode, request.synchronous_site);
+  });
+  tasks_.start_task(run_coordinator_loop());
+}
+
+template <typename Request, typename Action>
+void SiteCoordinator::handle_operator_request(RpcServer& server, Action action) {
+  server.handle_request<Request>([this, &server, action](Request request, Responder<Request> responder) {
+    if (requests_.size() >= kMaxQueuedRequestCount) {
+      return server.send_response(responder, make_error(ErrorCode::kUnavailable, "too many role requests"));
+    }
+    requests_.push_back({[action, request](const RoleInputs& inputs) { return action(inputs, request); },
+                         [&server, responder](const Result<>& outcome) {
+                           server.send_response(responder, outcome.map([] { return EmptyResponse{}; }));
+                         }});
+    schedule_step();
+  });
+}
+
+Task<> SiteCoordinator::run_coordinator_loop() {
+  Duration delay{};
+  while (true) {
+    co_await alarm_.wait_for(delay);
+    if (!context_.member.is_coordinator() && requests_.empty()) {
+      failure_.clear();
+      delay = 1h;
+      continue;
+    }
+    const Result<RoleInputs> inputs = co_await fetch_inputs();
+    StepResult result = get_step_result(inputs);
+    if (!requests_.empty()) {
+      const OperatorRequest request = std::move(requests_.front());
+      requests_.pop_front();
+      if (inputs) result = co_await request.start_action(*inputs);
+      request.send_response(get_outcome(result));
+      delay = Duration::zero();
+      continue;
+    }
+    if (inputs) result = co_await execute_step(*inputs);
+    if (!result && result.error().message != failure_ && context_.member.is_coordinator()) {
+      spdlog::warn("{}", result.error().message);
+    }
+    failure_ = result ? "" : result.error().message;
+    delay = result.value_or(context_.get_idle_delay());
+  }
+}
+
+Task<Result<RoleInputs>> SiteCoordinator::fetch_inputs() {
+  const std::string& site = context_.identity.site;
+  Result<SiteStatus> status =
+      co_await context_.clients.fetch_site_status(site, context_.settings.storage_timeout);
+  if (!status) co_return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
+  if (!context_.member.is_coordinator()) {
+    co_return make_error(ErrorCode::kUnavailable, "instance {} does not coordinate site {}",
+                         context_.identity.instance, site);
+  }
+  context_.observer.observe_own_site(status->storage.view);
+  const std::optional<ClusterRecord>& record = context_.observer.get_newest_record();
+  if (!record || status->is_empty()) {
+    co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
+  }
+  if (status->storage.view.applier.token == polled_applier_token_) status->add_apply_failure(apply_failure_);
+  RoleInputs inputs{*record, site, context_.observer.get_reachable_peers()};
+  inputs.statuses.emplace(site, std::move(*status));
+  co_return inputs;
+}
+
+Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
+  const ClusterRecord& record = inputs.record;
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& status = inputs.get_own_status();
+  perform_maintenance(inputs);
+  const bool is_target = record.promotion && record.promotion->target == inputs.site;
+  if (!status.is_in_epoch_of(record)) {
+    if (is_target && record.promotion->abandons_epochs && is_closed(status)) {
+      co_return co_await promotion_driver_.continue_promotion(inputs);
+    }
+    co_return co_await follow_epoch(inputs);
+  }
+
+  const SiteRole role = get_expected_role(record, inputs.site);
+  SiteControlState control = status.control;
+  if (status.get_role() == SiteRole::kStandby && status.is_verified()) {
+    control.verified_term = status.storage.view.verification.protection_term;
+  }
+  if (status.get_role() != role || status.get_configuration().version != configuration.version ||
+      control.verified_term != status.control.verified_term) {
+    auto task = context_.update_site_record(inputs, role, configuration, std::move(control));
+    co_return co_await task;
+  }
+
+  if (record.is_detached && is_dormant_detached_site(status)) {
+    if (!context_.observer.are_peers_current()) co_return context_.settings.retry_interval;
+    if (has_other_open_primary(record, inputs.statuses)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "site {} was promoted without etcd, but another primary is open", inputs.site);
+    }
+  }
+  if (is_store_behind(record)) co_return co_await restore_stored_record(inputs);
+  if (is_target) co_return co_await promotion_driver_.continue_promotion(inputs);
+  if ((role == SiteRole::kPrimary || record.is_restart_pending()) && is_role_change_stalled(record)) {
+    spdlog::warn("cancelling a role change that makes no progress");
+    auto task = context_.commit_record(inputs, cancel_role_change(record));
+    co_return co_await task;
+  }
+  if (role == SiteRole::kPrimary) {
+    if (!record.is_initialized)
+      co_return make_error(ErrorCode::kUnavailable, "`redoguard init` has not finished");
+    if (!has_restarted(record, status)) co_return co_await primary_supervisor_.execute_step(inputs);
+    if (record.promotion) co_return context_.get_idle_delay();
+    co_return co_await promotion_driver_.start_restart(inputs);
+  }
+  const StepResult result = co_await promotion_driver_.monitor_primary(inputs);
+  if (result == Duration::zero() || configuration.switchover_target != inputs.site || record.promotion) {
+    co_return result;
+  }
+  co_return co_await promotion_driver_.continue_switchover(inputs);
+}
+
+Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
+  const ClusterRecord& record = inputs.record;
+  const SiteStatus& status = inputs.get_own_status();
+  const Result<FollowPlan> plan = plan_following(record, inputs.site, status);
+  const bool is_blocked = !plan || plan->needs_rewind ||
+                          (plan->needs_export && status.control.exported_epoch_id != record.get_epoch_id());
+  // kEmpty ends the applier's role and clears the verification. A site that is named primary must not keep
+  // one that an old disk obtained as a standby of an earlier epoch.
+  const bool is_restarted_primary =
+      record.configuration.primary_site == inputs.site && has_restarted(record, status);
+  const bool needs_empty_role = !is_blocked && (plan->restarts_applier || is_restarted_primary);
+  const SiteRole closed_role =
+      needs_empty_role || status.get_role() == SiteRole::kEmpty ? SiteRole::kEmpty : SiteRole::kClosed;
+
+  // The plan counts only once the tails are final.
+  if (status.get_role() != closed_role ||
+      (is_blocked && status.control.newest_record->configuration.version < record.configuration.version)) {
+    auto task = context_.update_site_record(inputs, closed_role, status.get_configuration(), status.control);
+    co_return co_await task;
+  }
+  if (!plan) co_return tl::unexpected(plan.error());
+  if (is_blocked) {
+    co_return make_error(ErrorCode::kConflict,
+                         "site {0} holds transactions that epoch {1} dropped; run `redoguard rejoin {0}`",
+                         inputs.site, record.configuration.epoch);
+  }
+
+  if (!is_mutation_enabled(Mutation::kSkipFollowerTruncation)) {
+    const TruncateThreads request{status.storage.view.record.revision, plan->limit.ends};
+    const auto response = co_await context_.clients.send_storage_request(inputs.site, request,
+                                                                         context_.settings.storage_timeout);
+    if (!response && response.error().message.find("another history") != std::string::npos) {
+      co_return make_error(ErrorCode::kConflict, "{}; run `redoguard seed {} --discard-data`",
+                           response.error().message, inputs.site);
+    }
+    if (!response) co_return tl::unexpected(response.error());
+  }
+  const SiteRole role = get_expected_role(record, inputs.site);
+  spdlog::info("adopting epoch {} as {}", record.configuration.epoch,
+               role == SiteRole::kPrimary ? "the primary" : "a standby");
+  auto task =
+      context_.update_site_record(inputs, role, record.configuration, {.epoch_ids = record.get_epoch_ids()});
+  co_return co_await task;
+}
+
+bool SiteCoordinator::is_role_change_stalled(const ClusterRecord& record) const {
+  return (record.promotion || !record.configuration.switchover_target.empty()) && !record.is_detached &&
+         context_.is_stored(record) &&
+         context_.loop.get_time() - context_.observer.get_snapshot().record_change_time >=
+             context_.settings.switchover_timeout;
+}
+
+// The store is behind after a promotion without it, and after it has lost its own data.
+bool SiteCoordinator::is_store_behind(const ClusterRecord& record) const {
+  const ClusterObserver& observer = context_.observer;
+  const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;
+  if (observer.get_store_uptime() == Duration::zero() || !observer.are_peers_current()) return false;
+  if (!stored) return record.is_initialized;
+  return stored->configuration.database_id == record.configuration.database_id &&
+         stored->configuration.version < record.configuration.version;
+}
+
+// Usually the snapshot is merely outdated; then the condition fails and the transaction refreshes it.
+Task<StepResult> SiteCoordinator::restore_stored_record(const RoleInputs& inputs) {
+  auto task =
+      context_.observer.execute_transaction({{{kRecordKey, context_.observer.get_snapshot().record_revision}},
+                                             {{kRecordKey, encode_control_value(inputs.record)}}});
+  const Result<bool> is_applied = co_await task;
+  if (is_applied.value_or(false)) {
+    spdlog::warn("wrote configuration version {} to etcd, which was behind",
+                 inputs.record.configuration.version);
+  }
+  co_return get_step_result(is_applied);
+}
+
+void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
+  const TimePoint now = context_.loop.get_time();
+  if (now < maintenance_time_) return;
+  maintenance_time_ = now + 2 * context_.settings.peer_poll_interval;
+  const ClusterRecord& record = inputs.record;
+
+  // No step waits for this answer, so a paused applier delays no promotion.
+  const Assignment applier = inputs.get_own_status().storage.view.applier;
+  if (applier.instance != InstanceId{}) {
+    context_.clients.get_client({inputs.site, applier.instance, Service::kApplier})
+        .send_request(GetApplierStatus{}, context_.settings.peer_timeout,
+                      [this, applier](const Result<ApplierStatus>& status) {
+                        if (!status) return;
+                        polled_applier_token_ = applier.token;
+                        apply_failure_ = status->failure;
+                      });
+  }
+
+  // Any site can become the primary, so each keeps what every other one may still need. A site of unknown
+  // state or of an earlier epoch holds back all redo, up to storage's retention limit.
+  ReleaseRedo request{std::vector(record.configuration.thread_count, RedoOffset{UINT64_MAX})};
+  for (const auto& [site, peer] : context_.observer.get_peers()) {
+    const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
+    for (ThreadIndex thread = 0; thread < request.offsets.size(); ++thread) {
+      request.offsets[thread] =
+          std::min(request.offsets[thread],
+                   is_known ? peer.last_status->storage.checkpoint.starts[thread].offset : RedoOffset{});
+    }
+  }
+  context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
+
+  // A leader transfer delays writes to the store, so it waits until a role change has settled.
+  if (inputs.get_own_status().is_open_primary_of(record) && !record.promotion &&
+      record.configuration.switchover_target.empty() && record.history.back().opened_time) {
+    store_.prefer_leader_site(select_leader_site(context_.observer, record.configuration), [] {});
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/control/primary_supervisor.h"
+#include "cluster/control/promotion_driver.h"
+
+namespace redoguard {
+
+// On the member with the lowest instance number: brings the site into the role that the newest record gives
+// it, one stored step at a time, and executes operator requests between steps.
+class SiteCoordinator {
+ public:
+  SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server);
+
+  // Must be called after the view, the newest record or the store's snapshot has changed.
+  void schedule_step() { alarm_.notify_waiter(); }
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+
+ private:
+  struct OperatorRequest {
+    std::function<Task<StepResult>(const RoleInputs&)> start_action;
+    std::function<void(const Result<>&)> send_response;
+  };
+
+  template <typename Request, typename Action>
+  void handle_operator_request(RpcServer& server, Action action);
+
+  Task<> run_coordinator_loop();
+  Task<Result<RoleInputs>> fetch_inputs();
+  Task<StepResult> execute_step(const RoleInputs& inputs);
+  Task<StepResult> follow_epoch(const RoleInputs& inputs);
+  Task<StepResult> restore_stored_record(const RoleInputs& inputs);
+  [[nodiscard]] bool is_role_change_stalled(const ClusterRecord& record) const;
+  [[nodiscard]] bool is_store_behind(const ClusterRecord& record) const;
+  void perform_maintenance(const RoleInputs& inputs);
+
+  RoleContext& context_;
+  ConfigurationStore& store_;
+  PromotionDriver promotion_driver_;
+  PrimarySupervisor primary_supervisor_;
+  std::deque<OperatorRequest> requests_;
+  std::string failure_;
+  TimePoint maintenance_time_;
+  FencingToken polled_applier_token_;
+  std::string apply_failure_;  // Of that applier.
+  Alarm alarm_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard

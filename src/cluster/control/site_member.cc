@@ -1,0 +1,116 @@
+#include "cluster/control/site_member.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard {
+
+SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+                       std::function<void()> on_change)
+    : loop_(loop),
+      identity_(identity),
+      settings_(settings),
+      on_change_(std::move(on_change)),
+      storage_(loop, {identity.site, {}, Service::kStorage}),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+  storage_.handle_notification<ViewChanged>([this](ViewChanged change) {
+    if (!is_member()) return;
+    accept_view(change.evicted_lease_remaining, std::move(change.view));
+  });
+  storage_.handle_close([this] { end_membership(); });
+  tick_timer_->start_after(Duration::zero());
+}
+
+void SiteMember::handle_tick() {
+  tick_timer_->start_after(settings_.membership_renewal_interval);
+  if (!is_member() && loop_.get_time() < rejoin_time_) return;
+  if (silence_ >= settings_.storage_failure_timeout) report_storage_failure("it does not answer");
+  silence_ += settings_.membership_renewal_interval;
+  if (is_member()) return renew_membership();
+  if (!is_joining_) join_site();
+}
+
+void SiteMember::join_site() {
+  is_joining_ = true;
+  const auto on_response = [this, send_time = loop_.get_time()](Result<MembershipResponse> response) {
+    is_joining_ = false;
+    if (!response) {
+      if (response.error().code != ErrorCode::kTimeout) report_storage_failure(response.error().message);
+      return;
+    }
+    if (loop_.get_time() < rejoin_time_) {
+      return storage_.send_request(LeaveSite{response->incarnation}, settings_.storage_timeout, [](auto) {});
+    }
+    spdlog::info("joined the site: site={} instance={}", identity_.site, identity_.instance);
+    incarnation_ = response->incarnation;
+    join_time_ = loop_.get_time();
+    accept_response(send_time, std::move(*response));
+  };
+  storage_.send_request(JoinSite{identity_.instance}, settings_.storage_timeout, on_response);
+}
+
+void SiteMember::renew_membership() {
+  const auto on_response = [this, incarnation = incarnation_,
+                            send_time = loop_.get_time()](Result<MembershipResponse> response) {
+    if (incarnation != incarnation_) return;
+    if (!response) return end_membership();
+    accept_response(send_time, std::move(*response));
+  };
+  storage_.send_request(RenewMembership{incarnation_}, settings_.storage_timeout, on_response);
+}
+
+void SiteMember::accept_response(TimePoint send_time, MembershipResponse response) {
+  silence_ = {};
+  has_storage_failed_ = false;
+  membership_deadline_ = send_time + response.lease_duration;
+  accept_view(response.evicted_lease_remaining, std::move(response.view));
+}
+
+void SiteMember::accept_view(Duration evicted_lease_remaining, SiteView view) {
+  if (std::ranges::find(view.members, incarnation_, &Assignment::token) == view.members.end()) {
+    return end_membership();
+  }
+  // The writers would wait for a member without a thread forever.
+  if (const ThreadIndex thread_count = view.record.configuration.thread_count;
+      thread_count != 0 && identity_.instance.value > thread_count) {
+    spdlog::error("instance={} cannot serve: the database was created with thread_count={}",
+                  identity_.instance, thread_count);
+    return leave_site(TimePoint::max(), [] {});
+  }
+  const TimePoint now = loop_.get_time();
+  if (evicted_lease_remaining > Duration::zero()) {
+    // Every report of one deadline is an upper bound of it, so a later report must not keep extending it.
+    const bool is_same_eviction = view.membership_id == view_.membership_id && now < evicted_lease_deadline_;
+    const TimePoint deadline = now + evicted_lease_remaining;
+    evicted_lease_deadline_ = is_same_eviction ? std::min(evicted_lease_deadline_, deadline) : deadline;
+  }
+  if (view.verification.protection_term != view_.verification.protection_term) verification_time_ = now;
+  view_ = std::move(view);
+  on_change_();
+}
+
+void SiteMember::end_membership() {
+  if (!is_member()) return;
+  spdlog::warn("lost the site membership: site={} instance={}", identity_.site, identity_.instance);
+  incarnation_ = {};
+  membership_deadline_ = {};
+  tick_timer_->start_after(Duration::zero());
+  on_change_();
+}
+
+void SiteMember::report_storage_failure(std::string_view reason) {
+  if (std::exchange(has_storage_failed_, true)) return;
+  spdlog::warn("the storage of site {} is unavailable: {}", identity_.site, reason);
+  on_change_();
+}
+
+void SiteMember::leave_site(TimePoint rejoin_time, std::function<void()> on_left) {
+  rejoin_time_ = std::max(rejoin_time_, rejoin_time);
+  if (!is_member()) return on_left();
+  const LeaveSite request{std::exchange(incarnation_, {})};
+  membership_deadline_ = {};
+  on_change_();
+  storage_.send_request(request, settings_.storage_timeout,
+                        [on_left = std::move(on_left)](auto) { on_left(); });
+}
+
+}  // namespace redoguard

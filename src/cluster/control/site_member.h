@@ -1,0 +1,61 @@
+#pragma once
+
+#include "cluster/control/agent_settings.h"
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard {
+
+// Keeps an instance a member of its site's storage service.
+class SiteMember {
+ public:
+  // `on_change` runs after every change of what the getters return.
+  SiteMember(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+             std::function<void()> on_change);
+
+  // Gives up the view, leaves, and joins again at `rejoin_time`. `on_left` runs when storage has answered.
+  void leave_site(TimePoint rejoin_time, std::function<void()> on_left);
+
+  [[nodiscard]] bool is_member() const { return incarnation_ != FencingToken{}; }
+  [[nodiscard]] bool is_coordinator() const {
+    return is_member() && view_.members.front().instance == identity_.instance;
+  }
+  // Outlives the membership.
+  [[nodiscard]] const SiteView& get_last_view() const { return view_; }
+  [[nodiscard]] FencingToken get_incarnation() const { return incarnation_; }
+  [[nodiscard]] TimePoint get_join_time() const { return join_time_; }
+  [[nodiscard]] TimePoint get_membership_deadline() const { return membership_deadline_; }
+  [[nodiscard]] TimePoint get_evicted_lease_deadline() const { return evicted_lease_deadline_; }
+  // When this instance learned of the view's verification.
+  [[nodiscard]] TimePoint get_verification_time() const { return verification_time_; }
+  // Storage refuses connections or has stopped renewing memberships. An eviction alone is not a failure.
+  [[nodiscard]] bool has_storage_failed() const { return has_storage_failed_; }
+
+ private:
+  void handle_tick();
+  void join_site();
+  void renew_membership();
+  void accept_response(TimePoint send_time, MembershipResponse response);
+  void accept_view(Duration evicted_lease_remaining, SiteView view);
+  void end_membership();
+  void report_storage_failure(std::string_view reason);
+
+  EventLoop& loop_;
+  const InstanceIdentity& identity_;
+  const AgentSettings& settings_;
+  std::function<void()> on_change_;
+  RpcClient storage_;
+  std::unique_ptr<Timer> tick_timer_;
+
+  SiteView view_;
+  FencingToken incarnation_;
+  bool is_joining_ = false;
+  bool has_storage_failed_ = false;
+  Duration silence_{};  // Counted in ticks, so that a pause of this process is not blamed on storage.
+  TimePoint rejoin_time_;
+  TimePoint join_time_;
+  TimePoint membership_deadline_;
+  TimePoint evicted_lease_deadline_;
+  TimePoint verification_time_;
+};
+
+}  // namespace redoguard

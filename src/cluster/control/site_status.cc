@@ -1,0 +1,61 @@
+#include "cluster/control/site_status.h"
+
+#include "common/protocol/applier_messages.h"
+
+namespace redoguard {
+
+bool SiteStatus::has_page_that_primary_lost() const {
+  return get_role() == SiteRole::kStandby && storage.damage.starts_with(kOutdatedPrimaryPageFailure);
+}
+
+std::vector<ThreadPosition> SiteStatus::get_tails() const {
+  std::vector<ThreadPosition> tails;
+  tails.reserve(storage.threads.size());
+  for (const ThreadExtent& thread : storage.threads) tails.push_back(thread.tail);
+  return tails;
+}
+
+ScnVector SiteStatus::get_durable_vector() const {
+  ScnVector durable;
+  for (ThreadIndex thread = 0; thread < storage.threads.size(); ++thread) {
+    durable[thread] = storage.threads[thread].tail.scn;
+  }
+  return durable;
+}
+
+uint64_t SiteStatus::get_retained_redo_size() const {
+  uint64_t size = 0;
+  for (const ThreadExtent& thread : storage.threads)
+    size += thread.tail.offset.value - thread.start.offset.value;
+  return size;
+}
+
+ThreadIndex SiteStatus::get_limiting_thread() const {
+  const auto get_order = [](const ThreadExtent& thread) {
+    return std::pair(thread.tail.scn, thread.tail.time);
+  };
+  return std::ranges::min_element(storage.threads, {}, get_order) - storage.threads.begin();
+}
+
+Result<SiteControlState> decode_control_state(const SiteRecord& record) {
+  if (record.control_state.empty()) return SiteControlState{};
+  Result<SiteControlState> control = decode_control_value<SiteControlState>(record.control_state);
+  if (control && control->newest_record && !is_record_valid(*control->newest_record)) {
+    return make_error(ErrorCode::kCorruption, "inconsistent site record: revision={}", record.revision);
+  }
+  return control;
+}
+
+Result<SiteStatus> decode_site_status(Result<StorageStatus> storage) {
+  if (!storage) return tl::unexpected(storage.error());
+  return decode_control_state(storage->view.record).map([&](SiteControlState control) {
+    return SiteStatus{std::move(*storage), std::move(control)};
+  });
+}
+
+const SiteStatus* find_site_status(const SiteStatuses& statuses, const std::string& site) {
+  const auto entry = statuses.find(site);
+  return entry == statuses.end() ? nullptr : &entry->second;
+}
+
+}  // namespace redoguard

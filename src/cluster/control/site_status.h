@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/control/cluster_record.h"
+
+namespace redoguard {
+
+// The status of a site's storage with its control state decoded.
+struct SiteStatus {
+  StorageStatus storage;
+  SiteControlState control;
+
+  [[nodiscard]] SiteRole get_role() const { return storage.view.record.role; }
+  [[nodiscard]] const ClusterConfiguration& get_configuration() const {
+    return storage.view.record.configuration;
+  }
+  [[nodiscard]] bool is_verified() const { return storage.view.verification.protection_term != 0; }
+  // The site has no database, or an incomplete copy.
+  [[nodiscard]] bool is_empty() const { return control.epoch_ids.empty() || control.copy; }
+  [[nodiscard]] bool is_foreign_to(const ClusterRecord& record) const {
+    return !control.epoch_ids.empty() && get_configuration().database_id != record.configuration.database_id;
+  }
+  [[nodiscard]] bool is_in_epoch_of(const ClusterRecord& record) const {
+    return !control.epoch_ids.empty() && control.epoch_ids.back() == record.get_epoch_id();
+  }
+  [[nodiscard]] bool is_open_primary_of(const ClusterRecord& record) const {
+    return get_role() == SiteRole::kPrimary && is_verified() && is_in_epoch_of(record);
+  }
+  // Only the applier detects a lost page write, so its failure counts as damage of the site's storage.
+  void add_apply_failure(const std::string& failure) {
+    if (storage.damage.empty()) storage.damage = failure;
+  }
+  [[nodiscard]] bool has_page_that_primary_lost() const;
+  [[nodiscard]] std::vector<ThreadPosition> get_tails() const;
+  [[nodiscard]] ScnVector get_durable_vector() const;
+  [[nodiscard]] uint64_t get_retained_redo_size() const;
+  // The thread whose tail has the lowest SCN, and among those the oldest time. Requires a database.
+  [[nodiscard]] ThreadIndex get_limiting_thread() const;
+  [[nodiscard]] Scn get_watermark() const { return storage.threads[get_limiting_thread()].tail.scn; }
+};
+
+using SiteStatuses = std::map<std::string, SiteStatus>;  // Of the reachable sites, by name.
+
+[[nodiscard]] Result<SiteControlState> decode_control_state(const SiteRecord& record);
+[[nodiscard]] Result<SiteStatus> decode_site_status(Result<StorageStatus> storage);
+[[nodiscard]] const SiteStatus* find_site_status(const SiteStatuses& statuses, const std::string& site);
+
+}  // namespace redoguard

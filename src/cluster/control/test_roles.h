@@ -1,0 +1,83 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "cluster/control/agent_settings.h"
+#include "cluster/control/role_rules.h"
+
+namespace redoguard {
+
+inline constexpr ThreadIndex kThreadCount = 2;
+
+inline ThreadPosition make_position(uint64_t scn) {
+  return {{scn * kFrameAlignment}, {scn}, static_cast<uint32_t>(scn), WallTime(scn * 1ms)};
+}
+
+template <typename T>
+std::string get_refusal(const Result<T>& result) {
+  return result ? "accepted" : result.error().message;
+}
+
+// Site a is the primary and site b its synchronous standby. All sites are verified and at SCN 10.
+class RoleRulesTest : public testing::Test {
+ protected:
+  RoleRulesTest() {
+    record_.configuration = {1,     {7}, kThreadCount, {1}, "a", "b", ProtectionMode::kMaximumProtection,
+                             false, 1};
+    record_.history.push_back({Promotion{.id = 100, .target = "a", .is_lossless = true}});
+    for (const SiteTopology& site : sites_) {
+      adopt_record(site.name);
+      set_tails(site.name, 10, 10);
+      statuses_[site.name].storage.view.members = {{{1}, {1}}};
+    }
+  }
+
+  void adopt_record(const std::string& site) {
+    SiteStatus& status = statuses_[site];
+    const bool is_primary = site == record_.configuration.primary_site;
+    status.storage.view.record = {1, is_primary ? SiteRole::kPrimary : SiteRole::kStandby,
+                                  record_.configuration};
+    status.storage.view.verification.protection_term = record_.configuration.protection_term;
+    status.control = {record_, record_.get_epoch_ids(), record_.configuration.protection_term};
+  }
+
+  void set_tails(const std::string& site, uint64_t first_scn, uint64_t second_scn) {
+    statuses_[site].storage.threads = {{{}, make_position(first_scn)}, {{}, make_position(second_scn)}};
+  }
+
+  void restart_storage(const std::string& site) { statuses_[site].storage.view.verification = {}; }
+
+  void store_record(ClusterRecord next) {
+    advance_version(record_, next);
+    record_ = std::move(next);
+  }
+
+  void promote_site(const std::string& site, const FailoverOptions& options = {}) {
+    ClusterRecord next = plan_failover(record_, site, statuses_, options, true).value();
+    next.promotion->id = ++last_promotion_id_;
+    store_record(next);
+    next = begin_epoch(record_, sites_, statuses_);
+    trim_history(next, statuses_[site], max_epoch_count_);
+    store_record(next);
+    EXPECT_EQ(get_refusal(plan_following(record_, site, statuses_[site])), "accepted");
+    adopt_record(site);
+  }
+
+  std::string get_ineligibility(const std::string& site) {
+    return get_refusal(check_eligibility(record_, site, statuses_));
+  }
+  std::string get_verification_refusal() {
+    return get_refusal(check_primary_verification(record_, statuses_));
+  }
+  FollowPlan get_follow_plan(const std::string& site) {
+    return plan_following(record_, site, statuses_[site]).value();
+  }
+
+  const std::vector<SiteTopology> sites_{{"a", 2}, {"b", 2}, {"c", 1}};
+  ClusterRecord record_;
+  SiteStatuses statuses_;
+  uint64_t last_promotion_id_ = 100;
+  size_t max_epoch_count_ = AgentSettings().max_epoch_count;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,73 @@
+#include "cluster/instance/instance.h"
+
+namespace redoguard {
+namespace {
+
+// A late renewal delays replies; only a longer one turns new clients away.
+constexpr Duration kMembershipGracePeriod = 500ms;
+
+AccessMode get_access_mode(const InstanceState& state) {
+  if (!state.view || state.is_draining || state.view->verification.protection_term == 0)
+    return AccessMode::kUnavailable;
+  if (state.view->record.role == SiteRole::kPrimary) return AccessMode::kReadWrite;
+  return state.view->record.role == SiteRole::kStandby ? AccessMode::kReadOnly : AccessMode::kUnavailable;
+}
+
+}  // namespace
+
+Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const InstanceSettings& settings,
+                   ProgramExecutor& executor, const ConfigurationStoreFactory& create_store)
+    : snapshot_timeout_(settings.writer.commit_timeout),
+      writer_(runtime, identity, settings.writer, settings.shipping, executor),
+      receiver_(runtime, identity, settings.shipping),
+      applier_(runtime, identity, settings.applier),
+      snapshot_reader_(runtime, identity, settings.snapshot),
+      agent_(runtime, identity, settings.agent, create_store,
+             [this](const InstanceState& state) { distribute_state(state); }) {}
+
+void Instance::distribute_state(const InstanceState& state) {
+  // The applier first: the others address it with the tokens of this state.
+  applier_.update_state(state);
+  snapshot_reader_.update_state(state);
+  receiver_.update_state(state);
+  writer_.update_state(state);
+
+  const std::lock_guard lock(access_mutex_);
+  access_.mode = get_access_mode(state);
+  access_deadline_ = state.membership_deadline + kMembershipGracePeriod;
+  if (access_.mode == AccessMode::kReadWrite)
+    access_deadline_ = std::min(access_deadline_, state.write_lease_deadline);
+  if (!state.view) return;
+  access_.thread_count = state.view->record.configuration.thread_count;
+  const bool is_primary = state.view->record.role == SiteRole::kPrimary;
+  if (std::exchange(was_primary_, is_primary) && !is_primary) ++access_.generation;
+}
+
+Engine::Access Instance::get_access() const {
+  const TimePoint now = writer_.get_time();
+  const uint64_t reset_count = snapshot_reader_.get_reset_count();
+  const std::lock_guard lock(access_mutex_);
+  // Until the writer has adopted a promotion, snapshots would lack the commits of the old primary.
+  const bool is_promotion_pending = access_.mode == AccessMode::kReadWrite && writer_.is_standby();
+  return {now < access_deadline_ && !is_promotion_pending ? access_.mode : AccessMode::kUnavailable,
+          access_.generation + reset_count, access_.thread_count};
+}
+
+void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
+  writer_.get_read_gate().get_snapshot_floor(
+      [this, callback = std::move(callback)](Result<Scn> floor) mutable {
+        if (!floor) return callback(tl::unexpected(floor.error()));
+        snapshot_reader_.wait_for_commit_point(*floor, snapshot_timeout_, std::move(callback));
+      });
+}
+
+void Instance::confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
+                            std::function<void(Result<>)> callback) {
+  writer_.get_read_gate().confirm_read(snapshot, dependencies, std::move(callback));
+}
+
+void Instance::submit_commit(SharedBytes program, CommitCallback callback) {
+  writer_.submit_commit(std::move(program), std::move(callback));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/apply/applier.h"
+#include "cluster/control/agent.h"
+#include "cluster/shipping/receiver.h"
+#include "cluster/snapshot/snapshot_reader.h"
+#include "cluster/writer/writer.h"
+
+namespace redoguard {
+
+struct InstanceSettings {
+  WriterSettings writer;
+  ShippingSettings shipping;
+  ApplierSettings applier;
+  SnapshotSettings snapshot;
+  AgentSettings agent;
+};
+
+// The components of one instance. Create it before the runtime starts, and destroy it after the runtime
+// stops.
+class Instance final : public Engine {
+ public:
+  Instance(Runtime& runtime, const InstanceIdentity& identity, const InstanceSettings& settings,
+           ProgramExecutor& executor, const ConfigurationStoreFactory& create_store);
+
+  // Finishes the running commits and leaves the site. Thread-safe; `callback` runs on the agent's loop.
+  void drain_instance(std::function<void()> callback) { agent_.leave_site(std::move(callback)); }
+
+  [[nodiscard]] Access get_access() const override;
+  [[nodiscard]] SnapshotSource& get_snapshot_source() override { return snapshot_reader_; }
+  void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
+  void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
+                    std::function<void(Result<>)> callback) override;
+  void submit_commit(SharedBytes program, CommitCallback callback) override;
+
+ private:
+  void distribute_state(const InstanceState& state);
+
+  Duration snapshot_timeout_;
+  Writer writer_;
+  Receiver receiver_;
+  Applier applier_;
+  SnapshotReader snapshot_reader_;
+
+  mutable std::mutex access_mutex_;
+  Access access_;
+  TimePoint access_deadline_;
+  bool was_primary_ = false;
+
+  Agent agent_;
+};
+
+}  // namespace redoguard

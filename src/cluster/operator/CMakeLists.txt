@@ -1,0 +1,1 @@
+redoguard_add_component(operator DEPENDS redoguard_control)

@@ -1,0 +1,55 @@
+#include "cluster/operator/dropped_redo.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint64_t kRedoReadSize = 4 * kMebibyte;
+
+Result<> add_changed_pages(ByteSpan records, Scn common_scn, absl::btree_set<PageId>& page_ids) {
+  if (Result<> validity = validate_records(records); !validity) return validity;
+  while (!records.empty()) {
+    Record record = take_record(records);
+    while (record.header.scn > common_scn && !record.changes.empty()) {
+      page_ids.insert(take_page_change(record.changes).header.page_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
+                                            const StorageStatus& storage, const EpochCut& limit) {
+  const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
+  DroppedRedo dropped;
+  for (ThreadIndex thread = 0; thread < storage.threads.size(); ++thread) {
+    const auto is_common = [&](const ThreadPosition& position) {
+      return position.scn <= common_scn && position.offset <= limit.ends[thread].offset;
+    };
+    ThreadPosition start = storage.checkpoint.starts[thread];
+    if (!is_common(start)) start = storage.threads[thread].start;
+    if (!is_common(start)) {
+      co_return make_error(ErrorCode::kNotFound, "site {} has recycled the redo after SCN {}", site,
+                           common_scn);
+    }
+    for (RedoOffset offset = start.offset; offset < storage.threads[thread].tail.offset;) {
+      const ReadFrames request{thread, offset, kRedoReadSize};
+      const Result<FrameRange> range =
+          co_await context.clients.send_storage_request(site, request, context.settings.request_timeout);
+      if (!range) co_return tl::unexpected(range.error());
+      if (range->frames.empty()) co_return make_error(ErrorCode::kUnavailable, "the site's redo has changed");
+      context.restart_timeout();
+      offset.value += range->frames.size();
+      for (ByteSpan frames = range->frames.get_span(); !frames.empty();) {
+        const Frame frame = take_frame(frames);
+        if (is_common(frame.header.get_end_position())) start = frame.header.get_end_position();
+        const Result<> validity = add_changed_pages(frame.records, common_scn, dropped.page_ids);
+        if (!validity) co_return tl::unexpected(validity.error());
+      }
+    }
+    dropped.starts.push_back(start);
+  }
+  co_return dropped;
+}
+
+}  // namespace redoguard

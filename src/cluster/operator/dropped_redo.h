@@ -1,0 +1,19 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "cluster/operator/operator_context.h"
+
+namespace redoguard {
+
+// The redo of a site above the SCN up to which a cut keeps every record.
+struct DroppedRedo {
+  absl::btree_set<PageId> page_ids;    // The pages that it changes.
+  std::vector<ThreadPosition> starts;  // Per thread, the last frame boundary before it.
+};
+
+// Fails with kNotFound if `site` has recycled some of that redo.
+Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
+                                            const StorageStatus& storage, const EpochCut& limit);
+
+}  // namespace redoguard

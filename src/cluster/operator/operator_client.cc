@@ -1,0 +1,295 @@
+#include "cluster/operator/operator_client.h"
+
+namespace redoguard {
+namespace {
+
+// A role change is complete without its synchronous standby; the summary only mentions one that is later.
+constexpr Duration kStandbyWaitDuration = 2s;
+
+std::string describe_epoch(const ClusterRecord& record) {
+  const EpochRecord& epoch = record.history.back();
+  return fmt::format("site {} is the primary in epoch {} ({}); {}", record.configuration.primary_site,
+                     record.configuration.epoch, get_promotion_reason_name(epoch.promotion.reason),
+                     epoch.describe_loss());
+}
+
+bool is_open_primary(const ClusterState& state, const std::string& site) {
+  const SiteStatus* status = find_site_status(state.statuses, site);
+  return status != nullptr && status->is_open_primary_of(*state.record) && !state.record->promotion;
+}
+
+ClusterRecord make_initial_record(const std::vector<SiteTopology>& sites, const std::string& primary_site,
+                                  const std::string& synchronous_site, EventLoop& loop) {
+  ClusterRecord record;
+  ClusterConfiguration& configuration = record.configuration;
+  configuration.version = configuration.protection_term = configuration.epoch.value = 1;
+  configuration.database_id = {loop.generate_random() | 1};
+  configuration.thread_count = std::ranges::max(sites, {}, &SiteTopology::instance_count).instance_count;
+  configuration.primary_site = primary_site;
+  configuration.synchronous_site = synchronous_site;
+  if (synchronous_site.empty()) configuration.protection_mode = ProtectionMode::kMaximumPerformance;
+  record.history.push_back({Promotion{.id = loop.generate_random(),
+                                      .target = primary_site,
+                                      .is_lossless = true,
+                                      .protection_mode = configuration.protection_mode,
+                                      .requested_time = loop.get_wall_time()}});
+  return record;
+}
+
+}  // namespace
+
+OperatorClient::OperatorClient(EventLoop& loop, std::vector<SiteTopology> sites,
+                               const ConfigurationStoreFactory& create_store, OperatorSettings settings)
+    : context_(loop, std::move(sites), create_store, settings), copier_(context_) {}
+
+void OperatorClient::initialize_cluster(std::string primary_site, std::string synchronous_site,
+                                        Callback callback) {
+  start_procedure(run_initialization(std::move(primary_site), std::move(synchronous_site)),
+                  std::move(callback));
+}
+
+void OperatorClient::promote_site(std::string site, FailoverOptions options, Callback callback) {
+  start_procedure(run_failover(std::move(site), std::move(options)), std::move(callback));
+}
+
+void OperatorClient::switch_primary(std::string site, Callback callback) {
+  start_procedure(run_switchover(std::move(site)), std::move(callback));
+}
+
+void OperatorClient::set_protection(ProtectionMode mode, std::string synchronous_site, Callback callback) {
+  start_procedure(run_protection_change(mode, std::move(synchronous_site)), std::move(callback));
+}
+
+void OperatorClient::seed_site(std::string site, CopyOptions options, Callback callback) {
+  start_procedure(copier_.seed_site(std::move(site), std::move(options)), std::move(callback));
+}
+
+void OperatorClient::rejoin_site(std::string site, CopyOptions options, Callback callback) {
+  start_procedure(copier_.rejoin_site(std::move(site), std::move(options)), std::move(callback));
+}
+
+void OperatorClient::start_procedure(Task<Outcome> procedure, Callback callback) {
+  context_.restart_timeout();
+  tasks_.start_task(run_procedure(std::move(procedure), std::move(callback)));
+}
+
+Task<> OperatorClient::run_procedure(Task<Outcome> procedure, Callback callback) {
+  Outcome outcome = co_await procedure;
+  // The callback may destroy this object.
+  context_.loop.post_task(
+      [callback = std::move(callback), outcome = std::move(outcome)] { callback(outcome); });
+}
+
+Task<OperatorClient::Outcome> OperatorClient::run_initialization(std::string primary_site,
+                                                                 std::string synchronous_site) {
+  while (true) {
+    const Result<bool> is_finished = co_await advance_initialization(primary_site, synchronous_site);
+    if (is_finished.value_or(false)) co_return std::string("the database is initialized");
+    if (is_finished) continue;
+    const Result<> retry = co_await context_.wait_before_retry(is_finished.error());
+    if (!retry) co_return tl::unexpected(retry.error());
+  }
+}
+
+// The record exists first, so that a repeated run gives every site the same database. No site opens before
+// the record is marked initialized, so initializing an empty site never replaces a lost disk.
+Task<Result<bool>> OperatorClient::advance_initialization(const std::string& primary_site,
+                                                          const std::string& synchronous_site) {
+  const ClusterState state = co_await context_.collector.fetch_state();
+  if (state.record && state.record->is_initialized) co_return true;
+  for (const SiteTopology& site : context_.sites) {
+    if (!state.statuses.contains(site.name)) {
+      co_return make_error(ErrorCode::kUnavailable, "the storage of site {} is unreachable", site.name);
+    }
+  }
+  ConfigurationStore& store = context_.collector.get_store();
+  const auto read = start_store_transaction(store, {{}, {}, {kRecordKey}}, context_.settings.status_timeout);
+  const Result<StoreResponse> response = co_await read;
+  if (!response) co_return tl::unexpected(response.error());
+  const StoredValue& stored = response->values.front();
+
+  Result<ClusterRecord> record = decode_cluster_record(stored.value);
+  if (stored.revision == 0) {
+    record = state.record.value_or(
+        make_initial_record(context_.sites, primary_site, synchronous_site, context_.loop));
+  } else {
+    if (!record) co_return tl::unexpected(record.error());
+    if (record->is_initialized) co_return true;
+    const SiteControlState control{*record, record->get_epoch_ids()};
+    for (const auto& [site, status] : state.statuses) {
+      if (status.is_in_epoch_of(*record)) continue;
+      const SiteRole role =
+          site == record->configuration.primary_site ? SiteRole::kPrimary : SiteRole::kStandby;
+      const Result<SiteStatus> updated = co_await context_.clients.update_site_record(
+          site, status, role, record->configuration, control, context_.get_request_timeout());
+      if (!updated) co_return make_error(updated.error().code, "site {}: {}", site, updated.error().message);
+    }
+    // A later transfer of the store's leader would interrupt the first leases.
+    const Future<bool> leader_transfer;
+    store.prefer_leader_site(synchronous_site, [leader_transfer] { leader_transfer.set_value(true); });
+    co_await leader_transfer;
+    // Storage that keeps running opens the first epoch without a comparison.
+    record->history.front().promotion.storage_start_id =
+        state.statuses.at(record->configuration.primary_site).storage.view.storage_start_id;
+    record->is_initialized = true;
+    ++record->configuration.version;
+  }
+  const auto write = start_store_transaction(
+      store, {{{kRecordKey, stored.revision}}, {{kRecordKey, encode_control_value(*record)}}},
+      context_.settings.status_timeout);
+  const Result<StoreResponse> outcome = co_await write;
+  if (!outcome) co_return tl::unexpected(outcome.error());
+  co_return false;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> OperatorClient::ask_coordinator(const std::string& site,
+                                                                         const SiteStatus& status,
+                                                                         const Request& request) {
+  const std::vector<Assignment>& members = status.storage.view.members;
+  if (members.empty())
+    co_return make_error(ErrorCode::kUnavailable, "no instance of site {} is running", site);
+  const auto future = context_.clients.send_request(site, members.front().instance, Service::kAgent, request,
+                                                    2 * context_.settings.status_timeout);
+  co_return co_await future;
+}
+
+// Asks only `site`, so that a dead primary costs no timeout. Returns the record once `site` holds the lease.
+template <typename Request>
+Task<Result<ClusterRecord>> OperatorClient::request_promotion(const std::string& site,
+                                                              const Request& request) {
+  bool was_pending = false;
+  while (true) {
+    const Result<SiteStatus> status =
+        co_await context_.clients.fetch_site_status(site, context_.settings.status_timeout);
+    if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
+    if (status->is_empty() || !status->control.newest_record) {
+      co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
+    }
+    const ClusterRecord& record = *status->control.newest_record;
+    const bool is_pending = record.configuration.switchover_target == site ||
+                            (record.promotion && record.promotion->target == site);
+    if (std::exchange(was_pending, is_pending) && !is_pending && record.configuration.primary_site != site) {
+      co_return make_error(ErrorCode::kConflict, "the promotion of site {} was cancelled; see its log", site);
+    }
+
+    Error error{ErrorCode::kUnavailable, fmt::format("site {} does not hold the write lease yet", site)};
+    if (status->is_open_primary_of(record) && !is_pending) {
+      const GetAgentStatus status_request;
+      const Result<AgentStatus> agent = co_await ask_coordinator(site, *status, status_request);
+      if (agent && agent->holds_write_lease) co_return record;
+    }
+    const Result<EmptyResponse> response = co_await ask_coordinator(site, *status, request);
+    if (!response) error = response.error();
+    const Result<> retry = co_await context_.wait_before_retry(error);
+    if (!retry) co_return tl::unexpected(retry.error());
+  }
+}
+
+Task<std::string> OperatorClient::describe_synchronous_standby(const ClusterRecord& record) {
+  const ClusterConfiguration& configuration = record.configuration;
+  if (!configuration.requires_standby()) co_return std::string("commits do not wait for a standby");
+  const Result<> readiness =
+      co_await context_.wait_for_standby(configuration.synchronous_site, record, kStandbyWaitDuration);
+  if (readiness) co_return fmt::format("site {} is the synchronous standby", configuration.synchronous_site);
+  co_return fmt::format("commits need site {} or a lower protection mode (`redoguard set-protection`): {}",
+                        configuration.synchronous_site, readiness.error().message);
+}
+
+Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, FailoverOptions options) {
+  Result<> validity = context_.check_site_name(site);
+  for (const std::string& other : options.sites_off) {
+    if (validity) validity = context_.check_site_name(other);
+  }
+  if (!validity) co_return tl::unexpected(validity.error());
+  if (context_.settings.is_dry_run) {
+    const Result<ClusterState> state = co_await context_.fetch_state();
+    if (!state) co_return tl::unexpected(state.error());
+    if (is_open_primary(*state, site)) co_return describe_epoch(*state->record);
+    const Result<ClusterRecord> next =
+        plan_failover(*state->record, site, state->statuses, options, state->has_store_majority);
+    if (!next) co_return tl::unexpected(next.error());
+    const EpochRecord epoch = begin_epoch(*next, context_.sites, state->statuses).history.back();
+    co_return fmt::format("site {} would become the primary; {}", site, epoch.describe_loss());
+  }
+
+  const StartFailover request{options};
+  const Result<ClusterRecord> record = co_await request_promotion(site, request);
+  if (!record) co_return tl::unexpected(record.error());
+  Outcome standby;
+  if (options.protection_mode && options.protection_mode != record->configuration.protection_mode) {
+    // An automatic failover came first.
+    standby = co_await run_protection_change(*options.protection_mode, std::string());
+  } else {
+    standby = co_await describe_synchronous_standby(*record);
+  }
+  if (!standby) co_return standby;
+  co_return describe_epoch(*record) + "\n" + *standby;
+}
+
+Task<OperatorClient::Outcome> OperatorClient::run_switchover(std::string site) {
+  if (const Result<> validity = context_.check_site_name(site); !validity) {
+    co_return tl::unexpected(validity.error());
+  }
+  if (context_.settings.is_dry_run) {
+    const Result<ClusterState> state = co_await context_.fetch_state();
+    if (!state) co_return tl::unexpected(state.error());
+    if (is_open_primary(*state, site)) co_return describe_epoch(*state->record);
+    if (!state->has_store_majority) co_return make_error(ErrorCode::kConflict, "etcd has no majority");
+    const Result<> readiness = check_switchover(*state->record, site, state->statuses);
+    if (!readiness) co_return tl::unexpected(readiness.error());
+    co_return fmt::format("site {} would become the primary and site {} its synchronous standby", site,
+                          state->record->configuration.primary_site);
+  }
+  const StartSwitchover request;
+  const Result<ClusterRecord> record = co_await request_promotion(site, request);
+  if (!record) co_return tl::unexpected(record.error());
+  const std::string standby = co_await describe_synchronous_standby(*record);
+  co_return describe_epoch(*record) + "\n" + standby;
+}
+
+Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMode mode,
+                                                                    std::string synchronous_site) {
+  const ChangeProtection request{mode, synchronous_site};
+  const Result<ClusterState> state = co_await context_.fetch_state();
+  if (!state) co_return tl::unexpected(state.error());
+  const std::string primary = state->record->configuration.primary_site;
+  if (!is_open_primary(*state, primary)) {
+    co_return make_error(ErrorCode::kConflict, "the primary, site {}, is not open", primary);
+  }
+  const Result<ClusterRecord> next =
+      plan_protection_change(*state->record, context_.sites, mode, synchronous_site);
+  if (!next) co_return tl::unexpected(next.error());
+  const std::string& next_standby = next->configuration.synchronous_site;
+  if (next->configuration.requires_standby() &&
+      next_standby != state->record->configuration.synchronous_site) {
+    Result<> readiness = check_new_synchronous_standby(*state->record, next_standby, state->statuses);
+    if (readiness && !context_.settings.is_dry_run)
+      readiness = co_await context_.wait_for_backlog(next_standby, primary);
+    if (!readiness) co_return tl::unexpected(readiness.error());
+  }
+  if (context_.settings.is_dry_run) {
+    co_return fmt::format("the protection mode would be {} with synchronous standby {}",
+                          get_protection_mode_name(mode), next->configuration.synchronous_site);
+  }
+
+  for (bool is_requested = false;;) {
+    const Result<SiteStatus> status =
+        co_await context_.clients.fetch_site_status(primary, context_.settings.status_timeout);
+    Error error{ErrorCode::kUnavailable, fmt::format("site {} has not adopted the change", primary)};
+    if (status && is_requested && status->get_configuration().protection_mode == mode &&
+        status->get_configuration().synchronous_site == next->configuration.synchronous_site) {
+      const std::string standby = co_await describe_synchronous_standby(*status->control.newest_record);
+      co_return fmt::format("the protection mode is {}; {}", get_protection_mode_name(mode), standby);
+    }
+    if (status && !is_requested) {
+      const Result<EmptyResponse> response = co_await ask_coordinator(primary, *status, request);
+      is_requested = response.has_value();
+      if (!response) error = response.error();
+    }
+    const Result<> retry = co_await context_.wait_before_retry(error);
+    if (!retry) co_return tl::unexpected(retry.error());
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,53 @@
+#pragma once
+
+// The procedures behind the operator's commands. All progress is stored on the sites and in the configuration
+// store, so a procedure that is interrupted at any step finishes when it is run again.
+
+#include "cluster/operator/site_copier.h"
+
+namespace redoguard {
+
+// Used on one loop, for one procedure at a time. Destroying it interrupts the procedure without a callback.
+class OperatorClient {
+ public:
+  // Receives a summary for the operator, or the reason of a refusal or failure.
+  using Callback = std::function<void(Result<std::string>)>;
+
+  OperatorClient(EventLoop& loop, std::vector<SiteTopology> sites,
+                 const ConfigurationStoreFactory& create_store, OperatorSettings settings = {});
+
+  // Needs the store and the storage service of every site. An empty `synchronous_site` gives maximum
+  // performance.
+  void initialize_cluster(std::string primary_site, std::string synchronous_site, Callback callback);
+  void promote_site(std::string site, FailoverOptions options, Callback callback);
+  void switch_primary(std::string site, Callback callback);
+  // An empty `synchronous_site` keeps the current one.
+  void set_protection(ProtectionMode mode, std::string synchronous_site, Callback callback);
+  void seed_site(std::string site, CopyOptions options, Callback callback);
+  void rejoin_site(std::string site, CopyOptions options, Callback callback);
+
+ private:
+  using Outcome = Result<std::string>;
+
+  void start_procedure(Task<Outcome> procedure, Callback callback);
+  Task<> run_procedure(Task<Outcome> procedure, Callback callback);
+  Task<Outcome> run_initialization(std::string primary_site, std::string synchronous_site);
+  Task<Result<bool>> advance_initialization(const std::string& primary_site,
+                                            const std::string& synchronous_site);
+  Task<Outcome> run_failover(std::string site, FailoverOptions options);
+  Task<Outcome> run_switchover(std::string site);
+  Task<Outcome> run_protection_change(ProtectionMode mode, std::string synchronous_site);
+  template <typename Request>
+  Task<Result<ClusterRecord>> request_promotion(const std::string& site, const Request& request);
+  // Sends `request` to the coordinator that `status` names.
+  template <typename Request>
+  Task<Result<typename Request::Response>> ask_coordinator(const std::string& site, const SiteStatus& status,
+                                                           const Request& request);
+  Task<std::string> describe_synchronous_standby(const ClusterRecord& record);
+
+  OperatorContext context_;
+  SiteCopier copier_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard

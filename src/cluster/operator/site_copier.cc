@@ -1,0 +1,348 @@
+#include "cluster/operator/site_copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/operator/dropped_redo.h"
+#include "cluster/operator/page_transfer.h"
+
+namespace redoguard {
+namespace {
+
+bool is_redo_retained(const SiteStatus& source, const std::vector<ThreadPosition>& starts) {
+  return std::ranges::equal(starts, source.storage.threads, [](const auto& start, const auto& thread) {
+    return start.offset >= thread.start.offset;
+  });
+}
+
+// Whether the primary has everything that the site holds.
+bool is_contained_in(const SiteStatus& site, const SiteStatus& primary, const ClusterRecord& record) {
+  return site.is_in_epoch_of(record) && std::ranges::equal(site.storage.threads, primary.storage.threads,
+                                                           [](const auto& own, const auto& other) {
+                                                             return own.tail.scn <= other.tail.scn;
+                                                           });
+}
+
+template <typename... Arguments>
+tl::unexpected<Error> make_seed_refusal(const std::string& site, fmt::format_string<Arguments...> format,
+                                        Arguments&&... arguments) {
+  return make_error(ErrorCode::kConflict, "{}; run `redoguard seed {} --discard-data`",
+                    fmt::format(format, std::forward<Arguments>(arguments)...), site);
+}
+
+// A write that is refused because the site record has changed is retried from the new state.
+Result<> make_retryable(Result<> outcome) {
+  if (!outcome &&
+      (outcome.error().code == ErrorCode::kConflict || outcome.error().code == ErrorCode::kFenced)) {
+    outcome.error().code = ErrorCode::kUnavailable;
+  }
+  return outcome;
+}
+
+}  // namespace
+
+Task<Result<std::string>> SiteCopier::seed_site(std::string site, CopyOptions options) {
+  return repeat_attempt(std::move(site), std::move(options), &SiteCopier::attempt_seed);
+}
+
+Task<Result<std::string>> SiteCopier::rejoin_site(std::string site, CopyOptions options) {
+  return repeat_attempt(std::move(site), std::move(options), &SiteCopier::attempt_rejoin);
+}
+
+Task<Result<std::string>> SiteCopier::repeat_attempt(std::string site, CopyOptions options, Attempt attempt) {
+  Copy copy{std::move(site), std::move(options)};
+  Result<> outcome = context_.check_site_name(copy.site);
+  while (outcome) {
+    outcome = co_await fetch_sites(copy);
+    if (outcome) outcome = co_await (this->*attempt)(copy);
+    if (outcome) break;
+    const Error error = outcome.error();
+    outcome = co_await context_.wait_before_retry(error);
+  }
+  if (outcome && context_.settings.is_dry_run) co_return copy.summary;
+  if (outcome) outcome = co_await context_.wait_for_standby(copy.site, copy.record, 24h);
+  if (!outcome) co_return make_error(outcome.error().code, "{}{}", copy.summary, outcome.error().message);
+  // The barrier is a position from before the wait, during which the primary has written more.
+  const Result<> backlog =
+      co_await context_.wait_for_backlog(copy.site, copy.record.configuration.primary_site);
+  co_return fmt::format(
+      "{}site {} is a standby in epoch {}{}", copy.summary, copy.site, copy.record.configuration.epoch,
+      backlog ? " and has caught up" : ", but has not caught up: " + backlog.error().message);
+}
+
+Task<Result<>> SiteCopier::fetch_sites(Copy& copy) {
+  Result<ClusterState> state = co_await context_.fetch_state();
+  if (!state) co_return tl::unexpected(state.error());
+  copy.record = std::move(*state->record);
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  if (copy.site == configuration.primary_site ||
+      (copy.record.promotion && copy.record.promotion->target == copy.site)) {
+    co_return make_error(ErrorCode::kConflict, "site {} is the primary of epoch {}; it is never overwritten",
+                         copy.site, configuration.epoch);
+  }
+  const SiteStatus* source = find_site_status(state->statuses, configuration.primary_site);
+  const SiteStatus* target = find_site_status(state->statuses, copy.site);
+  if (source == nullptr || !source->is_open_primary_of(copy.record)) {
+    co_return make_error(ErrorCode::kUnavailable, "the primary, site {}, is not open",
+                         configuration.primary_site);
+  }
+  if (target == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the storage of site {} is unreachable", copy.site);
+  }
+  const ClusterConfiguration& own = target->get_configuration();
+  if (own.database_id != DatabaseId{} && own.database_id != configuration.database_id) {
+    co_return make_error(ErrorCode::kConflict,
+                         "site {} holds another database: database_id={} expected_database_id={}", copy.site,
+                         own.database_id, configuration.database_id);
+  }
+  copy.source = *source;
+  copy.target = *target;
+  co_await context_.clients.fetch_apply_failure(copy.site, copy.target, context_.settings.status_timeout);
+  co_return Result<>();
+}
+
+Task<Result<>> SiteCopier::update_target(Copy& copy, SiteRole role, const ClusterConfiguration& configuration,
+                                         const SiteControlState& control) {
+  Result<SiteStatus> status = co_await context_.clients.update_site_record(
+      copy.site, copy.target, role, configuration, control, context_.get_request_timeout());
+  if (!status) co_return make_retryable(get_outcome(status));
+  copy.target = std::move(*status);
+  co_return Result<>();
+}
+
+Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
+  const SiteStatus& target = copy.target;
+  if (!target.is_empty() && !copy.options.discards_data) {
+    // copy.source may be older than the target's status, and then lacks the redo that was shipped meanwhile.
+    const Result<SiteStatus> source = co_await context_.clients.fetch_site_status(
+        copy.record.configuration.primary_site, context_.get_request_timeout());
+    if (!source) co_return tl::unexpected(source.error());
+    if (!source->is_open_primary_of(copy.record)) {
+      co_return make_error(ErrorCode::kUnavailable, "the primary changed before the copy");
+    }
+    if (!is_contained_in(target, *source, copy.record)) {
+      co_return make_error(
+          ErrorCode::kConflict,
+          "site {0} may hold transactions that the primary lacks; run `redoguard rejoin {0}`, "
+          "or add --discard-data",
+          copy.site);
+    }
+    if (target.has_page_that_primary_lost()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "site {} holds a commit that the primary's disk lost ({}); save it with "
+                           "`redoguard redo dump`, then add --discard-data",
+                           copy.site, target.storage.damage);
+    }
+    if (!has_redo_gap(copy.source, target) && target.storage.damage.empty()) {
+      if (context_.settings.is_dry_run) copy.summary = fmt::format("site {} needs no seed", copy.site);
+      co_return Result<>();
+    }
+  }
+  const std::optional<CopyProgress>& stored = target.control.copy;
+  const bool can_resume = stored && !stored->is_rewind && target.is_in_epoch_of(copy.record) &&
+                          stored->source_start_id == copy.source.storage.view.storage_start_id &&
+                          is_redo_retained(copy.source, stored->checkpoint.starts);
+  if (context_.settings.is_dry_run) {
+    copy.summary = fmt::format("{} pages would be copied from site {} to site {}",
+                               can_resume ? stored->page_limit.value - stored->next_page_id.value
+                                          : copy.source.storage.page_limit.value,
+                               copy.record.configuration.primary_site, copy.site);
+    co_return Result<>();
+  }
+  Result<> outcome;
+  if (!can_resume) outcome = co_await begin_seed(copy);
+  copy.options.discards_data = false;
+
+  while (outcome && !target.control.copy->are_pages_copied) {
+    SiteControlState control = target.control;
+    CopyProgress& progress = *control.copy;
+    if (copy.options.on_progress)
+      copy.options.on_progress(progress.next_page_id.value, progress.page_limit.value);
+    if (progress.next_page_id == progress.page_limit) {
+      outcome = co_await complete_page_copy(copy, progress);
+      continue;
+    }
+    std::vector<PageId> page_ids;
+    while (progress.next_page_id < progress.page_limit &&
+           page_ids.size() < context_.settings.copy_progress_page_count) {
+      page_ids.push_back({progress.next_page_id.value++});
+    }
+    outcome = co_await copy_pages(copy, page_ids);
+    if (outcome) outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+  }
+  if (outcome) outcome = co_await open_standby(copy);
+  co_return outcome;
+}
+
+// The target's checkpoint is set first, because the other sites retain redo from there.
+Task<Result<>> SiteCopier::begin_seed(Copy& copy) {
+  spdlog::info("starting a seed: site={}", copy.site);
+  SiteControlState control{copy.record, copy.record.get_epoch_ids()};
+  control.copy.emplace();
+  Result<> outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+  if (!outcome) co_return outcome;
+  const StorageStatus& source = copy.source.storage;
+  const ResetThreads request{copy.target.storage.view.record.revision, source.checkpoint, true};
+  const auto response =
+      co_await context_.clients.send_storage_request(copy.site, request, context_.get_request_timeout());
+  if (!response) co_return make_retryable(get_outcome(response));
+  control.copy = CopyProgress{false, source.view.storage_start_id, source.checkpoint, {}, source.page_limit};
+  co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+}
+
+Task<Result<>> SiteCopier::copy_pages(const Copy& copy, const std::vector<PageId>& page_ids) {
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  const bool is_rewind = copy.target.control.copy->is_rewind;
+  const PageTransfer transfer{configuration.primary_site,
+                              copy.site,
+                              configuration.database_id,
+                              {copy.target.storage.view.record.revision},
+                              !is_rewind};
+  Result<> outcome = co_await transfer_pages(context_, transfer, page_ids);
+  // A lost write of a rewind leaves a newer page, which storage detects only until it restarts.
+  if (outcome && is_rewind) outcome = co_await check_transferred_pages(context_, transfer, page_ids);
+  co_return make_retryable(outcome);
+}
+
+// Stores that the target's pages belong to the source's history, which must not have changed during the copy.
+Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress) {
+  const Result<SiteStatus> source = co_await context_.clients.fetch_site_status(
+      copy.record.configuration.primary_site, context_.get_request_timeout());
+  if (!source) co_return tl::unexpected(source.error());
+  if (!source->is_open_primary_of(copy.record) ||
+      source->storage.view.storage_start_id != progress.source_start_id) {
+    co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
+  }
+  if (!is_redo_retained(*source, progress.checkpoint.starts)) {
+    co_return make_error(ErrorCode::kLimitExceeded,
+                         "the primary recycled redo that site {} needs during the copy; raise redo_retention "
+                         "or repeat the command under less load",
+                         copy.site);
+  }
+  progress.checkpoint.page_scn_limit =
+      std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
+  progress.are_pages_copied = true;
+  const SiteControlState control{copy.record, copy.record.get_epoch_ids(), 0, 0, std::move(progress)};
+  co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+}
+
+Task<Result<>> SiteCopier::open_standby(Copy& copy) {
+  SiteControlState control = copy.target.control;
+  const ResetThreads request{copy.target.storage.view.record.revision, control.copy->checkpoint, false};
+  const auto response =
+      co_await context_.clients.send_storage_request(copy.site, request, context_.get_request_timeout());
+  if (!response) co_return make_retryable(get_outcome(response));
+  control.copy.reset();
+  const ClusterConfiguration configuration = copy.target.get_configuration();
+  co_return co_await update_target(copy, SiteRole::kStandby, configuration, control);
+}
+
+Task<Result<>> SiteCopier::attempt_rejoin(Copy& copy) {
+  const SiteStatus& target = copy.target;
+  const std::optional<CopyProgress> progress = target.control.copy;
+  const bool is_dry_run = context_.settings.is_dry_run;
+  if (target.is_empty() && !(progress && progress->is_rewind)) {
+    co_return make_error(ErrorCode::kConflict, "site {0} has no database; run `redoguard seed {0}`",
+                         copy.site);
+  }
+  if (target.is_in_epoch_of(copy.record) || (progress && progress->are_pages_copied)) {
+    if (is_dry_run) copy.summary = fmt::format("site {} has nothing to drop", copy.site);
+    if (progress && !is_dry_run) co_return co_await open_standby(copy);
+    if (!has_redo_gap(copy.source, target)) co_return Result<>();
+    co_return make_error(ErrorCode::kConflict,
+                         "the primary has recycled redo that site {0} needs; run `redoguard seed {0}`",
+                         copy.site);
+  }
+  const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target);
+  if (!plan) co_return tl::unexpected(plan.error());
+  const bool needs_rewind = plan->needs_rewind || progress;
+  if (is_dry_run) {
+    copy.summary = fmt::format(
+        "site {} would export and drop what epoch {} did not keep after SCN {}, and copy {}", copy.site,
+        copy.record.configuration.epoch, plan->limit.kept.get_minimum(plan->limit.ends.size()),
+        needs_rewind ? "the pages that it changed" : "no pages");
+    co_return Result<>();
+  }
+
+  const ClusterConfiguration configuration = target.get_configuration();
+  SiteControlState control = target.control;
+  control.newest_record = copy.record;
+  Result<> outcome;
+  if (target.get_role() == SiteRole::kPrimary || target.get_role() == SiteRole::kStandby) {
+    outcome = co_await update_target(copy, SiteRole::kClosed, configuration, control);
+  } else if ((plan->needs_export || needs_rewind) &&
+             control.exported_epoch_id != copy.record.get_epoch_id()) {
+    if (copy.options.export_transactions) {
+      const Result<std::string> summary =
+          copy.options.export_transactions(plan->limit, copy.record.configuration.epoch);
+      if (!summary) co_return tl::unexpected(summary.error());
+      copy.summary = *summary + "\n";
+      context_.restart_timeout();
+    }
+    control.exported_epoch_id = copy.record.get_epoch_id();
+    outcome = co_await update_target(copy, target.get_role(), configuration, control);
+  } else if (needs_rewind) {
+    outcome = co_await rewind_pages(copy, plan->limit);
+  }
+  if (!outcome) co_return outcome;
+  // Without a rewind the site's coordinator does the rest.
+  co_return make_error(ErrorCode::kUnavailable, "site {} has not followed epoch {}{}", copy.site,
+                       copy.record.configuration.epoch,
+                       target.storage.view.members.empty() ? "; none of its instances is running" : "");
+}
+
+// The site's redo stays intact until all pages are copied, so a repeated run finds the same pages.
+Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
+  if (!copy.target.control.copy) {
+    // The applier may write pages until the role changes, so the plan is made again afterwards.
+    SiteControlState control = copy.target.control;
+    control.copy.emplace().is_rewind = true;
+    const ClusterConfiguration configuration = copy.target.get_configuration();
+    co_return co_await update_target(copy, SiteRole::kEmpty, configuration, control);
+  }
+  if (copy.target.storage.checkpoint.page_scn_limit > copy.target.get_watermark()) {
+    co_return make_seed_refusal(copy.site, "site {} holds copied pages that are newer than its redo",
+                                copy.site);
+  }
+  const Result<DroppedRedo> dropped =
+      co_await scan_dropped_redo(context_, copy.site, copy.target.storage, limit);
+  if (!dropped && dropped.error().code == ErrorCode::kNotFound) {
+    co_return make_seed_refusal(copy.site, "{}", dropped.error().message);
+  }
+  if (!dropped) co_return tl::unexpected(dropped.error());
+
+  // Recovery starts before the site's own checkpoint, the source's checkpoint and the dropped redo.
+  const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
+  CopyProgress progress{
+      true, copy.source.storage.view.storage_start_id, {common_scn, dropped->starts, common_scn}};
+  for (const Checkpoint* checkpoint : {&copy.target.storage.checkpoint, &copy.source.storage.checkpoint}) {
+    progress.checkpoint.scn = std::min(progress.checkpoint.scn, checkpoint->scn);
+    for (ThreadIndex thread = 0; thread < limit.ends.size(); ++thread) {
+      ThreadPosition& start = progress.checkpoint.starts[thread];
+      if (checkpoint->starts[thread].offset < start.offset) start = checkpoint->starts[thread];
+    }
+  }
+  if (!is_redo_retained(copy.source, progress.checkpoint.starts)) {
+    co_return make_seed_refusal(copy.site, "the primary has recycled the redo after SCN {}",
+                                progress.checkpoint.scn);
+  }
+
+  spdlog::info("rewinding a site: site={} page_count={}", copy.site, dropped->page_ids.size());
+  std::vector<PageId> page_ids;
+  uint64_t copied_page_count = 0;
+  for (const PageId page_id : dropped->page_ids) {
+    page_ids.push_back(page_id);
+    if (++copied_page_count < dropped->page_ids.size() &&
+        page_ids.size() < context_.settings.copy_progress_page_count) {
+      continue;
+    }
+    const Result<> outcome = co_await copy_pages(copy, page_ids);
+    if (!outcome) co_return outcome;
+    page_ids.clear();
+    if (copy.options.on_progress) copy.options.on_progress(copied_page_count, dropped->page_ids.size());
+  }
+  const Result<> outcome = co_await complete_page_copy(copy, progress);
+  if (outcome) copy.summary += fmt::format("copied {} pages from the primary\n", copied_page_count);
+  co_return outcome;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,89 @@
+#include "cluster/operator/status_collector.h"
+
+namespace redoguard {
+
+StatusCollector::StatusCollector(EventLoop& loop, std::vector<SiteTopology> sites,
+                                 const ConfigurationStoreFactory& create_store, Duration timeout)
+    : loop_(loop), sites_(std::move(sites)), timeout_(timeout), store_(create_store(loop)), clients_(loop) {}
+
+void StatusCollector::collect_status(std::function<void(ClusterStatus)> callback) {
+  tasks_.start_task(run_collection(std::move(callback)));
+}
+
+Task<ClusterState> StatusCollector::fetch_state() {
+  return fetch_timed_state(std::make_shared<AnswersPointer::element_type>());
+}
+
+Task<ClusterState> StatusCollector::fetch_timed_state(AnswersPointer answers) {
+  const auto store_request = start_store_transaction(*store_, {{}, {}, {kRecordKey}}, timeout_);
+  std::vector<Future<Result<SiteStatus>>> site_requests(sites_.size());
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const auto on_response = [this, answers, index, future = site_requests[index]](auto storage) {
+      (*answers)[sites_[index].name].storage_time = loop_.get_wall_time();
+      future.set_value(decode_site_status(std::move(storage)));
+    };
+    clients_.get_client({sites_[index].name, {}, Service::kStorage})
+        .send_request(GetStorageStatus{}, timeout_, on_response);
+  }
+
+  ClusterState state;
+  const Result<StoreResponse> stored = co_await store_request;
+  state.has_store_majority = stored.has_value();
+  if (stored) {
+    Result<ClusterRecord> record = decode_cluster_record(stored->values.front().value);
+    if (record) state.record = std::move(*record);
+  }
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const auto& request = site_requests[index];
+    Result<SiteStatus> status = co_await request;
+    if (!status) continue;
+    const std::optional<ClusterRecord>& record = status->control.newest_record;
+    if (record &&
+        (!state.record || (record->configuration.database_id == state.record->configuration.database_id &&
+                           record->configuration.version > state.record->configuration.version))) {
+      state.record = record;
+    }
+    state.statuses.emplace(sites_[index].name, std::move(*status));
+  }
+  co_return state;
+}
+
+template <typename Request>
+void StatusCollector::request_from_instances(
+    const SiteTopology& site, Service service, std::vector<Future<bool>>& completions,
+    std::function<void(InstanceId, typename Request::Response)> on_response) {
+  for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
+    const auto on_result = [on_response, instance, completion = completions.emplace_back()](auto response) {
+      if (response) on_response({instance}, std::move(*response));
+      completion.set_value(true);
+    };
+    clients_.get_client({site.name, {instance}, service}).send_request(Request{}, timeout_, on_result);
+  }
+}
+
+Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {
+  const auto answers = std::make_shared<AnswersPointer::element_type>();
+  std::vector<Future<bool>> completions;
+  for (const SiteTopology& site : sites_) {
+    InstanceAnswers* own = &(*answers)[site.name];
+    request_from_instances<GetAgentStatus>(site, Service::kAgent, completions, [own](auto id, auto status) {
+      own->agents[id] = std::move(status);
+    });
+    request_from_instances<GetWriterStatus>(site, Service::kWriter, completions, [own](auto id, auto status) {
+      own->writers[id] = std::move(status);
+    });
+    request_from_instances<GetReceiverStatus>(
+        site, Service::kReceiver, completions,
+        [own](auto id, auto status) { own->receivers[id] = std::move(status); });
+    request_from_instances<GetApplierStatus>(site, Service::kApplier, completions,
+                                             [this, own](auto id, auto status) {
+                                               own->appliers[id] = std::move(status);
+                                               own->applier_time = loop_.get_wall_time();
+                                             });
+  }
+  ClusterState state = co_await fetch_timed_state(answers);
+  for (const Future<bool>& completion : completions) co_await completion;
+  callback(summarize_cluster(sites_, std::move(state), *answers));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,172 @@
+#include "cluster/operator/status_collector.h"
+
+namespace redoguard {
+namespace {
+
+// A standby that has acknowledged nothing for this long protects nothing.
+constexpr Duration kMaxLinkSilence = 1s;
+
+// Clocks of different machines can disagree; an age is never reported as zero or less.
+std::optional<Duration> get_age(WallTime time, WallTime now) {
+  if (time == WallTime{}) return std::nullopt;
+  return std::max<Duration>(now - time, 1us);
+}
+
+std::string get_role_name(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
+  if (status.is_empty()) return "empty";
+  if (record.promotion && record.promotion->target == site) return "promoting";
+  if (site == record.configuration.primary_site) {
+    return status.is_in_epoch_of(record) ? "primary" : "promoting";
+  }
+  // Every site is closed for a moment while it adopts an epoch.
+  if (status.get_role() != SiteRole::kStandby && !status.is_in_epoch_of(record) &&
+      !can_follow_unaided(record, site, status)) {
+    return "deposed";
+  }
+  return site == record.configuration.synchronous_site ? "synchronous" : "asynchronous";
+}
+
+void add_reason(SiteReport& report, const std::string& reason) {
+  if (!reason.empty() && std::ranges::find(report.reasons, reason) == report.reasons.end()) {
+    report.reasons.push_back(reason);
+  }
+}
+
+bool has_link(const InstanceAnswers& primary, const std::string& site,
+              const std::function<bool(const StandbyLinkStatus&)>& predicate) {
+  return std::ranges::any_of(primary.writers, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.links,
+                               [&](const auto& link) { return link.site == site && predicate(link); });
+  });
+}
+
+void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceAnswers& answers) {
+  const SiteView& view = status.storage.view;
+  report.watermark_scn = status.get_watermark();
+  report.limiting_thread = status.get_limiting_thread();
+  if (status.get_role() == SiteRole::kStandby && view.applier.instance != InstanceId{}) {
+    report.receiver = view.applier.instance;
+  }
+  const auto receiver = answers.receivers.find(view.applier.instance);
+  if (receiver != answers.receivers.end()) add_reason(report, receiver->second.failure);
+  report.threads.resize(status.storage.threads.size());
+  for (ThreadIndex thread = 0; thread < report.threads.size(); ++thread) {
+    const ThreadPosition& tail = status.storage.threads[thread].tail;
+    InstanceId shipper;
+    if (status.get_role() == SiteRole::kPrimary && thread < view.thread_writers.size()) {
+      shipper = view.thread_writers[thread].instance;
+    } else if (receiver != answers.receivers.end() && thread < receiver->second.threads.size()) {
+      shipper = receiver->second.threads[thread].shipper;
+    }
+    report.threads[thread] = {shipper == InstanceId{} ? std::nullopt : std::optional(shipper), tail.scn,
+                              get_age(tail.time, answers.storage_time)};
+  }
+  const auto applier = answers.appliers.find(view.applier.instance);
+  if (applier == answers.appliers.end()) return;
+
+  report.apply_lag = get_age(applier->second.progress.published_time, answers.applier_time);
+  if (report.apply_lag) report.published_scn = applier->second.progress.published_scn;
+}
+
+SiteReport describe_site(const ClusterState& state, const std::string& site,
+                         const std::map<std::string, InstanceAnswers>& answers) {
+  const SiteStatus* status = find_site_status(state.statuses, site);
+  SiteReport report{site, status == nullptr ? "unreachable" : "empty"};
+  if (!state.record) {
+    add_reason(report, "there is no configuration record");
+    return report;
+  }
+  const ClusterRecord& record = *state.record;
+  const Result<> eligibility = check_eligibility(record, site, state.statuses);
+  report.is_failover_ready = eligibility && state.has_store_majority;
+  if (!eligibility) add_reason(report, eligibility.error().message);
+  if (eligibility && !state.has_store_majority) add_reason(report, "etcd has no majority");
+  report.threads.resize(record.configuration.thread_count);
+  if (status == nullptr) return report;
+
+  report.role = get_role_name(record, site, *status);
+  if (status->storage.view.is_disk_full) add_reason(report, fmt::format("the disk of site {} is full", site));
+  if (!status->storage.damage.empty()) {
+    add_reason(report, fmt::format("the storage of site {} is damaged: {}", site, status->storage.damage));
+  }
+  report.needs_seed = status->is_empty();
+  if (status->has_page_that_primary_lost()) {
+    add_reason(report, fmt::format("site {} holds a commit that the primary's disk lost, which a seed would "
+                                   "erase; see the runbook \"Lost page write\"",
+                                   site));
+  } else if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
+    report.needs_seed = true;
+    add_reason(report, fmt::format("run `redoguard seed {}` to replace the damaged copy", site));
+  }
+  if (status->is_empty()) return report;
+  for (const auto& [instance, agent] : answers.at(site).agents) add_reason(report, agent.failure);
+  describe_redo(report, *status, answers.at(site));
+
+  const std::string& primary_site = record.configuration.primary_site;
+  const SiteStatus* primary = find_site_status(state.statuses, primary_site);
+  if (primary != nullptr && status->get_role() == SiteRole::kStandby && status->is_in_epoch_of(record) &&
+      has_link(answers.at(primary_site), site, &StandbyLinkStatus::needs_seed)) {
+    report.needs_seed = true;
+    add_reason(report, has_redo_gap(*primary, *status)
+                           ? fmt::format("the primary has recycled redo that site {0} needs; run "
+                                         "`redoguard seed {0}`",
+                                         site)
+                           : fmt::format("the redo of site {0} differs from the primary's; run "
+                                         "`redoguard seed {0} --discard-data`",
+                                         site));
+  }
+  return report;
+}
+
+void describe_protection(ClusterStatus& cluster, const std::map<std::string, InstanceAnswers>& answers) {
+  const ClusterRecord& record = *cluster.state.record;
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus* primary = find_site_status(cluster.state.statuses, configuration.primary_site);
+  if (primary == nullptr || !primary->is_open_primary_of(record) || record.promotion) {
+    cluster.refusal = fmt::format("site {} is {}", configuration.primary_site,
+                                  primary == nullptr ? "unreachable" : "not open");
+    return;
+  }
+  const InstanceAnswers& instances = answers.at(configuration.primary_site);
+  cluster.refusal = fmt::format("no instance of site {} holds the write lease", configuration.primary_site);
+  bool holds_lease = false;
+  for (const auto& [instance, writer] : instances.writers) {
+    const auto agent = instances.agents.find(instance);
+    if (agent == instances.agents.end() || !agent->second.holds_write_lease) continue;
+    holds_lease = true;
+    if (!cluster.accepts_commits) cluster.refusal = writer.refusal;
+    cluster.accepts_commits = cluster.refusal.empty();
+  }
+  if (!holds_lease) return;
+  const bool is_protected = has_link(instances, configuration.synchronous_site, [](const auto& link) {
+    return link.is_protecting && link.silence < kMaxLinkSilence;
+  });
+  if (configuration.is_degraded) {
+    cluster.actual_protection = "degraded";
+  } else if (configuration.requires_standby() && !is_protected) {
+    cluster.actual_protection = "blocked";
+  } else {
+    cluster.actual_protection = get_protection_mode_name(configuration.protection_mode);
+  }
+}
+
+}  // namespace
+
+ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterState state,
+                                const std::map<std::string, InstanceAnswers>& answers) {
+  for (auto& [site, status] : state.statuses) {
+    const auto& appliers = answers.at(site).appliers;
+    const auto applier = appliers.find(status.storage.view.applier.instance);
+    if (applier != appliers.end()) status.add_apply_failure(applier->second.failure);
+  }
+  ClusterStatus cluster{std::move(state), "unavailable", false, "there is no configuration record"};
+  for (const SiteTopology& site : sites) {
+    cluster.sites.push_back(describe_site(cluster.state, site.name, answers));
+  }
+  if (cluster.state.record && answers.contains(cluster.state.record->configuration.primary_site)) {
+    describe_protection(cluster, answers);
+  }
+  return cluster;
+}
+
+}  // namespace redoguard

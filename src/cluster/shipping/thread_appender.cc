@@ -1,0 +1,118 @@
+#include "cluster/shipping/thread_appender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/check.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kReopenDelay = 20ms;
+constexpr uint64_t kMaxJoinedSize = kMebibyte;
+// Membership detects a dead or hung storage service much earlier; this only has to allow the largest frame.
+constexpr Duration kStorageTimeout = 120s;
+
+}  // namespace
+
+ThreadAppender::ThreadAppender(EventLoop& loop, const std::string& site, ThreadIndex thread,
+                               FencingToken token, Callbacks callbacks)
+    : loop_(loop),
+      storage_address_{site, {}, Service::kStorage},
+      thread_(thread),
+      token_(token),
+      callbacks_(std::move(callbacks)),
+      reopen_timer_(loop.create_timer([this] { open_thread(); })),
+      send_timer_(loop.create_timer([this] { send_appends(); })) {
+  open_thread();
+}
+
+void ThreadAppender::append_frames(SharedBytes frames, const ThreadPosition& end) {
+  append_frames_lazily(std::move(frames), end, 0, 0s);
+}
+
+void ThreadAppender::append_frames_lazily(SharedBytes frames, const ThreadPosition& end, uint64_t batch_size,
+                                          Duration delay) {
+  REDOGUARD_CHECK(is_open_);
+  pending_.push_back({{get_appended_tail().offset, end, std::move(frames)}, loop_.get_time()});
+  if (end.offset.value - sent_offset_.value >= batch_size) return send_appends();
+  if (!send_timer_->is_scheduled()) send_timer_->start_after(delay);
+}
+
+Duration ThreadAppender::get_oldest_pending_age() const {
+  return pending_.empty() ? Duration{} : loop_.get_time() - pending_.front().start_time;
+}
+
+void ThreadAppender::open_thread() {
+  storage_.emplace(loop_, storage_address_);
+  storage_->send_request(OpenThread{thread_, token_}, kStorageTimeout, [this](Result<ThreadPosition> tail) {
+    if (!tail) return schedule_reopen(tail.error());
+    if (!is_open_) {
+      is_open_ = is_connected_ = true;
+      durable_tail_ = *tail;
+      sent_offset_ = tail->offset;
+      failure_.clear();
+      return callbacks_.on_open();
+    }
+    complete_appends(tail->offset);
+    if (!pending_.empty() && tail->offset > pending_.front().batch.offset) {
+      FrameBatch& partial = pending_.front().batch;
+      const FrameBatch stored{partial.offset, *tail,
+                              partial.frames.get_slice(0, tail->offset.value - partial.offset.value)};
+      partial = {tail->offset, partial.end, partial.frames.get_slice(stored.frames.size())};
+      durable_tail_ = *tail;
+      callbacks_.on_durable(stored);
+    }
+    REDOGUARD_CHECK(*tail == durable_tail_, "thread={} offset={} expected_offset={}", thread_ + 1,
+                    tail->offset, durable_tail_.offset);
+    is_connected_ = true;
+    sent_offset_ = tail->offset;
+    send_appends();
+  });
+}
+
+// Joins small batches into one request, which storage turns into one write.
+void ThreadAppender::send_appends() {
+  send_timer_->cancel_schedule();
+  auto next = std::ranges::partition_point(
+      pending_, [this](const PendingAppend& append) { return append.batch.offset < sent_offset_; });
+  while (is_connected_ && next != pending_.end()) {
+    const auto first = next++;
+    while (next != pending_.end() && next->batch.end.offset.value - sent_offset_.value <= kMaxJoinedSize)
+      ++next;
+    const RedoOffset end_offset = std::prev(next)->batch.end.offset;
+    SharedBytes frames = first->batch.frames;
+    if (next != std::next(first)) {
+      Bytes joined;
+      joined.reserve(end_offset.value - sent_offset_.value);
+      for (auto append = first; append != next; ++append) joined += append->batch.frames.get_span();
+      frames = SharedBytes(std::move(joined));
+    }
+    sent_offset_ = end_offset;
+    storage_->send_request(AppendFrames{thread_, token_, std::move(frames)}, kStorageTimeout,
+                           [this](Result<ThreadPosition> end) {
+                             if (!end) return schedule_reopen(end.error());
+                             complete_appends(end->offset);
+                           });
+  }
+}
+
+void ThreadAppender::complete_appends(RedoOffset durable_offset) {
+  while (!pending_.empty() && pending_.front().batch.end.offset <= durable_offset) {
+    const FrameBatch batch = std::move(pending_.front().batch);
+    pending_.pop_front();
+    durable_tail_ = batch.end;
+    failure_.clear();
+    callbacks_.on_durable(batch);
+  }
+}
+
+void ThreadAppender::schedule_reopen(const Error& error) {
+  if (failure_ != error.message)
+    spdlog::warn("redo append failed: thread={}: {}", thread_ + 1, error.message);
+  failure_ = error.message;
+  is_connected_ = false;
+  storage_.reset();
+  reopen_timer_->start_after(kReopenDelay);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard {
+
+struct FrameBatch {
+  RedoOffset offset;
+  ThreadPosition end;
+  SharedBytes frames;
+};
+
+// Appends to one thread on the site's storage, for a writer or a receiver. After an error it opens the thread
+// again and repeats what is missing, until it is destroyed. The callbacks must not destroy it.
+class ThreadAppender {
+ public:
+  struct Callbacks {
+    std::function<void()> on_open;  // Once, when the tail is known.
+    std::function<void(const FrameBatch&)> on_durable;
+  };
+
+  ThreadAppender(EventLoop& loop, const std::string& site, ThreadIndex thread, FencingToken token,
+                 Callbacks callbacks);
+
+  // Requires is_open. `frames` continues get_appended_tail and ends at `end`.
+  void append_frames(SharedBytes frames, const ThreadPosition& end);
+  // Like append_frames, but waits up to `delay` for `batch_size` bytes, to save durable writes.
+  void append_frames_lazily(SharedBytes frames, const ThreadPosition& end, uint64_t batch_size,
+                            Duration delay);
+
+  [[nodiscard]] bool is_open() const { return is_open_; }
+  [[nodiscard]] FencingToken get_token() const { return token_; }
+  [[nodiscard]] const ThreadPosition& get_durable_tail() const { return durable_tail_; }
+  [[nodiscard]] const ThreadPosition& get_appended_tail() const {
+    return pending_.empty() ? durable_tail_ : pending_.back().batch.end;
+  }
+  [[nodiscard]] size_t get_pending_count() const { return pending_.size(); }
+  [[nodiscard]] uint64_t get_pending_size() const {
+    return get_appended_tail().offset.value - durable_tail_.offset.value;
+  }
+  [[nodiscard]] Duration get_oldest_pending_age() const;
+  // The last error of storage; empty once an append has succeeded again.
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+
+ private:
+  struct PendingAppend {
+    FrameBatch batch;
+    TimePoint start_time;
+  };
+
+  void open_thread();
+  void send_appends();
+  void complete_appends(RedoOffset durable_offset);
+  void schedule_reopen(const Error& error);
+
+  EventLoop& loop_;
+  Address storage_address_;
+  ThreadIndex thread_;
+  FencingToken token_;
+  Callbacks callbacks_;
+  std::optional<RpcClient> storage_;
+  std::unique_ptr<Timer> reopen_timer_;
+  std::unique_ptr<Timer> send_timer_;
+  bool is_open_ = false;
+  bool is_connected_ = false;
+  ThreadPosition durable_tail_;
+  std::deque<PendingAppend> pending_;
+  RedoOffset sent_offset_;
+  std::string failure_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,318 @@
+#include "cluster/snapshot/snapshot_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/snapshot/commit_point_register.h"
+#include "cluster/snapshot/page_fetcher.h"
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard {
+namespace {
+
+// Deadlines of fetches and the idle timeout are checked this many times per timeout.
+constexpr int kChecksPerTimeout = 8;
+
+std::optional<Assignment> find_membership(const std::optional<SiteView>& view, InstanceId instance) {
+  if (!view) return std::nullopt;
+  const auto member = std::ranges::find(view->members, instance, &Assignment::instance);
+  return member == view->members.end() ? std::nullopt : std::optional(*member);
+}
+
+}  // namespace
+
+class SnapshotReader::Implementation {
+ public:
+  Implementation(Runtime& runtime, InstanceIdentity identity, const SnapshotSettings& settings)
+      : identity_(std::move(identity)),
+        settings_(settings),
+        loop_(runtime.create_loop("snapshot")),
+        cache_(settings.cache_size),
+        fetcher_(loop_, settings_, cache_),
+        subscribe_timer_(loop_.create_timer([this] { open_subscription(); })),
+        waiter_timer_(loop_.create_timer([this] { check_waiters(); })),
+        activity_timer_(loop_.create_timer([this] { check_activity(); })) {}
+
+  void post_view(const std::optional<SiteView>& view) {
+    loop_.post_task([this, view] { update_view(view); });
+  }
+
+  [[nodiscard]] std::optional<CommitPoint> get_commit_point() const { return register_.get_commit_point(); }
+  [[nodiscard]] uint64_t get_reset_count() const { return reset_count_; }
+
+  void wait_for_commit_point(Scn minimum_scn, Duration timeout, CommitPointRegister::Callback callback) {
+    if (const auto point = get_commit_point(); point && point->scn >= minimum_scn) return callback(*point);
+    record_activity();
+    const TimePoint now = loop_.get_time();
+    if (register_.add_waiter(minimum_scn, now + std::min(timeout, TimePoint::max() - now),
+                             std::move(callback))) {
+      loop_.post_task([this] { check_waiters(); });
+    }
+  }
+
+  SnapshotPagePointer find_cached_page(PageId page_id, const CommitPoint& snapshot) {
+    record_activity();
+    SnapshotPagePointer version = cache_.find_version(page_id, snapshot.scn);
+    // Checked last: a version of a new history is cached only after the reset.
+    return snapshot.epoch >= first_valid_epoch_.load() ? version : nullptr;
+  }
+
+  void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
+                   PageFetcher::Callback callback) {
+    record_activity();
+    loop_.post_task(
+        [this, page_ids = std::move(page_ids), snapshot, callback = std::move(callback)]() mutable {
+          if (snapshot.epoch < first_valid_epoch_.load()) return callback(tl::unexpected(make_reset_error()));
+          fetcher_.fetch_pages(page_ids, snapshot.scn, std::move(callback));
+          start_listing();
+        });
+  }
+
+ private:
+  struct Subscription {
+    Assignment applier;
+    Epoch epoch;
+
+    friend bool operator==(const Subscription&, const Subscription&) = default;
+  };
+
+  static Error make_reset_error() {
+    return {ErrorCode::kSnapshotTooOld, "the snapshot belongs to a history that the site has abandoned"};
+  }
+
+  void record_activity() {
+    if (!has_activity_ && !has_activity_.exchange(true)) loop_.post_task([this] { start_listing(); });
+  }
+
+  void start_listing() {
+    if (std::exchange(lists_pages_, true)) return;
+    idle_check_count_ = 0;
+    activity_timer_->start_after(get_check_interval());
+    send_subscription();
+  }
+
+  [[nodiscard]] Duration get_check_interval() const {
+    return std::min(settings_.idle_timeout, settings_.fetch_timeout) / kChecksPerTimeout;
+  }
+
+  void check_activity() {
+    fetcher_.fail_expired_requests();
+    const bool is_active =
+        has_activity_.exchange(false) || fetcher_.has_requests() || register_.has_waiters();
+    idle_check_count_ = is_active ? 0 : idle_check_count_ + 1;
+    if (idle_check_count_ * get_check_interval() < settings_.idle_timeout) {
+      return activity_timer_->start_after(get_check_interval());
+    }
+    lists_pages_ = false;
+    cache_.remove_all_versions();
+    send_subscription();
+  }
+
+  void check_waiters() {
+    const TimePoint now = loop_.get_time();
+    if (const auto deadline = register_.fail_expired_waiters(now)) {
+      waiter_timer_->start_after(std::min(*deadline - now, settings_.fetch_timeout));
+    }
+  }
+
+  void update_view(const std::optional<SiteView>& view) {
+    const bool is_verified = view && view->verification.protection_term != 0;
+    const std::optional<Assignment> membership = find_membership(view, identity_.instance);
+    // Storage may have restarted with an old disk, on which the unprotected end of a primary's redo is
+    // missing.
+    if (is_point_unprotected_ && membership != membership_) reset_history(first_valid_epoch_);
+    membership_ = membership;
+    if (view && view->record.role != SiteRole::kEmpty) adopt_configuration(view->record.configuration);
+
+    is_primary_ = view && view->record.role == SiteRole::kPrimary;
+    std::optional<Subscription> subscription;
+    if (view && (is_primary_ || view->record.role == SiteRole::kStandby) &&
+        view->applier.instance != InstanceId{}) {
+      subscription = {view->applier, view->record.configuration.epoch};
+    }
+    if (std::exchange(subscription_, subscription) != subscription) open_subscription();
+    // Without a view the instance is cut off, and keeps its commit point, whose age grows.
+    if (view)
+      minimum_scn_ = is_verified && view->record.role != SiteRole::kEmpty ? view->verification.scn : kMaxScn;
+    expose_commit_point();
+  }
+
+  void adopt_configuration(const ClusterConfiguration& configuration) {
+    const DatabaseId previous_database_id = std::exchange(database_id_, configuration.database_id);
+    const std::vector<EpochCut> previous_cuts = std::exchange(cuts_, configuration.cuts);
+    if (!point_) return;
+    if (database_id_ != previous_database_id) return reset_history(Epoch{});
+    const Epoch first_epoch = configuration.has_dropped_cuts() ? cuts_.front().epoch : Epoch{};
+    if (configuration.has_dropped_cuts() && point_->epoch <= first_epoch)
+      return reset_history(configuration.epoch);
+    // A forced promotion can replace earlier cuts, so that equal SCNs name other records.
+    for (const EpochCut& previous : previous_cuts) {
+      if (previous.epoch < first_epoch) continue;
+      const EpochCut* cut = configuration.find_cut(previous.epoch);
+      if (previous.epoch < point_->epoch && (cut == nullptr || cut->kept != previous.kept)) {
+        return reset_history(configuration.epoch);
+      }
+    }
+    for (const EpochCut& cut : configuration.cuts) {
+      if (cut.epoch >= point_->epoch && point_->scn > cut.kept.get_minimum(configuration.thread_count)) {
+        return reset_history(Epoch{cut.epoch.value + 1});
+      }
+    }
+  }
+
+  void reset_history(Epoch first_valid_epoch) {
+    spdlog::info("snapshot reader discards its commit point: scn={} epoch={}", point_->scn, point_->epoch);
+    close_subscription();
+    subscription_.reset();
+    point_.reset();
+    is_point_unprotected_ = false;
+    expose_commit_point();
+    first_valid_epoch_ = first_valid_epoch;
+    ++reset_count_;
+    cache_.remove_all_versions();
+    cache_.set_listed_scn({});
+    fetcher_.fail_all_requests(make_reset_error());
+  }
+
+  void close_subscription() {
+    subscribe_timer_->cancel_schedule();
+    fetcher_.set_route(std::nullopt);
+    client_.reset();
+  }
+
+  void open_subscription() {
+    close_subscription();
+    if (!subscription_) return;
+    client_ = std::make_unique<RpcClient>(
+        loop_, Address{identity_.site, subscription_->applier.instance, Service::kApplier});
+    client_->handle_notification<CommitPointPublished>(
+        [this](const CommitPointPublished& published) { handle_commit_point(published); });
+    client_->handle_close([this] { retry_subscription(); });
+    fetcher_.set_route(PageFetcher::Route{client_.get(), subscription_->applier.token, subscription_->epoch});
+    send_subscription();
+  }
+
+  void retry_subscription() {
+    close_subscription();
+    subscribe_timer_->start_after(settings_.retry_interval);
+  }
+
+  void send_subscription() {
+    if (!client_) return;
+    client_->send_request(
+        SubscribeCommitPoints{subscription_->applier.token, subscription_->epoch, lists_pages_},
+        settings_.fetch_timeout, [this](const Result<EmptyResponse>& response) {
+          if (!response) retry_subscription();
+        });
+  }
+
+  void handle_commit_point(const CommitPointPublished& published) {
+    fetcher_.set_route_scn(published.scn);
+    // A successor of the applier starts behind its predecessor.
+    if (point_ && published.scn < point_->scn) return;
+    if (published.listed_after_scn > cache_.get_listed_scn()) {
+      cache_.record_gap();
+      fetcher_.record_gap();
+    }
+    const ByteSpan changes = published.changes.get_span();
+    for (size_t offset = 0; offset + sizeof(ChangedPage) <= changes.size(); offset += sizeof(ChangedPage)) {
+      const auto change = load_unaligned<ChangedPage>(changes.data() + offset);
+      cache_.record_change(change.page_id, change.scn);
+      fetcher_.record_change(change.page_id, change.scn);
+    }
+    cache_.set_listed_scn(published.scn);
+    // Seeding over a separately promoted copy can lower the epoch.
+    first_valid_epoch_ = std::min(first_valid_epoch_.load(), published.epoch);
+    point_ = {published.scn, published.time, published.epoch};
+    is_point_unprotected_ = is_primary_;
+    if (!has_passed_start_watermark_) read_start_watermark();
+    expose_commit_point();
+  }
+
+  // An earlier process of this instance may have served any SCN up to the site's watermark, and a new applier
+  // publishes from its checkpoint.
+  void read_start_watermark() {
+    if (is_primary_ || storage_client_ || (start_watermark_ && start_watermark_->epoch == point_->epoch))
+      return;
+    storage_client_ = std::make_unique<RpcClient>(loop_, Address{identity_.site});
+    storage_client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
+                                  [this, epoch = point_->epoch](const Result<StorageStatus>& status) {
+                                    storage_client_.reset();
+                                    if (!status || status->threads.empty()) return retry_subscription();
+                                    start_watermark_ = {.scn = kMaxScn, .epoch = epoch};
+                                    for (const ThreadExtent& thread : status->threads) {
+                                      start_watermark_->scn =
+                                          std::min(start_watermark_->scn, thread.tail.scn);
+                                    }
+                                    expose_commit_point();
+                                  });
+  }
+
+  void expose_commit_point() {
+    if (point_ && start_watermark_ && point_->epoch == start_watermark_->epoch &&
+        point_->scn >= start_watermark_->scn) {
+      has_passed_start_watermark_ = true;
+    }
+    // A read on a primary waits for the current SCN anyway.
+    const bool may_serve = is_primary_ || has_passed_start_watermark_;
+    register_.set_commit_point(may_serve && point_ && point_->scn >= minimum_scn_ ? point_ : std::nullopt);
+  }
+
+  const InstanceIdentity identity_;
+  const SnapshotSettings settings_;
+  EventLoop& loop_;
+
+  // Shared with the sessions' threads.
+  VersionCache cache_;
+  CommitPointRegister register_;
+  std::atomic<bool> has_activity_ = false;  // Since the last check_activity.
+  std::atomic<Epoch> first_valid_epoch_;
+  std::atomic<uint64_t> reset_count_ = 0;
+
+  PageFetcher fetcher_;
+  std::optional<Assignment> membership_;
+  DatabaseId database_id_;
+  std::vector<EpochCut> cuts_;
+  bool is_primary_ = false;
+  std::optional<Subscription> subscription_;
+  std::unique_ptr<RpcClient> client_;
+  std::optional<CommitPoint> point_;  // The highest received, even if it is withheld.
+  bool is_point_unprotected_ = false;
+  Scn minimum_scn_ = kMaxScn;  // Lower commit points are withheld.
+  std::unique_ptr<RpcClient> storage_client_;
+  std::optional<CommitPoint> start_watermark_;
+  bool has_passed_start_watermark_ = false;
+  bool lists_pages_ = false;
+  int idle_check_count_ = 0;
+  std::unique_ptr<Timer> subscribe_timer_;
+  std::unique_ptr<Timer> waiter_timer_;
+  std::unique_ptr<Timer> activity_timer_;
+};
+
+SnapshotReader::SnapshotReader(Runtime& runtime, InstanceIdentity identity, SnapshotSettings settings)
+    : implementation_(std::make_unique<Implementation>(runtime, std::move(identity), settings)) {}
+
+SnapshotReader::~SnapshotReader() = default;
+
+void SnapshotReader::update_state(const InstanceState& state) { implementation_->post_view(state.view); }
+
+std::optional<CommitPoint> SnapshotReader::get_commit_point() const {
+  return implementation_->get_commit_point();
+}
+
+void SnapshotReader::wait_for_commit_point(Scn minimum_scn, Duration timeout,
+                                           std::function<void(Result<CommitPoint>)> callback) {
+  implementation_->wait_for_commit_point(minimum_scn, timeout, std::move(callback));
+}
+
+SnapshotPagePointer SnapshotReader::find_cached_page(PageId page_id, const CommitPoint& snapshot) {
+  return implementation_->find_cached_page(page_id, snapshot);
+}
+
+void SnapshotReader::fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
+                                 std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) {
+  implementation_->fetch_pages(std::move(page_ids), snapshot, std::move(callback));
+}
+
+uint64_t SnapshotReader::get_reset_count() const { return implementation_->get_reset_count(); }
+
+}  // namespace redoguard

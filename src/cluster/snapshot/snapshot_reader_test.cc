@@ -1,0 +1,235 @@
+#include "cluster/snapshot/snapshot_reader.h"
+
+#include "cluster/apply/test_site.h"
+
+namespace redoguard {
+namespace {
+
+using Pages = Result<std::vector<SnapshotPagePointer>>;
+
+const Host kReaderHost{"a", {3}};
+const Host kFirstApplierHost{"a", {1}};
+
+struct ReaderSite : TestSite {
+  explicit ReaderSite(SiteRole role, uint64_t seed = 1, const SnapshotSettings& settings = {})
+      : TestSite(role, make_small_settings(), seed),
+        reader(environment.create_process(kReaderHost), {.site = "a", .instance = kReaderHost.instance},
+               settings) {
+    view.members = {{kReaderHost.instance, {1}}};
+    on_view_changed = [this] { reader.update_state({view}); };
+    distribute_view();
+  }
+
+  Result<CommitPoint> wait_for_scn(Scn scn, Duration timeout = kTimeout) {
+    std::optional<Result<CommitPoint>> result;
+    reader.wait_for_commit_point(scn, timeout, [&](Result<CommitPoint> point) { result = std::move(point); });
+    REDOGUARD_CHECK(scheduler.run_until([&] { return result.has_value(); }, 2 * timeout));
+    return *result;
+  }
+
+  CommitPoint commit_and_wait(const std::set<uint64_t>& page_ids) {
+    commit_pages(0, page_ids);
+    append_heartbeats();
+    return wait_for_scn(last_scn).value();
+  }
+
+  Pages fetch_pages(const std::vector<PageId>& page_ids, const CommitPoint& snapshot) {
+    std::optional<Pages> result;
+    reader.fetch_pages(page_ids, snapshot, [&](Pages pages) { result = std::move(pages); });
+    REDOGUARD_CHECK(scheduler.run_until([&] { return result.has_value(); }, kTimeout));
+    return *result;
+  }
+
+  testing::AssertionResult is_expected_version(const SnapshotPagePointer& version, PageId page_id,
+                                               Scn scn) const {
+    if (version == nullptr) return testing::AssertionFailure() << "no version";
+    return is_expected_page(get_object_bytes(version->page).data(), page_id, scn);
+  }
+
+  SnapshotReader reader;
+};
+
+TEST(SnapshotReaderTest, PublishesScnZeroOfEmptyDatabase) {
+  ReaderSite site(SiteRole::kPrimary);
+  EXPECT_EQ(site.wait_for_scn(Scn{})->epoch, Epoch{1});
+}
+
+TEST(SnapshotReaderTest, WaitTimesOut) {
+  ReaderSite site(SiteRole::kStandby);
+  EXPECT_EQ(site.wait_for_scn({1}, 1s).error().code, ErrorCode::kTimeout);
+}
+
+TEST(SnapshotReaderTest, CachedVersionServesLaterSnapshotsUntilPageChanges) {
+  ReaderSite site(SiteRole::kStandby);
+  const CommitPoint first = site.commit_and_wait({1, 2});
+  const Pages pages = site.fetch_pages({{1}, {2}}, first);
+  EXPECT_TRUE(site.is_expected_version(pages->at(0), {1}, first.scn));
+  const CommitPoint second = site.commit_and_wait({2});
+  EXPECT_EQ(site.reader.find_cached_page({1}, second), pages->at(0));
+  EXPECT_EQ(site.reader.find_cached_page({2}, first), pages->at(1));
+  EXPECT_EQ(site.reader.find_cached_page({2}, second), nullptr);
+}
+
+TEST(SnapshotReaderTest, ConcurrentFetchesShareOneVersion) {
+  ReaderSite site(SiteRole::kStandby);
+  const CommitPoint snapshot = site.commit_and_wait({1});
+  SnapshotPagePointer first;
+  site.reader.fetch_pages({{1}}, snapshot, [&](Pages pages) { first = pages->at(0); });
+  const Pages second = site.fetch_pages({{1}, {1}}, snapshot);
+  EXPECT_EQ(*second, (std::vector{first, first}));
+}
+
+TEST(SnapshotReaderTest, IdleReaderDropsCacheAndKeepsFollowing) {
+  ReaderSite site(SiteRole::kStandby);
+  const CommitPoint snapshot = site.commit_and_wait({1});
+  const std::weak_ptr<const SnapshotPage> version = site.fetch_pages({{1}}, snapshot)->at(0);
+  EXPECT_TRUE(site.scheduler.run_until([&] { return version.expired(); }, 10s));
+  site.commit_random_records(1, 2);
+  EXPECT_TRUE(
+      site.scheduler.run_until([&] { return site.reader.get_commit_point()->scn == site.last_scn; }, 10s));
+}
+
+TEST(SnapshotReaderTest, CommitPointDoesNotDecreaseAcrossHandoff) {
+  ReaderSite site(SiteRole::kStandby);
+  const CommitPoint snapshot = site.commit_and_wait({1});
+  site.assign_applier({2});  // Publishes SCN 0 until it is told what is protected.
+  site.scheduler.run_for(100ms);
+  ASSERT_EQ(site.get_status().progress.published_scn, Scn{});
+  EXPECT_EQ(site.reader.get_commit_point()->scn, snapshot.scn);
+  site.append_heartbeats();
+  EXPECT_TRUE(site.is_expected_version(site.fetch_pages({{1}}, snapshot)->at(0), {1}, snapshot.scn));
+}
+
+TEST(SnapshotReaderTest, KeepsOldTimeAndFailsFetchesWhileCutOff) {
+  ReaderSite site(SiteRole::kStandby);
+  const CommitPoint snapshot = site.commit_and_wait({1});
+  site.environment.get_network().cut_link(kFirstApplierHost, kReaderHost);
+  EXPECT_EQ(site.fetch_pages({{1}}, snapshot).error().code, ErrorCode::kUnavailable);
+  site.commit_random_records(1, 2);
+  site.scheduler.run_for(1s);
+  EXPECT_EQ(site.reader.get_commit_point()->time, snapshot.time);
+  site.environment.get_network().heal_link(kFirstApplierHost, kReaderHost);
+  EXPECT_GT(site.wait_for_scn(site.last_scn)->time, snapshot.time);
+}
+
+TEST(SnapshotReaderTest, WithholdsCommitPointUntilVerified) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  for (const SiteVerification verification : {SiteVerification{}, SiteVerification{1, {2}}}) {
+    site.view.verification = verification;
+    site.distribute_view();
+    EXPECT_FALSE(site.reader.get_commit_point());
+  }
+  EXPECT_EQ(site.commit_and_wait({1}).scn, Scn{2});
+}
+
+TEST(SnapshotReaderTest, SnapshotSurvivesPromotion) {
+  ReaderSite site(SiteRole::kStandby);
+  const CommitPoint snapshot = site.commit_and_wait({1});
+  site.change_epoch(SiteRole::kPrimary, site.storage.tails);
+  EXPECT_EQ(site.commit_and_wait({1}).epoch, Epoch{2});
+  EXPECT_TRUE(site.is_expected_version(site.fetch_pages({{1}}, snapshot)->at(0), {1}, snapshot.scn));
+  EXPECT_EQ(site.reader.get_reset_count(), 0);
+}
+
+TEST(SnapshotReaderTest, CutBelowCommitPointResetsReader) {
+  ReaderSite site(SiteRole::kPrimary);
+  site.commit_and_wait({1});
+  const std::vector<ThreadPosition> ends = site.storage.tails;
+  site.protects_commits = false;
+  const CommitPoint abandoned = site.commit_and_wait({1});
+  ASSERT_TRUE(site.fetch_pages({{1}}, abandoned));
+  site.change_epoch(SiteRole::kStandby, ends);
+  site.protects_commits = true;
+  const CommitPoint current = site.commit_and_wait({1});
+  ASSERT_EQ(current.scn, abandoned.scn);
+  EXPECT_TRUE(site.is_expected_version(site.fetch_pages({{1}}, current)->at(0), {1}, current.scn));
+  EXPECT_EQ(site.reader.find_cached_page({1}, abandoned), nullptr);
+  EXPECT_EQ(site.fetch_pages({{1}}, abandoned).error().code, ErrorCode::kSnapshotTooOld);
+  EXPECT_EQ(site.reader.get_reset_count(), 1);
+}
+
+TEST(SnapshotReaderTest, ReplacedEarlierCutResetsReader) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  site.change_epoch(SiteRole::kStandby, site.storage.tails);
+  site.commit_and_wait({1});
+  site.view.record.configuration.cuts[0].kept = ScnVector::make_uniform({9}, TestSite::kThreadCount);
+  site.view.record.role = SiteRole::kClosed;
+  site.distribute_view();
+  EXPECT_FALSE(site.reader.get_commit_point());
+  EXPECT_EQ(site.reader.get_reset_count(), 1);
+}
+
+TEST(SnapshotReaderTest, DroppedCutResetsOnlyAReaderThatNeedsIt) {
+  ReaderSite site(SiteRole::kStandby);
+  for (int count = 0; count < 2; ++count) site.change_epoch(SiteRole::kStandby, site.storage.tails);
+  site.commit_and_wait({1});
+  site.change_epoch(SiteRole::kClosed, site.storage.tails);
+  std::vector<EpochCut>& cuts = site.view.record.configuration.cuts;
+  for (const int expected_reset_count : {0, 1}) {
+    cuts.erase(cuts.begin());
+    site.distribute_view();
+    EXPECT_EQ(site.reader.get_reset_count(), expected_reset_count);
+  }
+}
+
+TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {
+  for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
+    ReaderSite site(role);
+    site.commit_and_wait({1});
+    site.reader.update_state({});
+    site.scheduler.run_for(1ms);
+    EXPECT_EQ(site.reader.get_commit_point().has_value(), role == SiteRole::kStandby);
+    EXPECT_EQ(site.reader.get_reset_count(), role == SiteRole::kPrimary);
+  }
+}
+
+// Fetches race with commits, handoffs, connection resets and idle periods.
+TEST(SnapshotReaderTest, EveryVersionMatchesModel) {
+  constexpr uint64_t kPageCount = 40;
+  size_t hit_count = 0;
+  size_t fetched_count = 0;
+  for (uint64_t seed = 1; seed <= 10 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ReaderSite site(SiteRole::kStandby, seed,
+                    {.cache_size = kMebibyte, .retry_interval = 1ms, .idle_timeout = 8ms});
+    site.environment.set_thread_stalls(20, 1ms);
+    std::vector<CommitPoint> snapshots{site.wait_for_scn(Scn{}).value()};
+    size_t pending_count = 0;
+    for (int round = 0; round < 1000; ++round) {
+      site.commit_random_records(1, kPageCount);
+      site.scheduler.run_for(site.scheduler.draw_duration(0us, site.scheduler.draw_percent(2) ? 30ms : 1ms));
+      if (site.scheduler.draw_below(200) == 0) site.assign_applier({3 - site.view.applier.instance.value});
+      if (site.scheduler.draw_percent(1))
+        site.environment.get_network().reset_connections(kReaderHost, kFirstApplierHost);
+      ASSERT_GE(site.reader.get_commit_point()->scn, snapshots.back().scn);
+      snapshots.push_back(*site.reader.get_commit_point());
+      for (int read = 0; read < 5; ++read) {
+        const CommitPoint snapshot =
+            snapshots[snapshots.size() - 1 -
+                      site.scheduler.draw_below(std::min<size_t>(snapshots.size(), 4))];
+        const PageId page_id{site.scheduler.draw_below(kPageCount)};
+        if (const SnapshotPagePointer version = site.reader.find_cached_page(page_id, snapshot)) {
+          ++hit_count;
+          ASSERT_TRUE(site.is_expected_version(version, page_id, snapshot.scn));
+          continue;
+        }
+        ++pending_count;
+        site.reader.fetch_pages({page_id}, snapshot, [&, page_id, snapshot](Pages pages) {
+          --pending_count;
+          if (!pages && pages.error().code == ErrorCode::kSnapshotTooOld) return;
+          ++fetched_count;
+          ASSERT_TRUE(pages) << pages.error().message;
+          EXPECT_TRUE(site.is_expected_version(pages->at(0), page_id, snapshot.scn));
+        });
+      }
+    }
+    EXPECT_TRUE(site.scheduler.run_until([&] { return pending_count == 0; }, 10s));
+  }
+  EXPECT_GT(hit_count, 10000);
+  EXPECT_GT(fetched_count, 5000);
+}
+
+}  // namespace
+}  // namespace redoguard

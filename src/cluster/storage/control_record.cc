@@ -1,0 +1,108 @@
+#include "cluster/storage/control_record.h"
+
+namespace redoguard::storage {
+namespace {
+
+// Keeps offset arithmetic from overflowing.
+constexpr RedoOffset kMaxRedoOffset{uint64_t{1} << 62};
+
+}  // namespace
+
+ThreadIndex ControlRecord::get_thread_count() const {
+  return std::max<ThreadIndex>(site.configuration.thread_count, checkpoint.starts.size());
+}
+
+Checkpoint ControlRecord::get_checkpoint() const {
+  Checkpoint result = checkpoint;
+  result.starts.resize(get_thread_count());
+  return result;
+}
+
+Result<> ControlRecord::check_revision(uint64_t revision, bool allows_closed_role) const {
+  if (revision == site.revision &&
+      (site.role == SiteRole::kEmpty || (allows_closed_role && site.role == SiteRole::kClosed))) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict, "wrong site record: expected_revision={} revision={} role={}",
+                    revision, site.revision, static_cast<int>(site.role));
+}
+
+Result<> ControlRecord::check_positions(const std::vector<ThreadPosition>& positions) const {
+  const ThreadIndex thread_count = site.configuration.thread_count;
+  if (positions.size() > kMaxThreadCount || (thread_count != 0 && positions.size() != thread_count)) {
+    return make_error(ErrorCode::kInvalidArgument, "position_count={} does not match thread_count={}",
+                      positions.size(), thread_count);
+  }
+  for (const ThreadPosition& position : positions) {
+    if (position.offset.value % kFrameAlignment != 0 || position.offset > kMaxRedoOffset) {
+      return make_error(ErrorCode::kInvalidArgument, "not a frame boundary: offset={}", position.offset);
+    }
+  }
+  return {};
+}
+
+Result<> ControlRecord::check_site_update(const SiteRecord& record, uint64_t max_size) const {
+  const ClusterConfiguration& stored = site.configuration;
+  const ClusterConfiguration& proposed = record.configuration;
+  if (record.role > SiteRole::kPrimary || proposed.thread_count > kMaxThreadCount ||
+      (record.role != SiteRole::kEmpty && proposed.thread_count == 0)) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid site record: role={} thread_count={}",
+                      static_cast<int>(record.role), proposed.thread_count);
+  }
+  if (const size_t size = encode_value(record).size(); size > max_size) {
+    return make_error(ErrorCode::kLimitExceeded, "site record size={} exceeds {}", size, max_size);
+  }
+  if (record.revision != site.revision) {
+    return make_error(ErrorCode::kConflict, "site record changed: expected_revision={} revision={}",
+                      record.revision, site.revision);
+  }
+  if (stored.database_id != DatabaseId{} &&
+      (proposed.database_id != stored.database_id || proposed.thread_count != stored.thread_count)) {
+    return make_error(ErrorCode::kConflict,
+                      "another database: database_id={} stored_database_id={} thread_count={} "
+                      "stored_thread_count={}",
+                      proposed.database_id, stored.database_id, proposed.thread_count, stored.thread_count);
+  }
+  if (proposed.version < stored.version || proposed.epoch < stored.epoch) {
+    return make_error(ErrorCode::kConflict,
+                      "older configuration: version={} stored_version={} epoch={} stored_epoch={}",
+                      proposed.version, stored.version, proposed.epoch, stored.epoch);
+  }
+  return {};
+}
+
+Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files) {
+  const std::optional<Envelope> envelope = co_await file_.load_record();
+  if (envelope) {
+    Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
+    if (!record || record->boundaries.size() != kMaxThreadCount || record->segment_size == 0 ||
+        record->data_file_size < kPageSize ||
+        std::ranges::any_of(record->boundaries, &std::vector<ThreadPosition>::empty)) {
+      disk_.terminate_process("malformed control record");
+    }
+    co_return std::move(*record);
+  }
+  for (const DiskFile& file : files) {
+    if (file.name.starts_with("redo-") || file.name.starts_with("data-")) {
+      disk_.terminate_process(fmt::format("the control record is missing, but file={} exists", file.name));
+    }
+  }
+  ControlRecord record;
+  record.segment_size = settings_.segment_size;
+  record.data_file_size = settings_.data_file_size;
+  record.boundaries.assign(kMaxThreadCount, std::vector<ThreadPosition>(1));
+  co_return record;
+}
+
+Task<> ControlFile::write_record(ControlRecord& record) {
+  Bytes body = encode_value(record);
+  // Boundaries between a thread's first and last only refine recycling, so they are dropped to make room.
+  for (std::vector<ThreadPosition>& boundaries : record.boundaries) {
+    if (body.size() <= file_.get_max_body_size() || boundaries.size() <= 2) continue;
+    boundaries.erase(boundaries.begin() + 1, boundaries.end() - 1);
+    body = encode_value(record);
+  }
+  co_await file_.write_both_copies(record.site.configuration.database_id, body);
+}
+
+}  // namespace redoguard::storage

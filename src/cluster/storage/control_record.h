@@ -1,0 +1,56 @@
+#pragma once
+
+#include "cluster/storage/record_file.h"
+#include "cluster/storage/storage_settings.h"
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard::storage {
+
+// A truncation or reset. It is in the control record while its files are erased, so recovery can repeat it.
+struct Erasure {
+  // Per thread, where it ends. Its files are erased from there, or entirely if that is also its start.
+  std::vector<std::optional<ThreadPosition>> ends;
+  bool discards_pages = false;
+};
+
+struct ControlRecord {
+  uint64_t segment_size = 0;
+  uint64_t data_file_size = 0;
+  SiteRecord site;
+  Checkpoint checkpoint;
+  std::vector<std::vector<ThreadPosition>> boundaries;  // RedoThread::get_boundaries of all 8 threads.
+  std::optional<Erasure> erasure;
+
+  [[nodiscard]] std::optional<ThreadPosition> find_erasure_end(ThreadIndex thread) const {
+    return erasure && thread < erasure->ends.size() ? erasure->ends[thread] : std::nullopt;
+  }
+  [[nodiscard]] ThreadIndex get_thread_count() const;
+  // `checkpoint` with one start per thread.
+  [[nodiscard]] Checkpoint get_checkpoint() const;
+
+  // These validate the fields of a request against this record. `max_size` limits the encoded `record`.
+  [[nodiscard]] Result<> check_revision(uint64_t revision, bool allows_closed_role) const;
+  [[nodiscard]] Result<> check_positions(const std::vector<ThreadPosition>& positions) const;
+  [[nodiscard]] Result<> check_site_update(const SiteRecord& record, uint64_t max_size) const;
+};
+
+// The stored control record. Calls must not overlap.
+class ControlFile {
+ public:
+  ControlFile(DiskClient& disk, const StorageSettings& settings)
+      : disk_(disk), settings_(settings), file_(disk, "control", settings.max_control_record_size) {}
+
+  // `files` lists the directory. Returns the record of an empty site if the directory is new, and ends the
+  // process if the record is damaged or lost.
+  Task<ControlRecord> load_record(const std::vector<DiskFile>& files);
+  // Writes both copies durably. Removes boundaries from `record` if it does not fit otherwise.
+  Task<> write_record(ControlRecord& record);
+  [[nodiscard]] uint64_t get_max_site_record_size() const { return file_.get_max_body_size() / 2; }
+
+ private:
+  DiskClient& disk_;
+  const StorageSettings& settings_;
+  RecordFile file_;
+};
+
+}  // namespace redoguard::storage

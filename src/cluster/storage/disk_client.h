@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+
+#include "common/runtime/disk.h"
+#include "common/runtime/task.h"
+
+namespace redoguard::storage {
+
+// Awaitable disk operations for one loop. Any error that a method does not return ends the process: after a
+// failed write or flush the content of the disk is unknown.
+class DiskClient {
+ public:
+  // `last_write_time` is shared by all loops and receives the time of each completed write or flush.
+  DiskClient(Runtime& runtime, EventLoop& loop, Disk& disk, std::atomic<TimePoint>& last_write_time)
+      : runtime_(runtime), loop_(loop), disk_(disk), last_write_time_(last_write_time) {}
+
+  // Empty if the file is absent.
+  Future<SharedBytes> read_range(const std::string& name, uint64_t offset, uint64_t size);
+  Future<std::vector<DiskFile>> list_files();
+  Future<uint64_t> get_free_size();
+
+  // These return false if the disk is full.
+  Future<bool> write_range(const std::string& name, uint64_t offset, SharedBytes data);
+  Future<bool> resize_file(const std::string& name, uint64_t size);
+  Future<bool> allocate_file(const std::string& name, uint64_t size);
+
+  // These always return true. The range of write_durably must be reserved.
+  Future<bool> write_durably(const std::string& name, uint64_t offset, SharedBytes data);
+  Future<bool> sync_file(const std::string& name);
+  Future<bool> rename_file(const std::string& name, const std::string& new_name);
+  // Returns false if the file is absent.
+  Future<bool> remove_file(const std::string& name);
+
+  // The concatenation of `parts` in an aligned buffer, padded with zeros to whole blocks.
+  [[nodiscard]] SharedBytes gather_bytes(std::span<const ByteSpan> parts);
+  [[nodiscard]] SharedBytes gather_bytes(ByteSpan part) { return gather_bytes({&part, 1}); }
+
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  [[noreturn]] void terminate_process(const std::string& reason) const;
+
+ private:
+  template <typename T>
+  Future<T> submit_request(DiskRequest request, std::optional<ErrorCode> returned_error,
+                           T DiskResponse::*field = nullptr);
+
+  Runtime& runtime_;
+  EventLoop& loop_;
+  Disk& disk_;
+  std::atomic<TimePoint>& last_write_time_;
+};
+
+}  // namespace redoguard::storage

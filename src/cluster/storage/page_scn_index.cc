@@ -1,0 +1,120 @@
+#include "cluster/storage/page_scn_index.h"
+
+namespace redoguard::storage {
+
+Task<> PageScnIndex::recover_index() {
+  co_await table_.open_file();
+  const PageScnLog::Content content = co_await log_.open_files();
+  for (const PageVersion& version : content.previous_file)
+    previous_entries_[{version.page_id.value, false}] = version.scn;
+  for (const PageVersion& version : content.current_file)
+    current_entries_[{version.page_id.value, false}] = version.scn;
+  recovered_max_scn_ = log_.get_max_scn();
+  tasks_.start_task(run_merge());
+}
+
+Task<> PageScnIndex::discard_index() {
+  unlogged_versions_.clear();
+  current_entries_.clear();
+  previous_entries_.clear();
+  while (is_merging_ || is_flushing_) co_await task_finished_.wait_for_notification();
+  is_previous_file_merged_ = true;
+  recovered_max_scn_ = {};
+  co_await table_.remove_file();
+  co_await log_.replace_files();
+}
+
+Task<bool> PageScnIndex::reserve_space(size_t page_count, DatabaseId database_id) {
+  // A flush may separate the new versions from the earlier ones.
+  if (PageScnLog::get_record_size(unlogged_versions_.size()) + PageScnLog::get_record_size(page_count) <=
+      log_.get_free_size()) {
+    co_return true;
+  }
+  if (!is_merging_ && !is_previous_file_merged_) tasks_.start_task(run_merge());
+  while (is_merging_) co_await task_finished_.wait_for_notification();
+  if (!is_previous_file_merged_) co_return false;
+  // The table must hold no SCN above the log's durable maximum.
+  co_await flush_log(database_id);
+  co_await log_.switch_files(database_id);
+  previous_entries_ = std::exchange(current_entries_, {});
+  tasks_.start_task(run_merge());
+  co_return true;
+}
+
+void PageScnIndex::record_write(PageVersion version) {
+  unlogged_versions_.push_back(version);
+  current_entries_.erase({version.page_id.value, false});
+  current_entries_[{version.page_id.value, true}] = version.scn;
+}
+
+Task<> PageScnIndex::flush_log(DatabaseId database_id) {
+  while (is_flushing_) co_await task_finished_.wait_for_notification();
+  if (unlogged_versions_.empty()) co_return;
+  is_flushing_ = true;
+  Task<> append = log_.append_record(database_id, std::exchange(unlogged_versions_, {}));
+  co_await append;
+  is_flushing_ = false;
+  task_finished_.notify_all();
+}
+
+Task<> PageScnIndex::run_merge() {
+  is_merging_ = true;
+  bool is_written = true;
+  for (uint64_t range_end = 0; is_written;) {
+    auto entry = previous_entries_.lower_bound({range_end, false});
+    if (entry == previous_entries_.end()) break;
+    range_end = round_up(entry->first.page_id + 1, PageScnTable::kRangePageCount);
+    std::vector<PageVersion> versions;
+    for (; entry != previous_entries_.end() && entry->first.page_id < range_end; ++entry) {
+      versions.push_back({PageId{entry->first.page_id}, entry->second});
+    }
+    is_written = co_await table_.write_scns(versions);
+  }
+  is_previous_file_merged_ = is_written;
+  is_merging_ = false;
+  task_finished_.notify_all();
+}
+
+std::optional<PageScnIndex::Entry> PageScnIndex::find_entry(PageId page_id) const {
+  for (const Entries* entries : {&current_entries_, &previous_entries_}) {
+    const auto entry = entries->lower_bound({page_id.value, false});
+    if (entry != entries->end() && entry->first.page_id == page_id.value)
+      return Entry{entry->second, entry->first.is_exact};
+  }
+  return std::nullopt;
+}
+
+ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
+  if (entry.is_exact) return {entry.scn, entry.scn};
+  // An applier that repeats a format writes an older version, and a crash can hide that write. The redo after
+  // the checkpoint changes such a page, so the applier itself repairs or detects a lost write.
+  if (entry.scn > checkpoint_scn_ && entry.scn <= recovered_max_scn_) return {};
+  return {entry.scn};
+}
+
+Future<std::vector<ScnRange>> PageScnIndex::find_expected_scns(const std::vector<PageId>& page_ids) {
+  Future<std::vector<ScnRange>> result;
+  tasks_.start_task(run_lookup(page_ids, result));
+  return result;
+}
+
+Task<> PageScnIndex::run_lookup(std::vector<PageId> page_ids, Future<std::vector<ScnRange>> result) {
+  std::vector<ScnRange> ranges(page_ids.size());
+  std::vector<size_t> merged_indexes;
+  std::vector<PageVersion> merged_versions;
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    if (const std::optional<Entry> entry = find_entry(page_ids[index])) {
+      ranges[index] = get_expected_range(*entry);
+    } else {
+      merged_indexes.push_back(index);
+      merged_versions.push_back({page_ids[index]});
+    }
+  }
+  co_await table_.read_scns(merged_versions);
+  for (size_t index = 0; index < merged_indexes.size(); ++index) {
+    ranges[merged_indexes[index]] = get_expected_range({merged_versions[index].scn});
+  }
+  result.set_value(std::move(ranges));
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "cluster/storage/page_scn_log.h"
+
+namespace redoguard::storage {
+
+// The SCNs that a stored page can have if the disk has lost no write.
+struct ScnRange {
+  Scn minimum;
+  Scn maximum = kMaxScn;
+
+  [[nodiscard]] bool contains_scn(Scn scn) const { return scn >= minimum && scn <= maximum; }
+};
+
+// The SCN with which each page was last written. A disk that drops a write returns an older page that is
+// valid in itself; only this index shows that it is not the one written. Writes go to the log, and each full
+// log file is merged into the table in the background.
+class PageScnIndex {
+ public:
+  PageScnIndex(DiskClient& disk, const StorageSettings& settings)
+      : log_(disk, settings), table_(disk, settings), task_finished_(disk.get_loop()) {}
+
+  Task<> recover_index();
+  // No page may be written meanwhile.
+  Task<> discard_index();
+  // The stored pages have every change up to `checkpoint_scn`, also after any later crash.
+  void set_checkpoint_scn(Scn checkpoint_scn) { checkpoint_scn_ = checkpoint_scn; }
+
+  // Makes space in the log for `page_count` calls of record_write, so that flush_log never waits for a merge.
+  // Returns false if the disk is full. Calls must not overlap.
+  Task<bool> reserve_space(size_t page_count, DatabaseId database_id);
+  // Call this after the page is durable.
+  void record_write(PageVersion version);
+  // Makes the earlier calls of record_write durable.
+  Task<> flush_log(DatabaseId database_id);
+
+  // The result does not apply to a page that is written between the call and the end of the page's read.
+  Future<std::vector<ScnRange>> find_expected_scns(const std::vector<PageId>& page_ids);
+
+ private:
+  struct Entry {
+    Scn scn;
+    bool is_exact = false;  // This process wrote the page, so no crash has hidden a later write.
+  };
+  // There are up to two million entries. `is_exact` is in the key, because in the value it would take 8
+  // bytes.
+  struct EntryKey {
+    uint64_t page_id : 63;
+    bool is_exact : 1;
+
+    auto operator<=>(const EntryKey&) const = default;
+  };
+  static_assert(sizeof(EntryKey) == sizeof(PageId));
+  using Entries = absl::btree_map<EntryKey, Scn>;  // At most one per page.
+
+  [[nodiscard]] std::optional<Entry> find_entry(PageId page_id) const;
+  [[nodiscard]] ScnRange get_expected_range(const Entry& entry) const;
+  Task<> run_lookup(std::vector<PageId> page_ids, Future<std::vector<ScnRange>> result);
+  Task<> run_merge();
+
+  PageScnLog log_;
+  PageScnTable table_;
+  std::vector<PageVersion> unlogged_versions_;
+  Entries current_entries_;   // Of the log's current file, and the unlogged ones.
+  Entries previous_entries_;  // Of the log's previous file.
+  bool is_previous_file_merged_ = true;
+  bool is_merging_ = false;
+  bool is_flushing_ = false;
+  Scn checkpoint_scn_;
+  Scn recovered_max_scn_;  // Higher SCNs were written by this process.
+  Condition task_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard::storage

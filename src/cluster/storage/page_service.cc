@@ -1,0 +1,85 @@
+#include "cluster/storage/page_service.h"
+
+namespace redoguard::storage {
+
+PageService::PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings)
+    : main_loop_(main_loop), page_loop_(disk.get_loop()), store_(disk, settings, [this](PageStatus status) {
+        main_loop_.post_task([this, status = std::move(status)] { status_ = status; });
+      }) {}
+
+Task<> PageService::report_completion(Task<> task, Future<bool> completion) {
+  co_await task;
+  main_loop_.post_task([completion] { completion.set_value(true); });
+}
+
+Future<bool> PageService::run_on_page_loop(std::function<Task<>()> create_task) {
+  Future<bool> completion;
+  page_loop_.post_task([this, completion, create_task = std::move(create_task)] {
+    tasks_.start_task(report_completion(create_task(), completion));
+  });
+  return completion;
+}
+
+Future<bool> PageService::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
+  return run_on_page_loop([=, this] { return store_.recover_pages(data_file_size, database_id); });
+}
+
+Future<bool> PageService::wait_for_writes() {
+  return run_on_page_loop([this] { return store_.wait_for_writes(); });
+}
+
+Future<bool> PageService::flush_page_scns() {
+  return run_on_page_loop([this] { return store_.flush_page_scns(); });
+}
+
+void PageService::set_checkpoint_scn(Scn scn) {
+  page_loop_.post_task([=, this] { store_.set_checkpoint_scn(scn); });
+}
+
+Future<bool> PageService::discard_pages() {
+  return run_on_page_loop([this] { return store_.discard_pages(); });
+}
+
+void PageService::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
+  page_loop_.post_task([=, this] { store_.set_writer(token, database_id); });
+}
+
+template <typename Request>
+void PageService::serve_requests() {
+  server_->handle_request<Request>([this](Request request, Responder<Request> responder) {
+    store_.serve_request(std::move(request), [this, responder](Result<typename Request::Response> response) {
+      server_->send_response(responder, response);
+    });
+  });
+}
+
+template <typename Request>
+void PageService::forward_requests(RpcServer& main_server) {
+  main_server.handle_request<Request>([this, &main_server](Request request, Responder<Request> responder) {
+    const auto respond = [this, &main_server, responder](Result<typename Request::Response> response) {
+      main_loop_.post_task([&main_server, responder, response = std::move(response)] {
+        main_server.send_response(responder, response);
+      });
+    };
+    page_loop_.post_task([this, respond, request = std::move(request)]() mutable {
+      store_.serve_request(std::move(request), respond);
+    });
+  });
+}
+
+void PageService::start_serving(RpcServer& main_server) {
+  page_loop_.post_task([this] {
+    server_.emplace(page_loop_, Service::kPageStorage);
+    serve_requests<ReadPages>();
+    serve_requests<WritePages>();
+    serve_requests<OpenHandoffLog>();
+    serve_requests<ReadHandoffSegment>();
+    server_->handle_notification<AppendHandoffSegment>([this](AppendHandoffSegment message, PeerId /*peer*/) {
+      store_.append_handoff_segment(std::move(message));
+    });
+  });
+  forward_requests<ReadPages>(main_server);
+  forward_requests<WritePages>(main_server);
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cluster/storage/page_store.h"
+
+namespace redoguard::storage {
+
+// The main loop's handle to the PageStore. Calls reach the page loop in order.
+class PageService {
+ public:
+  // `disk` belongs to the page loop.
+  PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings);
+
+  Future<bool> recover_pages(uint64_t data_file_size, DatabaseId database_id);
+  // Serves the page requests on Service::kPageStorage, and forwards those that `main_server` receives.
+  void start_serving(RpcServer& main_server);
+  void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
+  void set_checkpoint_scn(Scn scn);
+  Future<bool> flush_page_scns();
+  Future<bool> wait_for_writes();
+  Future<bool> discard_pages();
+  [[nodiscard]] const PageStatus& get_status() const { return status_; }
+
+ private:
+  template <typename Request>
+  void serve_requests();
+  template <typename Request>
+  void forward_requests(RpcServer& main_server);
+  Future<bool> run_on_page_loop(std::function<Task<>()> create_task);
+  Task<> report_completion(Task<> task, Future<bool> completion);
+
+  EventLoop& main_loop_;
+  EventLoop& page_loop_;
+  PageStatus status_;
+
+  // Used on the page loop.
+  PageStore store_;
+  std::optional<RpcServer> server_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard::storage

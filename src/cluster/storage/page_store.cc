@@ -1,0 +1,294 @@
+#include "cluster/storage/page_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard::storage {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 4096;
+
+Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
+  if (page_ids.size() > kMaxStoredPagesPerRequest) {
+    return make_error(ErrorCode::kLimitExceeded, "page_count={} exceeds {}", page_ids.size(),
+                      kMaxStoredPagesPerRequest);
+  }
+  for (const PageId page_id : page_ids) {
+    if (page_id > kMaxPageId) {
+      return make_error(ErrorCode::kInvalidArgument, "page_id={} exceeds {}", page_id, kMaxPageId);
+    }
+  }
+  return {};
+}
+
+Scn get_page_scn(ByteSpan page) { return load_unaligned<PageHeader>(page.data()).scn; }
+
+void remove_unused_pages(std::vector<PageId>& page_ids, Bytes& pages) {
+  const Page unused_page{};
+  size_t kept_count = 0;
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
+    if (page == get_object_bytes(unused_page)) continue;
+    std::memmove(&pages[kept_count * kPageSize], page.data(), kPageSize);
+    page_ids[kept_count++] = page_ids[index];
+  }
+  page_ids.resize(kept_count);
+  pages.resize(kept_count * kPageSize);
+}
+
+}  // namespace
+
+PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
+                     std::function<void(PageStatus)> on_status)
+    : settings_(settings),
+      on_status_(std::move(on_status)),
+      files_(disk, settings),
+      scn_index_(disk, settings),
+      handoff_log_(settings.max_handoff_log_size),
+      write_finished_(disk.get_loop()) {}
+
+Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
+  database_id_ = database_id;
+  co_await scn_index_.recover_index();
+  unfinished_batch_ = co_await files_.recover_files(data_file_size);
+  for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
+  co_await finish_batch();
+}
+
+void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
+  if (std::exchange(token_, token) != token) handoff_log_.close_log();
+  database_id_ = database_id;
+}
+
+Task<> PageStore::wait_for_writes() {
+  const uint64_t accepted_write_count = finished_write_count_ + writes_.size();
+  while (finished_write_count_ < accepted_write_count) co_await write_finished_.wait_for_notification();
+}
+
+Task<> PageStore::discard_pages() {
+  co_await wait_for_writes();
+  is_discarding_ = true;
+  for (PendingRead& read : reads_) read.overlaps_discard = true;
+  unfinished_batch_.clear();
+  copied_page_ids_.clear();
+  damage_.reset();
+  handoff_log_.discard_unless_open();
+  co_await files_.remove_files();
+  co_await scn_index_.discard_index();
+  is_discarding_ = false;
+  report_status();
+}
+
+void PageStore::report_status() {
+  PageStatus status{files_.get_page_limit(), damage_ ? damage_->second : ""};
+  if (!unfinished_batch_.empty()) {
+    status.page_limit = std::max(status.page_limit, PageId{unfinished_batch_.rbegin()->first.value + 1});
+  }
+  if (std::exchange(reported_status_, status) != status) on_status_(std::move(status));
+}
+
+void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> callback) {
+  if (request.token && *request.token != token_) {
+    return callback(make_error(ErrorCode::kFenced, "the token is not the applier's"));
+  }
+  if (Result<> validity = validate_page_ids(request.page_ids); !validity) {
+    return callback(tl::unexpected(validity.error()));
+  }
+  if (reads_.size() >= kMaxConcurrentReadCount) {
+    return callback(make_error(ErrorCode::kUnavailable, "too many page reads: read_count={}", reads_.size()));
+  }
+  tasks_.start_task(run_read(std::move(request), std::move(callback)));
+}
+
+void PageStore::add_replacements(PendingRead& read) const {
+  for (size_t index = 0; index < read.page_ids.size(); ++index) {
+    const auto entry = unfinished_batch_.find(read.page_ids[index]);
+    if (entry != unfinished_batch_.end()) read.replacements[index] = entry->second;
+  }
+}
+
+// Readers treat the page like any other damaged one, because its checksum no longer matches.
+void PageStore::invalidate_outdated_pages(const PendingRead& read, const std::vector<ScnRange>& expected_scns,
+                                          Bytes& pages) {
+  for (size_t index = 0; index < read.page_ids.size(); ++index) {
+    const PageId page_id = read.page_ids[index];
+    const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
+    const Scn page_scn = get_page_scn(page);
+    if (expected_scns[index].contains_scn(page_scn) || read.replacements.contains(index) ||
+        !validate_page(page, database_id_, page_id)) {
+      continue;
+    }
+    pages[index * kPageSize] ^= 1;
+    if (damage_) continue;
+    damage_.emplace(page_id, fmt::format("{}: page_id={} page_scn={} expected_scn={}", kLostPageWriteDamage,
+                                         page_id, page_scn, expected_scns[index].minimum));
+    spdlog::warn("{}", damage_->second);
+    report_status();
+  }
+}
+
+Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callback) {
+  const auto read = reads_.emplace(reads_.end());
+  read->page_ids = request.page_ids;
+  read->overlaps_discard = is_discarding_;
+  add_replacements(*read);
+  const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(read->page_ids);
+  Bytes pages = co_await files_.read_pages(read->page_ids);
+  const std::vector<ScnRange> expected_scns = co_await lookup;
+  for (const auto& [index, page] : read->replacements) {
+    std::memcpy(pages.data() + index * kPageSize, page.data(), kPageSize);
+  }
+  if (!read->overlaps_discard) invalidate_outdated_pages(*read, expected_scns, pages);
+  for (size_t index = 0; index < read->page_ids.size() && !damage_; ++index) {
+    const PageId page_id = read->page_ids[index];
+    const Result<> validity =
+        validate_page(ByteSpan(pages).substr(index * kPageSize, kPageSize), database_id_, page_id);
+    if (validity) continue;
+    spdlog::warn("{}", validity.error().message);
+    damage_.emplace(page_id, validity.error().message);
+    report_status();
+  }
+  reads_.erase(read);
+  if (request.omits_unused_pages) remove_unused_pages(request.page_ids, pages);
+  callback(PageImages{SharedBytes(std::move(pages)), std::move(request.page_ids)});
+}
+
+Result<> PageStore::check_token(FencingToken token) const {
+  if (token == token_) return {};
+  return make_error(ErrorCode::kFenced, "the token is not the page writer's");
+}
+
+void PageStore::serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback) {
+  callback(check_token(request.token).map([&] {
+    return handoff_log_.open_log(request.epoch, request.checkpoint_scn);
+  }));
+}
+
+void PageStore::serve_request(const ReadHandoffSegment& request,
+                              const ResultCallback<HandoffSegment>& callback) {
+  callback(check_token(request.token).and_then([&] { return handoff_log_.read_segment(request.index); }));
+}
+
+void PageStore::append_handoff_segment(AppendHandoffSegment message) {
+  if (check_token(message.token)) handoff_log_.append_segment(std::move(message.segment));
+}
+
+Result<> PageStore::validate_write(const WritePages& request) const {
+  if (Result<> validity = check_token(request.token); !validity) return validity;
+  if (Result<> validity = validate_page_ids(request.page_ids); !validity) return validity;
+  if (request.pages.size() != request.page_ids.size() * kPageSize) {
+    return make_error(ErrorCode::kInvalidArgument, "payload_size={} does not match page_count={}",
+                      request.pages.size(), request.page_ids.size());
+  }
+  if (!request.changed_lines.empty() && request.changed_lines.size() != request.page_ids.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "line_mask_count={} does not match page_count={}",
+                      request.changed_lines.size(), request.page_ids.size());
+  }
+  if (queued_size_ >= settings_.max_queued_write_size) {
+    return make_error(ErrorCode::kUnavailable, "page write queue is full: max_queued_write_size={}",
+                      settings_.max_queued_write_size);
+  }
+  for (size_t index = 0; index < request.page_ids.size(); ++index) {
+    const ByteSpan page = request.pages.get_span().substr(index * kPageSize, kPageSize);
+    if (Result<> validity = validate_page(page, database_id_, request.page_ids[index]); !validity) {
+      return validity;
+    }
+  }
+  return {};
+}
+
+void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> callback) {
+  if (Result<> validity = validate_write(request); !validity)
+    return callback(tl::unexpected(validity.error()));
+  handoff_log_.discard_unless_open();
+  queued_size_ += request.pages.size();
+  writes_.push_back({std::move(request), std::move(callback)});
+  if (!is_writing_) tasks_.start_task(run_writes());
+}
+
+Task<> PageStore::run_writes() {
+  is_writing_ = true;
+  while (!writes_.empty()) {
+    // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
+    const bool is_retry = !unfinished_batch_.empty();
+    const bool is_written = co_await write_batch();
+    while (!writes_.empty()) {
+      if (!is_written) {
+        finish_write(make_error(ErrorCode::kDiskFull, "no space for pages"));
+      } else if (!is_retry && writes_.front().batched_count == writes_.front().request.page_ids.size()) {
+        finish_write(EmptyResponse{});
+      } else {
+        break;
+      }
+    }
+  }
+  is_writing_ = false;
+}
+
+// Redo writes queue behind page writes, so an even page rate gives commits the shortest tail. Each batch
+// holds what arrived during the previous one, and a backlog shortens the batches in proportion.
+Duration PageStore::get_batch_duration() const {
+  const auto is_urgent = [](const PendingWrite& write) { return write.request.is_urgent; };
+  if (writes_.empty() || std::ranges::any_of(writes_, is_urgent)) return Duration::zero();
+  return settings_.page_batch_duration * settings_.page_batch_size /
+         std::max(queued_size_, settings_.page_batch_size);
+}
+
+Task<bool> PageStore::write_batch() {
+  const bool has_space = co_await scn_index_.reserve_space(
+      std::max<size_t>(settings_.page_batch_size / kPageSize, unfinished_batch_.size()), database_id_);
+  if (!has_space) co_return false;
+  if (unfinished_batch_.empty()) co_await start_batch();
+  co_return co_await finish_batch();
+}
+
+Task<> PageStore::start_batch() {
+  PageBatch batch;
+  ChangedLines copies;
+  for (PendingWrite& write : writes_) {
+    const WritePages& request = write.request;
+    while (write.batched_count < request.page_ids.size() &&
+           batch.size() < settings_.page_batch_size / kPageSize) {
+      const size_t index = write.batched_count++;
+      const PageId page_id = request.page_ids[index];
+      const bool is_repeated =
+          !batch.insert_or_assign(page_id, request.pages.get_slice(index * kPageSize, kPageSize)).second;
+      if (request.may_tear && !copied_page_ids_.contains(page_id) && !copies.contains(page_id)) continue;
+      // The mask of a repeated page is relative to a version that is never stored.
+      copies[page_id] =
+          request.changed_lines.empty() || is_repeated ? LineMask::make_full() : request.changed_lines[index];
+      copies[page_id].add_range(0, sizeof(PageHeader));
+    }
+  }
+  if (!copies.empty()) {
+    co_await files_.write_copies(batch, copies, database_id_);
+    copied_page_ids_.clear();
+    for (const auto& [page_id, mask] : copies) copied_page_ids_.insert(page_id);
+  }
+  unfinished_batch_ = std::move(batch);
+  is_batch_restored_ = false;
+  for (PendingRead& read : reads_) add_replacements(read);
+}
+
+Task<bool> PageStore::finish_batch() {
+  const bool is_written = co_await files_.write_pages(unfinished_batch_, get_batch_duration());
+  if (is_written) {
+    for (const auto& [page_id, page] : unfinished_batch_) {
+      if (!is_batch_restored_) scn_index_.record_write({page_id, get_page_scn(page.get_span())});
+    }
+    if (damage_ && unfinished_batch_.contains(damage_->first)) damage_.reset();
+    unfinished_batch_.clear();
+  }
+  report_status();
+  co_return is_written;
+}
+
+void PageStore::finish_write(const Result<EmptyResponse>& result) {
+  const PendingWrite write = std::move(writes_.front());
+  writes_.pop_front();
+  queued_size_ -= write.request.pages.size();
+  ++finished_write_count_;
+  write_finished_.notify_all();
+  write.callback(result);
+}
+
+}  // namespace redoguard::storage

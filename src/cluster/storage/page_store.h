@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "cluster/storage/page_files.h"
+#include "cluster/storage/page_handoff_log.h"
+#include "cluster/storage/page_scn_index.h"
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard::storage {
+
+inline constexpr size_t kMaxStoredPagesPerRequest = 8192;
+inline constexpr PageId kMaxPageId{uint64_t{1} << 40};
+
+struct PageStatus {
+  PageId page_limit;
+  std::string damage;
+
+  friend bool operator==(const PageStatus&, const PageStatus&) = default;
+};
+
+// Serves page reads and writes. It runs on its own loop, so its copies and checksums do not delay redo.
+class PageStore {
+ public:
+  // `on_status` runs when the status changes.
+  PageStore(DiskClient& disk, const StorageSettings& settings, std::function<void(PageStatus)> on_status);
+
+  Task<> recover_pages(uint64_t data_file_size, DatabaseId database_id);
+  // Writes need `token`; none is accepted if it is empty.
+  void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
+  // See PageScnIndex.
+  void set_checkpoint_scn(Scn scn) { scn_index_.set_checkpoint_scn(scn); }
+  // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart.
+  Task<> flush_page_scns() { return scn_index_.flush_log(database_id_); }
+  // Returns when the writes that were accepted before the call have ended.
+  Task<> wait_for_writes();
+  // Requires that set_writer has cleared the token.
+  Task<> discard_pages();
+
+  void serve_request(ReadPages request, ResultCallback<PageImages> callback);
+  void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
+  void serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback);
+  void serve_request(const ReadHandoffSegment& request, const ResultCallback<HandoffSegment>& callback);
+  void append_handoff_segment(AppendHandoffSegment message);
+
+ private:
+  struct PendingWrite {
+    WritePages request;
+    ResultCallback<EmptyResponse> callback;
+    size_t batched_count = 0;
+  };
+  struct PendingRead {
+    std::vector<PageId> page_ids;
+    // Pages that were written during the read, which replace what the disk returns.
+    absl::btree_map<size_t, SharedBytes> replacements;
+    bool overlaps_discard = false;
+  };
+
+  [[nodiscard]] Result<> check_token(FencingToken token) const;
+  [[nodiscard]] Result<> validate_write(const WritePages& request) const;
+  Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);
+  Task<> run_writes();
+  Task<> start_batch();
+  [[nodiscard]] Duration get_batch_duration() const;
+  Task<bool> write_batch();
+  Task<bool> finish_batch();
+  void finish_write(const Result<EmptyResponse>& result);
+  void add_replacements(PendingRead& read) const;
+  void invalidate_outdated_pages(const PendingRead& read, const std::vector<ScnRange>& expected_scns,
+                                 Bytes& pages);
+  void report_status();
+
+  const StorageSettings& settings_;
+  std::function<void(PageStatus)> on_status_;
+  PageFiles files_;
+  PageScnIndex scn_index_;
+  PageHandoffLog handoff_log_;
+  std::optional<FencingToken> token_;
+  DatabaseId database_id_;
+
+  std::deque<PendingWrite> writes_;
+  uint64_t queued_size_ = 0;
+  uint64_t finished_write_count_ = 0;
+  bool is_writing_ = false;
+  bool is_discarding_ = false;
+  // The pages that are being written in place, or that a full disk may have left torn.
+  PageBatch unfinished_batch_;
+  // That batch is from the double-write file, which is outdated if the disk lost its last write.
+  bool is_batch_restored_ = true;
+  // The pages in the double-write file. It always holds their newest versions, so recovery can replay it.
+  absl::btree_set<PageId> copied_page_ids_;
+  std::list<PendingRead> reads_;
+
+  PageStatus reported_status_;
+  std::optional<std::pair<PageId, std::string>> damage_;  // Until that page is written again.
+  Condition write_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,84 @@
+#include "cluster/storage/record_file.h"
+
+#include "common/base/check.h"
+#include "common/base/checksum.h"
+
+namespace redoguard::storage {
+namespace {
+
+uint32_t compute_envelope_checksum(ByteSpan bytes, uint64_t body_size) {
+  return compute_crc32c(
+      bytes.substr(sizeof(uint32_t), sizeof(EnvelopeHeader) - sizeof(uint32_t) + body_size));
+}
+
+}  // namespace
+
+Bytes seal_envelope(DatabaseId database_id, uint64_t sequence, ByteSpan body) {
+  Bytes bytes(get_object_bytes(EnvelopeHeader{0, kStorageFormatVersion, database_id, sequence, body.size()}));
+  bytes.append(body);
+  store_unaligned(bytes.data(), compute_envelope_checksum(bytes, body.size()));
+  bytes.resize(round_up(bytes.size(), kDiskBlockSize));
+  return bytes;
+}
+
+Result<Envelope> parse_envelope(ByteSpan bytes) {
+  if (bytes.size() < sizeof(EnvelopeHeader) || bytes.starts_with(get_object_bytes(EnvelopeHeader{}))) {
+    return make_error(ErrorCode::kNotFound, "no record");
+  }
+  const auto header = load_unaligned<EnvelopeHeader>(bytes.data());
+  if (header.body_size > bytes.size() - sizeof(header) ||
+      header.checksum != compute_envelope_checksum(bytes, header.body_size)) {
+    return make_error(ErrorCode::kCorruption, "checksum mismatch");
+  }
+  if (header.format_version != kStorageFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "unsupported format_version={} supported_version={}",
+                      header.format_version, kStorageFormatVersion);
+  }
+  return Envelope{header, Bytes(bytes.substr(sizeof(header), header.body_size))};
+}
+
+std::string RecordFile::get_file_name(uint64_t sequence) const {
+  return fmt::format("{}-{}", name_, sequence % 2);
+}
+
+Task<std::optional<Envelope>> RecordFile::load_record() {
+  std::optional<Envelope> newest;
+  bool is_second_copy_damaged = false;
+  for (uint64_t copy = 0; copy < 2; ++copy) {
+    const std::string name = get_file_name(copy);
+    const bool is_allocated = co_await disk_.allocate_file(name, file_size_);
+    if (!is_allocated) disk_.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
+    // A killed process may have left a copy that is readable but not durable. It must survive a power loss
+    // while the other copy is overwritten.
+    co_await disk_.sync_file(name);
+    const SharedBytes bytes = co_await disk_.read_range(name, 0, file_size_);
+    Result<Envelope> envelope = parse_envelope(bytes.get_span());
+    if (envelope) {
+      if (!newest || envelope->header.sequence > newest->header.sequence) newest = std::move(*envelope);
+    } else if (envelope.error().code == ErrorCode::kInvalidArgument) {
+      disk_.terminate_process(fmt::format("{}: file={}", envelope.error().message, name));
+    } else if (envelope.error().code == ErrorCode::kCorruption && copy == 1) {
+      is_second_copy_damaged = true;
+    }
+  }
+  // The first write of all goes to copy 0, so only that copy can be torn while no record exists.
+  if (!newest && is_second_copy_damaged) {
+    disk_.terminate_process(fmt::format("both copies are damaged: files={0}-0,{0}-1", name_));
+  }
+  if (newest) next_sequence_ = newest->header.sequence + 1;
+  co_return newest;
+}
+
+Task<> RecordFile::write_one_copy(DatabaseId database_id, Bytes body) {
+  REDOGUARD_CHECK(body.size() <= get_max_body_size(), "name={} size={}", name_, body.size());
+  const uint64_t sequence = next_sequence_++;
+  const std::string name = get_file_name(sequence);
+  const SharedBytes data = disk_.gather_bytes(seal_envelope(database_id, sequence, body));
+  co_await disk_.write_durably(name, 0, data);
+}
+
+Task<> RecordFile::write_both_copies(DatabaseId database_id, Bytes body) {
+  for (int copy = 0; copy < 2; ++copy) co_await write_one_copy(database_id, body);
+}
+
+}  // namespace redoguard::storage

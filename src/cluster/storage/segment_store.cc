@@ -1,0 +1,125 @@
+#include "cluster/storage/segment_store.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+namespace redoguard::storage {
+namespace {
+
+// Bounds the time for which the loop copies bytes of a frame that spans segments.
+constexpr uint64_t kMaxCopySize = kMebibyte;
+
+}  // namespace
+
+std::string SegmentStore::get_file_name(ThreadIndex thread, RedoOffset offset) const {
+  return fmt::format("redo-{}-{:012}", thread + 1, offset.value / segment_size_);
+}
+
+void SegmentStore::load_segments(const std::vector<DiskFile>& files, uint64_t segment_size) {
+  segment_size_ = segment_size;
+  for (const DiskFile& file : files) {
+    const std::vector<std::string> fields = absl::StrSplit(file.name, '-');
+    ThreadIndex thread_number = 0;
+    uint64_t index = 0;
+    if (fields.size() == 3 && absl::SimpleAtoi(fields[1], &thread_number) && thread_number >= 1 &&
+        thread_number <= kMaxThreadCount && absl::SimpleAtoi(fields[2], &index) &&
+        file.name == get_file_name(thread_number - 1, {index * segment_size})) {
+      segments_[thread_number - 1][{index * segment_size}] = file;
+    }
+  }
+}
+
+RedoOffset SegmentStore::get_files_end(ThreadIndex thread) const {
+  return {segments_[thread].empty() ? 0 : get_segment_end(segments_[thread].rbegin()->first)};
+}
+
+Task<bool> SegmentStore::prepare_segment(ThreadIndex thread, RedoOffset offset) {
+  const RedoOffset start{get_segment_end(offset) - segment_size_};
+  DiskFile file{get_file_name(thread, offset)};
+  if (const auto existing = segments_[thread].find(start); existing != segments_[thread].end()) {
+    file = existing->second;
+  } else if (!spares_.empty()) {
+    const DiskFile spare = std::move(spares_.back());
+    spares_.pop_back();
+    co_await disk_.rename_file(spare.name, file.name);
+    file.size = spare.size;
+  }
+  if (file.size < segment_size_) {
+    const bool is_allocated = co_await disk_.allocate_file(file.name, segment_size_);
+    if (!is_allocated) {
+      if (!segments_[thread].contains(start)) co_await disk_.remove_file(file.name);
+      co_return false;
+    }
+    file.size = segment_size_;
+  }
+  segments_[thread][start] = file;
+  co_return true;
+}
+
+Future<bool> SegmentStore::write_range(ThreadIndex thread, RedoOffset offset, SharedBytes data) {
+  return disk_.write_durably(get_file_name(thread, offset), offset.value % segment_size_, std::move(data));
+}
+
+Task<SharedBytes> SegmentStore::read_range(ThreadIndex thread, RedoOffset offset, uint64_t size) {
+  const bool spans_segments = offset.value + size > get_segment_end(offset);
+  Bytes bytes;
+  if (spans_segments) bytes.reserve(size);
+  while (bytes.size() < size) {
+    const RedoOffset part_offset{offset.value + bytes.size()};
+    const uint64_t part_size = std::min({size - bytes.size(), spans_segments ? kMaxCopySize : size,
+                                         get_segment_end(part_offset) - part_offset.value});
+    const std::string name = get_file_name(thread, part_offset);
+    SharedBytes part = co_await disk_.read_range(name, part_offset.value % segment_size_, part_size);
+    if (part.size() == size) co_return part;
+    bytes.append(part.get_span()).append(part_size - part.size(), '\0');
+  }
+  co_return SharedBytes(std::move(bytes));
+}
+
+Task<> SegmentStore::sync_range(ThreadIndex thread, RedoOffset start, RedoOffset end) {
+  for (RedoOffset offset = start; offset < end; offset.value = get_segment_end(offset)) {
+    const std::string name = get_file_name(thread, offset);
+    co_await disk_.sync_file(name);
+  }
+}
+
+void SegmentStore::release_segments(ThreadIndex thread, RedoOffset start) {
+  auto& segments = segments_[thread];
+  while (!segments.empty() && get_segment_end(segments.begin()->first) <= start.value) {
+    spares_.push_back(std::move(segments.begin()->second));
+    segments.erase(segments.begin());
+  }
+}
+
+Task<> SegmentStore::remove_spare(uint64_t max_spare_size) {
+  if (spares_.size() * segment_size_ > max_spare_size) {
+    const DiskFile spare = std::move(spares_.back());
+    spares_.pop_back();
+    co_await disk_.remove_file(spare.name);
+  }
+}
+
+Task<> SegmentStore::erase_from(ThreadIndex thread, RedoOffset end) {
+  auto& segments = segments_[thread];
+  while (get_files_end(thread) > end) {
+    const RedoOffset start = segments.rbegin()->first;
+    const std::string name = segments[start].name;
+    if (start >= end) {
+      segments.erase(start);
+      co_await disk_.remove_file(name);
+      continue;
+    }
+    segments[start].size = end.value - start.value;
+    const bool is_resized = co_await disk_.resize_file(name, end.value - start.value);
+    if (!is_resized) disk_.terminate_process(fmt::format("disk full: cannot truncate file={}", name));
+    break;
+  }
+}
+
+Task<> SegmentStore::erase_thread(ThreadIndex thread) {
+  const RedoOffset thread_start;
+  co_await erase_from(thread, thread_start);
+  while (!spares_.empty()) co_await remove_spare(0);
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,284 @@
+#include "cluster/storage/site_store.h"
+
+namespace redoguard::storage {
+
+SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
+                     const StorageSettings& settings)
+    : settings_(settings),
+      disk_(disk),
+      pages_(pages),
+      membership_(membership),
+      control_file_(disk, settings),
+      segments_(disk),
+      redo_context_{settings, disk.get_loop(), checksum_loop, disk, segments_, membership.get_view()},
+      retention_(settings, threads_),
+      tail_recorder_(disk, control_.site.configuration.database_id, [this] {
+        std::vector<ThreadPosition> tails;
+        tails.reserve(threads_.size());
+        for (const RedoThread& thread : threads_) tails.push_back(thread.get_tail());
+        return tails;
+      }) {
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread)
+    threads_.emplace_back(redo_context_, thread);
+}
+
+Task<> SiteStore::recover_site() {
+  const std::vector<DiskFile> files = co_await disk_.list_files();
+  control_ = co_await control_file_.load_record(files);
+  segments_.load_segments(files, control_.segment_size);
+  std::vector<ThreadPosition> tails = co_await tail_recorder_.load_tails();
+  if (tails.empty() && control_.site.revision != 0) disk_.terminate_process("the tail record is missing");
+  tails.resize(kMaxThreadCount);
+  membership_.start_serving(control_.site);
+  const Future<bool> page_recovery =
+      pages_.recover_pages(control_.data_file_size, control_.site.configuration.database_id);
+
+  const Checkpoint checkpoint = control_.get_checkpoint();
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    const std::vector<ThreadPosition>& boundaries = control_.boundaries[thread];
+    if (control_.find_erasure_end(thread)) continue;
+    ThreadPosition known_tail =
+        std::ranges::max(tails[thread], boundaries.back(), {}, &ThreadPosition::offset);
+    if (thread < checkpoint.starts.size() && checkpoint.starts[thread].offset > known_tail.offset) {
+      known_tail = checkpoint.starts[thread];
+    }
+    threads_[thread].set_extent(boundaries, known_tail);
+    co_await threads_[thread].recover_tail(known_tail);
+    segments_.release_segments(thread, boundaries.front().offset);
+  }
+  co_await page_recovery;
+  co_await finish_erasure();
+  co_await reclaim_space();
+  update_page_writer();
+}
+
+Task<> SiteStore::store_control_record(ControlRecord record) {
+  // No redo repeats the page writes before a checkpoint, or those of a seed or rewind.
+  if (record.checkpoint.scn != control_.checkpoint.scn || control_.site.role == SiteRole::kEmpty) {
+    co_await pages_.flush_page_scns();
+  }
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    if (!record.find_erasure_end(thread)) record.boundaries[thread] = threads_[thread].get_boundaries();
+  }
+  co_await control_file_.write_record(record);
+  control_ = std::move(record);
+  // A rewind writes older versions of pages from before the checkpoint.
+  pages_.set_checkpoint_scn(control_.site.role == SiteRole::kEmpty ? Scn{} : control_.checkpoint.scn);
+}
+
+// Also repairs both copies of the tail record and the control record.
+Task<> SiteStore::finish_erasure() {
+  ControlRecord record = control_;
+  record.erasure.reset();
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    const std::optional<ThreadPosition> end = control_.find_erasure_end(thread);
+    if (!end) continue;
+    threads_[thread].set_extent(control_.boundaries[thread], *end);
+    retention_.set_released_offset(thread, {});
+    redo_context_.damage.clear();
+  }
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    if (!control_.find_erasure_end(thread)) continue;
+    const RedoOffset end = threads_[thread].get_tail().offset;
+    if (end == threads_[thread].get_start().offset) {
+      co_await segments_.erase_thread(thread);
+    } else {
+      co_await segments_.erase_from(thread, end);
+    }
+  }
+  if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();
+  co_await tail_recorder_.overwrite_tails();
+  co_await store_control_record(record);
+}
+
+StorageStatus SiteStore::get_status() const {
+  const PageStatus& page_status = pages_.get_status();
+  StorageStatus status{
+      membership_.get_view(),    {},
+      control_.get_checkpoint(), page_status.page_limit,
+      free_disk_size_,           redo_context_.damage.empty() ? page_status.damage : redo_context_.damage};
+  for (ThreadIndex thread = 0; thread < control_.get_thread_count(); ++thread) {
+    status.threads.push_back({threads_[thread].get_start(), threads_[thread].get_tail()});
+  }
+  return status;
+}
+
+Result<RedoThread*> SiteStore::find_thread(ThreadIndex thread) {
+  if (thread < control_.get_thread_count()) return &threads_[thread];
+  return make_error(ErrorCode::kInvalidArgument, "thread={} exceeds thread_count={}", uint64_t{thread} + 1,
+                    control_.get_thread_count());
+}
+
+std::optional<FencingToken> SiteStore::get_page_token() const {
+  const SiteView& view = membership_.get_view();
+  if (view.record.role == SiteRole::kEmpty) return FencingToken{view.record.revision};
+  if (view.applier.token == FencingToken{}) return std::nullopt;
+  return view.applier.token;
+}
+
+void SiteStore::update_page_writer() {
+  const bool is_discarding = control_.erasure && control_.erasure->discards_pages;
+  pages_.set_writer(is_discarding ? std::nullopt : get_page_token(), control_.site.configuration.database_id);
+}
+
+Result<> SiteStore::check_page_token(FencingToken token) const {
+  if (token == get_page_token()) return {};
+  return make_error(ErrorCode::kFenced, "the token is not the page writer's");
+}
+
+Task<> SiteStore::wait_for_appends() {
+  for (ThreadIndex thread = 0; thread < control_.get_thread_count(); ++thread) {
+    co_await threads_[thread].wait_for_appends();
+  }
+}
+
+Task<Result<StorageStatus>> SiteStore::execute_request(UpdateSiteRecord request) {
+  const Result<> validity =
+      control_.check_site_update(request.record, control_file_.get_max_site_record_size());
+  if (!validity) co_return tl::unexpected(validity.error());
+  ControlRecord record = control_;
+  record.site = std::move(request.record);
+  ++record.site.revision;
+  const bool changes_page_writer =
+      record.site.role == SiteRole::kEmpty || control_.site.role == SiteRole::kEmpty;
+  // The appends end before the view changes, so whoever sees the new role or epoch also sees final tails.
+  if (record.site.role != control_.site.role ||
+      record.site.configuration.epoch != control_.site.configuration.epoch) {
+    redo_context_.are_appends_suspended = true;
+    co_await wait_for_appends();
+  }
+  co_await store_control_record(record);
+  redo_context_.are_appends_suspended = false;
+  membership_.set_record(control_.site);
+  if (changes_page_writer) co_await pages_.wait_for_writes();
+  co_return get_status();
+}
+
+Task<Result<>> SiteStore::check_truncation(ThreadIndex thread, ThreadPosition end) {
+  // The checkpoint may have skipped heartbeats after `end`, but no record.
+  const Checkpoint checkpoint = control_.get_checkpoint();
+  const ThreadPosition start = checkpoint.starts[thread];
+  if (end.offset < start.offset && end.scn < std::min(start.scn, checkpoint.scn)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the checkpoint is past the new end: thread={} end_scn={} checkpoint_scn={}",
+                         thread + 1, end.scn, checkpoint.scn);
+  }
+  // Recycled or damaged redo cannot be compared.
+  const Result<FrameRange> next = co_await threads_[thread].read_frames(end.offset, 1);
+  if (next ? load_unaligned<FrameHeader>(next->frames.data()).previous_checksum != end.checksum
+           : next.error().code == ErrorCode::kInvalidArgument) {
+    co_return make_error(ErrorCode::kConflict, "the new end belongs to another history: thread={} offset={}",
+                         thread + 1, end.offset);
+  }
+  co_return Result<>();
+}
+
+Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateThreads request) {
+  Result<> validity = control_.check_revision(request.record_revision, true);
+  if (validity) validity = control_.check_positions(request.ends);
+  if (!validity) co_return tl::unexpected(validity.error());
+  ControlRecord record = control_;
+  record.checkpoint = control_.get_checkpoint();
+  for (ThreadIndex thread = 0; thread < request.ends.size(); ++thread) {
+    const ThreadPosition end = request.ends[thread];
+    if (end.offset >= threads_[thread].get_tail().offset) continue;
+    validity = co_await check_truncation(thread, end);
+    if (!validity) co_return tl::unexpected(validity.error());
+    if (!record.erasure) record.erasure.emplace().ends.resize(request.ends.size());
+    record.erasure->ends[thread] = end;
+    record.boundaries[thread] = threads_[thread].get_boundaries();
+    std::erase_if(record.boundaries[thread],
+                  [&](const auto& boundary) { return boundary.offset >= end.offset; });
+    if (record.boundaries[thread].empty()) record.boundaries[thread].push_back(end);
+    if (record.checkpoint.starts[thread].offset > end.offset) record.checkpoint.starts[thread] = end;
+  }
+  if (!record.erasure) co_return EmptyResponse{};
+  co_await run_erasure(record);
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> SiteStore::execute_request(ResetThreads request) {
+  Result<> validity = control_.check_revision(request.record_revision, false);
+  if (validity) validity = control_.check_positions(request.checkpoint.starts);
+  if (!validity) co_return tl::unexpected(validity.error());
+  ControlRecord record = control_;
+  record.checkpoint = request.checkpoint;
+  record.erasure.emplace().discards_pages = request.discards_pages;
+  request.checkpoint.starts.resize(kMaxThreadCount);
+  record.erasure->ends.assign(request.checkpoint.starts.begin(), request.checkpoint.starts.end());
+  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+    record.boundaries[thread].assign(1, request.checkpoint.starts[thread]);
+  }
+  co_await run_erasure(record);
+  co_return EmptyResponse{};
+}
+
+Task<> SiteStore::run_erasure(ControlRecord record) {
+  co_await store_control_record(record);
+  update_page_writer();
+  co_await finish_erasure();
+  update_page_writer();
+}
+
+Task<Result<EmptyResponse>> SiteStore::execute_request(WriteCheckpoint request) {
+  Result<> validity = check_page_token(request.token);
+  if (validity) validity = control_.check_positions(request.checkpoint.starts);
+  if (!validity) co_return tl::unexpected(validity.error());
+  const SiteRecord& site = control_.site;
+  if (request.epoch != Epoch{} &&
+      (site.role == SiteRole::kClosed || request.epoch != site.configuration.epoch)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the site is closed or in another epoch: epoch={} site_epoch={}", request.epoch,
+                         site.configuration.epoch);
+  }
+  for (ThreadIndex thread = 0; thread < request.checkpoint.starts.size(); ++thread) {
+    const RedoOffset offset = request.checkpoint.starts[thread].offset;
+    const RedoThread& redo = threads_[thread];
+    if (offset < redo.get_start().offset || offset > redo.get_tail().offset) {
+      co_return make_error(ErrorCode::kConflict,
+                           "checkpoint outside the retained redo: thread={} offset={} start_offset={} "
+                           "tail_offset={}",
+                           thread + 1, offset, redo.get_start().offset, redo.get_tail().offset);
+    }
+  }
+  ControlRecord record = control_;
+  record.checkpoint = std::move(request.checkpoint);
+  co_await store_control_record(record);
+  co_return EmptyResponse{};
+}
+
+Task<Result<Checkpoint>> SiteStore::execute_request(ReadCheckpoint request) {
+  const Result<> validity = check_page_token(request.token);
+  if (!validity) co_return tl::unexpected(validity.error());
+  co_await pages_.wait_for_writes();
+  co_return control_.get_checkpoint();
+}
+
+Result<EmptyResponse> SiteStore::release_redo(const std::vector<RedoOffset>& offsets) {
+  if (offsets.size() != control_.get_thread_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "offset_count={} does not match thread_count={}",
+                      offsets.size(), control_.get_thread_count());
+  }
+  for (ThreadIndex thread = 0; thread < offsets.size(); ++thread)
+    retention_.set_released_offset(thread, offsets[thread]);
+  return EmptyResponse{};
+}
+
+Task<> SiteStore::reclaim_space() {
+  free_disk_size_ = co_await disk_.get_free_size();
+  // The margin keeps the flag from changing with every segment.
+  const uint64_t margin = membership_.get_view().is_disk_full ? settings_.reserved_disk_size / 8 : 0;
+  const bool is_disk_full = free_disk_size_ < settings_.reserved_disk_size + margin;
+  membership_.set_disk_full(is_disk_full);
+  if (retention_.advance_starts(control_, is_disk_full)) {
+    co_await store_control_record(control_);
+    for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
+      segments_.release_segments(thread, control_.boundaries[thread].front().offset);
+    }
+  }
+  // One segment per call, because a role change waits for this task.
+  co_await segments_.remove_spare(is_disk_full ? control_.get_thread_count() * control_.segment_size
+                                               : settings_.max_spare_redo_size);
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,200 @@
+#include "cluster/storage/storage_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/storage/site_store.h"
+
+namespace redoguard {
+
+using namespace storage;
+
+// Dispatches requests and runs the periodic checks, on the main loop.
+class StorageServer {
+ public:
+  StorageServer(Runtime& runtime, Disk& disk, const StorageSettings& settings)
+      : settings_(settings),
+        loop_(runtime.create_loop("storage")),
+        page_loop_(runtime.create_loop("storage-pages")),
+        disk_(runtime, loop_, disk, last_write_time_),
+        page_disk_(runtime, page_loop_, disk, last_write_time_),
+        pages_(loop_, page_disk_, settings_),
+        membership_(
+            loop_, settings_,
+            [this](PeerId peer, const ViewChanged& view) { server_->send_notification(peer, view); },
+            [this] { store_.update_page_writer(); }),
+        store_(disk_, page_loop_, pages_, membership_, settings_),
+        timer_(loop_.create_timer([this] { run_periodic_checks(); })) {
+    loop_.post_task([this] { control_queue_.enqueue_task(start_serving()); });
+  }
+
+ private:
+  static constexpr size_t kMaxQueuedRequestCount = 1024;
+
+  Task<> start_serving() {
+    co_await store_.recover_site();
+    server_.emplace(loop_, Service::kStorage);
+    pages_.start_serving(*server_);
+    register_membership_handlers();
+    register_redo_handlers();
+    register_control_handler<UpdateSiteRecord>();
+    register_control_handler<TruncateThreads>();
+    register_control_handler<ResetThreads>();
+    register_control_handler<ReadCheckpoint>();
+    register_control_handler<WriteCheckpoint>();
+    server_->handle_request<GetStorageStatus>(
+        [this](GetStorageStatus, auto responder) { server_->send_response(responder, store_.get_status()); });
+    last_maintenance_time_ = loop_.get_time();
+    run_periodic_checks();
+    spdlog::info("storage recovered: epoch={} checkpoint_scn={}",
+                 membership_.get_view().record.configuration.epoch, store_.get_status().checkpoint.scn);
+  }
+
+  void register_membership_handlers() {
+    server_->handle_request<JoinSite>([this](JoinSite request, auto responder) {
+      answer_unless_disk_hangs(responder.peer, [=, this] {
+        server_->send_response(responder, membership_.join_site(request.instance, responder.peer));
+      });
+    });
+    server_->handle_request<RenewMembership>([this](RenewMembership request, auto responder) {
+      answer_unless_disk_hangs(responder.peer, [=, this] {
+        server_->send_response(responder, membership_.renew_lease(request.incarnation));
+      });
+    });
+    server_->handle_request<LeaveSite>([this](LeaveSite request, auto responder) {
+      membership_.leave_site(request.incarnation);
+      server_->send_response(responder, EmptyResponse{});
+    });
+    server_->handle_request<SetSiteVerification>([this](SetSiteVerification request, auto responder) {
+      server_->send_response(responder,
+                             membership_.set_verification(request.token, request.verification).map([] {
+                               return EmptyResponse{};
+                             }));
+    });
+    server_->handle_close([this](PeerId peer) {
+      std::erase_if(withheld_answers_, [&](const auto& answer) { return answer.first == peer; });
+      membership_.evict_peer(peer);
+    });
+  }
+
+  void register_redo_handlers() {
+    register_thread_handler<OpenThread>(
+        [](RedoThread& thread, OpenThread request, PeerId peer, auto respond) {
+          thread.open_thread(request.token, peer, respond);
+        });
+    register_thread_handler<AppendFrames>(
+        [](RedoThread& thread, AppendFrames request, PeerId peer, auto respond) {
+          thread.append_frames(std::move(request), peer, respond);
+        });
+    register_thread_handler<ReadFrames>([this](RedoThread& thread, ReadFrames request, PeerId, auto respond) {
+      if (read_count_ >= kMaxQueuedRequestCount) {
+        return respond(
+            make_error(ErrorCode::kUnavailable, "too many redo reads: read_count={}", read_count_));
+      }
+      ++read_count_;
+      reads_.start_task(forward_result<FrameRange>(thread.read_frames(request.offset, request.max_size),
+                                                   [this, respond](Result<FrameRange> range) {
+                                                     --read_count_;
+                                                     respond(range);
+                                                   }));
+    });
+    server_->handle_request<ReleaseRedo>([this](ReleaseRedo request, auto responder) {
+      server_->send_response(responder, store_.release_redo(request.offsets));
+    });
+  }
+
+  template <typename Request>
+  auto make_callback(Responder<Request> responder) {
+    return [this, responder](const Result<typename Request::Response>& response) {
+      server_->send_response(responder, response);
+    };
+  }
+
+  template <typename Request, typename Handler>
+  void register_thread_handler(Handler handler) {
+    server_->handle_request<Request>([this, handler](Request request, Responder<Request> responder) {
+      const Result<RedoThread*> thread = store_.find_thread(request.thread);
+      if (!thread) return server_->send_response(responder, tl::unexpected(thread.error()));
+      handler(**thread, std::move(request), responder.peer, make_callback(responder));
+    });
+  }
+
+  template <typename Request>
+  void register_control_handler() {
+    server_->handle_request<Request>([this](Request request, Responder<Request> responder) {
+      if (control_queue_.get_task_count() >= kMaxQueuedRequestCount) {
+        return server_->send_response(responder,
+                                      make_error(ErrorCode::kUnavailable, "control queue is full"));
+      }
+      control_queue_.enqueue_task(forward_result<typename Request::Response>(
+          store_.execute_request(std::move(request)), make_callback(responder)));
+    });
+  }
+
+  template <typename T>
+  static Task<> forward_result(Task<Result<T>> task, ResultCallback<T> callback) {
+    Result<T> result = co_await task;
+    callback(std::move(result));
+  }
+
+  // A busy disk keeps completing writes, however long the probe waits in its queue.
+  [[nodiscard]] bool is_disk_hung() {
+    const std::optional<TimePoint> probe_time = store_.get_tail_recorder().get_pending_write_time();
+    return probe_time &&
+           loop_.get_time() - std::max(*probe_time, last_write_time_.load()) >= settings_.disk_hang_timeout;
+  }
+
+  void answer_unless_disk_hangs(PeerId peer, std::function<void()> answer) {
+    if (withheld_answers_.empty() && !is_disk_hung()) return answer();
+    if (withheld_answers_.empty()) spdlog::warn("no disk write completes; leases are not renewed");
+    if (withheld_answers_.size() < kMaxQueuedRequestCount)
+      withheld_answers_.emplace_back(peer, std::move(answer));
+  }
+
+  void run_periodic_checks() {
+    const bool has_writers = !membership_.get_view().thread_writers.empty();
+    timer_->start_after(has_writers ? std::min(settings_.tail_record_interval, settings_.maintenance_interval)
+                                    : settings_.maintenance_interval);
+    const bool is_hung = is_disk_hung();
+    if (!is_hung) {
+      for (const auto& [peer, answer] : std::exchange(withheld_answers_, {})) answer();
+    }
+    store_.get_tail_recorder().refresh_tails(settings_.maintenance_interval);
+
+    const Duration elapsed = loop_.get_time() - last_maintenance_time_;
+    if (elapsed < settings_.maintenance_interval) return;
+    last_maintenance_time_ += elapsed;
+    // Time in which this process was paused or starved is not silence of the members.
+    if (!is_hung) membership_.evict_silent_members(std::min(elapsed, 2 * settings_.maintenance_interval));
+    if (!std::exchange(is_reclaim_queued_, true)) control_queue_.enqueue_task(reclaim_space());
+  }
+
+  Task<> reclaim_space() {
+    co_await store_.reclaim_space();
+    is_reclaim_queued_ = false;
+  }
+
+  const StorageSettings settings_;
+  EventLoop& loop_;
+  EventLoop& page_loop_;
+  std::atomic<TimePoint> last_write_time_{};
+  DiskClient disk_;
+  DiskClient page_disk_;
+  PageService pages_;
+  Membership membership_;
+  SiteStore store_;
+  std::optional<RpcServer> server_;
+  std::unique_ptr<Timer> timer_;
+  TimePoint last_maintenance_time_;
+  std::vector<std::pair<PeerId, std::function<void()>>> withheld_answers_;
+  size_t read_count_ = 0;
+  bool is_reclaim_queued_ = false;
+  SerialQueue control_queue_;
+  TaskScope reads_;
+};
+
+StorageService::StorageService(Runtime& runtime, Disk& disk, const StorageSettings& settings)
+    : server_(std::make_unique<StorageServer>(runtime, disk, settings)) {}
+
+StorageService::~StorageService() = default;
+
+}  // namespace redoguard

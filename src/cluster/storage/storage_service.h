@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cluster/storage/storage_settings.h"
+#include "common/runtime/disk.h"
+
+namespace redoguard {
+
+class StorageServer;
+
+// A site's storage service: serves protocol/storage_messages.h from `disk`. It creates its own loops, and
+// recovers the directory before it accepts connections. `disk` must outlive it.
+class StorageService {
+ public:
+  StorageService(Runtime& runtime, Disk& disk, const StorageSettings& settings);
+  ~StorageService();
+
+ private:
+  std::unique_ptr<StorageServer> server_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/base/time.h"
+
+namespace redoguard {
+
+// Sizes of files and writes are multiples of kPageSize.
+struct StorageSettings {
+  Duration lease_duration = 300ms;
+  // A member that sends nothing for this long, while storage itself runs, is evicted.
+  Duration eviction_timeout = 700ms;
+  // Leases are not renewed while the probe is pending and no write has completed for this long.
+  Duration disk_hang_timeout = 700ms;
+  // Period of the checks for silent members and free space, and of the disk probe when idle.
+  Duration maintenance_interval = 50ms;
+  // While redo is appended, the durable tails are recorded this often.
+  Duration tail_record_interval = 10ms;
+
+  // segment_size and data_file_size apply to a new directory; an existing one keeps its values.
+  uint64_t segment_size = 32 * kMebibyte;
+  uint64_t data_file_size = 16 * kGibibyte;
+  uint64_t data_file_growth_size = 16 * kMebibyte;
+  uint64_t max_control_record_size = kMebibyte;
+
+  // Redo is not recycled while the site retains less than this.
+  uint64_t min_retained_redo_size = 256 * kMebibyte;
+  // Above this, redo before the checkpoint is recycled even if another site still needs it.
+  uint64_t max_retained_redo_size = 16 * kGibibyte;
+  // Recycled segments are kept for reuse up to this size.
+  uint64_t max_spare_redo_size = 4 * kGibibyte;
+  // is_disk_full is set while the free space is below this.
+  uint64_t reserved_disk_size = kGibibyte;
+
+  uint64_t max_redo_write_size = 2 * kMebibyte;
+  uint32_t max_redo_write_count = 4;  // In flight per thread.
+  // Pages that share one flush; also the capacity of the double-write file.
+  uint64_t page_batch_size = 8 * kMebibyte;
+  // The writes of a batch are spread over this time, unless there is a backlog.
+  Duration page_batch_duration = 30ms;
+  // Adjacent pages are written together up to this size.
+  uint64_t page_write_quantum_size = 256 * kKibibyte;
+  // Page writes in flight are limited to this size and count, because redo writes queue behind them.
+  // Urgent writes may have four times the size.
+  uint64_t max_page_write_size = 512 * kKibibyte;
+  uint32_t max_page_write_count = 32;
+  // Each of the two files that log the SCNs of written pages, at 16 bytes per write. Their entries are in
+  // memory too.
+  uint64_t page_scn_log_size = 16 * kMebibyte;
+  // Memory for the SCNs of earlier writes, at 8 bytes per page.
+  uint64_t page_scn_cache_size = 64 * kMebibyte;
+  // Memory for the applier's handoff log; beyond it the oldest segments are dropped.
+  uint64_t max_handoff_log_size = 512 * kMebibyte;
+  // Per thread and for pages: requests that arrive while this much is queued fail with kUnavailable.
+  uint64_t max_queued_write_size = 512 * kMebibyte;
+
+  // Small files and buffers, for simulations and tests.
+  [[nodiscard]] static StorageSettings make_small() {
+    StorageSettings settings;
+    settings.tail_record_interval = 50ms;
+    settings.segment_size = 64 * kKibibyte;
+    settings.data_file_size = 4 * kMebibyte;
+    settings.data_file_growth_size = 64 * kKibibyte;
+    settings.max_control_record_size = 64 * kKibibyte;
+    settings.min_retained_redo_size = 0;
+    settings.max_retained_redo_size = 64 * kMebibyte;
+    settings.max_spare_redo_size = 512 * kKibibyte;
+    settings.reserved_disk_size = kMebibyte;
+    settings.max_redo_write_size = 32 * kKibibyte;
+    settings.page_batch_size = 64 * kKibibyte;
+    settings.page_scn_log_size = 16 * kKibibyte;
+    settings.page_scn_cache_size = 8 * kKibibyte;
+    settings.page_write_quantum_size = 32 * kKibibyte;
+    return settings;
+  }
+};
+
+}  // namespace redoguard

@@ -1,0 +1,41 @@
+#include "cluster/storage/tail_recorder.h"
+
+#include "common/base/serialization.h"
+
+namespace redoguard::storage {
+
+Task<std::vector<ThreadPosition>> TailRecorder::load_tails() {
+  const std::optional<Envelope> envelope = co_await file_.load_record();
+  if (!envelope) co_return std::vector<ThreadPosition>();
+  auto tails = decode_value<std::vector<ThreadPosition>>(envelope->body);
+  const DatabaseId stored_id = envelope->header.database_id;
+  if (!tails || tails->size() != kMaxThreadCount ||
+      (stored_id != DatabaseId{} && stored_id != database_id_)) {
+    disk_.terminate_process(
+        fmt::format("invalid tail record: database_id={} stored_database_id={}", database_id_, stored_id));
+  }
+  co_return std::move(*tails);
+}
+
+Future<bool> TailRecorder::overwrite_tails() {
+  Future<bool> completion;
+  writes_.enqueue_task(write_tails(2, completion));
+  return completion;
+}
+
+void TailRecorder::refresh_tails(Duration max_age) {
+  if (writes_.get_task_count() != 0) return;
+  if (disk_.get_loop().get_time() - write_time_ >= max_age || get_tails_() != recorded_tails_) {
+    writes_.enqueue_task(write_tails(1, {}));
+  }
+}
+
+Task<> TailRecorder::write_tails(int copy_count, Future<bool> completion) {
+  write_time_ = disk_.get_loop().get_time();
+  recorded_tails_ = get_tails_();
+  const Bytes body = encode_value(recorded_tails_);
+  for (int copy = 0; copy < copy_count; ++copy) co_await file_.write_one_copy(database_id_, body);
+  completion.set_value(true);
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cluster/storage/record_file.h"
+#include "common/redo/frame.h"
+
+namespace redoguard::storage {
+
+// Records how far each thread is durable. Recovery searches for the tails from there, so an invalid frame
+// before them is damage and not the end of the thread. The writes are also the probe for a hung disk.
+class TailRecorder {
+ public:
+  TailRecorder(DiskClient& disk, const DatabaseId& database_id,
+               std::function<std::vector<ThreadPosition>()> get_tails)
+      : disk_(disk),
+        file_(disk, "tails", kDiskBlockSize),
+        database_id_(database_id),
+        get_tails_(std::move(get_tails)) {}
+
+  // Empty if there is no record.
+  Task<std::vector<ThreadPosition>> load_tails();
+  // Replaces both copies, so that no tail from before a truncation survives.
+  Future<bool> overwrite_tails();
+  // Starts a write if none is pending, and the tails have moved or `max_age` has passed since the last one.
+  void refresh_tails(Duration max_age);
+  // When the pending write started.
+  [[nodiscard]] std::optional<TimePoint> get_pending_write_time() const {
+    return writes_.get_task_count() == 0 ? std::nullopt : std::optional(write_time_);
+  }
+
+ private:
+  Task<> write_tails(int copy_count, Future<bool> completion);
+
+  DiskClient& disk_;
+  RecordFile file_;
+  const DatabaseId& database_id_;
+  std::function<std::vector<ThreadPosition>()> get_tails_;
+  std::vector<ThreadPosition> recorded_tails_;
+  TimePoint write_time_;
+  SerialQueue writes_;
+};
+
+}  // namespace redoguard::storage

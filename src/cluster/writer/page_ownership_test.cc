@@ -1,0 +1,107 @@
+#include "cluster/writer/page_ownership.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/simulated_environment/environment.h"
+
+namespace redoguard {
+namespace {
+
+constexpr PageId kPageId{5};  // Its home is instance 1.
+
+SiteView make_view() {
+  SiteView view;
+  view.members = view.thread_writers = {{{1}, {1}}, {{2}, {2}}};
+  return view;
+}
+
+// The ownership of one instance, which receives only hints.
+struct TestInstance {
+  TestInstance(Environment& environment, InstanceId instance)
+      : identity{.site = "a", .instance = instance},
+        loop(environment.create_process({"a", instance}).create_loop("writer")) {
+    peers.change_membership(make_view());
+    server.handle_notification<ReplaceHint>([this](const ReplaceHint& message, PeerId) {
+      ++received_count;
+      ownership.process_message(message);
+    });
+  }
+
+  InstanceIdentity identity;
+  EventLoop& loop;
+  WriterSettings settings;
+  ScnClock clock;
+  PeerGroup peers{loop, identity, settings, clock};
+  PageOwnership ownership{loop, "a", make_view(), settings, peers, {}, {}};
+  RpcServer server{loop, Service::kWriter};
+  size_t received_count = 0;
+};
+
+class HintTest : public testing::Test {
+ protected:
+  HintTest() { owned_page_.content = std::make_shared<Page>(); }
+
+  void publish_version(uint64_t scn) {
+    owned_page_.content->header.scn = {scn};
+    owner_.ownership.publish_hint(kPageId);
+  }
+
+  void advance_durable_scn(uint64_t scn) {
+    owner_.ownership.advance_durable_scn({scn});
+    environment_.get_scheduler().run_for(1s);
+  }
+
+  static ReplaceHint make_hint(uint64_t scn) {
+    return {{}, kPageId, SharedBytes(Bytes(get_object_bytes(Page{{.scn = {scn}}})))};
+  }
+
+  Environment environment_{1};
+  TestInstance owner_{environment_, {1}};
+  TestInstance reader_{environment_, {2}};
+  WriterPage& owned_page_ = *owner_.ownership.claim_page(kPageId);
+};
+
+TEST_F(HintTest, SendsOnlyTheNewestDurableVersion) {
+  for (const uint64_t scn : {10, 20, 30}) publish_version(scn);
+  advance_durable_scn(9);
+  EXPECT_EQ(reader_.received_count, 0);
+  advance_durable_scn(29);
+  ASSERT_EQ(reader_.received_count, 1);
+  const WriterPage& hint = *reader_.ownership.find_page(kPageId);
+  EXPECT_EQ(hint.content->header.scn, Scn{20});
+  EXPECT_FALSE(hint.is_readable());
+  advance_durable_scn(30);
+  EXPECT_EQ(hint.content->header.scn, Scn{30});
+}
+
+TEST_F(HintTest, ReplacesNeitherANewerHintNorAnOwnedPage) {
+  reader_.ownership.process_message(make_hint(20));
+  reader_.ownership.process_message(make_hint(10));
+  EXPECT_EQ(reader_.ownership.find_page(kPageId)->content->header.scn, Scn{20});
+  owner_.ownership.process_message(make_hint(20));
+  EXPECT_EQ(owned_page_.content->header.scn, Scn{});
+}
+
+TEST(EvictionTest, KeepsReusedPagesBesideAStreamOfFormattedOnes) {
+  Environment environment(1);
+  TestInstance instance(environment, {1});
+  instance.settings.cache_size = 1024 * kPageSize;
+  PageId next_page_id;
+  const auto format_page = [&] {
+    while (instance.peers.get_page_home(next_page_id) != InstanceId{1}) ++next_page_id.value;
+    WriterPage* page = instance.ownership.claim_page({next_page_id.value++});
+    page->is_referenced = true;  // Several transactions fill it.
+    instance.ownership.evict_pages(kMaxScn);
+    return page->page_id;
+  };
+  std::vector<PageId> reused_page_ids(100);
+  std::ranges::generate(reused_page_ids, format_page);
+  for (int index = 0; index < 100; ++index) format_page();
+  for (const PageId page_id : reused_page_ids) instance.ownership.find_page(page_id)->is_referenced = true;
+  for (int index = 0; index < 10000; ++index) format_page();
+  EXPECT_EQ(instance.ownership.get_page_count(), 1024);
+  for (const PageId page_id : reused_page_ids) EXPECT_NE(instance.ownership.find_page(page_id), nullptr);
+}
+
+}  // namespace
+}  // namespace redoguard

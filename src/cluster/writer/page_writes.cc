@@ -1,0 +1,53 @@
+#include "cluster/writer/page_writes.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace redoguard {
+namespace {
+
+// Consecutive rows of a leaf extend the same ranges: its header, its slots and its heap.
+constexpr size_t kExtendedRangeCount = 4;
+
+// Joins two ranges if one header costs less than two.
+bool join_range(ByteRangeHeader& range, ByteRangeHeader other) {
+  const size_t begin = std::min(range.offset, other.offset);
+  const size_t size = std::max(range.offset + range.size, other.offset + other.size) - begin;
+  if (size > range.size + other.size + sizeof(ByteRangeHeader)) return false;
+  range = {static_cast<uint16_t>(begin), static_cast<uint16_t>(size)};
+  return true;
+}
+
+}  // namespace
+
+void PageWrites::add_range(size_t offset, size_t size) {
+  REDOGUARD_CHECK(offset + size <= kPageBodySize, "offset={} size={}", offset, size);
+  const ByteRangeHeader added{static_cast<uint16_t>(offset), static_cast<uint16_t>(size)};
+  for (ByteRangeHeader& range : std::span(ranges_).last(std::min(ranges_.size(), kExtendedRangeCount))) {
+    if (join_range(range, added)) return;
+  }
+  ranges_.push_back(added);
+}
+
+uint64_t PageWrites::prepare_change() {
+  std::ranges::sort(ranges_, {}, &ByteRangeHeader::offset);
+  size_t merged_count = 0;
+  for (const ByteRangeHeader range : ranges_) {
+    if (merged_count == 0 || !join_range(ranges_[merged_count - 1], range)) ranges_[merged_count++] = range;
+  }
+  ranges_.resize(merged_count);
+  ranges_size_ = 0;
+  for (const ByteRangeHeader range : ranges_) ranges_size_ += sizeof(range) + range.size;
+  return sizeof(PageChangeHeader) + ranges_size_;
+}
+
+void PageWrites::append_change(PageId page_id, const Page& page, Bytes& record) const {
+  record.append(get_object_bytes(PageChangeHeader{page_id, page.header.scn, ranges_size_, is_format_}));
+  for (const ByteRangeHeader range : ranges_) {
+    record.append(get_object_bytes(range));
+    record.append(page.body + range.offset, range.size);
+  }
+}
+
+}  // namespace redoguard

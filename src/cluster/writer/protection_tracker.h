@@ -1,0 +1,83 @@
+#pragma once
+
+#include "cluster/shipping/messages.h"
+#include "common/protocol/cluster.h"
+
+namespace redoguard {
+
+// Knows, for one epoch, up to which SCN of each thread redo is protected as the configuration requires.
+class ProtectionTracker {
+ public:
+  // What the previous epoch's cut kept counts as protected, so a promoted site without a standby serves
+  // reads.
+  explicit ProtectionTracker(const ClusterConfiguration& configuration)
+      : thread_count_(configuration.thread_count),
+        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), thread_count_)) {}
+
+  void adopt_configuration(const ClusterConfiguration& configuration, Scn clock, TimePoint now) {
+    if (std::exchange(term_, configuration.protection_term) == configuration.protection_term) return;
+    requires_standby_ = configuration.requires_standby();
+    synchronous_site_ = configuration.synchronous_site;
+    term_start_time_ = now;
+    acknowledgement_time_.reset();
+    backlog_size_ = checkpoint_age_size_ = 0;
+    should_pause_commits_ = false;
+    // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
+    // threads.
+    for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
+  }
+
+  void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement,
+                               TimePoint now) {
+    if (!is_synchronous(site) || acknowledgement.protecting_term != term_) return;
+    acknowledgement_time_ = now;
+    backlog_size_ = acknowledgement.backlog_size;
+    checkpoint_age_size_ = acknowledgement.checkpoint_age_size;
+    should_pause_commits_ = acknowledgement.should_pause_commits;
+    for (ThreadIndex thread = 0; thread < acknowledgement.threads.size(); ++thread) {
+      protected_[thread] = std::max(protected_[thread], acknowledgement.threads[thread].durable_scn);
+    }
+  }
+
+  // Without a standby, local durability is enough. Changes of other threads are durable before they get here.
+  void process_local_progress(ThreadIndex own_thread, Scn durable_scn, Scn clock) {
+    if (requires_standby_) return;
+    ScnVector durable = ScnVector::make_uniform(clock, thread_count_);
+    durable[own_thread] = durable_scn;
+    protected_.merge_from(durable);
+  }
+
+  // Silence of the standby while this instance was stalled is not the standby's.
+  void discount_stall(Duration stall) {
+    term_start_time_ += stall;
+    if (acknowledgement_time_) *acknowledgement_time_ += stall;
+  }
+
+  [[nodiscard]] bool is_synchronous(const std::string& site) const {
+    return requires_standby_ && site == synchronous_site_;
+  }
+  [[nodiscard]] bool has_standby_answered() const { return !requires_standby_ || acknowledgement_time_; }
+  [[nodiscard]] Duration get_standby_silence(TimePoint now) const {
+    return requires_standby_ ? now - acknowledgement_time_.value_or(term_start_time_) : Duration{};
+  }
+  [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
+  [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(thread_count_); }
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+  [[nodiscard]] uint64_t get_backlog_size() const { return backlog_size_; }
+  [[nodiscard]] uint64_t get_checkpoint_age_size() const { return checkpoint_age_size_; }
+  [[nodiscard]] bool should_pause_commits() const { return should_pause_commits_; }
+
+ private:
+  ThreadIndex thread_count_;
+  ScnVector protected_;
+  uint64_t term_ = 0;
+  bool requires_standby_ = true;
+  std::string synchronous_site_;
+  TimePoint term_start_time_;
+  std::optional<TimePoint> acknowledgement_time_;
+  uint64_t backlog_size_ = 0;
+  uint64_t checkpoint_age_size_ = 0;
+  bool should_pause_commits_ = false;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+
+#include "common/protocol/cluster.h"
+
+namespace redoguard {
+
+// The highest SCN that this instance knows of. Heartbeats repeat it. The writer's
+// loop changes it, and any thread may read it.
+class ScnClock {
+ public:
+  [[nodiscard]] Scn get_scn() const { return {value_.load(std::memory_order_acquire)}; }
+
+  void advance_to(Scn scn) {
+    if (scn > get_scn()) set_scn(scn);
+  }
+
+  // The low bits hold the thread, which makes SCNs unique across instances.
+  Scn issue_scn(ThreadIndex thread) {
+    const Scn scn{(get_scn().value / kMaxThreadCount + 1) * kMaxThreadCount + thread};
+    set_scn(scn);
+    return scn;
+  }
+
+  // The previous primary's clock was ahead of the cut, and clients have seen its values as snapshot SCNs. A
+  // commit below one of those would belong to a snapshot that lacked it, so a later epoch skips a range.
+  void start_epoch(const ClusterConfiguration& configuration) {
+    set_scn({configuration.get_epoch_base_scn().value + (configuration.cuts.empty() ? 0 : kEpochGap)});
+  }
+
+  void set_scn(Scn scn) { value_.store(scn.value, std::memory_order_release); }
+
+ private:
+  static constexpr uint64_t kEpochGap = uint64_t{1} << 32;
+
+  std::atomic<uint64_t> value_ = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,23 @@
+#include "cluster/writer/scn_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace redoguard {
+namespace {
+
+TEST(ScnClockTest, NewEpochCommitsAboveTheSnapshotsOfAPrimaryThatWasAheadOfTheCut) {
+  ClusterConfiguration configuration;
+  ScnClock old_primary;
+  old_primary.start_epoch(configuration);
+  ThreadPosition shipped_tail;
+  shipped_tail.scn = old_primary.issue_scn(0);
+  for (int index = 0; index < 1'000'000; ++index) old_primary.issue_scn(1);
+
+  configuration.cuts.push_back({.epoch = {1}, .ends = {shipped_tail}});
+  ScnClock new_primary;
+  new_primary.start_epoch(configuration);
+  EXPECT_GT(new_primary.issue_scn(0), old_primary.get_scn());
+}
+
+}  // namespace
+}  // namespace redoguard

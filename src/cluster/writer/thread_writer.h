@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cluster/shipping/recent_frames.h"
+#include "cluster/writer/scn_clock.h"
+#include "cluster/writer/settings.h"
+#include "common/base/check.h"
+
+namespace redoguard {
+
+// Groups the records of one thread into frames and appends them to storage. A thread without records, own or
+// adopted, gets heartbeats that follow the clock.
+class ThreadWriter {
+ public:
+  ThreadWriter(EventLoop& loop, const std::string& site, const ClusterConfiguration& configuration,
+               ThreadIndex thread, FencingToken token, const WriterSettings& settings, ScnClock& clock,
+               ThreadAppender::Callbacks callbacks);
+
+  // The open frame, with room for one more record of `record_size` bytes.
+  [[nodiscard]] Bytes& reserve_record(uint64_t record_size);
+  // Makes `frame`, which has room for the header and then records, the open frame. Requires !has_records().
+  void adopt_frame(Bytes frame) {
+    REDOGUARD_CHECK(frame_.empty());
+    frame_ = std::move(frame);
+  }
+  // Returns when it needs to be called again, unless an append completes or the clock advances earlier.
+  TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay);
+
+  [[nodiscard]] const ThreadAppender& get_appender() const { return appender_; }
+  // Requires an open appender.
+  [[nodiscard]] RecentFrames& get_recent_frames() { return *recent_frames_; }
+  [[nodiscard]] bool has_records() const { return !frame_.empty(); }
+  [[nodiscard]] uint64_t get_unflushed_size() const { return frame_.size() + appender_.get_pending_size(); }
+
+ private:
+  EventLoop& loop_;
+  const WriterSettings& settings_;
+  ScnClock& clock_;
+  FrameHeader header_{};
+  ThreadAppender appender_;
+  std::optional<RecentFrames> recent_frames_;
+  Bytes frame_;  // Empty, or the reserved header and at least one record.
+  size_t expected_frame_size_ = kFrameAlignment;
+  TimePoint heartbeat_time_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,2 @@
+redoguard_add_component(admin
+  DEPENDS redoguard_operator redoguard_etcd redoguard_io redoguard_tools)

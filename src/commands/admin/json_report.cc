@@ -1,0 +1,117 @@
+#include <nlohmann/json.hpp>
+
+#include "commands/admin/reports.h"
+
+namespace redoguard {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+template <typename Tag, typename Integer>
+Json make_json(StrongInteger<Tag, Integer> integer) {
+  return integer.value;
+}
+
+Json make_json(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
+Json make_json(WallTime time) { return time == WallTime{} ? Json() : Json(format_wall_time(time)); }
+Json make_json(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+template <typename T>
+Json make_json(const std::optional<T>& value) {
+  return value ? make_json(*value) : Json();
+}
+
+Json describe_site(const SiteReport& site, const SiteStatus* status) {
+  Json threads = Json::array();
+  for (const ThreadReport& thread : site.threads) {
+    threads.push_back({{"thread", threads.size() + 1},
+                       {"shipper", make_json(thread.shipper)},
+                       {"durable_scn", make_json(thread.durable_scn)},
+                       {"transport_lag_ms", make_json(thread.transport_lag)}});
+  }
+  Json json{{"role", site.role},
+            {"failover_ready", site.is_failover_ready},
+            {"reasons", site.reasons},
+            {"needs_seed", site.needs_seed},
+            {"receiver", make_json(site.receiver)},
+            {"watermark_scn", make_json(site.watermark_scn)},
+            {"published_scn", make_json(site.published_scn)},
+            {"apply_lag_ms", make_json(site.apply_lag)},
+            {"limiting_thread", site.limiting_thread ? Json(*site.limiting_thread + 1) : Json()},
+            {"threads", threads},
+            {"instances", nullptr},
+            {"retained_redo_bytes", nullptr},
+            {"free_disk_bytes", nullptr}};
+  if (status == nullptr) return json;
+  json["instances"] = Json::array();
+  for (const Assignment& member : status->storage.view.members)
+    json["instances"].push_back(member.instance.value);
+  json["retained_redo_bytes"] = status->get_retained_redo_size();
+  json["free_disk_bytes"] = status->storage.free_disk_size;
+  return json;
+}
+
+Json describe_epoch(const ClusterRecord& record, size_t index) {
+  const EpochRecord& epoch = record.history[index];
+  const Promotion& promotion = epoch.promotion;
+  Json json{{"epoch", record.get_first_epoch().value + index},
+            {"primary", promotion.target},
+            {"reason", get_promotion_reason_name(promotion.reason)},
+            {"sites_off", promotion.sites_off},
+            {"cut", nullptr},
+            {"loss", nullptr},
+            {"steps",
+             {{"requested", make_json(promotion.requested_time)},
+              {"fenced", make_json(epoch.fenced_time)},
+              {"cut", make_json(epoch.cut_time)},
+              {"opened", make_json(epoch.opened_time)}}}};
+  if (index > 0) {
+    const EpochCut& cut = record.configuration.cuts[index - 1];
+    json["cut"] = Json::array();
+    for (ThreadIndex thread = 0; thread < cut.ends.size(); ++thread) {
+      json["cut"].push_back({{"thread", thread + 1},
+                             {"end_offset", cut.ends[thread].offset.value},
+                             {"kept_scn", cut.kept[thread].value}});
+    }
+  }
+  if (!promotion.is_lossless) {
+    json["loss"] = {{"after_scn", epoch.complete_scn.value},
+                    {"after_time", make_json(epoch.complete_time)},
+                    {"is_exact", !promotion.keeps_durable_vector}};
+  }
+  return json;
+}
+
+std::string format_line(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+std::string format_status_json(const ClusterStatus& status) {
+  const std::optional<ClusterRecord>& record = status.state.record;
+  const ClusterConfiguration configuration = record ? record->configuration : ClusterConfiguration{};
+  Json json{{"epoch", record ? make_json(configuration.epoch) : Json()},
+            {"primary", make_json(configuration.primary_site)},
+            {"synchronous_standby", make_json(configuration.synchronous_site)},
+            {"protection",
+             {{"configured", record ? Json(get_protection_mode_name(configuration.protection_mode)) : Json()},
+              {"actual", status.actual_protection}}},
+            {"accepts_commits", status.accepts_commits},
+            {"refusal", make_json(status.refusal)},
+            {"etcd_majority", status.state.has_store_majority}};
+  for (const SiteReport& site : status.sites) {
+    json["sites"][site.name] = describe_site(site, find_site_status(status.state.statuses, site.name));
+  }
+  return format_line(json);
+}
+
+std::string format_history_json(const ClusterStatus& status) {
+  Json epochs = Json::array();
+  for (size_t index = 0; status.state.record && index < status.state.record->history.size(); ++index) {
+    epochs.push_back(describe_epoch(*status.state.record, index));
+  }
+  return format_line({{"epochs", epochs}});
+}
+
+}  // namespace redoguard

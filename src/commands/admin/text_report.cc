@@ -1,0 +1,153 @@
+#include <fmt/ranges.h>
+
+#include "commands/admin/reports.h"
+
+namespace redoguard {
+namespace {
+
+// Heartbeats and clock ticks make every standby's threads differ by less than this.
+constexpr Duration kNoticeableThreadSkew = 50ms;
+
+template <typename T>
+std::string format_figure(const std::optional<T>& value) {
+  if (!value) return "-";
+  if constexpr (std::is_same_v<T, Duration>) {
+    return *value < 10s ? fmt::format("{:.1f} ms", *value / 1.0ms) : fmt::format("{} s", *value / 1s);
+  } else {
+    return fmt::format("{}", *value);
+  }
+}
+
+bool is_standby(const SiteReport& site) { return site.role == "synchronous" || site.role == "asynchronous"; }
+
+std::optional<Duration> get_transport_lag(const SiteReport& site) {
+  if (site.threads.empty()) return std::nullopt;
+  return std::ranges::max(site.threads, {}, &ThreadReport::transport_lag).transport_lag;
+}
+
+std::string describe_protection(const ClusterStatus& status) {
+  const ClusterConfiguration& configuration = status.state.record->configuration;
+  const std::string_view mode = get_protection_mode_name(configuration.protection_mode);
+  if (!configuration.requires_standby()) {
+    return fmt::format("no: {}{}; commits do not wait for a standby", mode,
+                       configuration.is_degraded ? " is degraded" : "");
+  }
+  if (status.actual_protection == mode) {
+    return fmt::format("yes: {}; every acknowledged commit is on site {}", mode,
+                       configuration.synchronous_site);
+  }
+  return fmt::format("{}: {}; no commit is acknowledged without site {}", status.actual_protection, mode,
+                     configuration.synchronous_site);
+}
+
+std::string describe_failover(const ClusterStatus& status) {
+  std::string reason = "there is no synchronous standby";
+  for (const SiteReport& site : status.sites) {
+    if (site.is_failover_ready) return fmt::format("ready: to site {}", site.name);
+    if (site.name == status.state.record->configuration.synchronous_site) reason = site.reasons.front();
+  }
+  return "not ready: " + reason;
+}
+
+std::string describe_loss(const ClusterStatus& status) {
+  std::vector<std::string> parts;
+  for (const SiteReport& site : status.sites) {
+    if (site.is_failover_ready) {
+      parts.push_back(fmt::format("nothing with site {}", site.name));
+    } else if (is_standby(site)) {
+      parts.push_back(fmt::format("commits after SCN {} (the last {}) with site {}",
+                                  format_figure(site.watermark_scn), format_figure(get_transport_lag(site)),
+                                  site.name));
+    }
+  }
+  return parts.empty() ? "unknown: no standby is reachable" : fmt::format("{}", fmt::join(parts, "; "));
+}
+
+std::string format_site_row(const SiteReport& site, const SiteStatus* status) {
+  std::vector<InstanceId> instances;
+  if (status != nullptr) {
+    for (const Assignment& member : status->storage.view.members) instances.push_back(member.instance);
+  }
+  return fmt::format("{:<6} {:<13} {:<10} {:>8} {:>13} {:>13} {:>13} {:>11}\n", site.name, site.role,
+                     instances.empty() ? "-" : fmt::format("{}", fmt::join(instances, ",")),
+                     format_figure(site.receiver), format_figure(site.watermark_scn),
+                     format_figure(site.published_scn),
+                     format_figure(is_standby(site) ? get_transport_lag(site) : std::nullopt),
+                     format_figure(site.apply_lag));
+}
+
+std::string format_site_notes(const SiteReport& site, const ClusterConfiguration& configuration) {
+  std::string text;
+  // The first reason of these sites only repeats their role.
+  const bool is_reason_implied = !site.reasons.empty() && site.name != configuration.synchronous_site &&
+                                 (site.reasons.front().ends_with("is the primary") ||
+                                  site.reasons.front().ends_with("is an asynchronous standby"));
+  for (size_t index = is_reason_implied ? 1 : 0; index < site.reasons.size(); ++index) {
+    text += fmt::format("{}: {}\n", site.name, site.reasons[index]);
+  }
+  if (!is_standby(site) || !site.limiting_thread) return text;
+  const ThreadReport& limiting = site.threads[*site.limiting_thread];
+  const auto lowest_lag = std::ranges::min(site.threads, {}, &ThreadReport::transport_lag).transport_lag;
+  if (limiting.transport_lag && lowest_lag && *limiting.transport_lag - *lowest_lag > kNoticeableThreadSkew) {
+    text += fmt::format("{}: thread {} holds back the merge: transport lag {}, shipper instance {}\n",
+                        site.name, *site.limiting_thread + 1, format_figure(limiting.transport_lag),
+                        format_figure(limiting.shipper));
+  }
+  for (ThreadIndex thread = 0; thread < site.threads.size(); ++thread) {
+    const std::optional<InstanceId>& shipper = site.threads[thread].shipper;
+    if (shipper && get_own_thread(*shipper) != thread) {
+      text += fmt::format("{}: thread {} is shipped by instance {}\n", site.name, thread + 1, *shipper);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_status_text(const ClusterStatus& status) {
+  if (!status.state.record) return {};
+  const ClusterConfiguration& configuration = status.state.record->configuration;
+  std::string text =
+      fmt::format("Primary     site {}, epoch {}, {}\nProtected   {}\nFailover    {}\nWould lose  {}\n\n",
+                  configuration.primary_site, configuration.epoch,
+                  status.accepts_commits ? "accepting commits" : "NOT accepting commits: " + status.refusal,
+                  describe_protection(status), describe_failover(status), describe_loss(status));
+  text += "SITE   ROLE          INSTANCES  RECEIVER     WATERMARK     PUBLISHED TRANSPORT LAG   APPLY LAG\n";
+  std::string notes = status.state.has_store_majority ? "" : "etcd has no reachable majority\n";
+  for (const SiteReport& site : status.sites) {
+    text += format_site_row(site, find_site_status(status.state.statuses, site.name));
+    notes += format_site_notes(site, configuration);
+  }
+  return notes.empty() ? text : text + "\n" + notes;
+}
+
+std::string format_history_text(const ClusterStatus& status) {
+  std::string text;
+  for (size_t index = 0; status.state.record && index < status.state.record->history.size(); ++index) {
+    const EpochRecord& epoch = status.state.record->history[index];
+    const Promotion& promotion = epoch.promotion;
+    text +=
+        fmt::format("epoch {}: primary {}, {} at {}\n", status.state.record->get_first_epoch().value + index,
+                    promotion.target, get_promotion_reason_name(promotion.reason),
+                    format_wall_time(promotion.requested_time));
+    if (index == 0) continue;
+    const EpochCut& cut = status.state.record->configuration.cuts[index - 1];
+    const auto format_step = [&](WallTime time) {
+      return format_figure(std::optional<Duration>(time - promotion.requested_time));
+    };
+    // The primary records the time half a lease after it opens.
+    const bool is_current = index + 1 == status.state.record->history.size();
+    const std::string opening = epoch.opened_time ? "opened after " + format_step(*epoch.opened_time)
+                                : is_current      ? "opening not recorded yet"
+                                                  : "ended before its opening was recorded";
+    text +=
+        fmt::format("  cut    SCN per thread {}\n  loss   {}\n  steps  fenced after {}, cut after {}, {}\n",
+                    fmt::join(std::span(cut.kept.scns).first(cut.ends.size()), ", "), epoch.describe_loss(),
+                    format_step(epoch.fenced_time), format_step(epoch.cut_time), opening);
+    if (!promotion.sites_off.empty())
+      text += fmt::format("  off    {}\n", fmt::join(promotion.sites_off, ", "));
+  }
+  return text;
+}
+
+}  // namespace redoguard

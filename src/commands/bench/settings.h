@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "platform/config/config.h"
+
+namespace redoguard::bench {
+
+enum class KeyKind : uint8_t { kBigint, kIncreasing, kUuid, kText, kComposite };
+enum class AccountDistribution : uint8_t { kZipf, kUniform };
+enum class TransactionStyle : uint8_t { kPipeline, kSimple, kInteractive };
+
+// The options of `redoguard bench`, which describes each of them.
+struct BenchSettings {
+  std::vector<Endpoint> endpoints;  // The user, password and database come from libpq's PG* variables.
+  double rate = 10'000;             // 0 selects a closed loop.
+  Duration duration = 25s;
+  Duration warmup = 5s;
+  uint32_t connection_count = 0;      // 0: derived from `rate`.
+  int standby_connection_count = -1;  // Negative: derived from `connection_count`.
+  uint32_t thread_count = 0;          // 0: derived from `rate`.
+  std::vector<uint32_t> cores;        // For the load threads alone.
+  uint64_t seed = 0;                  // 0: random.
+
+  uint32_t account_count = 10'000'000;
+  AccountDistribution distribution = AccountDistribution::kZipf;
+  double zipf_exponent = 0.99;
+  double hot_account_share = 0;
+  Duration hot_set_period{};
+  KeyKind key_kind = KeyKind::kBigint;
+  uint32_t message_size = 4000;
+  TransactionStyle style = TransactionStyle::kPipeline;
+  double lookup_ratio = 0;
+  double burst_factor = 1;
+  Duration burst_duration = 1s;
+  Duration burst_period = 10s;
+  Duration rotation_period{};
+
+  Duration transaction_timeout = 5s;
+  Duration max_queue_delay = 5s;
+  Duration recovery_timeout = 30s;
+
+  bool resets_tables = false;
+  bool loads_only = false;
+  bool prints_json = false;
+  std::string record_path;
+};
+
+}  // namespace redoguard::bench

@@ -1,0 +1,68 @@
+#include "commands/bench/wire_stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+namespace redoguard::bench {
+namespace {
+
+// At least the size of a TLS record, so that OpenSSL keeps no decrypted bytes that epoll cannot see.
+constexpr size_t kReadSize = 16 << 10;
+
+}  // namespace
+
+WireStream::WireStream(Connection connection)
+    : connection_(std::move(connection)),
+      tls_(static_cast<SSL*>(PQsslStruct(connection_.get(), "OpenSSL"))),
+      socket_(PQsocket(connection_.get())) {}
+
+void WireStream::send_bytes(std::string_view bytes) {
+  if (unsent_output_.empty()) bytes.remove_prefix(write_socket(bytes));
+  if (!bytes.empty()) unsent_output_.append(bytes);
+}
+
+void WireStream::flush_output() {
+  if (!unsent_output_.empty()) unsent_output_.erase(0, write_socket(unsent_output_));
+}
+
+std::string_view WireStream::receive_bytes(std::string& buffer) {
+  const size_t kept_size = kept_input_.size();
+  if (buffer.size() < kept_size + kReadSize) buffer.resize(kept_size + kReadSize);
+  kept_input_.copy(buffer.data(), kept_size);
+  kept_input_.clear();
+  return {buffer.data(), kept_size + read_socket(std::span(buffer).subspan(kept_size))};
+}
+
+void WireStream::fail_stream() {
+  has_failed_ = true;
+  shutdown(socket_, SHUT_RDWR);
+}
+
+size_t WireStream::write_socket(std::string_view bytes) {
+  if (tls_ == nullptr) return check_socket_result(send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  // libpq enables SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER, so the write can be repeated from unsent_output_.
+  return check_tls_result(SSL_write(tls_, bytes.data(), static_cast<int>(bytes.size())));
+}
+
+size_t WireStream::read_socket(std::span<char> buffer) {
+  if (tls_ == nullptr) return check_socket_result(recv(socket_, buffer.data(), buffer.size(), 0));
+  return check_tls_result(SSL_read(tls_, buffer.data(), static_cast<int>(buffer.size())));
+}
+
+size_t WireStream::check_socket_result(ssize_t result) {
+  if (result > 0) return result;
+  if (result == 0 || (errno != EAGAIN && errno != EINTR)) fail_stream();
+  return 0;
+}
+
+size_t WireStream::check_tls_result(int result) {
+  if (result > 0) return result;
+  const int error = SSL_get_error(tls_, result);
+  if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) fail_stream();
+  // SSL_get_error would attribute a queued error to the next connection of this thread.
+  ERR_clear_error();
+  return 0;
+}
+
+}  // namespace redoguard::bench

@@ -1,0 +1,58 @@
+#include "commands/dev/core_plan.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint32_t kMinSharedCoreCount = 7;
+constexpr uint32_t kClientCoreCount = 2;
+constexpr uint32_t kProxyThreadCount = 2;
+
+}  // namespace
+
+DedicatedCores CorePlan::get_dedicated_cores(const std::string& process) const {
+  DedicatedCores cores;
+  for (const Entry& entry : entries) {
+    if (entry.process == process) cores[entry.thread] = entry.core;
+  }
+  return cores;
+}
+
+CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& counts) {
+  CorePlan plan;
+  size_t used_count = 0;
+  // The listed threads share one core, because they are not busy at the same time.
+  const auto dedicate_core = [&](const std::vector<std::string>& processes, const auto&... threads) {
+    if (used_count++ >= cores.size()) return;
+    for (const std::string& process : processes)
+      (plan.entries.push_back({process, threads, cores[used_count - 1]}), ...);
+  };
+  std::vector<std::string> site_a_instances;
+  std::vector<std::string> all_instances;
+  for (uint32_t id = 1; id <= counts.instance_count; ++id) {
+    const std::vector<std::string> instances = {fmt::format("a.{}", id), fmt::format("b.{}", id)};
+    site_a_instances.push_back(instances[0]);
+    all_instances.insert(all_instances.end(), instances.begin(), instances.end());
+    dedicate_core(instances, "writer");
+    for (uint32_t index = 0; index < counts.network_thread_count; ++index) {
+      dedicate_core(instances, fmt::format("network-{}", index));
+    }
+    for (uint32_t index = 0; index < counts.session_thread_count; ++index) {
+      dedicate_core(instances, fmt::format("session-{}", index));
+    }
+  }
+  dedicate_core(all_instances, "receiver");
+  // The primary's writers wait for the pages that this thread serves.
+  dedicate_core(site_a_instances, "apply");
+  dedicate_core({"a.storage"}, "storage", "durable-write");
+  dedicate_core({"b.storage"}, "storage", "durable-write");
+  for (uint32_t index = 0; index < kProxyThreadCount; ++index) {
+    dedicate_core({"proxy"}, fmt::format("proxy-{}", index));
+  }
+  if (used_count + kClientCoreCount + kMinSharedCoreCount > cores.size()) return {};
+  const auto first_shared_core = cores.begin() + used_count + kClientCoreCount;
+  plan.client_cores.assign(cores.begin() + used_count, first_shared_core);
+  plan.shared_cores.assign(first_shared_core, cores.end());
+  return plan;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,153 @@
+#include "commands/server/commands.h"
+
+#include <spdlog/spdlog.h>
+
+#include <iostream>
+
+#include "commands/admin/initialize.h"
+#include "commands/server/etcd_member.h"
+#include "commands/server/instance_process.h"
+#include "commands/server/site_credentials.h"
+#include "commands/server/storage_process.h"
+#include "platform/io/credentials.h"
+#include "query/pgwire/users.h"
+
+namespace redoguard {
+namespace {
+
+void register_init_command(CLI::App& app) {
+  struct Options {
+    bool is_credentials_only = false;
+    Duration timeout = 60s;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App& command = add_cluster_command(
+      app, "init", "Create the credentials, the database and the configuration record",
+      [options](const Config& config) -> Result<> {
+        const auto password = create_site_credentials(config);
+        if (!password) return tl::unexpected(password.error());
+        if (!password->empty()) {
+          fmt::print(
+              "Created the credentials in {}. Copy that directory, without ca.key, to every machine.\n"
+              "user: {}\npassword: {}\n",
+              config.credentials.directory.string(), kInitialUserName, *password);
+        }
+        if (options->is_credentials_only) return {};
+        fmt::print("Waiting for the etcd members and the storage service of every site.\n");
+        std::fflush(stdout);
+        return initialize_cluster(config, options->timeout).map([] {
+          fmt::print("The database is initialized.\n");
+        });
+      });
+  command.add_flag("--credentials-only", options->is_credentials_only,
+                   "Stop after the credentials, which the processes need in order to start");
+  add_duration_option(command, "--timeout", options->timeout, "How long to wait for etcd and storage");
+}
+
+void register_process_commands(CLI::App& app) {
+  auto process = std::make_shared<ProcessName>();
+  const auto add_process_command =
+      [&](const std::string& name, const std::string& description,
+          const std::function<Result<>(const Config&)>& run_process) -> CLI::App& {
+    CLI::App& command = add_cluster_command(app, name, description, [run_process](const Config& config) {
+      spdlog::set_level(spdlog::level::from_str(config.log_level));
+      return run_process(config);
+    });
+    command.add_option("--site", process->site, "The site's name in the configuration file")->required();
+    return command;
+  };
+  add_process_command("storage", "Run a site's storage service in the foreground",
+                      [process](const Config& config) {
+                        return config.find_site(process->site).and_then([&](const SiteConfig* site) {
+                          return run_storage_process(config, *site);
+                        });
+                      });
+  add_process_command("instance", "Run an instance in the foreground",
+                      [process](const Config& config) { return run_instance_process(config, *process); })
+      .add_option("--id", process->instance.value, "The instance's position in its site, from 1")
+      ->required();
+  auto is_bootstrap = std::make_shared<bool>();
+  add_process_command(
+      "etcd", "Run the etcd member of a site or witness in the foreground",
+      [process, is_bootstrap](const Config& config) {
+        return config.find_etcd_member(process->site).and_then([&](const EtcdMemberConfig* member) {
+          return *is_bootstrap ? allow_etcd_bootstrap(*member) : run_etcd_member(config, *member);
+        });
+      })
+      .add_flag("--bootstrap", *is_bootstrap, "Only mark the member as part of a new cluster, and exit");
+}
+
+Result<> add_user(const Config& config, const std::string& name, bool is_read_only, bool reads_password) {
+  std::string password = reads_password ? "" : generate_password();
+  if (reads_password) std::getline(std::cin, password);
+  if (password.ends_with('\r')) password.pop_back();
+  if (password.empty())
+    return make_error(ErrorCode::kInvalidArgument, "the password on standard input is empty");
+  const UserRole role = is_read_only ? UserRole::kReadOnly : UserRole::kReadWrite;
+  return store_user(config.credentials.users, name, role, password).map([&] {
+    fmt::print("user: {}\n", name);
+    if (!reads_password) fmt::print("password: {}\n", password);
+  });
+}
+
+void register_user_commands(CLI::App& app) {
+  struct Options {
+    std::string name;
+    bool is_read_only = false;
+    bool reads_password = false;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App& user = *app.add_subcommand("user", "Edit the users file; copy it to every machine afterwards")
+                        ->require_subcommand(1);
+  CLI::App& add = add_cluster_command(
+      user, "add", "Add a user, or replace its role and password", [options](const Config& config) {
+        return add_user(config, options->name, options->is_read_only, options->reads_password);
+      });
+  add.add_option("NAME", options->name)->required();
+  add.add_flag("--read-only", options->is_read_only, "Refuse the user's writes");
+  add.add_flag("--password-stdin", options->reads_password,
+               "Read the password from standard input instead of generating one");
+  add_cluster_command(
+      user, "remove", "Remove a user",
+      [options](const Config& config) { return remove_user(config.credentials.users, options->name); })
+      .add_option("NAME", options->name)
+      ->required();
+  add_cluster_command(user, "list", "List the users and their roles", [](const Config& config) {
+    return load_users(config.credentials.users).map([](const std::vector<User>& users) {
+      for (const User& entry : users) fmt::print("{} {}\n", entry.name, format_user_role(entry.role));
+    });
+  });
+}
+
+Result<> print_config(const Config& config) {
+  for (const SiteConfig& site : config.sites) {
+    fmt::print("{}.storage {} {}\n", site.name, format_endpoint({site.storage.host, site.storage.port}),
+               site.storage.data_directory.string());
+    uint32_t id = 0;
+    for (const InstanceConfig& instance : site.instances) {
+      fmt::print("{}.{} {} postgres_port={} http_port={}\n", site.name, ++id,
+                 format_endpoint({instance.host, instance.port}), instance.postgres_port, instance.http_port);
+    }
+  }
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    fmt::print("{}.etcd {} {} {}\n", member.name, config.get_etcd_client_url(member), member.get_peer_url(),
+               member.data_directory.string());
+  }
+  fmt::print("initial_primary={} initial_synchronous_standby={}\n", config.initial_primary,
+             config.initial_synchronous_standby);
+  return {};
+}
+
+}  // namespace
+
+void register_server_commands(CLI::App& app) {
+  register_init_command(app);
+  register_process_commands(app);
+  register_user_commands(app);
+  add_cluster_command(app, "check-config", "Validate the configuration file and list its processes",
+                      print_config);
+  add_cluster_command(app, "renew-certificate", "Sign a new node.crt for the configured hosts; needs ca.key",
+                      renew_certificate);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,149 @@
+#include "commands/server/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+namespace redoguard {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  // A name that ends in _total is a counter, any other a gauge. A duration is exported in seconds.
+  template <typename T>
+  void add_sample(const std::string& name, const char* help, const T& value, const Labels& labels = {}) {
+    if constexpr (requires { value.has_value(); }) {
+      if (value) add_sample(name, help, *value, labels);
+    } else if constexpr (requires { value.count(); }) {
+      add_sample(name, help, value / 1.0s, labels);
+    } else if constexpr (requires { value.value; }) {
+      add_sample(name, help, value.value, labels);
+    } else {
+      prometheus::MetricFamily& family = families_[name];
+      family.name = "redoguard_" + name;
+      family.help = help;
+      family.type =
+          name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+      prometheus::ClientMetric& metric = family.metric.emplace_back();
+      metric.label = labels;
+      metric.counter.value = metric.gauge.value = static_cast<double>(value);
+    }
+  }
+
+  [[nodiscard]] std::string format_text() const {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (const auto& [name, family] : families_) families.push_back(family);
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+void add_session_metrics(MetricSet& metrics, const PgwireServer::Statistics& sessions) {
+  metrics.add_sample("client_connections", "Open client connections.", sessions.connection_count);
+  metrics.add_sample("client_connections_accepted_total", "Accepted client connections.",
+                     sessions.accepted_connection_count);
+  metrics.add_sample("authentication_failures_total", "Failed client logins.",
+                     sessions.authentication_failure_count);
+  for (const auto& [outcome, count] : {std::pair{"committed", sessions.commit_count},
+                                       {"conflict", sessions.serialization_failure_count},
+                                       {"refused", sessions.refused_commit_count},
+                                       {"unknown", sessions.unknown_commit_count}}) {
+    metrics.add_sample("transactions_total", "Commit requests of this instance's clients.", count,
+                       {{"outcome", outcome}});
+  }
+}
+
+void add_writer_metrics(MetricSet& metrics, const WriterStatus& writer) {
+  metrics.add_sample("writer_commits_total", "Transactions committed by this writer.", writer.commit_count);
+  metrics.add_sample("writer_forwarded_total", "Transactions forwarded to another instance.",
+                     writer.forwarded_count);
+  metrics.add_sample("writer_page_transfers_total", "Pages moved between instances.",
+                     writer.page_transfer_count);
+  metrics.add_sample("writer_redo_bytes_total", "Redo written.", writer.redo_size);
+  metrics.add_sample("writer_cached_pages", "Pages in the writer's cache.", writer.cached_page_count);
+  metrics.add_sample("writer_append_age_seconds", "Age of the oldest unfinished redo write.",
+                     writer.oldest_append_age);
+  for (const StandbyLinkStatus& link : writer.links) {
+    const Labels labels = {{"standby", link.site}};
+    metrics.add_sample("link_round_trip_seconds", "Round trip from this instance to a standby.",
+                       link.round_trip, labels);
+    metrics.add_sample("link_silence_seconds", "Time since a standby's last acknowledgement.", link.silence,
+                       labels);
+    metrics.add_sample("link_assisted", "1 if a peer ships this instance's redo.", link.assistant.value != 0,
+                       labels);
+  }
+}
+
+void add_applier_metrics(MetricSet& metrics, const ApplierStatus& applier) {
+  metrics.add_sample("applier_records_total", "Redo records applied.", applier.applied_record_count);
+  metrics.add_sample("applier_redo_bytes_total", "Redo applied.", applier.applied_size);
+  metrics.add_sample("applier_backlog_bytes", "Durable redo that is not applied.",
+                     applier.progress.backlog_size);
+  metrics.add_sample("applier_backlog_seconds", "Estimated time to apply that redo.", applier.backlog_time);
+  metrics.add_sample("applier_checkpoint_scn", "SCN of the last checkpoint.", applier.checkpoint_scn);
+  metrics.add_sample("applier_failed", "1 if apply has stopped.", !applier.failure.empty());
+}
+
+void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
+  const Labels labels = {{"site", site.name}};
+  metrics.add_sample("site_role", "1 for the role of a site.", 1, {{"site", site.name}, {"role", site.role}});
+  metrics.add_sample("site_failover_ready", "1 if promoting the site loses nothing.", site.is_failover_ready,
+                     labels);
+  metrics.add_sample("site_needs_seed", "1 if the site must be seeded.", site.needs_seed, labels);
+  metrics.add_sample("site_watermark_scn", "SCN up to which all threads are durable.", site.watermark_scn,
+                     labels);
+  metrics.add_sample("site_published_scn", "SCN that reads see.", site.published_scn, labels);
+  metrics.add_sample("site_apply_lag_seconds", "Age of the published commit point.", site.apply_lag, labels);
+  for (size_t index = 0; index < site.threads.size(); ++index) {
+    metrics.add_sample("thread_transport_lag_seconds", "Age of a thread's last durable frame.",
+                       site.threads[index].transport_lag,
+                       {{"site", site.name}, {"thread", std::to_string(index + 1)}});
+  }
+}
+
+void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
+  metrics.add_sample("cluster_accepts_commits", "1 if the primary accepts commits.", cluster.accepts_commits);
+  metrics.add_sample("cluster_etcd_majority", "1 if a majority of etcd answers.",
+                     cluster.state.has_store_majority);
+  metrics.add_sample("cluster_protection", "1 for the actual protection.", 1,
+                     {{"actual", cluster.actual_protection}});
+  if (cluster.state.record)
+    metrics.add_sample("cluster_epoch", "The current epoch.", cluster.state.record->configuration.epoch);
+  for (const SiteReport& site : cluster.sites) add_site_metrics(metrics, site);
+  for (const auto& [site, status] : cluster.state.statuses) {
+    const StorageStatus& storage = status.storage;
+    const Labels labels = {{"site", site}};
+    metrics.add_sample("storage_free_bytes", "Free space of a site's storage.", storage.free_disk_size,
+                       labels);
+    metrics.add_sample("storage_full", "1 if free space is below the reserve.", storage.view.is_disk_full,
+                       labels);
+    metrics.add_sample("storage_damaged", "1 if a damaged frame or page was found.", !storage.damage.empty(),
+                       labels);
+    metrics.add_sample("site_members", "Instances that are members of a site.", storage.view.members.size(),
+                       labels);
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const InstanceHealth& health, const PgwireServer::Statistics& sessions,
+                           const MonitorSample& sample) {
+  MetricSet metrics;
+  metrics.add_sample("instance_primary", "1 if this instance accepts writing sessions.",
+                     health.mode == AccessMode::kReadWrite);
+  metrics.add_sample("instance_standby", "1 if this instance accepts only reading sessions.",
+                     health.mode == AccessMode::kReadOnly);
+  metrics.add_sample("instance_commit_point_age_seconds", "Age of this instance's newest commit point.",
+                     health.commit_point_age);
+  add_session_metrics(metrics, sessions);
+  if (sample.writer) add_writer_metrics(metrics, *sample.writer);
+  if (sample.applier) add_applier_metrics(metrics, *sample.applier);
+  add_cluster_metrics(metrics, sample.cluster);
+  return metrics.format_text();
+}
+
+}  // namespace redoguard

@@ -1,0 +1,32 @@
+#include "commands/server/storage_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/storage/storage_service.h"
+#include "commands/server/component_settings.h"
+#include "commands/server/heap.h"
+#include "commands/server/signal_waiter.h"
+#include "platform/disk/uring_disk.h"
+#include "platform/io/io_runtime.h"
+
+namespace redoguard {
+
+Result<> run_storage_process(const Config& config, const SiteConfig& site) {
+  const SignalWaiter signals({SIGTERM, SIGINT});
+  if (auto result = dedicate_cores(site.storage.dedicated_cores); !result) return result;
+  constexpr uint32_t kThreadCount = 48;  // Most of them make blocking disk calls.
+  reserve_heap(std::min(config.cache_size / 8, 512 * kMebibyte), kThreadCount);
+  const auto runtime = IoRuntime::create_for_process(config, {site.name});
+  if (!runtime) return tl::unexpected(runtime.error());
+  const auto disk = open_uring_disk(site.storage.data_directory);
+  if (!disk) return tl::unexpected(disk.error());
+  const StorageService service(**runtime, **disk, make_storage_settings(config));
+  (*runtime)->start_threads();
+  spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,
+               site.storage.data_directory.string());
+  spdlog::info("storage stops: signal={}", signals.wait_for_signal());
+  (*runtime)->stop_threads();
+  return {};
+}
+
+}  // namespace redoguard

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <ostream>
+
+#include "platform/io/blocking_client.h"
+
+namespace redoguard {
+
+// Compares every page of all reachable sites of the newest epoch, and reports to `output`. Fails if a page
+// differs or is damaged, or if a range of pages cannot be compared within `timeout`.
+[[nodiscard]] Result<> verify_pages(BlockingClient& client, const std::vector<SiteTopology>& sites,
+                                    Duration timeout, std::ostream& output);
+
+}  // namespace redoguard

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cluster/apply/redo_merger.h"
+#include "common/protocol/storage_messages.h"
+#include "platform/io/blocking_client.h"
+
+namespace redoguard {
+
+inline constexpr Duration kToolRequestTimeout = 60s;
+
+struct SiteExtent {
+  std::string site;
+  Result<StorageStatus> storage;
+};
+
+// Asks the storage services of all sites at the same time.
+[[nodiscard]] std::vector<SiteExtent> get_site_statuses(BlockingClient& client,
+                                                        const std::vector<SiteTopology>& sites);
+
+// Returns false to stop reading.
+using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
+
+// Visits in SCN order the records of `site` from each range's start to at least its tail.
+[[nodiscard]] Result<> read_merged_redo(BlockingClient& client, const std::string& site,
+                                        const ClusterConfiguration& configuration,
+                                        const std::vector<ThreadExtent>& ranges,
+                                        const RecordVisitor& visitor);
+
+}  // namespace redoguard

@@ -1,0 +1,256 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cluster/storage/storage_service.h"
+#include "commands/tools/page_verifier.h"
+#include "commands/tools/redo_export.h"
+#include "commands/tools/redo_reader.h"
+#include "common/protocol/applier_messages.h"
+#include "platform/disk/uring_disk.h"
+#include "platform/io/test_cluster.h"
+#include "query/sql/catalog.h"
+#include "query/sql/row_codec.h"
+#include "query/tree/memory_pages.h"
+
+namespace redoguard {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr DatabaseId kDatabaseId{5};
+constexpr ThreadIndex kThreadCount = 2;
+constexpr uint64_t kPageCount = 10000;
+
+// A real storage service, and an applier that serves `digests` as of any SCN from `oldest_scn`.
+struct SiteProcesses {
+  SiteProcesses(const Config& config, const std::string& site, std::map<PageId, PageDigest> changed_digests,
+                Scn published_scn, Scn oldest_scn)
+      : storage_runtime(IoRuntime::create_for_process(config, {site}).value()),
+        disk(open_uring_disk(config.credentials.directory.parent_path() / site).value()),
+        storage(*storage_runtime, *disk,
+                [] {
+                  StorageSettings settings = StorageSettings::make_small();
+                  settings.eviction_timeout = 1h;
+                  return settings;
+                }()),
+        applier_runtime(IoRuntime::create_for_process(config, {site, {1}}).value()),
+        applier(applier_runtime->create_loop("applier"), Service::kApplier) {
+    applier.handle_request<GetApplierStatus>([=, this](GetApplierStatus, auto responder) {
+      applier.send_response(responder, ApplierStatus{{.published_scn = published_scn}});
+    });
+    applier.handle_request<GetPageDigests>([=, this](GetPageDigests request, auto responder) {
+      if (request.scn < oldest_scn && request.first_page_id.value != 0) {
+        return applier.send_response(responder, make_error(ErrorCode::kSnapshotTooOld, "expired"));
+      }
+      PageDigests response{{}, {kPageCount}};
+      for (PageId page_id = request.first_page_id; response.digests.size() < request.page_count;
+           ++page_id.value) {
+        const PageDigest digest = page_id.value < kPageCount ? PageDigest{request.scn, 7} : PageDigest{};
+        response.digests.push_back(changed_digests.contains(page_id) ? changed_digests.at(page_id) : digest);
+      }
+      applier.send_response(responder, response);
+    });
+    storage_runtime->start_threads();
+    applier_runtime->start_threads();
+  }
+  ~SiteProcesses() {
+    storage_runtime->stop_threads();
+    applier_runtime->stop_threads();
+  }
+
+  std::unique_ptr<IoRuntime> storage_runtime;
+  std::unique_ptr<Disk> disk;
+  StorageService storage;
+  std::unique_ptr<IoRuntime> applier_runtime;
+  RpcServer applier;
+};
+
+class ToolsTest : public testing::Test {
+ protected:
+  ToolsTest() {
+    config.sites.push_back(
+        {"b", {"127.0.0.1", cluster.reserve_port()}, {{"127.0.0.1", cluster.reserve_port()}}});
+    client = BlockingClient::create_client(config).value();
+  }
+
+  template <typename Request>
+  auto send_request(const std::string& site, const Request& request) {
+    return client->send_request({site}, request, kToolRequestTimeout);
+  }
+  SiteView start_site(const std::string& site, std::map<PageId, PageDigest> changed_digests = {},
+                      Scn published_scn = {10}, Scn oldest_scn = {}) {
+    sites.emplace_back(config, site, std::move(changed_digests), published_scn, oldest_scn);
+    const auto deadline = std::chrono::steady_clock::now() + kToolRequestTimeout;
+    while (!send_request(site, GetStorageStatus{}) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(5ms);
+    }
+    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kThreadCount, {1}}};
+    EXPECT_TRUE(send_request(site, UpdateSiteRecord{record}));
+    return send_request(site, JoinSite{{1}}).value().view;
+  }
+  Result<> run_verification() { return verify_pages(*client, config.get_topology(), 30s, output); }
+
+  TestCluster cluster;
+  Config& config = cluster.get_config();
+  std::deque<SiteProcesses> sites;
+  std::unique_ptr<BlockingClient> client;
+  std::stringstream output;
+};
+
+TEST_F(ToolsTest, VerifiesAtOneScn) {
+  start_site("a", {}, {20});
+  start_site("b", {{{9000}, {.is_replaced = true}}});
+  EXPECT_TRUE(run_verification());
+  EXPECT_THAT(output.str(), HasSubstr("9999 pages are identical on sites a, b, at SCN 10"));
+}
+
+TEST_F(ToolsTest, MovesToNewerScnWhenVersionsExpire) {
+  start_site("a", {}, {20}, {15});
+  start_site("b");
+  EXPECT_TRUE(run_verification());
+  EXPECT_THAT(output.str(),
+              HasSubstr("10000 pages are identical on sites a, b, each at one SCN from 10 to 20"));
+}
+
+TEST_F(ToolsTest, NamesDifferingAndDamagedPages) {
+  start_site("a");
+  start_site("b", {{{3}, {.is_damaged = true}}, {{9999}, {{10}, 8}}});
+  EXPECT_THAT(run_verification().error().message, HasSubstr("2 pages differ"));
+  EXPECT_THAT(output.str(), HasSubstr("page 3 differs at SCN 10: a=(scn=10 checksum=00000007) b=(damaged)"));
+  EXPECT_THAT(output.str(), HasSubstr("page 9999 differs"));
+}
+
+TEST_F(ToolsTest, NamesSkippedSites) {
+  EXPECT_FALSE(run_verification());
+  start_site("b");
+  EXPECT_TRUE(run_verification());
+  EXPECT_THAT(output.str(), HasSubstr("skipping site a"));
+  EXPECT_THAT(output.str(), HasSubstr("only available site, b"));
+}
+
+// SCN 1 creates a table on thread 1. SCN n from 2 to 5 inserts row n on thread n % 2 + 1.
+class RedoExportTest : public ToolsTest {
+ protected:
+  RedoExportTest() : view(start_site("a")) {
+    sql::TableRecord record{.time_zone_name = "UTC",
+                            .statements = {"CREATE TABLE payments (id bigint PRIMARY KEY, message text)"}};
+    commit_transaction(0, [&](TreeStore& store) {
+      record.tree = store.create_tree();
+      sql::store_table_record(store, "payments", record);
+      store.bump_catalog_stamp();
+    });
+    const sql::Table table = sql::build_table(record);
+    for (int64_t id = 2; id <= 5; ++id) {
+      commit_transaction(id % 2, [&](TreeStore& store) {
+        const sql::Value row[] = {sql::Value::make_integer(id), sql::Value::make_bytes(message)};
+        Bytes key;
+        Bytes value;
+        sql::encode_row_key(table, row, key);
+        sql::encode_row_value(table, row, value);
+        store.put_row(table.tree, key, value);
+      });
+    }
+  }
+
+  // Each record depends on the one before it.
+  void commit_transaction(ThreadIndex thread, const std::function<void(TreeStore&)>& program) {
+    Bytes record = pages.run_transaction(thread, [&] {
+      TreeStore store(pages);
+      program(store);
+    });
+    auto header = load_unaligned<RecordHeader>(record.data());
+    dependencies[thread] = header.scn;
+    header.dependencies = dependencies;
+    store_unaligned(record.data(), header);
+    Bytes frame = Bytes(sizeof(FrameHeader), '\0') + record;
+    const FencingToken token = view.thread_writers[thread].token;
+    ends[header.scn.value] = seal_frame(
+        frame, {.database_id = kDatabaseId, .epoch = {1}, .last_scn = header.scn, .thread = thread},
+        send_request("a", OpenThread{thread, token}).value());
+    EXPECT_TRUE(send_request("a", AppendFrames{thread, token, SharedBytes(frame)}));
+  }
+  static std::vector<json> parse_lines(std::istream& input) {
+    std::vector<json> transactions;
+    for (std::string line; std::getline(input, line);) transactions.push_back(json::parse(line));
+    return transactions;
+  }
+  std::vector<json> dump_transactions(const RedoSelection& selection) {
+    std::stringstream lines;
+    EXPECT_TRUE(dump_redo(*client, "a", selection, lines));
+    return parse_lines(lines);
+  }
+  static std::vector<int> get_scns(const std::vector<json>& transactions) {
+    std::vector<int> scns;
+    scns.reserve(transactions.size());
+    for (const json& transaction : transactions) scns.push_back(transaction["scn"]);
+    return scns;
+  }
+
+  const std::string message = "付款 \"" + std::string(9000, 'm');
+  const std::filesystem::path file = config.credentials.directory / "tail.jsonl";
+  SiteView view;
+  MemoryPages pages{{.thread_count = kThreadCount}};
+  ScnVector dependencies;
+  std::map<uint64_t, ThreadPosition> ends;  // By SCN.
+};
+
+TEST_F(RedoExportTest, DumpsMergedOrderWithTableKeyAndValues) {
+  const std::vector<json> transactions = dump_transactions({});
+  ASSERT_THAT(get_scns(transactions), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_EQ(transactions[0]["changes"], json::array({{{"operation", "create"}, {"table", "payments"}}}));
+  EXPECT_EQ(transactions[2]["changes"], json::array({{{"operation", "insert"},
+                                                      {"table", "payments"},
+                                                      {"key", {{"id", "3"}}},
+                                                      {"values", {{"id", "3"}, {"message", message}}}}}));
+}
+
+TEST_F(RedoExportTest, SelectsThreadAndRange) {
+  EXPECT_THAT(get_scns(dump_transactions({.thread = 1})), ElementsAre(3, 5));
+  EXPECT_THAT(get_scns(dump_transactions({.first_scn = {2}, .last_scn = {3}})), ElementsAre(2, 3));
+  EXPECT_THAT(get_scns(dump_transactions({.max_transaction_count = 1})), ElementsAre(1));
+  EXPECT_FALSE(dump_redo(*client, "a", {.thread = 2}, output));
+}
+
+TEST_F(RedoExportTest, ReadsTableDefinitionsFromDataFiles) {
+  Page catalog = pages.get_committed_page(kCatalogTree.root)->page;
+  seal_page(catalog, kDatabaseId, kCatalogTree.root);
+  const SharedBytes image{Bytes(get_object_bytes(catalog))};
+  ASSERT_TRUE(send_request("a", WriteCheckpoint{view.applier.token, {{3}, {ends[2], ends[3]}}}));
+  EXPECT_TRUE(dump_transactions({.first_scn = {5}}).at(0)["changes"][0].contains("key_hex"));
+  ASSERT_TRUE(send_request("a", WritePages{view.applier.token, false, {kCatalogTree.root}, image}));
+  EXPECT_EQ(dump_transactions({.first_scn = {5}}).at(0)["changes"][0]["table"], "payments");
+}
+
+TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
+  // Thread 1 ends before SCN 4, so SCN 5 lacks a dependency.
+  const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
+  const DroppedTail tail = export_dropped_tail(*client, "a", cut, file).value();
+  EXPECT_EQ(tail.transaction_count, 2);
+  std::ifstream input(file);
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
+}
+
+TEST_F(RedoExportTest, RepeatsAnExportButNeverReplacesAnotherOne) {
+  const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
+  ASSERT_TRUE(export_dropped_tail(*client, "a", cut, file));
+  ASSERT_TRUE(export_dropped_tail(*client, "a", cut, file));
+  const EpochCut other_cut{{1}, {ends[4], ends[5]}, {{Scn{2}, Scn{2}}}};
+  const Result<DroppedTail> other_tail = export_dropped_tail(*client, "a", other_cut, file);
+  ASSERT_FALSE(other_tail);
+  EXPECT_EQ(other_tail.error().code, ErrorCode::kConflict);
+  std::ifstream input(file);
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
+}
+
+TEST_F(RedoExportTest, WritesNoFileWhenNothingIsDropped) {
+  const EpochCut cut{{1}, {ends[4], ends[5]}, dependencies};
+  EXPECT_EQ(export_dropped_tail(*client, "a", cut, file).value().transaction_count, 0);
+  EXPECT_FALSE(std::filesystem::exists(file));
+}
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,170 @@
+#pragma once
+
+// Messages of Service::kApplier. `applier_token` is SiteView::applier.token as the sender knows it. An
+// instance that is not that applier, not in `epoch` or closed, ignores notifications and answers requests
+// with kUnavailable.
+
+#include "common/protocol/cluster.h"
+#include "common/runtime/rpc.h"
+
+namespace redoguard {
+
+// From a primary's writers or a standby's receiver: frames that are durable on this site. Offers save the
+// applier a read; it fetches whatever it misses from storage.
+struct OfferFrames {
+  static constexpr uint16_t kType = 200;
+  FencingToken applier_token;
+  Epoch epoch;
+  ThreadIndex thread = 0;
+  // The synchronous standby holds all redo up to this SCN, or none is required. A primary writes no newer
+  // page to a data file; a standby applies no newer record. The applier keeps the maximum within an epoch.
+  Scn protected_scn;
+  SharedBytes frames;  // May be empty.
+};
+
+// Sent about every 10 ms, while it changes, on each connection that offered frames.
+struct ApplyProgress {
+  static constexpr uint16_t kType = 201;
+  FencingToken applier_token;
+  Scn published_scn;
+  WallTime published_time{};
+  // Durable redo bytes that are not applied. 0 until the first commit point: redo that a predecessor had
+  // applied must not throttle commits, and checkpoint_age_size bounds it.
+  uint64_t backlog_size = 0;
+  uint64_t checkpoint_age_size = 0;   // Durable redo bytes after the checkpoint.
+  bool should_pause_commits = false;  // Applying the backlog would take too long.
+  bool may_delay_offers = false;      // No reader waits for the newest commit. A change is reported at once.
+
+  friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
+};
+
+struct PageVersions {
+  // Per page, the vector of the record that made the version, or the page's SCN in every thread where the
+  // applier no longer knows that.
+  std::vector<ScnVector> dependencies;
+  SharedBytes pages;
+};
+
+// From a writer that owns the pages: their newest versions, once `minimum_scn` is published.
+struct GetCurrentPages {
+  static constexpr uint16_t kType = 202;
+  using Response = PageVersions;
+  FencingToken applier_token;
+  Epoch epoch;
+  Scn minimum_scn;
+  std::vector<PageId> page_ids;
+};
+
+// Begins ApplierStatus::failure when a page is newer than the version that the primary changed. The primary's
+// disk has then lost a write, and this site holds the only correct page.
+inline constexpr std::string_view kOutdatedPrimaryPageFailure = "the primary changed an outdated page";
+
+[[nodiscard]] constexpr std::string_view describe_page_mismatch(Scn page_scn, Scn expected_scn,
+                                                                Scn record_scn) {
+  return expected_scn < page_scn && page_scn < record_scn
+             ? kOutdatedPrimaryPageFailure
+             : "page SCN mismatch (lost page write or redo of another history)";
+}
+
+struct ApplierStatus {
+  ApplyProgress progress;
+  Scn watermark_scn;
+  Scn checkpoint_scn;
+  uint64_t applied_size = 0;          // Since the role was assigned.
+  uint64_t applied_record_count = 0;  // Since the role was assigned.
+  Duration backlog_time{};            // The estimated time to apply the backlog.
+  std::string failure;                // Why apply has stopped; empty if it runs.
+};
+
+struct GetApplierStatus {
+  static constexpr uint16_t kType = 203;
+  using Response = ApplierStatus;
+};
+
+// From a snapshot reader. The applier then sends CommitPointPublished on this connection, starting with its
+// newest commit point: with `lists_pages` every commit point, otherwise about one every 10 ms. Repeating the
+// request changes `lists_pages`. The applier closes the connection when the role or the epoch changes.
+struct SubscribeCommitPoints {
+  static constexpr uint16_t kType = 204;
+  using Response = EmptyResponse;
+  FencingToken applier_token;
+  Epoch epoch;
+  bool lists_pages = false;
+};
+
+struct CommitPointPublished {
+  static constexpr uint16_t kType = 205;
+  FencingToken applier_token;
+  Epoch epoch;
+  Scn scn;
+  WallTime time{};
+  // `changes` holds a ChangedPage for every page change in (listed_after_scn, scn], each page's in SCN order.
+  // Without a list, listed_after_scn equals scn.
+  Scn listed_after_scn;
+  SharedBytes changes;
+};
+
+struct ChangedPage {
+  PageId page_id;
+  Scn scn;
+};
+
+struct PageAsOf {
+  PageId page_id;
+  Scn scn;
+
+  friend auto operator<=>(const PageAsOf&, const PageAsOf&) = default;
+};
+
+struct VersionDescription {
+  ScnVector dependencies;  // As in PageVersions.
+  // The change that replaced the version; 0 if there is none up to the commit point that was published when
+  // the request arrived.
+  Scn next_change_scn;
+  std::optional<Error> error;  // kSnapshotTooOld or kCorruption; the page is then all zero.
+};
+
+struct DescribedVersions {
+  std::vector<VersionDescription> descriptions;
+  SharedBytes pages;
+};
+
+// Each page exactly as of its SCN, once all these SCNs are published.
+struct GetPagesAsOf {
+  static constexpr uint16_t kType = 206;
+  using Response = DescribedVersions;
+  FencingToken applier_token;
+  Epoch epoch;
+  std::vector<PageAsOf> pages;
+};
+
+// The most pages that one GetCurrentPages, GetPagesAsOf or GetPageDigests may name.
+inline constexpr size_t kMaxRequestPageCount = 65536;
+
+struct PageDigest {
+  Scn scn;                // Of the version; 0 if the page was never changed.
+  uint32_t checksum = 0;  // CRC32C of the body.
+  bool is_damaged = false;
+  // The page was formatted after the requested SCN and its earlier content is gone; there is nothing to
+  // compare.
+  bool is_replaced = false;
+
+  friend bool operator==(const PageDigest&, const PageDigest&) = default;
+};
+
+struct PageDigests {
+  std::vector<PageDigest> digests;
+  PageId page_limit;  // No page at or above it was changed by this applier; see StorageStatus::page_limit.
+};
+
+// Digests of `page_count` pages from `first_page_id`, as of `scn`, once it is published. Fails with
+// kSnapshotTooOld if a version is no longer retained. Needs no token.
+struct GetPageDigests {
+  static constexpr uint16_t kType = 207;
+  using Response = PageDigests;
+  Scn scn;
+  PageId first_page_id;
+  uint32_t page_count = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/protocol/commit.h"
+
+namespace redoguard {
+
+// One version of a page, immutable.
+struct SnapshotPage {
+  Page page;
+  ScnVector dependencies;
+};
+using SnapshotPagePointer = std::shared_ptr<const SnapshotPage>;
+
+struct CommitPoint {
+  Scn scn;
+  WallTime time{};  // The primary's clock when it had committed nothing later; the lag is the age of this.
+  Epoch epoch;
+};
+
+enum class AccessMode : uint8_t { kUnavailable, kReadOnly, kReadWrite };
+
+// Page reads at published SCNs; the same on a primary and a standby. Thread-safe. Callbacks run exactly once,
+// possibly inside the call or on another thread, and must not block.
+class SnapshotSource {
+ public:
+  virtual ~SnapshotSource() = default;
+  // The newest commit point that this instance has received; its SCN never decreases within a history.
+  [[nodiscard]] virtual std::optional<CommitPoint> get_commit_point() const = 0;
+  // kTimeout if no commit point reaches `minimum_scn` within `timeout`.
+  virtual void wait_for_commit_point(Scn minimum_scn, Duration timeout,
+                                     std::function<void(Result<CommitPoint>)> callback) = 0;
+  // nullptr if the version as of `snapshot` is not cached.
+  [[nodiscard]] virtual SnapshotPagePointer find_cached_page(PageId page_id, const CommitPoint& snapshot) = 0;
+  // Each page exactly as of `snapshot`, or kSnapshotTooOld, kCorruption or kUnavailable.
+  virtual void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
+                           std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) = 0;
+};
+
+// An instance as its client sessions see it. Thread safety and callbacks as in SnapshotSource.
+class Engine {
+ public:
+  struct Access {
+    AccessMode mode = AccessMode::kUnavailable;
+    // Changes when the site stops being primary or its history is rewound; sessions of an older generation
+    // close.
+    uint64_t generation = 0;
+    ThreadIndex thread_count = 0;
+  };
+
+  virtual ~Engine() = default;
+  [[nodiscard]] virtual Access get_access() const = 0;
+  [[nodiscard]] virtual SnapshotSource& get_snapshot_source() = 0;
+  // On a primary, a commit point that includes every commit that any client has seen; on a standby, the
+  // newest.
+  virtual void open_snapshot(std::function<void(Result<CommitPoint>)> callback) = 0;
+  // Must succeed before anything derived from snapshot pages goes to a client, errors included.
+  // `dependencies` is the merge of the vectors of those pages. Fails with kUnavailable if they are not
+  // protected in time or a lease has expired.
+  virtual void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
+                            std::function<void(Result<>)> callback) = 0;
+  // Runs `program` atomically on current pages through the instance's ProgramExecutor. Cannot be cancelled.
+  virtual void submit_commit(SharedBytes program, CommitCallback callback) = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,61 @@
+#pragma once
+
+// Status requests to Service::kWriter and Service::kReceiver. Both answer kUnavailable without the role.
+
+#include "common/protocol/cluster.h"
+#include "common/runtime/rpc.h"
+
+namespace redoguard {
+
+struct StandbyLinkStatus {
+  std::string site;
+  std::optional<Duration> round_trip;  // On this instance's own link.
+  Duration silence{};                  // Since the last acknowledgement by any route.
+  bool is_protecting = false;          // It has passed the barrier of the current protection term.
+  ScnVector durable;
+  InstanceId assistant;     // The peer that ships this instance's redo; 0 if it ships directly.
+  bool needs_seed = false;  // The redo that the standby lacks was recycled, or it has another history.
+};
+
+struct WriterStatus {
+  uint64_t configuration_version = 0;
+  bool is_open = false;  // Reconfiguration has finished.
+  std::string refusal;   // Why new commits are refused or held; empty if they run.
+  // No commit is in redo without an answer. With a switchover target in configuration_version, none will
+  // start.
+  bool is_idle = false;
+  Scn last_commit_scn;           // The highest that the instance knows of, from any instance.
+  Duration oldest_append_age{};  // How long the oldest unfinished write to storage has taken; 0 if none.
+  std::vector<StandbyLinkStatus> links;
+  uint64_t commit_count = 0;
+  uint64_t forwarded_count = 0;
+  uint64_t refused_count = 0;
+  uint64_t unknown_outcome_count = 0;
+  uint64_t page_transfer_count = 0;
+  uint64_t cached_page_count = 0;
+  uint64_t redo_size = 0;
+  uint64_t pending_append_size = 0;  // Bytes in the unfinished writes that oldest_append_age describes.
+};
+
+struct GetWriterStatus {
+  static constexpr uint16_t kType = 300;
+  using Response = WriterStatus;
+};
+
+struct ReceivedThreadStatus {
+  ThreadPosition durable;
+  InstanceId shipper;  // The primary instance whose connection delivered the last frame; 0 if none has.
+};
+
+struct ReceiverStatus {
+  std::vector<ReceivedThreadStatus> threads;
+  Scn watermark_scn;
+  std::string failure;  // Why the last frames were refused; empty if they were accepted.
+};
+
+struct GetReceiverStatus {
+  static constexpr uint16_t kType = 400;
+  using Response = ReceiverStatus;
+};
+
+}  // namespace redoguard

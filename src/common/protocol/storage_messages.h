@@ -1,0 +1,200 @@
+#pragma once
+
+// Requests to Service::kStorage. A response to a write means that the write is durable.
+
+#include "common/protocol/line_mask.h"
+#include "common/protocol/site_view.h"
+#include "common/runtime/rpc.h"
+
+namespace redoguard {
+
+struct Checkpoint {
+  Scn scn;                             // The data files hold every kept record up to this SCN.
+  std::vector<ThreadPosition> starts;  // Per thread, at or before the first record above `scn`.
+  // No page in the data files is newer. Made durable before such a page is written.
+  Scn page_scn_limit;
+};
+
+struct MembershipResponse {
+  FencingToken incarnation;
+  Duration lease_duration{};           // Counts from the time at which the request was sent.
+  Duration evicted_lease_remaining{};  // Counts from the time at which the response arrives.
+  SiteView view;
+};
+
+// Evicts any earlier incarnation of `instance`. The member is evicted when this connection closes or stays
+// silent.
+struct JoinSite {
+  static constexpr uint16_t kType = 100;
+  using Response = MembershipResponse;
+  InstanceId instance;
+};
+
+// kFenced if evicted. Not answered while the disk hangs.
+struct RenewMembership {
+  static constexpr uint16_t kType = 101;
+  using Response = MembershipResponse;
+  FencingToken incarnation;
+};
+
+// Sent to each member on its JoinSite connection whenever the view changes.
+struct ViewChanged {
+  static constexpr uint16_t kType = 102;
+  Duration evicted_lease_remaining{};
+  SiteView view;
+};
+
+// The member has stopped replying to clients, so nobody waits for its lease to expire.
+struct LeaveSite {
+  static constexpr uint16_t kType = 103;
+  using Response = EmptyResponse;
+  FencingToken incarnation;
+};
+
+struct ThreadExtent {
+  ThreadPosition start;  // The oldest retained frame.
+  ThreadPosition tail;   // The end of the durable frames.
+};
+
+// The beginning of StorageStatus::damage for a page that is valid, but not the version written last.
+inline constexpr std::string_view kLostPageWriteDamage = "the disk lost a page write";
+
+struct StorageStatus {
+  SiteView view;
+  std::vector<ThreadExtent> threads;
+  Checkpoint checkpoint;
+  PageId page_limit;  // No page at or above it was written.
+  uint64_t free_disk_size = 0;
+  std::string damage;  // Names the first damaged frame or page that was found; empty if none.
+};
+
+struct GetStorageStatus {
+  static constexpr uint16_t kType = 104;
+  using Response = StorageStatus;
+};
+
+// Compare-and-swap on `record.revision`. Refuses an older configuration version and another database. If the
+// role or the epoch changes, the thread writers are fenced and their writes have ended before the response.
+struct UpdateSiteRecord {
+  static constexpr uint16_t kType = 105;
+  using Response = StorageStatus;
+  SiteRecord record;
+};
+
+// `token` is the caller's incarnation on a primary, and its token of thread 0 on a standby.
+struct SetSiteVerification {
+  static constexpr uint16_t kType = 106;
+  using Response = EmptyResponse;
+  FencingToken token;
+  SiteVerification verification;
+};
+
+// Returns the tail after every earlier append to the thread, by any writer, has ended. From then on, appends
+// that arrive on other connections are refused.
+struct OpenThread {
+  static constexpr uint16_t kType = 110;
+  using Response = ThreadPosition;
+  ThreadIndex thread = 0;
+  FencingToken token;
+};
+
+// `frames` must continue the previous append, which need not be durable yet. Returns the end of `frames`.
+// Responses for one thread come in order. After an error the writer opens the thread again.
+struct AppendFrames {
+  static constexpr uint16_t kType = 111;
+  using Response = ThreadPosition;
+  ThreadIndex thread = 0;
+  FencingToken token;
+  SharedBytes frames;
+};
+
+struct FrameRange {
+  ThreadPosition tail;
+  SharedBytes frames;  // Whole, durable frames with verified checksums. Empty only at or past the tail.
+};
+
+// Reads about `max_size` bytes, and at least one frame, from the frame boundary `offset`. kNotFound if
+// recycled.
+struct ReadFrames {
+  static constexpr uint16_t kType = 112;
+  using Response = FrameRange;
+  ThreadIndex thread = 0;
+  RedoOffset offset;
+  uint64_t max_size = 0;
+};
+
+// Cuts each thread that is longer back to `ends`. Only while the role is kClosed or kEmpty and the record has
+// `record_revision`.
+struct TruncateThreads {
+  static constexpr uint16_t kType = 113;
+  using Response = EmptyResponse;
+  uint64_t record_revision = 0;
+  std::vector<ThreadPosition> ends;
+};
+
+// Other sites no longer need redo before `offsets`. Storage recycles up to these and its own checkpoint, and
+// past these when the retained redo exceeds its limit.
+struct ReleaseRedo {
+  static constexpr uint16_t kType = 114;
+  using Response = EmptyResponse;
+  std::vector<RedoOffset> offsets;
+};
+
+struct PageImages {
+  SharedBytes pages;  // kPageSize bytes for each of `page_ids`, as stored; the caller validates them.
+  std::vector<PageId> page_ids;  // Those of the request, in its order, except for omitted ones.
+};
+
+struct ReadPages {
+  static constexpr uint16_t kType = 120;
+  using Response = PageImages;
+  std::vector<PageId> page_ids;
+  // An applier sends its token: storage may have restarted with an old disk while its lease still holds.
+  std::optional<FencingToken> token;
+  bool omits_unused_pages = false;  // The extents of idle threads can be most of a data file.
+};
+
+// `token` is the applier's; while the role is kEmpty it is the record's revision.
+struct WritePages {
+  static constexpr uint16_t kType = 121;
+  using Response = EmptyResponse;
+  FencingToken token;
+  // False: a crash leaves each page old or new. True: it may tear them, because redo after the checkpoint
+  // formats them again.
+  bool may_tear = false;
+  std::vector<PageId> page_ids;
+  SharedBytes pages;  // Sealed.
+  // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
+  std::vector<LineMask> changed_lines;
+  bool is_urgent = false;  // The sender waits for the write, so storage does not pace it.
+};
+
+// `token` as in WritePages. Page writes of earlier appliers have ended before the response.
+struct ReadCheckpoint {
+  static constexpr uint16_t kType = 122;
+  using Response = Checkpoint;
+  FencingToken token;
+};
+
+// `token` as in WritePages.
+struct WriteCheckpoint {
+  static constexpr uint16_t kType = 123;
+  using Response = EmptyResponse;
+  FencingToken token;
+  Checkpoint checkpoint;
+  // If not 0: kConflict while the role is kClosed or the site has another epoch. Otherwise a late request
+  // could raise page_scn_limit after a role change has compared it with a cut.
+  Epoch epoch;
+};
+
+// For init, seed and rewind, while the role is kEmpty and the record has `record_revision`: discards all
+// redo, stores `checkpoint`, and continues each thread at `checkpoint.starts`.
+struct ResetThreads {
+  static constexpr uint16_t kType = 124;
+  using Response = EmptyResponse;
+  uint64_t record_revision = 0;
+  Checkpoint checkpoint;
+  bool discards_pages = false;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,111 @@
+#include "common/runtime/rpc.h"
+
+#include <utility>
+
+#include "common/runtime/client_connection.h"
+
+namespace redoguard {
+
+RpcClient::RpcClient(EventLoop& loop, Address address)
+    : loop_(loop),
+      address_(std::move(address)),
+      deadline_timer_(loop.create_timer([this] { check_deadlines(); })) {}
+
+Connection& RpcClient::get_connection() {
+  if (!connection_) {
+    connection_ = open_client_connection(loop_, address_);
+    connection_->set_handlers({[this](const Message& message) { dispatch_message(message); },
+                               [this] { fail_connection(ErrorCode::kUnavailable, "connection closed"); }});
+  }
+  return *connection_;
+}
+
+uint64_t RpcClient::register_request(Duration timeout, ResponseHandler handler) {
+  const TimePoint deadline = loop_.get_time() + timeout;
+  if (!deadline_timer_->is_scheduled() || deadline < timer_deadline_) {
+    timer_deadline_ = deadline;
+    deadline_timer_->start_after(timeout);
+  }
+  pending_requests_.emplace(++last_request_id_, PendingRequest{deadline, std::move(handler)});
+  return last_request_id_;
+}
+
+void RpcClient::dispatch_message(const Message& message) {
+  if (message.request_id == 0) {
+    const auto state = state_;
+    const auto handler = state->notification_handlers.find(message.type);
+    if (handler != state->notification_handlers.end()) handler->second(message);
+    return;
+  }
+  const auto request = pending_requests_.find(message.request_id);
+  if (request == pending_requests_.end()) return;
+  const ResponseHandler handler = std::move(request->second.handler);
+  pending_requests_.erase(request);
+  if (message.type == kResponseMessageType) return handler(&message);
+  const auto error = decode_value<Error>(message.header);
+  handler(tl::unexpected(error ? *error : error.error()));
+}
+
+void RpcClient::check_deadlines() {
+  if (pending_requests_.empty()) return;
+  timer_deadline_ = TimePoint::max();
+  for (const auto& [request_id, request] : pending_requests_) {
+    timer_deadline_ = std::min(timer_deadline_, request.deadline);
+  }
+  const TimePoint now = loop_.get_time();
+  if (timer_deadline_ <= now) return fail_connection(ErrorCode::kTimeout, "request timed out");
+  deadline_timer_->start_after(timer_deadline_ - now);
+}
+
+void RpcClient::fail_connection(ErrorCode code, std::string_view reason) {
+  const auto error =
+      make_error(code, "{}: site={} process={}", reason, address_.site,
+                 address_.instance.value == 0 ? "storage" : std::to_string(address_.instance.value));
+  const auto state = state_;
+  const auto failed_requests = std::exchange(pending_requests_, {});
+  connection_.reset();
+  if (state->close_handler) state->close_handler();
+  for (const auto& [request_id, request] : failed_requests) {
+    if (state->is_destroyed) return;
+    request.handler(error);
+  }
+}
+
+RpcServer::RpcServer(EventLoop& loop, Service service)
+    : listener_(loop.listen_for_service(service, [this](std::unique_ptr<Connection> connection) {
+        accept_connection(std::move(connection));
+      })) {}
+
+size_t RpcServer::get_queued_size(PeerId peer) {
+  const Connection* connection = find_connection(peer);
+  return connection != nullptr ? connection->get_queued_size() : 0;
+}
+
+Connection* RpcServer::find_connection(PeerId peer) {
+  const auto connection = connections_.find(peer);
+  return connection == connections_.end() ? nullptr : connection->second.get();
+}
+
+void RpcServer::send_error(PeerId peer, uint64_t request_id, const Error& error) {
+  Connection* connection = find_connection(peer);
+  if (connection != nullptr && request_id != 0)
+    send_encoded(*connection, kErrorMessageType, request_id, error);
+}
+
+void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
+  const PeerId peer = ++last_peer_;
+  auto on_message = [this, peer](const Message& message) {
+    const auto handler = handlers_.find(message.type);
+    if (handler != handlers_.end()) return handler->second(peer, message);
+    send_error(peer, message.request_id,
+               {ErrorCode::kInvalidArgument, fmt::format("unknown message type={}", message.type)});
+  };
+  auto on_close = [this, peer] {
+    if (close_handler_) close_handler_(peer);
+    close_peer(peer);
+  };
+  connection->set_handlers({on_message, on_close});
+  connections_.emplace(peer, std::move(connection));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,165 @@
+#pragma once
+
+// Typed messages over connections. A message is an aggregate with `static constexpr uint16_t kType`; a
+// request also has `using Response`. All classes here are used on one loop.
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "common/base/serialization.h"
+#include "common/runtime/runtime.h"
+
+namespace redoguard {
+
+struct EmptyResponse {};
+
+inline constexpr uint16_t kResponseMessageType = 1;
+inline constexpr uint16_t kErrorMessageType = 2;
+
+template <typename T>
+void send_encoded(Connection& connection, uint16_t type, uint64_t request_id, const T& value) {
+  thread_local Bytes header;
+  header.clear();
+  Encoder encoder(header);
+  encoder.write_value(value);
+  connection.send_message({type, request_id, header, encoder.take_payload()});
+}
+
+// A connection to one address that is opened on first use and again on the first use after it closes.
+// Destroying the client drops its pending callbacks; that is allowed inside a callback.
+class RpcClient {
+ public:
+  RpcClient(EventLoop& loop, Address address);
+
+  // `callback` runs exactly once, never inside this call. A timeout closes the connection, which fails all
+  // other pending requests, so that a retry never queues behind a dead connection.
+  template <typename Request>
+  void send_request(const Request& request, Duration timeout,
+                    std::function<void(Result<typename Request::Response>)> callback) {
+    const uint64_t request_id =
+        register_request(timeout, [callback = std::move(callback)](const Result<const Message*>& response) {
+          if (!response) return callback(tl::unexpected(response.error()));
+          callback(decode_value<typename Request::Response>((*response)->header, (*response)->payload));
+        });
+    send_encoded(get_connection(), Request::kType, request_id, request);
+  }
+
+  template <typename T>
+  void send_notification(const T& notification) {
+    send_encoded(get_connection(), T::kType, 0, notification);
+  }
+
+  template <typename T>
+  void handle_notification(std::function<void(T)> handler) {
+    state_->notification_handlers[T::kType] = [handler = std::move(handler)](const Message& message) {
+      if (auto notification = decode_value<T>(message.header, message.payload))
+        handler(std::move(*notification));
+    };
+  }
+
+  // `handler` runs when the connection is lost or times out, before the pending requests fail.
+  void handle_close(std::function<void()> handler) { state_->close_handler = std::move(handler); }
+  [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
+  [[nodiscard]] size_t get_queued_size() const { return connection_ ? connection_->get_queued_size() : 0; }
+
+  ~RpcClient() { state_->is_destroyed = true; }
+  RpcClient(const RpcClient&) = delete;
+  RpcClient& operator=(const RpcClient&) = delete;
+
+ private:
+  using ResponseHandler = std::function<void(const Result<const Message*>&)>;
+  struct PendingRequest {
+    TimePoint deadline;
+    ResponseHandler handler;
+  };
+  // Outlives the client while one of its callbacks runs.
+  struct CallbackState {
+    bool is_destroyed = false;
+    absl::flat_hash_map<uint16_t, std::function<void(const Message&)>> notification_handlers;
+    std::function<void()> close_handler;
+  };
+
+  Connection& get_connection();
+  uint64_t register_request(Duration timeout, ResponseHandler handler);
+  void dispatch_message(const Message& message);
+  void check_deadlines();
+  void fail_connection(ErrorCode code, std::string_view reason);
+
+  EventLoop& loop_;
+  Address address_;
+  std::shared_ptr<CallbackState> state_ = std::make_shared<CallbackState>();
+  std::unique_ptr<Connection> connection_;
+  absl::btree_map<uint64_t, PendingRequest> pending_requests_;
+  uint64_t last_request_id_ = 0;
+  std::unique_ptr<Timer> deadline_timer_;
+  TimePoint timer_deadline_;
+};
+
+using PeerId = uint64_t;  // Identifies one accepted connection of an RpcServer.
+
+// Identifies a request until it is answered. Answering after the peer has disconnected does nothing.
+template <typename Request>
+struct Responder {
+  PeerId peer = 0;
+  uint64_t request_id = 0;
+};
+
+// Accepts connections for one service and dispatches their messages. It must not be destroyed inside a
+// handler.
+class RpcServer {
+ public:
+  RpcServer(EventLoop& loop, Service service);
+
+  template <typename Request>
+  void handle_request(std::function<void(Request, Responder<Request>)> handler) {
+    handlers_[Request::kType] = [this, handler = std::move(handler)](PeerId peer, const Message& message) {
+      auto request = decode_value<Request>(message.header, message.payload);
+      if (!request) return send_error(peer, message.request_id, request.error());
+      handler(std::move(*request), {peer, message.request_id});
+    };
+  }
+
+  template <typename T>
+  void handle_notification(std::function<void(T, PeerId)> handler) {
+    handlers_[T::kType] = [handler = std::move(handler)](PeerId peer, const Message& message) {
+      if (auto notification = decode_value<T>(message.header, message.payload)) {
+        handler(std::move(*notification), peer);
+      }
+    };
+  }
+
+  void handle_close(std::function<void(PeerId)> handler) { close_handler_ = std::move(handler); }
+
+  template <typename Request>
+  void send_response(const Responder<Request>& responder,
+                     const Result<typename Request::Response>& response) {
+    if (!response) return send_error(responder.peer, responder.request_id, response.error());
+    if (Connection* connection = find_connection(responder.peer)) {
+      send_encoded(*connection, kResponseMessageType, responder.request_id, *response);
+    }
+  }
+
+  template <typename T>
+  void send_notification(PeerId peer, const T& notification) {
+    if (Connection* connection = find_connection(peer)) send_encoded(*connection, T::kType, 0, notification);
+  }
+
+  // Does not call the close handler.
+  void close_peer(PeerId peer) { connections_.erase(peer); }
+  [[nodiscard]] size_t get_queued_size(PeerId peer);
+
+ private:
+  Connection* find_connection(PeerId peer);
+  void send_error(PeerId peer, uint64_t request_id, const Error& error);
+  void accept_connection(std::unique_ptr<Connection> connection);
+
+  absl::flat_hash_map<uint16_t, std::function<void(PeerId, const Message&)>> handlers_;
+  std::function<void(PeerId)> close_handler_;
+  absl::btree_map<PeerId, std::unique_ptr<Connection>> connections_;
+  PeerId last_peer_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace redoguard

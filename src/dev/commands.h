@@ -1,9 +1,0 @@
-#pragma once
-
-#include "config/command.h"
-
-namespace redoguard {
-
-void register_dev_commands(CLI::App& app);
-
-}  // namespace redoguard

@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "platform/disk/ring.h"
+#include "platform/disk/uring_disk.h"
+#include "platform/io/io_runtime.h"
+#include "platform/io/test_cluster.h"
+
+namespace redoguard {
+namespace {
+
+using enum DiskOperation;
+
+class DirectDiskTest : public testing::TestWithParam<DiskBackend> {
+ protected:
+  DirectDiskTest() { runtime->start_threads(); }
+  ~DirectDiskTest() override { runtime->stop_threads(); }
+
+  std::future<Result<DiskResponse>> start_request(DiskRequest request) {
+    const auto promise = std::make_shared<std::promise<Result<DiskResponse>>>();
+    auto future = promise->get_future();
+    loop.post_task([this, request, promise] {
+      disk->submit_request(loop, request,
+                           [promise](auto response) { promise->set_value(std::move(response)); });
+    });
+    return future;
+  }
+  Result<DiskResponse> execute_request(DiskRequest request) {
+    return start_request(std::move(request)).get();
+  }
+  Bytes read_range(const std::string& name, uint64_t offset, uint64_t size) {
+    return Bytes(execute_request({kRead, name, offset, size}).value().data.get_span());
+  }
+  SharedBytes make_data(size_t size, char value) {
+    const std::shared_ptr<char> buffer = disk->allocate_buffer(size);
+    std::memset(buffer.get(), value, size);
+    return {buffer, {buffer.get(), size}};
+  }
+
+  TestCluster cluster;
+  const std::filesystem::path directory = cluster.get_config().credentials.directory.parent_path() / "data";
+  std::unique_ptr<IoRuntime> runtime = IoRuntime::create_for_client(cluster.get_config()).value();
+  EventLoop& loop = runtime->create_loop("test");
+  std::unique_ptr<Disk> disk = open_direct_disk(directory, GetParam()).value();
+};
+
+TEST_P(DirectDiskTest, ReadsHolesAndBytesPastEndAsZeros) {
+  const uint64_t offset = 5 * kGibibyte;
+  ASSERT_TRUE(execute_request({kResize, "file", 0, offset + 8192}));
+  ASSERT_TRUE(execute_request({kWrite, "file", offset + 4096, 0, make_data(4096, 'x')}));
+  ASSERT_TRUE(execute_request({kSync, "file"}));
+  EXPECT_EQ(read_range("file", offset, 16384), Bytes(4096, '\0') + Bytes(4096, 'x') + Bytes(8192, '\0'));
+}
+
+TEST_P(DirectDiskTest, ShrinkingAndAllocatingErasesBytes) {
+  ASSERT_TRUE(execute_request({kAllocate, "file", 0, 3 * kMebibyte}));
+  ASSERT_TRUE(execute_request({kWriteDurable, "file", 0, 0, make_data(3 * kMebibyte, 'x')}));
+  ASSERT_TRUE(execute_request({kResize, "file", 0, 4096}));
+  ASSERT_TRUE(execute_request({kAllocate, "file", 0, 8192}));
+  EXPECT_EQ(read_range("file", 0, 8192), Bytes(4096, 'x') + Bytes(4096, '\0'));
+}
+
+TEST_P(DirectDiskTest, RenamesListsAndRemovesOpenFiles) {
+  ASSERT_TRUE(execute_request({kAllocate, "old", 0, 4096}));
+  ASSERT_TRUE(execute_request({kWriteDurable, "old", 0, 0, make_data(4096, 'x')}));
+  ASSERT_TRUE(execute_request({.operation = kRename, .file_name = "old", .new_file_name = "new"}));
+  EXPECT_EQ(execute_request({kRead, "old", 0, 4096}).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(read_range("new", 0, 4096), Bytes(4096, 'x'));
+  const std::vector<DiskFile> files = execute_request({kListFiles}).value().files;
+  ASSERT_EQ(files.size(), 1);
+  EXPECT_EQ(files[0].name, "new");
+  EXPECT_EQ(files[0].size, 4096);
+  ASSERT_TRUE(execute_request({kRemove, "new"}));
+  EXPECT_EQ(execute_request({kSync, "new"}).error().code, ErrorCode::kNotFound);
+  EXPECT_GT(execute_request({kGetFreeSize}).value().free_size, 0);
+}
+
+TEST_P(DirectDiskTest, CompletesMoreRequestsThanRingEntries) {
+  constexpr size_t kBlockCount = 2000;
+  ASSERT_TRUE(execute_request({kAllocate, "file", 0, kBlockCount * 4096}));
+  std::vector<std::future<Result<DiskResponse>>> writes;
+  Bytes expected_bytes;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    writes.push_back(
+        start_request({kWrite, "file", index * 4096, 0, make_data(4096, static_cast<char>(index))}));
+    expected_bytes.append(4096, static_cast<char>(index));
+  }
+  for (auto& write : writes) ASSERT_TRUE(write.get());
+  EXPECT_TRUE(read_range("file", 0, expected_bytes.size()) == expected_bytes);
+}
+
+TEST_P(DirectDiskTest, LocksDirectoryUntilDestroyed) {
+  EXPECT_EQ(open_uring_disk(directory).error().code, ErrorCode::kConflict);
+  disk.reset();
+  EXPECT_TRUE(open_uring_disk(directory));
+}
+
+TEST(RingTest, KeepsDirectoryLockedAfterItsDescriptorIsClosed) {
+  TestCluster cluster;
+  const std::filesystem::path path = cluster.get_config().credentials.directory.parent_path() / "data";
+  const std::unique_ptr<Directory> directory = Directory::open_directory(path).value();
+  auto ring = Ring::create_ring(*directory, {});
+  if (!ring) GTEST_SKIP() << ring.error().message;
+  // Drops the descriptor's reference to the lock, as the end of a process does.
+  const FileDescriptor unlocked(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_GE(dup2(unlocked.get_value(), directory->get_lock_descriptor()), 0);
+  EXPECT_FALSE(Directory::open_directory(path));
+  ring->reset();
+  EXPECT_TRUE(Directory::open_directory(path));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, DirectDiskTest,
+                         testing::Values(DiskBackend::kUring, DiskBackend::kThreads));
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,179 @@
+#include "platform/disk/directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <thread>
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 512;
+// The io_uring of a process that has ended holds the lock until the kernel has finished its requests.
+constexpr Duration kLockTimeout = 3s;
+constexpr Duration kLockRetryInterval = 5ms;
+constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
+
+}  // namespace
+
+using enum DiskOperation;
+
+FileDescriptor::~FileDescriptor() {
+  if (value_ >= 0) close(value_);
+}
+
+Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  const int descriptor = error ? -1 : open(path.c_str(), kDirectoryFlags);
+  if (descriptor < 0) {
+    return make_error(ErrorCode::kIoError, "cannot open directory={}: {}", path.string(),
+                      error ? error.message() : std::system_category().message(errno));
+  }
+  auto directory = std::make_unique<Directory>(path, descriptor);
+  for (Duration waited{}; flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryInterval) {
+    if (errno != EWOULDBLOCK) return directory->make_system_error("flock", ".", errno);
+    if (waited >= kLockTimeout) {
+      return make_error(ErrorCode::kConflict, "another storage process uses directory={}", path.string());
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  // The directory's own name, and names that a killed process created, may not be durable yet.
+  const FileDescriptor parent(openat(descriptor, "..", kDirectoryFlags));
+  if ((parent.get_value() >= 0 && fsync(parent.get_value()) != 0) || fsync(descriptor) != 0) {
+    return directory->make_system_error("fsync", ".", errno);
+  }
+  return directory;
+}
+
+tl::unexpected<Error> Directory::make_system_error(const char* call, const std::string& name,
+                                                   int error_number) const {
+  ErrorCode code = ErrorCode::kIoError;
+  if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if ((error_number == ENOSPC || error_number == EDQUOT) && call != std::string_view("fsync")) {
+    code = ErrorCode::kDiskFull;
+  }
+  return make_error(code, "{} of file={}: {}", call, (path_ / name).string(),
+                    std::system_category().message(error_number));
+}
+
+Result<std::shared_ptr<FileDescriptor>> Directory::open_file(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  if (const auto file = open_files_.find(name); file != open_files_.end()) return file->second;
+  int descriptor = openat(descriptor_.get_value(), name.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
+  if (descriptor < 0 && errno == EINVAL) {
+    descriptor = openat(descriptor_.get_value(), name.c_str(), O_RDWR | O_CLOEXEC);
+  }
+  if (descriptor < 0) return make_system_error("open", name, errno);
+  if (open_files_.size() >= kMaxOpenFileCount) open_files_.erase(open_files_.begin());
+  return open_files_[name] = std::make_shared<FileDescriptor>(descriptor);
+}
+
+Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char* read_buffer) {
+  switch (request.operation) {
+    case kResize:
+    case kAllocate:
+      return change_size(request);
+    case kRename:
+    case kRemove:
+      return change_name(request);
+    case kListFiles:
+      return list_files();
+    case kGetFreeSize: {
+      struct statvfs statistics {};
+      if (fstatvfs(descriptor_.get_value(), &statistics) != 0)
+        return make_system_error("statvfs", ".", errno);
+      return DiskResponse{.free_size = statistics.f_bavail * statistics.f_frsize};
+    }
+    default:
+      return transfer_bytes(request, read_buffer);
+  }
+}
+
+Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char* read_buffer) {
+  const auto file = open_file(request.file_name);
+  if (!file) return tl::unexpected(file.error());
+  const int descriptor = (*file)->get_value();
+  if (request.operation == kSync) {
+    if (fdatasync(descriptor) != 0) return make_system_error("fsync", request.file_name, errno);
+    return {};
+  }
+  const bool is_read = request.operation == kRead;
+  iovec rest = is_read ? iovec{read_buffer, request.size}
+                       : iovec{const_cast<char*>(request.data.data()), request.data.size()};
+  for (uint64_t offset = request.offset; rest.iov_len != 0;) {
+    const ssize_t size =
+        is_read ? preadv(descriptor, &rest, 1, offset)
+                : pwritev2(descriptor, &rest, 1, offset, request.operation == kWriteDurable ? RWF_DSYNC : 0);
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return make_system_error(is_read ? "read" : "write", request.file_name, errno);
+    offset += size;
+    rest = {static_cast<char*>(rest.iov_base) + size, rest.iov_len - size};
+    if (is_read && (size == 0 || size % kDiskBlockSize != 0)) {
+      std::memset(rest.iov_base, 0, rest.iov_len);
+      break;
+    }
+  }
+  return {};
+}
+
+Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
+  const std::string& name = request.file_name;
+  const bool is_new = faccessat(descriptor_.get_value(), name.c_str(), F_OK, 0) != 0;
+  const FileDescriptor file(
+      openat(descriptor_.get_value(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (file.get_value() < 0) return make_system_error("create", name, errno);
+  if (is_new) {
+    if (Result<DiskResponse> result = sync_directory(); !result) return result;
+  }
+  if (request.operation == kAllocate) {
+    int error_number = EINTR;
+    while (error_number == EINTR) error_number = posix_fallocate(file.get_value(), 0, request.size);
+    if (error_number != 0) return make_system_error("fallocate", name, error_number);
+  } else if (ftruncate(file.get_value(), request.size) != 0) {
+    return make_system_error("truncate", name, errno);
+  }
+  if (fsync(file.get_value()) != 0) return make_system_error("fsync", name, errno);
+  return {};
+}
+
+Result<DiskResponse> Directory::change_name(const DiskRequest& request) {
+  const int directory = descriptor_.get_value();
+  const char* name = request.file_name.c_str();
+  if (request.operation == kRemove) {
+    if (unlinkat(directory, name, 0) != 0) return make_system_error("unlink", request.file_name, errno);
+  } else if (renameat(directory, name, directory, request.new_file_name.c_str()) != 0) {
+    return make_system_error("rename", request.file_name, errno);
+  }
+  std::unique_lock lock(mutex_);
+  // Closing a removed file frees its blocks, which is too slow to do under the lock.
+  const auto closed_file = open_files_.extract(request.file_name);
+  lock.unlock();
+  return sync_directory();
+}
+
+Result<DiskResponse> Directory::sync_directory() const {
+  if (fsync(descriptor_.get_value()) != 0) return make_system_error("fsync", ".", errno);
+  return {};
+}
+
+Result<DiskResponse> Directory::list_files() const {
+  DiskResponse response;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code size_error;  // Subdirectories, and files that are being removed, are left out.
+    const uint64_t size = entry->file_size(size_error);
+    if (!size_error) response.files.push_back({entry->path().filename(), size});
+  }
+  if (error) return make_system_error("list", ".", error.value());
+  std::ranges::sort(response.files, {}, &DiskFile::name);
+  return response;
+}
+
+}  // namespace redoguard

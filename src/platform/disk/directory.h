@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <mutex>
+
+#include "common/runtime/disk.h"
+
+namespace redoguard {
+
+class FileDescriptor {
+ public:
+  explicit FileDescriptor(int value) : value_(value) {}
+  ~FileDescriptor();
+  FileDescriptor(const FileDescriptor&) = delete;
+  FileDescriptor& operator=(const FileDescriptor&) = delete;
+  [[nodiscard]] int get_value() const { return value_; }
+
+ private:
+  int value_;
+};
+
+// A locked storage directory, and the disk operations as blocking system calls. Thread-safe.
+class Directory {
+ public:
+  // Creates the directory if it is absent. kConflict if another process has it open.
+  [[nodiscard]] static Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path);
+  Directory(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+
+  // The lock lasts as long as any reference to this open file.
+  [[nodiscard]] int get_lock_descriptor() const { return descriptor_.get_value(); }
+  // Opens for direct I/O, where the file system supports it.
+  [[nodiscard]] Result<std::shared_ptr<FileDescriptor>> open_file(const std::string& name);
+  // `read_buffer` receives the bytes of kRead.
+  [[nodiscard]] Result<DiskResponse> execute_request(const DiskRequest& request, char* read_buffer);
+  [[nodiscard]] tl::unexpected<Error> make_system_error(const char* call, const std::string& name,
+                                                        int error_number) const;
+
+ private:
+  Result<DiskResponse> transfer_bytes(const DiskRequest& request, char* read_buffer);
+  Result<DiskResponse> change_size(const DiskRequest& request);
+  Result<DiskResponse> change_name(const DiskRequest& request);
+  Result<DiskResponse> list_files() const;
+  Result<DiskResponse> sync_directory() const;
+
+  const std::filesystem::path path_;
+  const FileDescriptor descriptor_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, std::shared_ptr<FileDescriptor>> open_files_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <liburing.h>
+
+#include <thread>
+
+#include "platform/disk/directory.h"
+
+namespace redoguard {
+
+struct DiskJob {
+  EventLoop& loop;
+  DiskRequest request;
+  DiskCallback callback;
+  std::shared_ptr<char> read_buffer;
+  std::shared_ptr<FileDescriptor> file;
+
+  // Posts the callback to the loop.
+  void complete_job(Result<DiskResponse> response);
+};
+
+// An io_uring and the thread that drives it, for reads, writes and flushes. Submitting pins pages and
+// notifies the device, which the event loops thus do not pay for.
+class Ring {
+ public:
+  using JobHandler = std::function<void(std::unique_ptr<DiskJob>)>;
+
+  // `run_blocking` takes the transfers that the kernel completed only in part.
+  [[nodiscard]] static Result<std::unique_ptr<Ring>> create_ring(Directory& directory,
+                                                                 JobHandler run_blocking);
+  Ring(Directory& directory, JobHandler run_blocking);
+  // Waits for the jobs in flight.
+  ~Ring();
+
+  // Thread-safe.
+  void submit_job(std::unique_ptr<DiskJob> job);
+
+ private:
+  void run_thread();
+  io_uring_sqe* get_submission_entry();
+  void start_job(std::unique_ptr<DiskJob> job);
+  void finish_job(std::unique_ptr<DiskJob> job, int result);
+
+  Directory& directory_;
+  JobHandler run_blocking_;
+  FileDescriptor wakeup_;
+  io_uring ring_{};
+  size_t in_flight_count_ = 0;
+  std::thread thread_;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<DiskJob>> queued_jobs_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace redoguard

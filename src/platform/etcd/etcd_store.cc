@@ -1,0 +1,192 @@
+#include "platform/etcd/etcd_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "platform/etcd/gateway_format.h"
+#include "platform/etcd/https_client.h"
+
+namespace redoguard {
+namespace {
+
+// A transaction also goes to all other members when the preferred one has not answered for this long. A
+// member that is cut off from the leader does not fail, it waits, and a write lease must outlast the switch.
+constexpr Duration kHedgeDelay = 120ms;
+// A leader drops proposals without an answer while it transfers its role, which can outlast kHedgeDelay.
+// So a write is sent once more after this long, before its timeout has used up a write lease.
+constexpr Duration kResendDelay = 350ms;
+// Both delays grow by twice the mean latency, up to this much, because copies slow an overloaded etcd
+// further.
+constexpr Duration kMaxExtraDelay = 200ms;
+// An HTTP request may outlive its transaction. Aborting it closes the connection, and the TLS handshakes of
+// the replacements would keep a slow member overloaded.
+constexpr Duration kMinHttpTimeout = 3s;
+// Each unanswered request takes a connection. On an overloaded machine, the handshakes of ever new ones would
+// make all of them time out. So a member with this many gets no further request, and with half as many no
+// copy.
+constexpr size_t kMaxPendingCount = 8;
+// The nearest member becomes the preferred one again after this long.
+constexpr Duration kPreferenceDuration = 3s;
+constexpr Duration kLeaderCheckInterval = 1s;
+
+class EtcdStore final : public ConfigurationStore {
+ public:
+  EtcdStore(EventLoop& loop, const Config& config, const ProcessName& source)
+      : loop_(loop), client_(config.credentials) {
+    for (const EtcdMemberConfig& member : config.etcd_members) {
+      if (member.name == source.site) nearest_member_ = members_.size();
+      members_.push_back({member.name, config.get_etcd_client_url(member, source)});
+    }
+  }
+
+  void execute_transaction(StoreTransaction transaction, Duration timeout,
+                           std::function<void(Result<StoreResponse>)> callback) override {
+    const TimePoint now = loop_.get_time();
+    if (now >= preference_deadline_) preferred_member_ = nearest_member_;
+    const uint64_t request_id = ++last_request_id_;
+    Request& request =
+        requests_[request_id] = {format_transaction(transaction),
+                                 transaction.read_keys,
+                                 now + timeout,
+                                 preferred_member_,
+                                 std::move(callback),
+                                 loop_.create_timer([this, request_id] { hedge_request(request_id); })};
+    request.start_time = now;
+    const Duration extra_delay = std::min(2 * mean_latency_, kMaxExtraDelay);
+    request.hedge_timer->start_after(kHedgeDelay + extra_delay);
+    request.resend_timer =
+        loop_.create_timer([this, request_id] { send_copy(request_id, preferred_member_); });
+    request.deadline_timer = loop_.create_timer([this, request_id, timeout] {
+      finish_request(request_id,
+                     make_error(ErrorCode::kTimeout, "no member answered: timeout_ms={}", timeout / 1ms));
+    });
+    request.deadline_timer->start_after(timeout);
+    if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay + extra_delay);
+    if (members_[request.first_member].pending_count < kMaxPendingCount)
+      send_request(request_id, request.first_member);
+  }
+
+  void prefer_leader_site(const std::string& site, const std::function<void()>& on_finished) override {
+    const auto member = std::ranges::find(members_, site, &Member::name);
+    if (member == members_.end() || loop_.get_time() < leader_check_time_) return on_finished();
+    leader_check_time_ = loop_.get_time() + kLeaderCheckInterval;
+    post_request(member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
+                 [this, site, on_finished](const Result<std::string>& body) {
+                   const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+                   if (!status || status->leader_id.empty() || status->leader_id == status->member_id)
+                     return on_finished();
+                   transfer_leadership(site, status->member_id, on_finished);
+                 });
+  }
+
+ private:
+  struct Member {
+    std::string name;
+    std::string url;
+    size_t pending_count = 0;  // Includes requests that have outlived their transaction.
+  };
+  struct Request {
+    std::string body;
+    std::vector<std::string> read_keys;
+    TimePoint deadline;
+    size_t first_member = 0;
+    std::function<void(Result<StoreResponse>)> callback;
+    std::unique_ptr<Timer> hedge_timer;  // Null once every member has been asked.
+    std::unique_ptr<Timer> resend_timer;
+    std::unique_ptr<Timer> deadline_timer;
+    size_t pending_count = 0;
+    TimePoint start_time;
+  };
+
+  // `callback` runs on the loop, unless the store has been destroyed.
+  void post_request(std::string url, std::string body, Duration timeout, HttpsClient::Callback callback) {
+    client_.post_json(std::move(url), std::move(body), std::max(timeout, kMinHttpTimeout),
+                      [&loop = loop_, liveness = std::weak_ptr(liveness_),
+                       callback = std::move(callback)](Result<std::string> response) {
+                        loop.post_task([liveness, callback, response = std::move(response)] {
+                          if (!liveness.expired()) callback(response);
+                        });
+                      });
+  }
+
+  void send_request(uint64_t request_id, size_t member) {
+    Request& request = requests_.at(request_id);
+    ++request.pending_count;
+    ++members_[member].pending_count;
+    post_request(members_[member].url + "/v3/kv/txn", request.body, request.deadline - loop_.get_time(),
+                 [=, this](const Result<std::string>& body) { handle_response(request_id, member, body); });
+  }
+
+  void send_copy(uint64_t request_id, size_t member) {
+    if (members_[member].pending_count < kMaxPendingCount / 2) send_request(request_id, member);
+  }
+
+  void hedge_request(uint64_t request_id) {
+    Request& request = requests_.at(request_id);
+    for (size_t member = 0; member < members_.size(); ++member) {
+      if (member != request.first_member) send_copy(request_id, member);
+    }
+    request.hedge_timer.reset();
+  }
+
+  void handle_response(uint64_t request_id, size_t member, const Result<std::string>& body) {
+    --members_[member].pending_count;
+    const auto entry = requests_.find(request_id);
+    if (entry == requests_.end()) return;
+    Request& request = entry->second;
+    --request.pending_count;
+    Result<StoreResponse> response = body.and_then(
+        [&](const std::string& text) { return parse_transaction_response(text, request.read_keys); });
+    if (!response && request.hedge_timer) hedge_request(request_id);
+    if (!response && request.pending_count > 0) return;
+    if (response && member == request.first_member)
+      mean_latency_ += (loop_.get_time() - request.start_time - mean_latency_) / 4;
+    if (response && member != preferred_member_) {
+      preferred_member_ = member;
+      preference_deadline_ = loop_.get_time() + kPreferenceDuration;
+    }
+    finish_request(request_id, std::move(response));
+  }
+
+  void finish_request(uint64_t request_id, Result<StoreResponse> response) {
+    if (!response) response.error().message = "etcd is unavailable: " + response.error().message;
+    const auto callback = std::move(requests_.at(request_id).callback);
+    requests_.erase(request_id);
+    callback(std::move(response));
+  }
+
+  // Only the leader accepts the request.
+  void transfer_leadership(const std::string& site, const std::string& member_id,
+                           const std::function<void()>& on_finished) {
+    const auto pending_count = std::make_shared<size_t>(members_.size() - 1);
+    for (const Member& member : members_) {
+      if (member.name == site) continue;
+      post_request(member.url + "/v3/maintenance/transfer-leadership", format_leader_transfer(member_id),
+                   kLeaderCheckInterval, [site, pending_count, on_finished](const Result<std::string>& body) {
+                     if (body) spdlog::info("moved the etcd leader: site={}", site);
+                     if (--*pending_count == 0) on_finished();
+                   });
+    }
+  }
+
+  EventLoop& loop_;
+  std::vector<Member> members_;
+  size_t nearest_member_ = 0;
+  size_t preferred_member_ = 0;
+  TimePoint preference_deadline_;
+  TimePoint leader_check_time_;
+  Duration mean_latency_{};  // Exponential average over the answers of the member that was asked first.
+  uint64_t last_request_id_ = 0;
+  std::map<uint64_t, Request> requests_;
+  std::shared_ptr<bool> liveness_ = std::make_shared<bool>();
+  HttpsClient client_;
+};
+
+}  // namespace
+
+ConfigurationStoreFactory make_etcd_store_factory(const Config& config, const ProcessName& source) {
+  return [config, source](EventLoop& loop) { return std::make_unique<EtcdStore>(loop, config, source); };
+}
+
+}  // namespace redoguard

@@ -1,0 +1,127 @@
+#include "platform/etcd/https_client.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "common/base/check.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxResponseSize = 8 * kMebibyte;
+constexpr long kMaxCachedConnectionCount = 32;
+// A handshake costs milliseconds of CPU, and a spare connection is needed just when the machine is
+// overloaded.
+constexpr long kMaxIdleConnectionSeconds = 86400;
+constexpr int kIdlePollMilliseconds = 1000;
+
+size_t append_response(char* data, size_t /*element_size*/, size_t size, void* response_body) {
+  auto& body = *static_cast<std::string*>(response_body);
+  if (body.size() + size > kMaxResponseSize) return 0;
+  body.append(data, size);
+  return size;
+}
+
+}  // namespace
+
+HttpsClient::HttpsClient(CredentialFiles credentials) : credentials_(std::move(credentials)) {
+  static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_handle_ = curl_multi_init();
+  REDOGUARD_CHECK(initialization == CURLE_OK && multi_handle_ != nullptr);
+  curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
+  // Without the empty Expect header, libcurl spends a round trip before a large body.
+  headers_ = curl_slist_append(curl_slist_append(nullptr, "Content-Type: application/json"), "Expect:");
+  thread_ = std::thread([this] { run_transfers(); });
+}
+
+HttpsClient::~HttpsClient() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  curl_multi_wakeup(multi_handle_);
+  thread_.join();
+  for (const auto& [handle, transfer] : transfers_) {
+    curl_multi_remove_handle(multi_handle_, handle);
+    curl_easy_cleanup(handle);
+  }
+  curl_multi_cleanup(multi_handle_);
+  curl_slist_free_all(headers_);
+}
+
+void HttpsClient::post_json(std::string url, std::string body, Duration timeout, Callback callback) {
+  {
+    const std::lock_guard lock(mutex_);
+    submissions_.push_back({std::move(url), std::move(body), timeout, std::move(callback)});
+  }
+  curl_multi_wakeup(multi_handle_);
+}
+
+void HttpsClient::run_transfers() {
+  pthread_setname_np(pthread_self(), "etcd-client");
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (is_stopping_) return;
+    std::vector<Transfer> submissions = std::exchange(submissions_, {});
+    lock.unlock();
+    for (Transfer& transfer : submissions) start_transfer(std::move(transfer));
+    int running_count = 0;
+    curl_multi_perform(multi_handle_, &running_count);
+    finish_transfers();
+    curl_multi_poll(multi_handle_, nullptr, 0, kIdlePollMilliseconds, nullptr);
+  }
+}
+
+void HttpsClient::start_transfer(Transfer transfer) {
+  CURL* handle = curl_easy_init();
+  REDOGUARD_CHECK(handle != nullptr);
+  Transfer& stored = transfers_.emplace(handle, std::move(transfer)).first->second;
+  curl_easy_setopt(handle, CURLOPT_URL, stored.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDS, stored.request_body.c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  // A timeout of 0 would mean none.
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(stored.timeout / 1ms, 1));
+  curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaxIdleConnectionSeconds);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  // Otherwise a timeout waits for a pending getaddrinfo on this thread, which stalls every lease renewal. The
+  // detached resolver thread frees its own memory.
+  curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+  curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
+  curl_easy_setopt(handle, CURLOPT_CAINFO, credentials_.authority_certificate.c_str());
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(handle, CURLOPT_SSL_VERIFYPEER, 1L);
+  curl_easy_setopt(handle, CURLOPT_SSL_VERIFYHOST, 2L);
+  curl_easy_setopt(handle, CURLOPT_SSLCERT, credentials_.certificate.c_str());
+  curl_easy_setopt(handle, CURLOPT_SSLKEY, credentials_.key.c_str());
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &stored.response_body);
+  curl_multi_add_handle(multi_handle_, handle);
+}
+
+void HttpsClient::finish_transfers() {
+  int queued_count = 0;
+  while (const CURLMsg* message = curl_multi_info_read(multi_handle_, &queued_count)) {
+    CURL* handle = message->easy_handle;
+    const CURLcode code = message->data.result;
+    long status = 0;
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+    curl_multi_remove_handle(multi_handle_, handle);
+    curl_easy_cleanup(handle);
+    Transfer transfer = std::move(transfers_.extract(handle).mapped());
+    if (code != CURLE_OK) {
+      transfer.callback(
+          make_error(code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+                     "{}: url={}", curl_easy_strerror(code), transfer.url));
+    } else if (status != 200) {
+      transfer.callback(make_error(ErrorCode::kUnavailable, "HTTP status {}: url={} body={:.200}", status,
+                                   transfer.url, transfer.response_body));
+    } else {
+      transfer.callback(std::move(transfer.response_body));
+    }
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "common/runtime/runtime.h"
+#include "platform/config/config.h"
+
+namespace redoguard {
+
+// The runtime of real threads and sockets. Create all loops and components, call start_threads, and call
+// stop_threads before destroying the components. The runtime must outlive them.
+class IoRuntime : public Runtime {
+ public:
+  // Listens on the internal port of `process`.
+  [[nodiscard]] static Result<std::unique_ptr<IoRuntime>> create_for_process(const Config& config,
+                                                                             const ProcessName& process);
+  // For command-line tools: opens connections and accepts none.
+  [[nodiscard]] static Result<std::unique_ptr<IoRuntime>> create_for_client(const Config& config);
+
+  // Loops named `loop_name` that are created afterwards leave their socket reads and writes to network
+  // threads, which saves their CPU time and costs one thread switch per message.
+  virtual void offload_sockets(const std::string& loop_name) = 0;
+  virtual void start_threads() = 0;
+  // Joins all threads. Tasks posted afterwards never run.
+  virtual void stop_threads() = 0;
+};
+
+}  // namespace redoguard

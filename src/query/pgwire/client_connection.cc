@@ -1,0 +1,115 @@
+#include "query/pgwire/client_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "query/pgwire/query_protocol.h"
+
+namespace redoguard {
+namespace {
+
+// For the FATAL response, which a client that does not read must not delay.
+constexpr Duration kFinalResponseTimeout = 1s;
+
+class ClientConnection final : InputSource, SessionClient {
+ public:
+  ClientConnection(ServerState& server, OwnedDescriptor descriptor)
+      : server_(server), socket_(std::move(descriptor)), reader_(*this, server.input_budget) {}
+  ClientConnection(const ClientConnection&) = delete;
+  ClientConnection& operator=(const ClientConnection&) = delete;
+  ~ClientConnection() override {
+    if (cancel_key_) server_.cancel_registry.remove_session(*cancel_key_);
+  }
+
+  void serve_client(SessionEnvironment& environment, const ClientAddress& address) {
+    std::optional<sql::SqlError> fatal_error;
+    try {
+      std::optional<AdmittedClient> client =
+          admit_client(server_, socket_, reader_, address, startup_deadline_);
+      if (client) run_session(environment, *client);
+    } catch (sql::SqlError& error) {
+      fatal_error = std::move(error);
+    } catch (SessionTerminated& termination) {
+      fatal_error = std::move(termination.error);
+    }
+    if (!fatal_error) return;
+    Bytes output;
+    if (session_) {
+      session_->get_coordinator().discard_unconfirmed_output();
+      output = std::move(session_->get_context().output);
+    }
+    append_report(Severity::kFatal, *fatal_error, output);
+    socket_.send_bytes(output, kFinalResponseTimeout);
+  }
+
+ private:
+  void run_session(SessionEnvironment& environment, const AdmittedClient& client) {
+    SessionContext& context =
+        session_.emplace(environment, static_cast<SessionClient&>(*this), client.identity).get_context();
+    for (const auto& [name, value] : client.variables) context.variables.set_variable(name, value, false);
+    context.variables.finish_startup();
+    cancel_key_ = server_.cancel_registry.add_session(is_cancel_requested_, Fiber::get_current());
+    const size_t length_offset = begin_message(BackendMessage::kBackendKeyData, context.output);
+    append_int32(cancel_key_->process_id, context.output);
+    append_int32(cancel_key_->secret, context.output);
+    end_message(length_offset, context.output);
+    session_->send_ready_for_query();
+    protocol_.emplace(reader_, *session_).serve_requests();
+  }
+
+  size_t receive_bytes(char* buffer, size_t capacity, bool is_inside_message) override {
+    Fiber& fiber = Fiber::get_current();
+    TimePoint deadline = session_ ? kNoDeadline : startup_deadline_;
+    for (bool has_waited = false;; has_waited = true) {
+      if (server_.is_draining && !is_inside_message && protocol_ && protocol_->is_idle()) {
+        terminate_session(sqlstate::kAdminShutdown,
+                          "terminating connection because the instance is shutting down");
+      }
+      if (const size_t size = socket_.receive_bytes(buffer, capacity); size > 0) {
+        // A client that always has more input must not keep the thread.
+        if (!has_waited) fiber.yield_after_time_slice();
+        return size;
+      }
+      if (session_) session_->get_context().check_access();
+      if (is_inside_message && deadline == kNoDeadline) {
+        deadline = TimePoint::clock::now() + server_.settings.transfer_timeout;
+      }
+      if (deadline != kNoDeadline && TimePoint::clock::now() >= deadline) {
+        terminate_session(
+            sqlstate::kProtocolViolation, "the client sent no complete message within {} ms",
+            (session_ ? server_.settings.transfer_timeout : server_.settings.startup_timeout) / 1ms);
+      }
+      fiber.wait_for_wake(deadline);
+    }
+  }
+
+  void send_bytes(ByteSpan bytes) override { socket_.send_bytes(bytes, server_.settings.transfer_timeout); }
+  std::optional<ByteSpan> read_copy_data() override { return protocol_->read_copy_data(); }
+  [[nodiscard]] bool is_disconnected() const override { return socket_.is_closed_by_peer(); }
+  bool take_cancel_request() override { return is_cancel_requested_ && is_cancel_requested_.exchange(false); }
+
+  ServerState& server_;
+  const TimePoint startup_deadline_ = TimePoint::clock::now() + server_.settings.startup_timeout;
+  ClientSocket socket_;
+  MessageReader reader_;
+  std::atomic<bool> is_cancel_requested_ = false;
+  std::optional<CancelRegistry::Key> cancel_key_;
+  std::optional<Session> session_;
+  std::optional<QueryProtocol> protocol_;
+};
+
+}  // namespace
+
+void serve_connection(ServerState& server, SessionEnvironment& environment, OwnedDescriptor descriptor,
+                      const ClientAddress& address) {
+  try {
+    ClientConnection(server, std::move(descriptor)).serve_client(environment, address);
+  } catch (const ConnectionClosed&) {
+    return;
+  } catch (const std::exception& error) {
+    // An ErrorResponse would tell the client that its transaction is not committed, which is not known here.
+    spdlog::error("closing the connection from host={} after an internal error: {}", address.host,
+                  error.what());
+  }
+}
+
+}  // namespace redoguard

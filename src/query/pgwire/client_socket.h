@@ -1,0 +1,51 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "common/base/result.h"
+#include "common/fiber/scheduler.h"
+
+namespace redoguard {
+
+struct TlsDeleter {
+  void operator()(SSL_CTX* context) const;
+  void operator()(SSL* connection) const;
+};
+using TlsContext = std::unique_ptr<SSL_CTX, TlsDeleter>;
+
+[[nodiscard]] Result<TlsContext> create_tls_context(const std::filesystem::path& certificate_file,
+                                                    const std::filesystem::path& key_file);
+
+// The connection to one client, with or without TLS, used by one fiber. Methods throw ConnectionClosed when
+// the peer has gone or a timeout has passed. The thread must block SIGPIPE.
+class ClientSocket {
+ public:
+  explicit ClientSocket(OwnedDescriptor descriptor) : socket_(std::move(descriptor)) {}
+  ~ClientSocket();
+
+  // Does not wait. Returns 0 if no data is available; the fiber is woken when that changes.
+  [[nodiscard]] size_t receive_bytes(char* buffer, size_t capacity);
+  // Waits until all of `bytes` are written. `stall_timeout` limits each period without progress.
+  void send_bytes(ByteSpan bytes, Duration stall_timeout);
+  void start_tls(SSL_CTX& context, uint64_t records_per_key, TimePoint deadline);
+
+  [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
+  [[nodiscard]] bool is_closed_by_peer() const { return socket_.is_closed_by_peer; }
+
+ private:
+  size_t send_available(ByteSpan bytes);
+  void update_keys_if_due();
+  // Throws unless the TLS call that returned `result` only has to wait.
+  void check_tls_result(int result);
+
+  PolledSocket socket_;
+  std::unique_ptr<SSL, TlsDeleter> tls_;
+  uint64_t records_per_key_ = 0;
+  // An upper bound for both directions since the last key update: a read or write handles at most one record.
+  uint64_t record_count_ = 0;
+};
+
+}  // namespace redoguard

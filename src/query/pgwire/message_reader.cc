@@ -1,0 +1,90 @@
+#include "query/pgwire/message_reader.h"
+
+#include <endian.h>
+
+#include <algorithm>
+
+#include "query/session/errors.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kNormalCapacity = 16 * kKibibyte;
+constexpr size_t kLengthSize = sizeof(uint32_t);
+// Query, Parse, Bind, CopyData, CopyFail and FunctionCall.
+constexpr std::string_view kLargeMessageTypes = "QPBdfF";
+
+}  // namespace
+
+ByteSpan MessageReader::read_startup_packet() {
+  retained_offset_ = read_offset_;
+  return read_body(0, kMaxSmallMessageSize);
+}
+
+FrontendMessage MessageReader::read_authentication_message() {
+  retained_offset_ = read_offset_;
+  return read_typed_message(false);
+}
+
+FrontendMessage MessageReader::read_message(std::optional<uint64_t> retained_position) {
+  retained_offset_ = retained_position ? *retained_position - base_position_ : read_offset_;
+  return read_typed_message(true);
+}
+
+FrontendMessage MessageReader::read_typed_message(bool is_authenticated) {
+  fill_buffer(1);
+  FrontendMessage message{.type = buffer_[read_offset_], .position = get_position()};
+  const bool may_be_large =
+      is_authenticated && kLargeMessageTypes.find(message.type) != std::string_view::npos;
+  message.body = read_body(1, may_be_large ? kMaxMessageSize : kMaxSmallMessageSize);
+  return message;
+}
+
+ByteSpan MessageReader::read_body(size_t length_offset, size_t max_size) {
+  fill_buffer(length_offset + kLengthSize);
+  const size_t length = be32toh(load_unaligned<uint32_t>(&buffer_[read_offset_ + length_offset]));
+  if (length < kLengthSize || length > max_size) {
+    terminate_session(length > max_size && max_size == kMaxMessageSize ? sqlstate::kProgramLimitExceeded
+                                                                       : sqlstate::kProtocolViolation,
+                      "invalid message length {}: expected {} to {}", length, kLengthSize, max_size);
+  }
+  fill_buffer(length_offset + length);
+  const ByteSpan body(&buffer_[read_offset_] + length_offset + kLengthSize, length - kLengthSize);
+  read_offset_ += length_offset + length;
+  return body;
+}
+
+void MessageReader::fill_buffer(size_t unread_size) {
+  while (end_offset_ - read_offset_ < unread_size) {
+    const size_t retained_size = end_offset_ - retained_offset_;
+    if (retained_size == 0) {
+      move_to_buffer(kNormalCapacity);
+    } else if (end_offset_ == capacity_) {
+      move_to_buffer(retained_size > capacity_ / 2 ? 2 * capacity_ : capacity_);
+    }
+    end_offset_ +=
+        source_.receive_bytes(&buffer_[end_offset_], capacity_ - end_offset_, has_buffered_input());
+  }
+}
+
+void MessageReader::move_to_buffer(size_t capacity) {
+  const size_t retained_size = end_offset_ - retained_offset_;
+  if (capacity == capacity_) {
+    std::memmove(buffer_.get(), buffer_.get() + retained_offset_, retained_size);
+  } else {
+    if (!charge_.set_size(capacity)) {
+      terminate_session(sqlstate::kOutOfMemory, "the large messages of all connections exceed {} bytes",
+                        charge_.get_limit());
+    }
+    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+    std::copy_n(buffer_.get() + retained_offset_, retained_size, buffer.get());
+    buffer_ = std::move(buffer);
+    capacity_ = capacity;
+  }
+  base_position_ += retained_offset_;
+  read_offset_ -= retained_offset_;
+  end_offset_ = retained_size;
+  retained_offset_ = 0;
+}
+
+}  // namespace redoguard

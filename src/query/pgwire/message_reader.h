@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "query/session/memory_budget.h"
+
+namespace redoguard {
+
+class InputSource {
+ public:
+  virtual ~InputSource() = default;
+  // Waits for at least one byte, or throws.
+  virtual size_t receive_bytes(char* buffer, size_t capacity, bool is_inside_message) = 0;
+};
+
+struct FrontendMessage {
+  char type = 0;
+  ByteSpan body;          // Valid until the next read.
+  uint64_t position = 0;  // Offset in the connection's input.
+};
+
+// Splits the input of a connection into messages, and can return to an earlier one. The buffer grows only
+// with the bytes that have arrived. Methods throw SessionTerminated for an invalid length or an exhausted
+// budget.
+class MessageReader {
+ public:
+  // Before authentication, and for messages that hold only names.
+  static constexpr size_t kMaxSmallMessageSize = 10000;
+  static constexpr size_t kMaxMessageSize = 128 * kMebibyte;
+
+  MessageReader(InputSource& source, MemoryBudget& budget) : source_(source), charge_(budget) {}
+
+  // A message without a type byte.
+  [[nodiscard]] ByteSpan read_startup_packet();
+  [[nodiscard]] FrontendMessage read_authentication_message();
+  // Keeps the input from `retained_position` on for rewind_input.
+  [[nodiscard]] FrontendMessage read_message(std::optional<uint64_t> retained_position);
+  void rewind_input(uint64_t position) { read_offset_ = position - base_position_; }
+
+  [[nodiscard]] uint64_t get_position() const { return base_position_ + read_offset_; }
+  [[nodiscard]] bool has_buffered_input() const { return read_offset_ < end_offset_; }
+  // Whether the next message has begun to arrive and has `type`.
+  [[nodiscard]] bool has_buffered_message(char type) const {
+    return has_buffered_input() && buffer_[read_offset_] == type;
+  }
+
+ private:
+  FrontendMessage read_typed_message(bool is_authenticated);
+  ByteSpan read_body(size_t length_offset, size_t max_size);
+  void fill_buffer(size_t unread_size);
+  void move_to_buffer(size_t capacity);
+
+  InputSource& source_;
+  MemoryCharge charge_;
+  std::unique_ptr<char[]> buffer_;
+  size_t capacity_ = 0;
+  uint64_t base_position_ = 0;  // Of the buffer's first byte.
+  size_t retained_offset_ = 0;
+  size_t read_offset_ = 0;
+  size_t end_offset_ = 0;
+};
+
+}  // namespace redoguard

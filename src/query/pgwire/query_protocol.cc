@@ -1,0 +1,201 @@
+#include "query/pgwire/query_protocol.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace redoguard {
+namespace {
+
+constexpr uint32_t kNullLength = 0xffffffff;
+// PostgreSQL ignores the rest of a name.
+constexpr size_t kMaxNameSize = 63;
+
+std::string_view read_name(FieldReader& fields) {
+  const std::string_view name = fields.read_c_string();
+  if (!name.empty()) sql::validate_utf8(name);
+  return name.substr(0, kMaxNameSize);
+}
+
+void read_format_codes(FieldReader& fields, Bytes& formats) {
+  formats.resize(fields.read_uint16());
+  for (char& format : formats) {
+    const uint16_t code = fields.read_uint16();
+    if (code > 1) sql::throw_error(sqlstate::kInvalidParameterValue, "unsupported format code: {}", code);
+    format = static_cast<char>(code);
+  }
+}
+
+// The body of Describe and Close.
+struct ObjectReference {
+  bool is_statement = false;
+  std::string_view name;
+};
+
+ObjectReference read_object_reference(FieldReader& fields) {
+  const char kind = fields.read_byte();
+  if (kind != 'S' && kind != 'P') {
+    sql::throw_error(sqlstate::kProtocolViolation, "invalid DESCRIBE or CLOSE message subtype {}", int{kind});
+  }
+  const std::string_view name = read_name(fields);
+  fields.check_end();
+  return {kind == 'S', name};
+}
+
+}  // namespace
+
+void QueryProtocol::serve_requests() {
+  while (true) {
+    const FrontendMessage message = reader_.read_message(coordinator_.get_retained_position());
+    if (message.type == 'X') return;
+    // As in PostgreSQL, a CancelRequest for an idle session has no effect.
+    if (std::exchange(is_ready_for_query_, false)) session_.get_context().client.take_cancel_request();
+    process_message(message);
+    const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
+    if (retained_position && !coordinator_.is_rewind_pending() &&
+        reader_.get_position() - *retained_position > kMaxRetainedInputSize) {
+      std::ignore = coordinator_.release_input();
+    }
+    if (const std::optional<uint64_t> position = coordinator_.take_rewind_position()) {
+      reader_.rewind_input(*position);
+    } else if (is_skipping_until_sync_ && !reader_.has_buffered_input()) {
+      // The client may wait for the error before it sends Sync.
+      session_.send_output();
+    }
+  }
+}
+
+bool QueryProtocol::is_idle() const {
+  return is_ready_for_query_ && coordinator_.transaction.state.block == TransactionBlock::kIdle;
+}
+
+void QueryProtocol::process_message(const FrontendMessage& message) {
+  switch (message.type) {
+    case 'S':
+      is_skipping_until_sync_ = false;
+      session_.run_step(message.position, [&] { session_.end_round_trip(); });
+      if (!coordinator_.is_rewind_pending()) send_ready_for_query();
+      return;
+    case 'H':
+      if (coordinator_.stop_deferring()) session_.send_output();
+      return;
+    case 'Q':
+      if (!is_skipping_until_sync_ && coordinator_.release_input()) run_query(message.body);
+      return;
+    case 'F':
+      if (is_skipping_until_sync_ || !coordinator_.release_input()) return;
+      session_.run_step(message.position, [] { sql::throw_unsupported("the FunctionCall message"); });
+      send_ready_for_query();
+      return;
+    case 'P':
+    case 'B':
+    case 'D':
+    case 'E':
+    case 'C':
+      if (is_skipping_until_sync_) return;
+      is_skipping_until_sync_ = !session_.run_step(message.position, [&] { run_extended_step(message); });
+      return;
+    case 'd':
+    case 'c':
+    case 'f':
+      return;  // The rest of a COPY that has failed.
+    default:
+      terminate_session(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{message.type});
+  }
+}
+
+void QueryProtocol::run_extended_step(const FrontendMessage& message) {
+  FieldReader fields(message.body);
+  if (message.type == 'P') {
+    run_parse(fields);
+  } else if (message.type == 'B') {
+    run_bind(fields);
+  } else if (message.type == 'E') {
+    // A copy, because COPY FROM reads further messages.
+    const std::string name(read_name(fields));
+    const auto row_limit = static_cast<int32_t>(fields.read_uint32());
+    fields.check_end();
+    session_.execute_portal(name, std::max(row_limit, 0), reader_.has_buffered_message('S'));
+  } else if (const auto [is_statement, name] = read_object_reference(fields); message.type == 'D') {
+    is_statement ? session_.describe_statement(name) : session_.describe_portal(name);
+  } else {
+    is_statement ? session_.close_statement(name) : session_.close_portal(name);
+  }
+}
+
+void QueryProtocol::run_parse(FieldReader& fields) {
+  const std::string_view name = read_name(fields);
+  const std::string_view query = fields.read_c_string();
+  absl::InlinedVector<uint32_t, 16> type_oids(fields.read_uint16());
+  for (uint32_t& type_oid : type_oids) type_oid = fields.read_uint32();
+  fields.check_end();
+  session_.parse_statement(name, query, type_oids);
+}
+
+void QueryProtocol::run_bind(FieldReader& fields) {
+  BindRequest& request = bind_request_;
+  request.portal_name = read_name(fields);
+  request.statement_name = read_name(fields);
+  Bytes formats;
+  read_format_codes(fields, formats);
+  request.parameters.resize(fields.read_uint16());
+  if (formats.size() > 1 && formats.size() != request.parameters.size()) {
+    sql::throw_error(sqlstate::kProtocolViolation, "bind message has {} parameter formats but {} parameters",
+                     formats.size(), request.parameters.size());
+  }
+  for (size_t index = 0; index < request.parameters.size(); ++index) {
+    const uint32_t size = fields.read_uint32();
+    request.parameters[index] = {get_format(formats, index),
+                                 size == kNullLength ? std::nullopt : std::optional(fields.read_bytes(size))};
+  }
+  read_format_codes(fields, request.result_formats);
+  fields.check_end();
+  session_.bind_portal(request);
+}
+
+// The position of a step is the index of its statement.
+void QueryProtocol::run_query(ByteSpan body) {
+  coordinator_.prepared_statements.remove_unnamed_entry();
+  coordinator_.portals.remove_unnamed_entry();
+  std::vector<sql::ParsedStatement> statements;
+  bool has_succeeded = session_.run_step(0, [&] {
+    FieldReader fields(body);
+    const std::string_view query = fields.read_c_string();
+    fields.check_end();
+    statements = session_.parse_query(query);
+  });
+  for (size_t index = 0; has_succeeded && index < statements.size();) {
+    has_succeeded = session_.run_step(
+        index, [&] { session_.execute_query_statement(statements[index], index + 1 == statements.size()); });
+    index = coordinator_.take_rewind_position().value_or(index + 1);
+  }
+  send_ready_for_query();
+}
+
+void QueryProtocol::send_ready_for_query() {
+  session_.send_ready_for_query();
+  is_ready_for_query_ = true;
+  clear_buffer(bind_request_.parameters, SessionContext::kMaxRetainedBufferSize);
+  clear_buffer(bind_request_.result_formats, SessionContext::kMaxRetainedBufferSize);
+}
+
+std::optional<ByteSpan> QueryProtocol::read_copy_data() {
+  while (true) {
+    const FrontendMessage message = reader_.read_message(std::nullopt);
+    switch (message.type) {
+      case 'd':
+        return message.body;
+      case 'c':
+        return std::nullopt;
+      case 'f':
+        sql::throw_error(sqlstate::kQueryCanceled, "COPY from stdin failed: {}",
+                         FieldReader(message.body).read_c_string());
+      case 'H':
+      case 'S':
+        break;
+      default:
+        terminate_session(sqlstate::kProtocolViolation, "unexpected message type {} during COPY from stdin",
+                          int{message.type});
+    }
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "query/pgwire/field_reader.h"
+#include "query/pgwire/message_reader.h"
+#include "query/session/session.h"
+
+namespace redoguard {
+
+// The simple and extended query protocols: decodes the messages of an authenticated client into the steps of
+// its Session, and repeats them when the session rewinds. Methods throw SessionTerminated and
+// ConnectionClosed.
+class QueryProtocol {
+ public:
+  // A longer pipeline runs on a snapshot, like an interactive transaction.
+  static constexpr size_t kMaxRetainedInputSize = 64 * kMebibyte;
+
+  QueryProtocol(MessageReader& reader, Session& session)
+      : reader_(reader), session_(session), coordinator_(session.get_coordinator()) {}
+
+  // Returns at Terminate.
+  void serve_requests();
+  // Implements SessionClient::read_copy_data.
+  std::optional<ByteSpan> read_copy_data();
+  // Whether the last message was answered with ReadyForQuery outside a transaction.
+  [[nodiscard]] bool is_idle() const;
+
+ private:
+  void process_message(const FrontendMessage& message);
+  void run_extended_step(const FrontendMessage& message);
+  void run_query(ByteSpan body);
+  void run_parse(FieldReader& fields);
+  void run_bind(FieldReader& fields);
+  void send_ready_for_query();
+
+  MessageReader& reader_;
+  Session& session_;
+  TransactionCoordinator& coordinator_;
+  bool is_ready_for_query_ = true;
+  bool is_skipping_until_sync_ = false;
+  BindRequest bind_request_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,176 @@
+#include "query/pgwire/testing/server_fixture.h"
+#include "query/session/program_submitter.h"
+
+namespace redoguard {
+namespace {
+
+using testing::EndsWith;
+
+constexpr std::string_view kCommitted = "C(COMMIT) Z(I)";
+constexpr std::string_view kUpdated = "C(UPDATE 1) Z(I)";
+
+std::string format_locking_read(int account_id) {
+  return fmt::format("SELECT balance FROM accounts WHERE id = {} FOR UPDATE", account_id);
+}
+
+std::string format_increment(int account_id) {
+  return fmt::format("UPDATE accounts SET balance = balance + 1 WHERE id = {}", account_id);
+}
+
+class ReservationTest : public ServerFixture {
+ protected:
+  WireClient reserve_account(int account_id) {
+    WireClient client = connect_client();
+    EXPECT_THAT(client.run_query("BEGIN; " + format_locking_read(account_id)), EndsWith("C(SELECT 1) Z(T)"));
+    return client;
+  }
+  // Returns when the query waits for a reservation.
+  void send_blocked_query(WireClient& client, std::string_view query) {
+    const uint64_t suspension_count = engine_.get_counters().suspension_count;
+    client.send_bytes(make_query(query));
+    wait_until([&] { return engine_.get_counters().suspension_count > suspension_count; });
+  }
+  void change_balance(int account_id) {
+    ASSERT_EQ(connect_client().run_query(format_increment(account_id)), kUpdated);
+  }
+};
+
+TEST_F(ReservationTest, LockingReadsRunInArrivalOrderWithoutSnapshotOrConflict) {
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  WireClient first = reserve_account(1);
+  WireClient second = connect_client();
+  WireClient third = connect_client();
+  send_blocked_query(second, "BEGIN; " + format_locking_read(1));
+  send_blocked_query(third, "BEGIN; " + format_locking_read(1));
+  const uint64_t suspension_count = engine_.get_counters().suspension_count;
+  engine_.answer_suspended_programs();
+  wait_until([&] { return engine_.get_counters().suspension_count == suspension_count + 2; });
+  EXPECT_EQ(first.run_query(format_increment(1)), "C(UPDATE 1) Z(T)");
+  EXPECT_EQ(first.run_query("COMMIT"), kCommitted);
+  EXPECT_EQ(second.read_responses(), "C(BEGIN) T(balance) D(101) C(SELECT 1) Z(T)");
+  EXPECT_THAT(second.run_query(format_increment(1) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_EQ(third.read_responses(), "C(BEGIN) T(balance) D(102) C(SELECT 1) Z(T)");
+  EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+}
+
+TEST_F(ReservationTest, WriterWaitsOnlyForItsRowAndPrecedesQueuedReads) {
+  WireClient holder = reserve_account(1);
+  change_balance(2);
+  WireClient reader = connect_client();
+  WireClient writer = connect_client();
+  send_blocked_query(reader, "BEGIN; " + format_locking_read(1));
+  send_blocked_query(writer, format_increment(1));
+  EXPECT_THAT(holder.run_query("UPDATE accounts SET balance = 200 WHERE id = 1; COMMIT"),
+              EndsWith(kCommitted));
+  EXPECT_EQ(writer.read_responses(), kUpdated);
+  EXPECT_THAT(reader.read_responses(), EndsWith("D(201) C(SELECT 1) Z(T)"));
+}
+
+TEST_F(ReservationTest, EveryEndOfTransactionReleasesItsRows) {
+  for (const std::string_view query : {"COMMIT", "ROLLBACK", "SELECT 1 / 0", ""}) {
+    std::optional<WireClient> holder = reserve_account(1);
+    WireClient writer = connect_client();
+    send_blocked_query(writer, format_increment(1));
+    if (query.empty()) {
+      holder.reset();
+    } else {
+      holder->run_query(query);
+    }
+    EXPECT_EQ(writer.read_responses(), kUpdated);
+  }
+}
+
+TEST_F(ReservationTest, StalledClientLosesItsReservationAndCannotCommit) {
+  WireClient holder = reserve_account(1);
+  WireClient writer = connect_client();
+  send_blocked_query(writer, format_increment(1));
+  engine_.advance_time(ProgramSubmitter::kMaxReservationDuration);
+  EXPECT_EQ(writer.read_responses(), kUpdated);
+  EXPECT_EQ(holder.run_query("UPDATE accounts SET balance = 0 WHERE id = 1"), "E(40001) Z(E)");
+  EXPECT_EQ(holder.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
+  EXPECT_EQ(read_balances(), "D(101) D(100) D(100)");
+}
+
+TEST_F(ReservationTest, DeadlockFailsTheYoungerTransaction) {
+  WireClient older = reserve_account(1);
+  WireClient younger = reserve_account(2);
+  send_blocked_query(younger, format_locking_read(1));
+  EXPECT_THAT(older.run_query(format_locking_read(2)), EndsWith("D(100) C(SELECT 1) Z(T)"));
+  EXPECT_THAT(older.run_query(format_increment(2) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_EQ(younger.read_responses(), "E(40001) Z(E)");
+}
+
+TEST_F(ReservationTest, CancelEndsTheWaitAndLeavesTheQueue) {
+  WireClient holder = reserve_account(1);
+  WireClient waiter = connect_client();
+  waiter.run_query("BEGIN");
+  send_blocked_query(waiter, format_locking_read(1));
+  waiter.cancel_statement();
+  EXPECT_EQ(waiter.read_responses(), "E(57014) Z(E)");
+  holder.run_query("ROLLBACK");
+  reserve_account(1);
+}
+
+TEST_F(ReservationTest, PreviewSeesOwnWritesAndFinishesItsPortals) {
+  WireClient client = connect_client();
+  client.run_query("BEGIN; " + format_increment(2));
+  EXPECT_EQ(client.exchange_messages(make_parse(format_locking_read(2)) + make_bind({}, "", "rows") +
+                                     make_execute("rows") + make_sync()),
+            "1 2 D(101) C(SELECT 1) Z(T)");
+  EXPECT_EQ(client.exchange_messages(make_execute("rows") + make_sync()), "C(SELECT 0) Z(T)");
+  EXPECT_EQ(client.run_query(format_locking_read(9)), "T(balance) C(SELECT 0) Z(T)");
+  EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
+  EXPECT_EQ(client.run_query("COMMIT"), kCommitted);
+  EXPECT_EQ(read_balances(), "D(100) D(101) D(100)");
+}
+
+TEST_F(ReservationTest, TransactionContinuesOnSnapshotAfterPreview) {
+  connect_client().run_query("CREATE TABLE notes (note text)");
+  WireClient client = reserve_account(1);
+  client.run_query(format_increment(1) + "; INSERT INTO notes VALUES ('a')");
+  EXPECT_EQ(client.run_query("CREATE TABLE other (id int); INSERT INTO notes VALUES ('b')"),
+            "C(CREATE TABLE) C(INSERT 0 1) Z(T)");
+  EXPECT_EQ(client.run_query("SELECT count(*) FROM notes; " + format_locking_read(1)),
+            "T(count) D(2) C(SELECT 1) T(balance) D(101) C(SELECT 1) Z(T)");
+  EXPECT_EQ(client.run_query("COMMIT"), kCommitted);
+  EXPECT_EQ(read_balances(), "D(101) D(100) D(100)");
+}
+
+TEST_F(ReservationTest, StaleSnapshotIsNotMixedWithCurrentRows) {
+  WireClient client = connect_client();
+  client.run_query("BEGIN; SELECT balance FROM accounts WHERE id = 1");
+  connect_client().run_query("UPDATE accounts SET balance = 0");
+  EXPECT_THAT(client.run_query(format_locking_read(2)), EndsWith("D(100) C(SELECT 1) Z(T)"));
+  EXPECT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
+}
+
+class ReservationRetryTest : public ReservationTest {
+ protected:
+  // `query` begins a transaction and reads account 1.
+  void expect_reservation_after_conflicts(const std::string& query, uint32_t conflict_count) {
+    WireClient client = connect_client();
+    for (uint32_t attempt = 0; attempt < conflict_count; ++attempt) {
+      client.run_query(query);
+      change_balance(1);
+      ASSERT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
+    }
+    client.run_query(query);
+    WireClient writer = connect_client();
+    send_blocked_query(writer, format_increment(1));
+    EXPECT_THAT(client.run_query(format_increment(2) + "; COMMIT"), EndsWith(kCommitted));
+    EXPECT_EQ(writer.read_responses(), kUpdated);
+  }
+};
+
+TEST_F(ReservationRetryTest, RetryReservesTheRowsOfTheFailedStatement) {
+  expect_reservation_after_conflicts("BEGIN; SELECT balance FROM accounts WHERE id = 1", 1);
+  expect_reservation_after_conflicts("BEGIN; SELECT sum(balance) FROM accounts", 1);
+}
+
+TEST_F(ReservationRetryTest, RepeatedConflictsWithoutPreviewReserveLeavesAtBegin) {
+  expect_reservation_after_conflicts("BEGIN; SELECT current_user, balance FROM accounts WHERE id = 1",
+                                     ProgramSubmitter::kConflictCountForLeafReservation);
+}
+
+}  // namespace
+}  // namespace redoguard

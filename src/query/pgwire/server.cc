@@ -1,0 +1,169 @@
+#include "query/pgwire/server.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "common/base/thread_setup.h"
+#include "query/pgwire/client_connection.h"
+#include "query/pgwire/listener.h"
+#include "query/pgwire/users.h"
+
+namespace redoguard {
+namespace {
+
+// How soon an idle session is closed after a role change or the start of a drain.
+constexpr Duration kMonitorInterval = 20ms;
+constexpr Duration kAcceptRetryDelay = 100ms;
+// Connections past max_connection_count that are accepted, to be told 53300 or to cancel a statement.
+constexpr uint64_t kMaxExcessConnectionCount = 256;
+
+struct SessionThread {
+  explicit SessionThread(ServerState& server)
+      : environment{server.engine, server.settings.session, server.transaction_budget} {}
+
+  SessionEnvironment environment;
+  std::atomic<uint64_t> connection_count = 0;
+  FiberScheduler scheduler;
+  std::thread thread;
+};
+
+// An accepted connection, counted until its fiber has ended or could not be started.
+struct CountedClient {
+  CountedClient(AcceptedClient accepted_client, ServerState& server_state, SessionThread& session_thread)
+      : client(std::move(accepted_client)), server(server_state), thread(session_thread) {
+    ++server.accepted_connection_count;
+    ++server.connection_count;
+    ++thread.connection_count;
+  }
+  CountedClient(const CountedClient&) = delete;
+  CountedClient& operator=(const CountedClient&) = delete;
+  ~CountedClient() {
+    --thread.connection_count;
+    --server.connection_count;
+  }
+
+  AcceptedClient client;
+  ServerState& server;
+  SessionThread& thread;
+};
+
+class ThreadedServer final : public PgwireServer {
+ public:
+  ThreadedServer(PgwireSettings settings, Engine& engine, TlsContext tls_context, ListeningSocket listener)
+      : state_{std::move(settings), engine, std::move(tls_context)}, listener_(std::move(listener)) {
+    for (uint32_t index = 0; index < state_.settings.thread_count; ++index) {
+      threads_.push_back(std::make_unique<SessionThread>(state_));
+    }
+    threads_.front()->scheduler.post_fiber([this] { accept_clients(); });
+    for (size_t index = 0; index < threads_.size(); ++index) {
+      FiberScheduler& scheduler = threads_[index]->scheduler;
+      scheduler.post_fiber([this, &scheduler] { monitor_sessions(scheduler); });
+      threads_[index]->thread = std::thread([&scheduler, index] {
+        const BusyPoller poller = set_up_thread(fmt::format("session-{}", index));
+        sigset_t signals;
+        sigemptyset(&signals);
+        sigaddset(&signals, SIGPIPE);
+        pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+        scheduler.run_loop(poller);
+      });
+    }
+  }
+
+  ~ThreadedServer() override {
+    for (const auto& thread : threads_) {
+      thread->scheduler.request_stop();
+      thread->thread.join();
+    }
+  }
+
+  [[nodiscard]] uint16_t get_port() const override { return listener_.port; }
+
+  [[nodiscard]] Statistics get_statistics() const override {
+    Statistics statistics{state_.connection_count, state_.accepted_connection_count,
+                          state_.authentication_failure_count};
+    for (const auto& thread : threads_) {
+      const CommitCounters& counters = thread->environment.counters;
+      statistics.commit_count += counters.commit_count;
+      statistics.serialization_failure_count += counters.serialization_failure_count;
+      statistics.refused_commit_count += counters.refused_commit_count;
+      statistics.unknown_commit_count += counters.unknown_commit_count;
+    }
+    return statistics;
+  }
+
+  void drain_connections(Duration timeout) override {
+    state_.is_draining = true;
+    const TimePoint deadline = TimePoint::clock::now() + timeout;
+    while (state_.connection_count > 0 && TimePoint::clock::now() < deadline)
+      std::this_thread::sleep_for(1ms);
+  }
+
+ private:
+  void accept_clients() {
+    Fiber& fiber = Fiber::get_current();
+    const PolledSocket socket(std::move(listener_.descriptor));
+    while (!state_.is_draining) {
+      Result<std::optional<AcceptedClient>> accepted = accept_client(socket.get_descriptor());
+      if (!accepted) {
+        spdlog::warn("{}", accepted.error().message);
+        const TimePoint retry_time = TimePoint::clock::now() + kAcceptRetryDelay;
+        while (TimePoint::clock::now() < retry_time) fiber.wait_for_wake(retry_time);
+      } else if (!*accepted) {
+        fiber.wait_for_wake();
+      } else {
+        start_connection(std::move(**accepted));
+        fiber.yield_after_time_slice();
+      }
+    }
+  }
+
+  void start_connection(AcceptedClient client) {
+    if (state_.connection_count >= state_.settings.max_connection_count + kMaxExcessConnectionCount) return;
+    SessionThread& thread = **std::ranges::min_element(
+        threads_, {}, [](const auto& candidate) { return candidate->connection_count.load(); });
+    thread.scheduler.post_fiber(
+        [counted = std::make_shared<CountedClient>(std::move(client), state_, thread)] {
+          serve_connection(counted->server, counted->thread.environment,
+                           std::move(counted->client.descriptor), counted->client.address);
+        });
+  }
+
+  // Wakes the sessions of `scheduler` when they may have to close, and frees the stack pages that they no
+  // longer use.
+  void monitor_sessions(FiberScheduler& scheduler) {
+    std::pair<uint64_t, bool> previous_condition;
+    while (true) {
+      const std::pair<uint64_t, bool> condition(state_.engine.get_access().generation, state_.is_draining);
+      if (std::exchange(previous_condition, condition) != condition) scheduler.wake_all_fibers();
+      scheduler.trim_stacks();
+      Fiber::get_current().wait_for_wake(TimePoint::clock::now() + kMonitorInterval);
+    }
+  }
+
+  ServerState state_;
+  ListeningSocket listener_;
+  std::vector<std::unique_ptr<SessionThread>> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PgwireServer>> PgwireServer::start_server(PgwireSettings settings, Engine& engine) {
+  if (settings.thread_count == 0)
+    return make_error(ErrorCode::kInvalidArgument, "thread_count=0: expected at least 1");
+  if (const auto users = load_users(settings.users_file); !users) return tl::unexpected(users.error());
+  Result<TlsContext> tls_context;
+  if (!settings.tls_certificate_file.empty() || !settings.tls_key_file.empty()) {
+    tls_context = create_tls_context(settings.tls_certificate_file, settings.tls_key_file);
+    if (!tls_context) return tl::unexpected(tls_context.error());
+  }
+  Result<ListeningSocket> listener = open_listening_socket(settings.listen_host, settings.listen_port);
+  if (!listener) return tl::unexpected(listener.error());
+  return std::make_unique<ThreadedServer>(std::move(settings), engine, std::move(*tls_context),
+                                          std::move(*listener));
+}
+
+}  // namespace redoguard

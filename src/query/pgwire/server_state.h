@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "query/pgwire/client_socket.h"
+#include "query/pgwire/message_reader.h"
+#include "query/pgwire/scram.h"
+#include "query/pgwire/server.h"
+
+namespace redoguard {
+
+// The sessions that a CancelRequest can reach. Thread-safe.
+class CancelRegistry {
+ public:
+  struct Key {
+    uint32_t process_id = 0;
+    uint32_t secret = 0;
+  };
+
+  // `is_cancel_requested` must stay valid until remove_session.
+  [[nodiscard]] Key add_session(std::atomic<bool>& is_cancel_requested, Fiber& fiber);
+  void remove_session(Key key);
+  void cancel_statement(Key key);
+
+ private:
+  struct Entry {
+    uint32_t secret = 0;
+    std::atomic<bool>* is_cancel_requested = nullptr;
+    Fiber* fiber = nullptr;
+  };
+
+  std::mutex mutex_;
+  absl::flat_hash_map<uint32_t, Entry> entries_;
+  uint32_t last_process_id_ = 0;
+};
+
+// What all connections of one server share. Thread-safe.
+struct ServerState {
+  const PgwireSettings settings;
+  Engine& engine;
+  const TlsContext tls_context;  // nullptr without a certificate.
+  const Bytes mock_salt_secret = generate_random_bytes(32);
+  MemoryBudget input_budget{.limit = settings.large_input_memory_limit};
+  MemoryBudget transaction_budget{.limit = settings.large_transaction_memory_limit};
+  CancelRegistry cancel_registry;
+  std::atomic<bool> is_draining = false;
+  std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> accepted_connection_count = 0;
+  std::atomic<uint64_t> authentication_failure_count = 0;
+};
+
+}  // namespace redoguard

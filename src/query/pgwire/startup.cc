@@ -1,0 +1,232 @@
+#include "query/pgwire/startup.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "query/pgwire/field_reader.h"
+#include "query/pgwire/users.h"
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 3 << 16;
+constexpr uint32_t kCancelRequestCode = 80877102;
+constexpr uint32_t kSslRequestCode = 80877103;
+constexpr uint32_t kGssEncryptionRequestCode = 80877104;
+
+enum class AuthenticationStep : uint32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
+
+// Splits the value of "options" at spaces; a backslash escapes the next character.
+std::vector<std::string> split_options(std::string_view options) {
+  std::vector<std::string> words(1);
+  for (size_t index = 0; index < options.size(); ++index) {
+    if (options[index] == ' ') {
+      words.emplace_back();
+      continue;
+    }
+    if (options[index] == '\\' && index + 1 < options.size()) ++index;
+    words.back().push_back(options[index]);
+  }
+  std::erase(words, "");
+  return words;
+}
+
+// Accepts "-c NAME=VALUE", "-cNAME=VALUE" and "--NAME=VALUE".
+void parse_options(std::string_view options, AdmittedClient& client) {
+  const std::vector<std::string> words = split_options(options);
+  for (size_t index = 0; index < words.size(); ++index) {
+    std::string word = words[index];
+    if (word == "-c" && index + 1 < words.size()) word += words[++index];
+    const size_t separator = word.find('=');
+    if (!(word.starts_with("-c") || word.starts_with("--")) || separator == std::string::npos) {
+      sql::throw_unsupported(fmt::format(R"(startup option "{}")", word));
+    }
+    std::string name = word.substr(2, separator - 2);
+    std::ranges::replace(name, '-', '_');
+    client.variables.emplace_back(std::move(name), word.substr(separator + 1));
+  }
+}
+
+class StartupExchange {
+ public:
+  StartupExchange(ServerState& server, ClientSocket& socket, MessageReader& reader,
+                  const ClientAddress& address, TimePoint deadline)
+      : server_(server), socket_(socket), reader_(reader), address_(address), deadline_(deadline) {}
+
+  std::optional<AdmittedClient> run_exchange() {
+    bool has_requested_tls = false;
+    bool has_requested_gss = false;
+    while (true) {
+      FieldReader fields(reader_.read_startup_packet());
+      const uint32_t code = fields.read_uint32();
+      if (code == kCancelRequestCode) {
+        server_.cancel_registry.cancel_statement(
+            {.process_id = fields.read_uint32(), .secret = fields.read_uint32()});
+        return std::nullopt;
+      }
+      if (code == kSslRequestCode && !std::exchange(has_requested_tls, true)) {
+        negotiate_encryption(server_.tls_context.get());
+      } else if (code == kGssEncryptionRequestCode && !std::exchange(has_requested_gss, true)) {
+        negotiate_encryption(nullptr);
+      } else {
+        read_parameters(code, fields);
+        break;
+      }
+    }
+    check_admission();
+    authenticate_user();
+    if (client_.identity.database_name != server_.settings.database_name) {
+      throw sql::SqlError(sqlstate::kInvalidCatalogName,
+                          fmt::format(R"(database "{}" does not exist)", client_.identity.database_name),
+                          fmt::format(R"(The only database is "{}".)", server_.settings.database_name));
+    }
+    return std::move(client_);
+  }
+
+ private:
+  void send_output() { socket_.send_bytes(std::exchange(output_, {}), server_.settings.startup_timeout); }
+
+  void negotiate_encryption(SSL_CTX* tls_context) {
+    // These bytes would later be taken for decrypted ones.
+    if (tls_context != nullptr && reader_.has_buffered_input()) {
+      terminate_session(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");
+    }
+    output_ = tls_context != nullptr ? "S" : "N";
+    send_output();
+    if (tls_context != nullptr)
+      socket_.start_tls(*tls_context, server_.settings.tls_records_per_key, deadline_);
+  }
+
+  void read_parameters(uint32_t version, FieldReader& fields) {
+    if (version >> 16 != kProtocolVersion >> 16) {
+      sql::throw_error(sqlstate::kFeatureNotSupported,
+                       "unsupported frontend protocol {}.{}: server supports 3.0", version >> 16,
+                       version & 0xffff);
+    }
+    SessionIdentity& identity = client_.identity;
+    std::vector<std::string_view> unknown_extensions;
+    for (std::string_view name = fields.read_c_string(); !name.empty(); name = fields.read_c_string()) {
+      const std::string_view value = fields.read_c_string();
+      sql::validate_utf8(name);
+      sql::validate_utf8(value);
+      if (name == "user") {
+        identity.user_name = value;
+      } else if (name == "database") {
+        identity.database_name = value;
+      } else if (name == "options") {
+        parse_options(value, client_);
+      } else if (name.starts_with("_pq_.")) {
+        unknown_extensions.push_back(name);
+      } else if (name != "replication" || parse_boolean_setting(name, value)) {
+        client_.variables.emplace_back(name, value);
+      }
+    }
+    fields.check_end();
+    if (identity.user_name.empty()) {
+      sql::throw_error(sqlstate::kInvalidAuthorization, "no user name specified in startup packet");
+    }
+    if (identity.database_name.empty()) identity.database_name = identity.user_name;
+    if (version == kProtocolVersion && unknown_extensions.empty()) return;
+    const size_t length_offset = begin_message(BackendMessage::kNegotiateProtocolVersion, output_);
+    append_int32(kProtocolVersion, output_);
+    append_int32(unknown_extensions.size(), output_);
+    for (const std::string_view name : unknown_extensions) append_c_string(name, output_);
+    end_message(length_offset, output_);
+  }
+
+  void check_admission() {
+    // 57P03 is the only error on which libpq tries the next host.
+    const Engine::Access access = server_.engine.get_access();
+    if (server_.is_draining) sql::throw_error(sqlstate::kCannotConnectNow, "the instance is shutting down");
+    if (access.mode == AccessMode::kUnavailable) {
+      sql::throw_error(sqlstate::kCannotConnectNow, "the instance is starting, fenced or not yet up to date");
+    }
+    client_.identity.access = access;
+    if (server_.connection_count > server_.settings.max_connection_count) {
+      sql::throw_error(sqlstate::kTooManyConnections, "too many connections: max_connection_count={}",
+                       server_.settings.max_connection_count);
+    }
+    if (!address_.is_loopback && !socket_.is_encrypted()) {
+      sql::throw_error(sqlstate::kInvalidAuthorization, "TLS is required for a connection from host {}",
+                       address_.host);
+    }
+  }
+
+  void append_authentication_step(AuthenticationStep step, ByteSpan data) {
+    const size_t length_offset = begin_message(BackendMessage::kAuthentication, output_);
+    append_int32(static_cast<uint32_t>(step), output_);
+    output_.append(data);
+    end_message(length_offset, output_);
+  }
+
+  ByteSpan exchange_sasl_messages(AuthenticationStep step, ByteSpan data) {
+    append_authentication_step(step, data);
+    send_output();
+    const FrontendMessage response = reader_.read_authentication_message();
+    if (response.type != 'p') {
+      sql::throw_error(sqlstate::kProtocolViolation, "expected a SASL response, got message type {}",
+                       int{response.type});
+    }
+    return response.body;
+  }
+
+  [[nodiscard]] std::optional<User> find_user() const {
+    const Result<std::vector<User>> users = load_users(server_.settings.users_file);
+    if (!users) {
+      spdlog::error("cannot authenticate clients: {}", users.error().message);
+      sql::throw_error(sqlstate::kCannotConnectNow, "the instance cannot read its users file");
+    }
+    const auto found = std::ranges::find(*users, client_.identity.user_name, &User::name);
+    return found == users->end() ? std::nullopt : std::optional(*found);
+  }
+
+  void authenticate_user() {
+    const std::string& user_name = client_.identity.user_name;
+    const std::optional<User> user = find_user();
+    ScramExchange exchange(user ? *ScramVerifier::parse_verifier(user->verifier)
+                                : ScramVerifier::make_mock_verifier(user_name, server_.mock_salt_secret),
+                           absl::Base64Escape(generate_random_bytes(18)));
+    FieldReader fields(
+        exchange_sasl_messages(AuthenticationStep::kSasl, Bytes(kScramMechanism).append(2, '\0')));
+    if (fields.read_c_string() != kScramMechanism) {
+      sql::throw_error(sqlstate::kProtocolViolation, "the only SASL mechanism is {}", kScramMechanism);
+    }
+    const std::string challenge = exchange.process_first_message(fields.read_bytes(fields.read_uint32()));
+    const std::optional<std::string> signature =
+        exchange.process_final_message(exchange_sasl_messages(AuthenticationStep::kSaslContinue, challenge));
+    if (!user || !signature) {
+      ++server_.authentication_failure_count;
+      // An unknown name may be a mistyped password.
+      spdlog::warn("password authentication failed: user={} host={}", user ? user_name : "(unknown)",
+                   address_.host);
+      sql::throw_error(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")",
+                       user_name);
+    }
+    client_.identity.is_read_only_user = user->role == UserRole::kReadOnly;
+    append_authentication_step(AuthenticationStep::kSaslFinal, *signature);
+    append_authentication_step(AuthenticationStep::kOk, {});
+    send_output();
+  }
+
+  ServerState& server_;
+  ClientSocket& socket_;
+  MessageReader& reader_;
+  const ClientAddress& address_;
+  const TimePoint deadline_;
+  AdmittedClient client_;
+  Bytes output_;
+};
+
+}  // namespace
+
+std::optional<AdmittedClient> admit_client(ServerState& server, ClientSocket& socket, MessageReader& reader,
+                                           const ClientAddress& address, TimePoint deadline) {
+  return StartupExchange(server, socket, reader, address, deadline).run_exchange();
+}
+
+}  // namespace redoguard

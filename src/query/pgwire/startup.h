@@ -1,0 +1,24 @@
+#pragma once
+
+#include "query/pgwire/server_state.h"
+#include "query/session/session_context.h"
+
+namespace redoguard {
+
+struct ClientAddress {
+  std::string host;
+  bool is_loopback = false;
+};
+
+struct AdmittedClient {
+  SessionIdentity identity;
+  std::vector<std::pair<std::string, std::string>> variables;  // From the startup packet.
+};
+
+// Runs the protocol up to AuthenticationOk: encryption, the startup packet, admission and SCRAM. Returns
+// nullopt after a CancelRequest. Throws sql::SqlError or SessionTerminated to refuse the client.
+[[nodiscard]] std::optional<AdmittedClient> admit_client(ServerState& server, ClientSocket& socket,
+                                                         MessageReader& reader, const ClientAddress& address,
+                                                         TimePoint deadline);
+
+}  // namespace redoguard

@@ -1,0 +1,130 @@
+#include "query/pgwire/testing/memory_engine.h"
+
+namespace redoguard {
+
+void MemoryEngine::set_behavior(const Behavior& behavior) {
+  const std::lock_guard lock(mutex_);
+  behavior_ = behavior;
+  if (behavior_.holds_commits) return;
+  for (Submission& submission : std::exchange(held_commits_, {})) run_submission(std::move(submission));
+}
+
+void MemoryEngine::advance_time(Duration duration) {
+  const std::lock_guard lock(mutex_);
+  time_ += duration;
+  resume_programs();
+}
+
+void MemoryEngine::answer_suspended_programs() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [wait_id, suspended] : std::exchange(suspended_programs_, {})) {
+    executor_->cancel_wait(wait_id);
+    suspended.submission.callback(suspended.result);
+  }
+}
+
+void MemoryEngine::run_submission(Submission submission) {
+  CommitResult result = run_program(submission.program.get_span());
+  const uint64_t wait_id = result.outcome == CommitOutcome::kRolledBack ? executor_->get_wait_id() : 0;
+  if (wait_id == 0) {
+    submission.callback(std::move(result));
+  } else {
+    ++counters_.suspension_count;
+    suspended_programs_[wait_id] = {std::move(submission), std::move(result)};
+  }
+  resume_programs();
+}
+
+void MemoryEngine::resume_programs() {
+  for (const uint64_t wait_id : executor_->take_resumed_wait_ids(time_)) {
+    if (auto node = suspended_programs_.extract(wait_id)) run_submission(std::move(node.mapped().submission));
+  }
+}
+
+MemoryEngine::Counters MemoryEngine::get_counters() const {
+  const std::lock_guard lock(mutex_);
+  return counters_;
+}
+
+Engine::Access MemoryEngine::get_access() const {
+  const std::lock_guard lock(mutex_);
+  return behavior_.access;
+}
+
+void MemoryEngine::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
+  const std::lock_guard lock(mutex_);
+  ++counters_.snapshot_count;
+  callback(*get_commit_point());
+}
+
+void MemoryEngine::confirm_read(const CommitPoint& /*snapshot*/, const ScnVector& /*dependencies*/,
+                                std::function<void(Result<>)> callback) {
+  const std::lock_guard lock(mutex_);
+  callback(behavior_.confirmation_error ? make_error(*behavior_.confirmation_error, "injected") : Result<>());
+}
+
+void MemoryEngine::submit_commit(SharedBytes program, CommitCallback callback) {
+  const std::lock_guard lock(mutex_);
+  ++counters_.submission_count;
+  if (behavior_.holds_commits) {
+    held_commits_.push_back({std::move(program), std::move(callback)});
+  } else {
+    run_submission({std::move(program), std::move(callback)});
+  }
+}
+
+CommitResult MemoryEngine::run_program(ByteSpan program) {
+  struct RolledBack {};
+  if (behavior_.commit_outcome != CommitOutcome::kCommitted)
+    return {behavior_.commit_outcome, {}, "injected"};
+  Bytes output;
+  Bytes record;
+  try {
+    record = pages_.run_transaction(scn_.value % behavior_.access.thread_count, [&] {
+      output.clear();
+      if (!executor_->execute_program(program, pages_, output) && !pages_.is_incomplete()) throw RolledBack{};
+    });
+  } catch (const RolledBack&) {
+    return {CommitOutcome::kRolledBack, {}, output};
+  }
+  ++scn_.value;
+  ByteSpan records = record;
+  for (ByteSpan changes = take_record(records).changes; !changes.empty();) {
+    const PageId page_id = take_page_change(changes).header.page_id;
+    page_versions_[page_id][scn_] = pages_.get_committed_page(page_id);
+  }
+  return {CommitOutcome::kCommitted, scn_, output};
+}
+
+std::optional<CommitPoint> MemoryEngine::get_commit_point() const {
+  const std::lock_guard lock(mutex_);
+  return CommitPoint{
+      scn_, std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now() - behavior_.lag)};
+}
+
+void MemoryEngine::wait_for_commit_point(Scn minimum_scn, Duration /*timeout*/,
+                                         std::function<void(Result<CommitPoint>)> callback) {
+  const CommitPoint commit_point = *get_commit_point();
+  if (commit_point.scn < minimum_scn)
+    return callback(make_error(ErrorCode::kTimeout, "scn={}", commit_point.scn));
+  callback(commit_point);
+}
+
+SnapshotPagePointer MemoryEngine::find_cached_page(PageId /*page_id*/, const CommitPoint& /*snapshot*/) {
+  return nullptr;
+}
+
+void MemoryEngine::fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
+                               std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) {
+  const std::lock_guard lock(mutex_);
+  if (behavior_.fetch_error) return callback(make_error(*behavior_.fetch_error, "injected"));
+  std::vector<SnapshotPagePointer> pages;
+  for (const PageId page_id : page_ids) {
+    const auto& versions = page_versions_[page_id];
+    const auto later = versions.upper_bound(snapshot.scn);
+    pages.push_back(later == versions.begin() ? std::make_shared<SnapshotPage>() : std::prev(later)->second);
+  }
+  callback(std::move(pages));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <mutex>
+
+#include "common/protocol/engine.h"
+#include "query/session/program_executor.h"
+#include "query/tree/memory_pages.h"
+
+namespace redoguard {
+
+// An Engine that keeps every page version in memory and runs programs with the production executor.
+// Thread-safe.
+class MemoryEngine final : public Engine, SnapshotSource {
+ public:
+  struct Behavior {
+    Access access{.mode = AccessMode::kReadWrite, .thread_count = 4};
+    // Any other outcome than kCommitted is reported without running the program.
+    CommitOutcome commit_outcome = CommitOutcome::kCommitted;
+    bool holds_commits = false;  // Programs wait until this is cleared.
+    std::optional<ErrorCode> confirmation_error;
+    std::optional<ErrorCode> fetch_error;
+    Duration lag{};
+  };
+  struct Counters {
+    uint64_t snapshot_count = 0;
+    uint64_t submission_count = 0;
+    uint64_t suspension_count = 0;
+  };
+
+  void set_behavior(const Behavior& behavior);
+  // Reservations expire only through this.
+  void advance_time(Duration duration);
+  // Ends all waits for reservations, as the writer does after a timeout.
+  void answer_suspended_programs();
+  [[nodiscard]] Counters get_counters() const;
+
+  [[nodiscard]] Access get_access() const override;
+  [[nodiscard]] SnapshotSource& get_snapshot_source() override { return *this; }
+  void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
+  void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
+                    std::function<void(Result<>)> callback) override;
+  void submit_commit(SharedBytes program, CommitCallback callback) override;
+
+ private:
+  struct Submission {
+    SharedBytes program;
+    CommitCallback callback;
+  };
+  struct SuspendedProgram {
+    Submission submission;
+    CommitResult result;
+  };
+
+  [[nodiscard]] std::optional<CommitPoint> get_commit_point() const override;
+  // Does not wait: an SCN that is not reached gives kTimeout at once.
+  void wait_for_commit_point(Scn minimum_scn, Duration timeout,
+                             std::function<void(Result<CommitPoint>)> callback) override;
+  [[nodiscard]] SnapshotPagePointer find_cached_page(PageId page_id, const CommitPoint& snapshot) override;
+  void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
+                   std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override;
+
+  void run_submission(Submission submission);
+  void resume_programs();
+  CommitResult run_program(ByteSpan program);
+
+  mutable std::recursive_mutex mutex_;
+  Behavior behavior_;
+  Counters counters_;
+  std::unique_ptr<ProgramExecutor> executor_ = make_sql_program_executor();
+  MemoryPages pages_{{.has_outdated_hints = true, .missing_probability = 0.2}};
+  Scn scn_{1};
+  absl::flat_hash_map<PageId, absl::btree_map<Scn, SnapshotPagePointer>> page_versions_;
+  std::vector<Submission> held_commits_;
+  absl::flat_hash_map<uint64_t, SuspendedProgram> suspended_programs_;
+  TimePoint time_;
+};
+
+}  // namespace redoguard

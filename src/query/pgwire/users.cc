@@ -1,0 +1,132 @@
+#include "query/pgwire/users.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "common/fiber/owned_descriptor.h"
+#include "query/pgwire/scram.h"
+
+namespace redoguard {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxUserNameSize = 63;
+constexpr size_t kMaxPasswordSize = 1024;
+
+tl::unexpected<Error> make_file_error(const fs::path& users_file) {
+  return make_error(ErrorCode::kIoError, "cannot access users_file={}: {}", users_file.string(),
+                    std::generic_category().message(errno));
+}
+
+// Applies `change` to the users. A lock on the directory keeps concurrent changes from losing each other.
+template <typename Change>
+Result<> change_users(const fs::path& users_file, Change change) {
+  const OwnedDescriptor directory(
+      open(fs::absolute(users_file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || flock(directory.get_number(), LOCK_EX) != 0) return make_file_error(users_file);
+  Result<std::vector<User>> users = load_users(users_file);
+  if (!users && users.error().code != ErrorCode::kNotFound) return tl::unexpected(users.error());
+  if (!users) users.emplace();
+  if (Result<> changed = change(*users); !changed) return changed;
+
+  std::string content;
+  for (const User& user : *users) {
+    content += fmt::format("{} {} {}\n", user.name, format_user_role(user.role), user.verifier);
+  }
+  std::string temporary_path = users_file.string() + ".XXXXXX";
+  const OwnedDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_open()) return make_file_error(users_file);
+  // Keeping the owner lets root change a file that the server's account reads.
+  struct stat previous {};
+  if ((stat(users_file.c_str(), &previous) == 0 && previous.st_uid != geteuid() &&
+       fchown(file.get_number(), previous.st_uid, previous.st_gid) != 0) ||
+      write(file.get_number(), content.data(), content.size()) != std::ssize(content) ||
+      fsync(file.get_number()) != 0 || rename(temporary_path.c_str(), users_file.c_str()) != 0 ||
+      fsync(directory.get_number()) != 0) {
+    auto error = make_file_error(users_file);
+    unlink(temporary_path.c_str());
+    return error;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view format_user_role(UserRole role) {
+  return role == UserRole::kReadWrite ? "read-write" : "read-only";
+}
+
+Result<UserRole> parse_user_role(std::string_view text) {
+  for (const UserRole role : {UserRole::kReadOnly, UserRole::kReadWrite}) {
+    if (text == format_user_role(role)) return role;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "invalid role={}: expected read-only or read-write", text);
+}
+
+std::string generate_password() { return absl::BytesToHexString(generate_random_bytes(16)); }
+
+Result<std::vector<User>> load_users(const fs::path& users_file) {
+  struct stat status {};
+  if (stat(users_file.c_str(), &status) != 0 && errno == ENOENT) {
+    return make_error(ErrorCode::kNotFound, "users_file={} does not exist", users_file.string());
+  }
+  std::ifstream file(users_file);
+  if (!file) return make_file_error(users_file);
+  if (!S_ISREG(status.st_mode) || (status.st_mode & S_IRWXO) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "users_file={} must be a regular file that other accounts cannot access: mode={:o}",
+                      users_file.string(), status.st_mode);
+  }
+  std::vector<User> users;
+  std::string line;
+  for (size_t line_number = 1; std::getline(file, line); ++line_number) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (fields.empty()) continue;
+    if (fields.size() != 3 || !parse_user_role(fields[1]) || !ScramVerifier::parse_verifier(fields[2])) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {} of users_file={} is not NAME read-only|read-write SCRAM_VERIFIER",
+                        line_number, users_file.string());
+    }
+    users.push_back({fields[0], *parse_user_role(fields[1]), fields[2]});
+  }
+  return users;
+}
+
+Result<> store_user(const fs::path& users_file, const std::string& name, UserRole role,
+                    const std::string& password) {
+  if (name.empty() || name.size() > kMaxUserNameSize || !std::ranges::all_of(name, absl::ascii_isgraph)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      R"(invalid user name "{}": expected 1 to {} printable ASCII characters without spaces)",
+                      name, kMaxUserNameSize);
+  }
+  // Clients apply SASLprep, which leaves only printable ASCII unchanged.
+  if (password.empty() || password.size() > kMaxPasswordSize ||
+      !std::ranges::all_of(password, absl::ascii_isprint)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid password: expected 1 to {} printable ASCII characters", kMaxPasswordSize);
+  }
+  return change_users(users_file, [&](std::vector<User>& users) -> Result<> {
+    std::erase_if(users, [&](const User& user) { return user.name == name; });
+    users.push_back(
+        {name, role, ScramVerifier::derive_verifier(password, generate_random_bytes(16)).format_verifier()});
+    return {};
+  });
+}
+
+Result<> remove_user(const fs::path& users_file, const std::string& name) {
+  return change_users(users_file, [&](std::vector<User>& users) -> Result<> {
+    if (std::erase_if(users, [&](const User& user) { return user.name == name; }) > 0) return {};
+    return make_error(ErrorCode::kNotFound, R"(user "{}" is not in users_file={})", name,
+                      users_file.string());
+  });
+}
+
+}  // namespace redoguard

@@ -1,0 +1,35 @@
+#pragma once
+
+// The users file: one line per user, "NAME ROLE VERIFIER", where VERIFIER has PostgreSQL's SCRAM-SHA-256
+// format. It holds no password and has mode 0600. Every site needs a copy.
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/base/result.h"
+
+namespace redoguard {
+
+enum class UserRole : uint8_t { kReadOnly, kReadWrite };
+
+struct User {
+  std::string name;
+  UserRole role = UserRole::kReadOnly;
+  std::string verifier;
+};
+
+// "read-only" or "read-write".
+[[nodiscard]] std::string_view format_user_role(UserRole role);
+[[nodiscard]] Result<UserRole> parse_user_role(std::string_view text);
+
+// 32 random hexadecimal digits.
+[[nodiscard]] std::string generate_password();
+// Refuses a file that other operating-system users can access.
+[[nodiscard]] Result<std::vector<User>> load_users(const std::filesystem::path& users_file);
+// Adds or replaces a user, atomically and durably. Creates `users_file` if it does not exist.
+[[nodiscard]] Result<> store_user(const std::filesystem::path& users_file, const std::string& name,
+                                  UserRole role, const std::string& password);
+[[nodiscard]] Result<> remove_user(const std::filesystem::path& users_file, const std::string& name);
+
+}  // namespace redoguard

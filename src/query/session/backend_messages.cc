@@ -1,0 +1,153 @@
+#include "query/session/backend_messages.h"
+
+#include <endian.h>
+
+#include <array>
+
+#include "query/sql/copy.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint32_t kNullLength = 0xffffffff;
+
+void append_report_field(char code, std::string_view value, Bytes& output) {
+  if (value.empty()) return;
+  output.push_back(code);
+  append_c_string(value, output);
+}
+
+}  // namespace
+
+void append_int16(uint16_t value, Bytes& output) { output.append(get_object_bytes(htobe16(value))); }
+
+void append_int32(uint32_t value, Bytes& output) { output.append(get_object_bytes(htobe32(value))); }
+
+void append_c_string(std::string_view text, Bytes& output) {
+  output.append(text.substr(0, text.find('\0')));
+  output.push_back('\0');
+}
+
+size_t begin_message(BackendMessage type, Bytes& output) {
+  const std::array<char, 5> header{static_cast<char>(type)};
+  output.append(header.data(), header.size());
+  return output.size() - sizeof(uint32_t);
+}
+
+void end_message(size_t length_offset, Bytes& output) {
+  store_unaligned(output.data() + length_offset, htobe32(output.size() - length_offset));
+}
+
+void append_message(BackendMessage type, ByteSpan body, Bytes& output) {
+  const size_t length_offset = begin_message(type, output);
+  output.append(body);
+  end_message(length_offset, output);
+}
+
+size_t get_message_size(ByteSpan messages) {
+  return 1 + be32toh(load_unaligned<uint32_t>(messages.data() + 1));
+}
+
+void append_report(Severity severity, const sql::SqlError& error, Bytes& output) {
+  static constexpr std::array<std::string_view, 4> kSeverityNames{"NOTICE", "WARNING", "ERROR", "FATAL"};
+  const size_t length_offset = begin_message(
+      severity >= Severity::kError ? BackendMessage::kErrorResponse : BackendMessage::kNoticeResponse,
+      output);
+  append_report_field('S', kSeverityNames[static_cast<size_t>(severity)], output);
+  append_report_field('V', kSeverityNames[static_cast<size_t>(severity)], output);
+  append_report_field('C', error.code, output);
+  append_report_field('M', error.what(), output);
+  append_report_field('D', error.detail, output);
+  append_report_field('W', error.context, output);
+  output.push_back('\0');
+  end_message(length_offset, output);
+}
+
+void append_parameter_status(std::string_view name, std::string_view value, Bytes& output) {
+  const size_t length_offset = begin_message(BackendMessage::kParameterStatus, output);
+  append_c_string(name, output);
+  append_c_string(value, output);
+  end_message(length_offset, output);
+}
+
+void append_parameter_description(std::span<const sql::TypeId> types, Bytes& output) {
+  const size_t length_offset = begin_message(BackendMessage::kParameterDescription, output);
+  append_int16(types.size(), output);
+  for (const sql::TypeId type : types) append_int32(sql::get_type_oid(type), output);
+  end_message(length_offset, output);
+}
+
+void append_row_description(std::span<const sql::ResultColumn> columns, FormatCodes formats, Bytes& output) {
+  const size_t length_offset = begin_message(BackendMessage::kRowDescription, output);
+  append_int16(columns.size(), output);
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const sql::ResultColumn& column = columns[index];
+    append_c_string(column.name, output);
+    // No table OID and column number: with them, drivers would query pg_catalog.
+    append_int32(0, output);
+    append_int16(0, output);
+    append_int32(sql::get_type_oid(column.type.id), output);
+    append_int16(sql::get_type_length(column.type.id), output);
+    append_int32(column.type.modifier, output);
+    append_int16(static_cast<uint16_t>(get_format(formats, index)), output);
+  }
+  end_message(length_offset, output);
+}
+
+void append_copy_response(BackendMessage type, size_t column_count, Bytes& output) {
+  const size_t length_offset = begin_message(type, output);
+  output.push_back(static_cast<char>(sql::WireFormat::kText));
+  append_int16(column_count, output);
+  output.append(column_count * sizeof(uint16_t), '\0');
+  end_message(length_offset, output);
+}
+
+void append_data_row(std::span<const sql::ResultColumn> columns, FormatCodes formats, sql::TimeZone time_zone,
+                     std::span<const sql::Value> values, Bytes& output) {
+  const size_t length_offset = begin_message(BackendMessage::kDataRow, output);
+  append_int16(values.size(), output);
+  for (size_t index = 0; index < values.size(); ++index) {
+    append_int32(kNullLength, output);
+    if (values[index].is_null()) continue;
+    const size_t value_offset = output.size();
+    sql::append_wire_value(columns[index].type.id, get_format(formats, index), values[index], time_zone,
+                           output);
+    store_unaligned(output.data() + value_offset - sizeof(uint32_t), htobe32(output.size() - value_offset));
+    if (output.size() - length_offset > kGibibyte) {
+      sql::throw_error(sql::sqlstate::kProgramLimitExceeded, "result row is larger than {} bytes", kGibibyte);
+    }
+  }
+  end_message(length_offset, output);
+}
+
+void append_result_row(const sql::Plan& plan, FormatCodes formats, sql::TimeZone time_zone,
+                       std::span<const sql::Value> values, Bytes& output) {
+  if (plan.kind != sql::StatementKind::kCopyTo) {
+    append_data_row(plan.columns, formats, time_zone, values, output);
+    return;
+  }
+  const size_t length_offset = begin_message(BackendMessage::kCopyData, output);
+  sql::append_copy_row(plan, values, time_zone, output);
+  end_message(length_offset, output);
+}
+
+void append_command_complete(std::string_view tag, Bytes& output) {
+  const size_t length_offset = begin_message(BackendMessage::kCommandComplete, output);
+  append_c_string(tag, output);
+  end_message(length_offset, output);
+}
+
+void append_command_complete(const sql::Statement& statement, uint64_t row_count, Bytes& output) {
+  const size_t length_offset = begin_message(BackendMessage::kCommandComplete, output);
+  output.append(statement.command_tag);
+  if (statement.kind <= sql::StatementKind::kCopyTo) {
+    const fmt::format_int digits(row_count);
+    output.push_back(' ');
+    output.append(digits.data(), digits.size());
+  }
+  output.push_back('\0');
+  end_message(length_offset, output);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,73 @@
+#pragma once
+
+// Encoders for the messages that a PostgreSQL server sends. All append to `output`.
+
+#include <span>
+
+#include "query/sql/plan.h"
+#include "query/sql/sql_error.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard {
+
+enum class BackendMessage : char {
+  kAuthentication = 'R',
+  kBackendKeyData = 'K',
+  kBindComplete = '2',
+  kCloseComplete = '3',
+  kCommandComplete = 'C',
+  kCopyData = 'd',
+  kCopyDone = 'c',
+  kCopyInResponse = 'G',
+  kCopyOutResponse = 'H',
+  kDataRow = 'D',
+  kEmptyQueryResponse = 'I',
+  kErrorResponse = 'E',
+  kNegotiateProtocolVersion = 'v',
+  kNoData = 'n',
+  kNoticeResponse = 'N',
+  kParameterDescription = 't',
+  kParameterStatus = 'S',
+  kParseComplete = '1',
+  kPortalSuspended = 's',
+  kReadyForQuery = 'Z',
+  kRowDescription = 'T',
+};
+
+enum class Severity : uint8_t { kNotice, kWarning, kError, kFatal };
+
+// Formats as in a Bind message, one sql::WireFormat per byte: none (text), one for all values, or one each.
+using FormatCodes = ByteSpan;
+
+[[nodiscard]] inline sql::WireFormat get_format(FormatCodes formats, size_t index) {
+  if (formats.empty()) return sql::WireFormat::kText;
+  return static_cast<sql::WireFormat>(formats[formats.size() == 1 ? 0 : index]);
+}
+
+void append_int16(uint16_t value, Bytes& output);
+void append_int32(uint32_t value, Bytes& output);
+void append_c_string(std::string_view text, Bytes& output);
+
+// Returns the argument for the end_message call that follows the body.
+[[nodiscard]] size_t begin_message(BackendMessage type, Bytes& output);
+void end_message(size_t length_offset, Bytes& output);
+void append_message(BackendMessage type, ByteSpan body, Bytes& output);
+// The size of the first message of `messages`.
+[[nodiscard]] size_t get_message_size(ByteSpan messages);
+
+// An ErrorResponse or a NoticeResponse.
+void append_report(Severity severity, const sql::SqlError& error, Bytes& output);
+void append_parameter_status(std::string_view name, std::string_view value, Bytes& output);
+void append_parameter_description(std::span<const sql::TypeId> types, Bytes& output);
+void append_row_description(std::span<const sql::ResultColumn> columns, FormatCodes formats, Bytes& output);
+void append_copy_response(BackendMessage type, size_t column_count, Bytes& output);
+void append_data_row(std::span<const sql::ResultColumn> columns, FormatCodes formats, sql::TimeZone time_zone,
+                     std::span<const sql::Value> values, Bytes& output);
+// A DataRow, or a CopyData for COPY TO.
+void append_result_row(const sql::Plan& plan, FormatCodes formats, sql::TimeZone time_zone,
+                       std::span<const sql::Value> values, Bytes& output);
+void append_command_complete(std::string_view tag, Bytes& output);
+// Adds `row_count` to the tag if the statement's kind reports one.
+void append_command_complete(const sql::Statement& statement, uint64_t row_count, Bytes& output);
+
+}  // namespace redoguard

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "query/sql/sql_error.h"
+#include "query/tree/tree_id.h"
+
+namespace redoguard::sql::sqlstate {
+inline constexpr std::string_view kTransactionResolutionUnknown = "08007";
+inline constexpr std::string_view kActiveTransaction = "25001";
+inline constexpr std::string_view kReadOnlyTransaction = "25006";
+inline constexpr std::string_view kNoActiveTransaction = "25P01";
+inline constexpr std::string_view kInFailedTransaction = "25P02";
+inline constexpr std::string_view kInvalidStatementName = "26000";
+inline constexpr std::string_view kInvalidAuthorization = "28000";
+inline constexpr std::string_view kInvalidPassword = "28P01";
+inline constexpr std::string_view kInvalidCursorName = "34000";
+inline constexpr std::string_view kInvalidCatalogName = "3D000";
+inline constexpr std::string_view kSerializationFailure = "40001";
+inline constexpr std::string_view kInsufficientPrivilege = "42501";
+inline constexpr std::string_view kDuplicateCursor = "42P03";
+inline constexpr std::string_view kDuplicatePreparedStatement = "42P05";
+inline constexpr std::string_view kOutOfMemory = "53200";
+inline constexpr std::string_view kTooManyConnections = "53300";
+inline constexpr std::string_view kObjectNotInPrerequisiteState = "55000";
+inline constexpr std::string_view kCannotChangeParameter = "55P02";
+inline constexpr std::string_view kQueryCanceled = "57014";
+inline constexpr std::string_view kAdminShutdown = "57P01";
+inline constexpr std::string_view kCannotConnectNow = "57P03";
+inline constexpr std::string_view kSnapshotTooOld = "72000";
+inline constexpr std::string_view kInternalError = "XX000";
+}  // namespace redoguard::sql::sqlstate
+
+namespace redoguard {
+
+namespace sqlstate = sql::sqlstate;
+
+// Ends the session with a FATAL response.
+struct SessionTerminated {
+  sql::SqlError error;
+};
+
+// Ends the session without a response.
+struct ConnectionClosed {};
+
+template <typename... Arguments>
+[[noreturn]] void terminate_session(std::string_view code, fmt::format_string<Arguments...> format,
+                                    Arguments&&... arguments) {
+  throw SessionTerminated{sql::SqlError(code, fmt::format(format, std::forward<Arguments>(arguments)...))};
+}
+
+// Runs `function` and returns the statement error that it threw, so that the caller can wait while handling
+// it; a fiber must not wait inside a catch block.
+template <typename Function>
+[[nodiscard]] std::optional<sql::SqlError> capture_statement_error(Function&& function) {
+  try {
+    function();
+    return std::nullopt;
+  } catch (sql::SqlError& error) {
+    return std::move(error);
+  } catch (const TreeError& error) {
+    const bool is_limit = error.get_code() == ErrorCode::kLimitExceeded;
+    return sql::SqlError(is_limit ? sqlstate::kProgramLimitExceeded : sqlstate::kDataCorrupted, error.what());
+  }
+}
+
+}  // namespace redoguard

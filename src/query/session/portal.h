@@ -1,0 +1,25 @@
+#pragma once
+
+#include "query/session/snapshot_execution.h"
+#include "query/session/undoable_map.h"
+
+namespace redoguard {
+
+struct PreparedStatement {
+  std::shared_ptr<const sql::Statement> statement;  // nullptr for an empty query.
+  std::vector<sql::TypeId> parameter_types;         // As described to the client.
+  Bytes planning_types;                             // The types to plan with, which may be the declared ones.
+  sql::PlanPointer plan;                            // Gives the description. nullptr unless sql::is_planned.
+};
+
+struct Portal {
+  std::shared_ptr<PreparedStatement> prepared;
+  ParameterRange parameters;
+  Bytes result_formats;
+  // The deferral in which the portal was executed. Rewinding ends that deferral and so undoes the execution.
+  uint64_t deferral_id = 0;
+  bool is_finished = false;
+  std::unique_ptr<SnapshotExecution> suspended_execution;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,144 @@
+#pragma once
+
+// The formats of a transaction program and of its output. Neither is stored on disk.
+//
+// Program: the parameter blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
+// Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
+//          requires.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/base/identifiers.h"
+#include "common/base/time.h"
+#include "query/sql/plan.h"
+
+namespace redoguard {
+
+// A program whose results exceed this ends with kNeedsSession, and the session streams them instead.
+inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
+
+enum class ProgramKind : uint8_t {
+  kCommit,   // Also releases the transaction's reservations.
+  kPreview,  // Reserves rows, reports results from the current pages, and rolls back.
+};
+
+// See ReservationTable. The fields after `kind` only decide who waits; no result depends on them.
+struct ReservationRequest {
+  ProgramKind kind = ProgramKind::kCommit;
+  bool has_reservations = false;  // The program must run on the instance that keeps them.
+  bool is_retry = false;
+  bool ignores_reservations = false;
+  uint64_t owner_id = 0;  // Identifies one attempt of a transaction.
+  WallTime priority{};    // The start of its first attempt.
+  Duration duration{};
+  std::vector<PageId> leaves;  // A preview reserves these too.
+};
+
+struct ProgramHeader {
+  WallTime transaction_time{};
+  uint8_t origin = 0;
+  uint32_t statement_count = 0;
+  ReservationRequest reservation;
+};
+
+enum class StatementAction : uint8_t {
+  kDescribe,  // Only compare the signature: the statement was prepared from a cached plan.
+  kReport,    // The client has not seen the result; return it.
+  kVerify,    // The client has seen the result; compare its digest.
+};
+
+struct ParameterRange {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+struct ProgramStatement {
+  StatementAction action = StatementAction::kReport;
+  bool reserves_rows = false;  // In a preview.
+  ByteSpan text;
+  ByteSpan parameter_types;  // One sql::TypeId per byte.
+  // From append_plan_signature. If it is empty the client relies on no description, and the result includes
+  // the RowDescription.
+  ByteSpan signature;
+  ParameterRange parameters;
+  ByteSpan result_formats;
+  ByteSpan time_zone;
+  uint64_t row_limit = 0;  // The result is only the first rows; 0 is no limit.
+  ByteSpan digest;
+  ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
+};
+
+// What sql::SessionFunctions returned when the statement ran on the snapshot.
+struct SessionAnswers {
+  struct Setting {
+    std::string name;
+    std::string value;
+  };
+
+  Scn current_scn;
+  std::optional<Scn> last_commit_scn;
+  std::string user_name;
+  std::string database_name;
+  std::vector<Setting> settings;
+};
+
+enum class ProgramStatus : uint8_t {
+  kCompleted,
+  kStatementFailed,  // A kReport statement raised an error.
+  kConflict,         // A kVerify statement gave another result.
+  kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
+  kQueued,           // The program must wait for a reservation; submit it again.
+  kMalformed,
+};
+
+// Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
+struct StatementStopped {
+  ProgramStatus status;
+};
+
+struct StatementResult {
+  uint64_t row_count = 0;  // At most the row limit.
+  ByteSpan messages;       // Notices, RowDescription and DataRows.
+};
+
+struct StatementFailure {
+  std::string code;
+  std::string message;
+  std::string detail;
+  std::string context;
+};
+
+struct StatementConflict {
+  uint32_t statement_index = 0;
+  std::vector<PageId> leaves;  // Those that the statement read.
+};
+
+struct OutputHeader {
+  ProgramStatus status = ProgramStatus::kMalformed;
+  uint32_t result_count = 0;  // One for each kReport statement that succeeded.
+};
+
+struct DecodedProgram {
+  ProgramHeader header;
+  ByteSpan parameters;
+  ByteSpan statements;  // Still encoded.
+};
+
+// nullopt if `program` is malformed.
+[[nodiscard]] std::optional<DecodedProgram> decode_program(ByteSpan program);
+
+// Appends all that a client can know about `plan` without executing it: parameter types and result columns.
+void append_plan_signature(const sql::Plan& plan, Bytes& output);
+
+[[nodiscard]] inline ByteSpan get_type_bytes(std::span<const sql::TypeId> types) {
+  return {reinterpret_cast<const char*>(types.data()), types.size()};
+}
+
+[[nodiscard]] inline std::span<const sql::TypeId> get_types(ByteSpan type_bytes) {
+  return {reinterpret_cast<const sql::TypeId*>(type_bytes.data()), type_bytes.size()};
+}
+
+}  // namespace redoguard

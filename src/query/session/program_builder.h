@@ -1,0 +1,79 @@
+#pragma once
+
+#include "query/session/program.h"
+
+namespace redoguard {
+
+// One statement of a transaction; the fields are those of ProgramStatement.
+struct LoggedStatement {
+  StatementAction action = StatementAction::kReport;
+  bool reserves_rows = false;
+  std::shared_ptr<const sql::Statement> statement;
+  Bytes parameter_types;
+  sql::PlanPointer plan;  // Gives the signature. nullptr for a deferred statement of a Query message.
+  ParameterRange parameters;
+  Bytes result_formats;
+  std::string time_zone;
+  uint64_t row_limit = 0;
+  Bytes digest;
+  Bytes session_answers;
+};
+
+// The statements and parameters of one transaction. Parameters are converted straight into the buffer that
+// becomes the program, so they are copied once. Methods that add throw 54000 past `max_program_size`.
+class ProgramBuilder {
+ public:
+  struct Position {
+    size_t statement_count = 0;
+    size_t parameter_size = 0;
+    size_t statement_size = 0;
+  };
+
+  explicit ProgramBuilder(uint64_t max_program_size) : max_program_size_(max_program_size) {}
+
+  // Calls `append_block(buffer)` and returns the range that it appended.
+  template <typename AppendBlock>
+  ParameterRange append_parameters(AppendBlock&& append_block) {
+    const size_t offset = buffer_.size();
+    if (offset == 0) buffer_.reserve(expected_size_);
+    append_block(buffer_);
+    check_size();
+    return {static_cast<uint32_t>(offset), static_cast<uint32_t>(buffer_.size() - offset)};
+  }
+  // Valid until the next change.
+  [[nodiscard]] ByteSpan get_parameters(ParameterRange range) const {
+    return ByteSpan(buffer_).substr(range.offset, range.size);
+  }
+
+  // Returns the index of `statement`.
+  size_t add_statement(LoggedStatement statement);
+  [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }
+  [[nodiscard]] std::span<const LoggedStatement> get_statements() const { return statements_; }
+  // An upper bound for the size of the program.
+  [[nodiscard]] size_t get_size() const { return buffer_.size() + statement_size_; }
+  [[nodiscard]] size_t get_statement_count() const { return statements_.size(); }
+
+  [[nodiscard]] Position get_position() const {
+    return {statements_.size(), buffer_.size(), statement_size_};
+  }
+  void truncate_to(const Position& position);
+  void clear_program();
+
+  // Moves the parameters into the result; the statements stay.
+  [[nodiscard]] SharedBytes build_program(WallTime transaction_time, uint8_t origin,
+                                          ReservationRequest reservation);
+  // Takes the parameters back from the result of build_program.
+  void restore_parameters(ByteSpan program);
+
+ private:
+  void check_size() const;
+
+  uint64_t max_program_size_;
+  Bytes buffer_;
+  std::vector<LoggedStatement> statements_;
+  size_t statement_size_ = 0;  // An upper bound for `statements_`, in memory and encoded.
+  size_t expected_size_ = 0;   // From the previous program.
+  Bytes signature_;
+};
+
+}  // namespace redoguard

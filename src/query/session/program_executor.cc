@@ -1,0 +1,114 @@
+#include "query/session/program_executor.h"
+
+#include "common/base/serialization.h"
+#include "query/session/program_runner.h"
+
+namespace redoguard {
+namespace {
+
+// Covers the time between the announcement of a page and the grant of its reservation.
+constexpr Duration kContentionMargin = 1s;
+
+class SqlProgramExecutor final : public ProgramExecutor {
+ public:
+  bool execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) override {
+    const std::optional<DecodedProgram> program = decode_program(encoded_program);
+    if (!program) {
+      wait_id_ = 0;
+      Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
+      return false;
+    }
+    const ReservationRequest& request = program->header.reservation;
+    RecordingPageAccess recorder(pages, reservations_, request);
+    for (const PageId page_id : request.leaves) {
+      // The answer must wait for the leaf's last change, so that the session's next snapshot includes it.
+      pages.read_page(page_id);
+      recorder.get_needed_keys().push_back(get_leaf_key(page_id));
+    }
+    ProgramRunner& runner = pages.is_sliced() ? sliced_runner_ : runner_;
+    const bool is_prefetched = std::erase(prefetched_programs_, encoded_program.data()) != 0;
+    if (!pages.is_sliced() && !is_prefetched && runner.add_rows(*program, pages) &&
+        runner.request_row_leaves(pages) && pages.is_incomplete()) {
+      return false;
+    }
+    ProgramRunner::Outcome outcome = runner.run_statements(*program, pages, recorder);
+    if (pages.is_incomplete()) return false;
+    wait_id_ = 0;
+    if (outcome.status == ProgramStatus::kCompleted) {
+      outcome.status = acquire_keys(request, recorder.get_needed_keys());
+    }
+    if (request.kind == ProgramKind::kCommit && wait_id_ == 0) reservations_.release_keys(request.owner_id);
+    append_output(outcome, runner, recorder, output);
+    return request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
+  }
+
+  void prefetch_programs(std::span<const ByteSpan> encoded_programs, PageAccess& pages) override {
+    prefetched_programs_.clear();
+    for (const ByteSpan encoded_program : encoded_programs) {
+      const std::optional<DecodedProgram> program = decode_program(encoded_program);
+      if (program && runner_.add_rows(*program, pages))
+        prefetched_programs_.push_back(encoded_program.data());
+    }
+    runner_.request_row_leaves(pages);
+    if (pages.is_incomplete()) prefetched_programs_.clear();
+  }
+
+  [[nodiscard]] ProgramPlacement get_placement(ByteSpan encoded_program) const override {
+    const std::optional<DecodedProgram> program = decode_program(encoded_program);
+    if (!program) return {};
+    const ReservationRequest& request = program->header.reservation;
+    const bool announces_pages = request.kind == ProgramKind::kPreview && request.is_retry;
+    return {request.has_reservations, announces_pages ? request.duration + kContentionMargin : 0s};
+  }
+
+  [[nodiscard]] uint64_t get_wait_id() const override { return wait_id_; }
+  void cancel_wait(uint64_t wait_id) override { reservations_.withdraw_request(wait_id); }
+
+  [[nodiscard]] std::vector<uint64_t> take_resumed_wait_ids(TimePoint now) override {
+    reservations_.advance_time(now);
+    return reservations_.take_granted_owners();
+  }
+
+ private:
+  ProgramStatus acquire_keys(const ReservationRequest& request, std::span<const ReservationKey> keys) {
+    const bool is_commit = request.kind == ProgramKind::kCommit;
+    if (!is_commit && keys.size() > RecordingPageAccess::kMaxKeyCount) return ProgramStatus::kNeedsSession;
+    if (keys.empty() ||
+        reservations_.acquire_keys({request.owner_id, request.priority, request.duration, is_commit}, keys)) {
+      return ProgramStatus::kCompleted;
+    }
+    wait_id_ = request.owner_id;
+    return ProgramStatus::kQueued;
+  }
+
+  static void append_output(const ProgramRunner::Outcome& outcome, const ProgramRunner& runner,
+                            const RecordingPageAccess& recorder, Bytes& output) {
+    const bool has_failed = outcome.status == ProgramStatus::kStatementFailed;
+    const bool has_results = outcome.status == ProgramStatus::kCompleted || has_failed;
+    const ByteSpan results = has_results ? runner.get_results() : ByteSpan();
+    output.reserve(output.size() + sizeof(OutputHeader) + results.size());
+    Encoder encoder(output);
+    encoder.write_value(OutputHeader{outcome.status, has_results ? outcome.result_count : 0});
+    output.append(results);
+    if (const std::optional<sql::SqlError>& error = outcome.error; has_failed && error) {
+      encoder.write_value(StatementFailure{error->code, error->what(), error->detail, error->context});
+    } else if (outcome.status == ProgramStatus::kConflict) {
+      encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves()});
+    }
+  }
+
+  sql::PlanCache plans_;
+  ProgramRunner runner_{plans_};
+  ProgramRunner sliced_runner_{plans_};
+  std::vector<const char*> prefetched_programs_;  // Those for which prefetch_programs missed no page.
+  ReservationTable reservations_;
+  uint64_t wait_id_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ProgramExecutor> make_sql_program_executor() {
+  return std::make_unique<SqlProgramExecutor>();
+}
+
+}  // namespace redoguard

@@ -1,0 +1,61 @@
+#include "query/session/program_runner.h"
+
+#include <gmock/gmock.h>
+
+#include "query/session/program_builder.h"
+#include "query/sql/test_database.h"
+
+namespace redoguard {
+namespace {
+
+SharedBytes build_program(const std::vector<sql::ParsedStatement>& statements) {
+  ProgramBuilder builder(kMebibyte);
+  for (const sql::ParsedStatement& parsed : statements) {
+    builder.add_statement(
+        {.statement = parsed.statement,
+         .parameter_types = Bytes(get_type_bytes(parsed.statement->literal_types)),
+         .parameters = builder.append_parameters([&](Bytes& block) { block += parsed.literals; }),
+         .time_zone = "UTC"});
+  }
+  return builder.build_program({}, 0, {});
+}
+
+TEST(ProgramRunnerTest, CollectsTheRowsOfSeveralProgramsUpToTheLimit) {
+  sql::TestDatabase database;
+  database.run_query("CREATE TABLE t (a int PRIMARY KEY, b int)");
+  const SharedBytes keyed_program =
+      build_program(database.parser.parse_simple_query("SELECT b FROM t WHERE a = 1"));
+  const SharedBytes scanning_program =
+      build_program(database.parser.parse_simple_query("SELECT b FROM t WHERE a = 1; UPDATE t SET b = a"));
+  sql::PlanCache plans;
+  ProgramRunner runner(plans);
+  const auto add_rows = [&](const SharedBytes& program) {
+    return runner.add_rows(decode_program(program.get_span()).value(), database.pages);
+  };
+  database.pages.run_transaction(0, [&] {
+    EXPECT_FALSE(add_rows(scanning_program));
+    for (size_t count = 0; count < kMaxRequestedRowCount; ++count) EXPECT_TRUE(add_rows(keyed_program));
+    EXPECT_FALSE(add_rows(keyed_program));
+    EXPECT_TRUE(runner.request_row_leaves(database.pages));
+    EXPECT_TRUE(add_rows(keyed_program));
+  });
+}
+
+// An instance that forwards every program has no complete run, in which it could cache the plans.
+TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
+  sql::TestDatabase database;
+  database.run_query("CREATE TABLE t (a int PRIMARY KEY, b int); CREATE TABLE u (a int PRIMARY KEY, b int)");
+  const std::vector<sql::ParsedStatement> statements =
+      database.parser.parse_simple_query("UPDATE t SET b = a; UPDATE u SET b = a");
+  const SharedBytes program = build_program(statements);
+  sql::PlanCache plans;
+  database.pages.run_transaction(0, [&] {
+    EXPECT_FALSE(ProgramRunner(plans).add_rows(decode_program(program.get_span()).value(), database.pages));
+    for (const sql::ParsedStatement& parsed : statements) {
+      EXPECT_NE(plans.find_plan(parsed.statement->text, {}, database.pages), nullptr);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace redoguard

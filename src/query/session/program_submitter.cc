@@ -1,0 +1,153 @@
+#include "query/session/program_submitter.h"
+
+#include <algorithm>
+
+#include "common/base/busy_poller.h"
+#include "query/session/errors.h"
+#include "query/session/recording_page_access.h"
+
+namespace redoguard {
+namespace {
+
+// A reservation lasts this many times as long as the previous attempt. A commit or rollback ends it earlier.
+constexpr int kDurationFactor = 4;
+constexpr Duration kMinReservationDuration = 100ms;
+// A client that keeps failing in spite of its reservations starts again as the youngest transaction.
+constexpr uint32_t kMaxConflictCount = 32;
+// After this wait a commit ignores reservations.
+constexpr Duration kMaxCommitDelay = 5s;
+// Limits the load of the waiters while the writer answers them early, as it does when it shuts down.
+constexpr Duration kMinResubmissionInterval = 10ms;
+
+bool has_output(const CommitResult& result) {
+  return result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack;
+}
+
+bool has_status(const CommitResult& result, ProgramStatus status) {
+  return has_output(result) && result.output.starts_with(static_cast<char>(status));
+}
+
+void wait_before_resubmission(TimePoint submission_time) {
+  const TimePoint deadline = submission_time + kMinResubmissionInterval;
+  if (TimePoint::clock::now() < deadline) Fiber::get_current().wait_for_wake(deadline);
+}
+
+}  // namespace
+
+bool ProgramSubmitter::should_reserve_rows(const sql::Statement& statement) const {
+  return statement.locks_rows || std::ranges::any_of(conflicting_statements_, [&](const auto& conflicting) {
+           return conflicting->text == statement.text;
+         });
+}
+
+ReservationRequest ProgramSubmitter::make_request(ProgramKind kind, WallTime transaction_time) {
+  if (owner_id_ == 0) owner_id_ = context_.environment.random() | 1;
+  return {.kind = kind,
+          .has_reservations = has_reservations_,
+          .is_retry = conflict_count_ > 0,
+          .owner_id = owner_id_,
+          .priority = conflict_count_ > 0 ? first_attempt_time_ : transaction_time,
+          .duration = std::clamp(kDurationFactor * attempt_duration_, kMinReservationDuration,
+                                 kMaxReservationDuration)};
+}
+
+ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& builder,
+                                                             WallTime transaction_time) {
+  ReservationRequest request = make_request(ProgramKind::kCommit, transaction_time);
+  const TimePoint start_time = TimePoint::clock::now();
+  BusyPoller::record_commit_activity();
+  for (TimePoint submission_time = start_time;; submission_time = TimePoint::clock::now()) {
+    request.ignores_reservations = submission_time - start_time > kMaxCommitDelay;
+    SharedBytes program =
+        builder.build_program(transaction_time, context_.environment.settings.origin, request);
+    auto result = await_callback<CommitResult>(
+        [&](auto callback) { context_.environment.engine.submit_commit(program, std::move(callback)); },
+        [] { return kNoDeadline; });
+    if (!has_status(result, ProgramStatus::kQueued)) {
+      if (has_output(result)) has_reservations_ = false;
+      if (result.outcome == CommitOutcome::kCommitted) has_new_conflict_ = false;
+      return {std::move(result), std::move(program)};
+    }
+    builder.restore_parameters(program.get_span());
+    wait_before_resubmission(submission_time);
+  }
+}
+
+std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, WallTime transaction_time,
+                                                      const std::vector<PageId>& leaves) {
+  has_reservations_ = true;
+  ReservationRequest request = make_request(ProgramKind::kPreview, transaction_time);
+  request.leaves = leaves;
+  const SharedBytes program =
+      builder.build_program(transaction_time, context_.environment.settings.origin, request);
+  builder.restore_parameters(program.get_span());
+  while (true) {
+    const TimePoint submission_time = TimePoint::clock::now();
+    auto result = await_callback<CommitResult>(
+        [&](auto callback) { context_.environment.engine.submit_commit(program, std::move(callback)); },
+        [this] {
+          if (context_.client.is_disconnected()) throw ConnectionClosed{};
+          return context_.check_for_cancellation();
+        });
+    if (!has_status(result, ProgramStatus::kQueued)) {
+      if (reservation_time_ == WallTime{}) reservation_time_ = get_wall_time();
+      if (!has_status(result, ProgramStatus::kCompleted)) return std::nullopt;
+      return std::move(result.output);
+    }
+    wait_before_resubmission(submission_time);
+    context_.check_for_cancellation();
+  }
+}
+
+bool ProgramSubmitter::reserve_leaves(WallTime transaction_time) {
+  if (conflict_count_ < kConflictCountForLeafReservation || conflicting_leaves_.empty() ||
+      has_reservations_) {
+    return false;
+  }
+  ProgramBuilder empty_program(0);
+  return submit_preview(empty_program, transaction_time, conflicting_leaves_).has_value();
+}
+
+void ProgramSubmitter::record_conflict(WallTime transaction_time,
+                                       std::shared_ptr<const sql::Statement> statement,
+                                       std::span<const PageId> leaves) {
+  if (conflict_count_ % kMaxConflictCount == 0) {
+    conflict_count_ = 0;
+    first_attempt_time_ = transaction_time;
+    conflicting_statements_.clear();
+    conflicting_leaves_.clear();
+  }
+  ++conflict_count_;
+  attempt_duration_ = get_wall_time() - transaction_time;
+  if (statement && !should_reserve_rows(*statement)) conflicting_statements_.push_back(std::move(statement));
+  for (const PageId leaf : leaves) {
+    if (conflicting_leaves_.size() < RecordingPageAccess::kMaxKeyCount &&
+        std::ranges::count(conflicting_leaves_, leaf) == 0) {
+      conflicting_leaves_.push_back(leaf);
+    }
+  }
+  has_new_conflict_ = true;
+}
+
+void ProgramSubmitter::release_reservations() {
+  if (!has_reservations_) return;
+  // A commit without statements.
+  context_.environment.engine.submit_commit(
+      ProgramBuilder(0).build_program({}, 0, make_request(ProgramKind::kCommit, {})),
+      [](const CommitResult&) {});
+  has_reservations_ = false;
+}
+
+void ProgramSubmitter::end_transaction(bool is_explicit) {
+  release_reservations();
+  owner_id_ = 0;
+  if (reservation_time_ != WallTime{})
+    attempt_duration_ = get_wall_time() - std::exchange(reservation_time_, {});
+  // A driver's own statements between two attempts do not end the series.
+  if (!std::exchange(has_new_conflict_, false) && is_explicit) {
+    conflict_count_ = 0;
+    conflicting_statements_.clear();
+  }
+}
+
+}  // namespace redoguard

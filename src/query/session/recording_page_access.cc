@@ -1,0 +1,68 @@
+#include "query/session/recording_page_access.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "query/tree/node.h"
+
+namespace redoguard {
+namespace {
+
+bool is_leaf(const Page* page) {
+  return page != nullptr && load_field<PageType>(*page, 0) == PageType::kNode && Node(*page).get_level() == 0;
+}
+
+}  // namespace
+
+ReservationKey get_leaf_key(PageId page_id) { return absl::HashOf(page_id); }
+
+PageAccess& RecordingPageAccess::start_statement(const ProgramStatement& statement, const sql::Plan& plan) {
+  const bool is_preview = request_.kind == ProgramKind::kPreview;
+  checks_writes_ = !is_preview && !reservations_.is_empty() && !request_.ignores_reservations &&
+                   plan.kind != sql::StatementKind::kSelect;
+  reserves_rows_ = is_preview && statement.reserves_rows;
+  records_leaves_ = reserves_rows_ || statement.action == StatementAction::kVerify;
+  has_row_access_ = false;
+  read_leaves_.clear();
+  return is_preview || checks_writes_ || records_leaves_ ? *this : pages_;
+}
+
+void RecordingPageAccess::finish_statement() {
+  if (!reserves_rows_ || has_row_access_) return;
+  // A range scan also depends on the absence of rows.
+  for (const PageId page_id : read_leaves_) add_needed_key(get_leaf_key(page_id));
+}
+
+const Page* RecordingPageAccess::read_page(PageId page_id) {
+  if (request_.kind == ProgramKind::kPreview && ++read_page_count_ > kMaxPreviewPageCount) {
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
+  const Page* page = pages_.read_page(page_id);
+  if (records_leaves_ && read_leaves_.size() <= kMaxKeyCount && is_leaf(page))
+    read_leaves_.push_back(page_id);
+  return page;
+}
+
+const Page* RecordingPageAccess::open_page_for_write(PageId page_id) {
+  if (checks_writes_) check_write(get_leaf_key(page_id));
+  return pages_.open_page_for_write(page_id);
+}
+
+void RecordingPageAccess::record_row_access(uint64_t tree_stamp, ByteSpan key) {
+  has_row_access_ = true;
+  if (checks_writes_) check_write(absl::HashOf(tree_stamp, key));
+  if (reserves_rows_) add_needed_key(absl::HashOf(tree_stamp, key));
+}
+
+void RecordingPageAccess::add_needed_key(ReservationKey key) {
+  if (needed_keys_.size() <= kMaxKeyCount && std::ranges::find(needed_keys_, key) == needed_keys_.end()) {
+    needed_keys_.push_back(key);
+  }
+}
+
+void RecordingPageAccess::check_write(ReservationKey key) {
+  if (reservations_.is_claimed_by_other(key, request_.owner_id)) add_needed_key(key);
+}
+
+}  // namespace redoguard

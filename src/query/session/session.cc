@@ -1,0 +1,351 @@
+#include "query/session/session.h"
+
+#include <algorithm>
+
+#include "query/session/session_commands.h"
+
+namespace redoguard {
+namespace {
+
+using sql::StatementKind;
+
+// The data of COPY travels outside the program's input and output.
+bool is_copy(const sql::Statement& statement) {
+  return statement.kind == StatementKind::kCopyFrom || statement.kind == StatementKind::kCopyTo;
+}
+
+bool has_row_description(const sql::Plan& plan) {
+  return plan.returns_rows && plan.kind != StatementKind::kCopyTo;
+}
+
+// Whether the error says nothing about the content of pages.
+bool is_independent_of_pages(const sql::SqlError& error) {
+  return error.code == sqlstate::kQueryCanceled || error.code == sqlstate::kCannotConnectNow;
+}
+
+}  // namespace
+
+Session::Session(SessionEnvironment& environment, SessionClient& client, SessionIdentity identity)
+    : context_(environment, client, std::move(identity)), coordinator_(context_) {}
+
+bool Session::report_error(sql::SqlError error) {
+  // A deferred statement may fail first, and a cached plan may be the cause.
+  if (!coordinator_.stop_deferring()) return false;
+  context_.output.resize(context_.completed_output_size);
+  if (!is_independent_of_pages(error)) {
+    std::optional<sql::SqlError> read_error =
+        capture_statement_error([&] { transaction_.snapshot.confirm_reads(); });
+    if (read_error) error = std::move(*read_error);
+  }
+  append_report(Severity::kError, error, context_.output);
+  const bool is_in_block = transaction_.state.block >= TransactionBlock::kExplicit;
+  coordinator_.roll_back_transaction(is_in_block ? TransactionBlock::kFailed : TransactionBlock::kIdle);
+  return true;
+}
+
+sql::PlanPointer Session::plan_on_snapshot(const sql::Statement& statement, ByteSpan parameter_types) {
+  return context_.environment.plans.get_plan(statement.text, get_types(parameter_types),
+                                             transaction_.snapshot.get_pages());
+}
+
+sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
+                                               ByteSpan parameter_types) {
+  sql::BoundedCache<sql::Plan>& recent_plans = context_.environment.recent_plans;
+  const std::span<const sql::TypeId> types = get_types(parameter_types);
+  sql::PlanPointer plan = recent_plans.find_entry(statement->text, types);
+  if (!plan || !coordinator_.is_deferring()) {
+    const sql::PlanPointer recent_plan = std::exchange(plan, plan_on_snapshot(*statement, parameter_types));
+    if (plan != recent_plan) recent_plans.store_entry(statement->text, types, plan);
+  }
+  if (coordinator_.is_deferring()) {
+    coordinator_.defer_statement({.action = StatementAction::kDescribe,
+                                  .statement = statement,
+                                  .parameter_types = Bytes(parameter_types),
+                                  .plan = plan,
+                                  .time_zone = context_.variables.get_values().time_zone.name});
+  } else {
+    transaction_.snapshot.confirm_reads();
+  }
+  return plan;
+}
+
+std::vector<sql::ParsedStatement> Session::parse_query(std::string_view query) {
+  std::vector<sql::ParsedStatement> statements = context_.environment.parser.parse_simple_query(query);
+  if (statements.empty()) {
+    append_message(BackendMessage::kEmptyQueryResponse, {}, context_.output);
+    end_round_trip();
+  }
+  return statements;
+}
+
+void Session::execute_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
+  const sql::Statement& statement = *parsed.statement;
+  transaction_.check_not_failed(&statement);
+  transaction_.ensure_started();
+  context_.start_statement_timer();
+  if (sql::is_planned(statement.kind)) {
+    run_query_statement(parsed, is_last);
+  } else {
+    const std::vector<sql::ResultColumn> columns = describe_session_command(statement);
+    if (!columns.empty()) append_row_description(columns, {}, context_.output);
+    run_session_command(statement, {}, context_, coordinator_);
+  }
+  if (is_last && !coordinator_.is_rewind_pending()) end_round_trip();
+}
+
+bool Session::ends_with_program(const sql::Statement& last_statement) const {
+  if (transaction_.state.block != TransactionBlock::kImplicit)
+    return coordinator_.needs_preview(last_statement);
+  return last_statement.is_write || transaction_.state.has_write;
+}
+
+void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
+  const sql::Statement& statement = *parsed.statement;
+  const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
+  if ((is_copy(statement) || (is_last && !ends_with_program(statement))) && !coordinator_.stop_deferring())
+    return;
+  transaction_.state.is_ending = is_committed_next;
+  if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
+  LoggedStatement request{.statement = parsed.statement,
+                          .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
+                          .time_zone = context_.variables.get_values().time_zone.name};
+  if (!coordinator_.is_deferring()) request.plan = plan_on_snapshot(statement, request.parameter_types);
+  transaction_.admit_statement(statement);
+  if (!transaction_.may_commit_writes() && !coordinator_.is_deferring() && coordinator_.portals.is_empty()) {
+    transaction_.program.clear_program();
+  }
+  request.parameters =
+      transaction_.program.append_parameters([&](Bytes& buffer) { buffer.append(parsed.literals); });
+  if (coordinator_.is_deferring()) {
+    coordinator_.defer_statement(std::move(request));
+    return;
+  }
+  if (has_row_description(*request.plan)) append_row_description(request.plan->columns, {}, context_.output);
+  SnapshotExecution execution(context_, transaction_, std::move(request));
+  if (statement.kind != StatementKind::kCopyFrom) {
+    execution.fetch_rows(0);
+  } else if (is_committed_next) {
+    coordinator_.defer_statement(execution.receive_copy_data());
+  } else {
+    execution.copy_rows_from_client();
+  }
+}
+
+void Session::parse_statement(std::string_view name, std::string_view query,
+                              std::span<const uint32_t> type_oids) {
+  // After a failed Parse, a Bind must not find the previous unnamed statement.
+  if (name.empty()) coordinator_.prepared_statements.set_entry(name, nullptr);
+  auto prepared = std::make_shared<PreparedStatement>();
+  prepared->statement = context_.environment.parser.parse_prepared_statement(query);
+  if (prepared->statement) transaction_.check_not_failed(prepared->statement.get());
+  transaction_.ensure_started();
+  context_.start_statement_timer();
+  std::ranges::transform(type_oids, std::back_inserter(prepared->parameter_types), sql::get_type_by_oid);
+  if (prepared->statement && prepared->statement->kind == StatementKind::kUnsupported) {
+    sql::throw_unsupported(prepared->statement->name);
+  }
+  if (prepared->statement && sql::is_planned(prepared->statement->kind)) {
+    prepared->planning_types = get_type_bytes(prepared->parameter_types);
+    prepared->plan = plan_for_description(prepared->statement, prepared->planning_types);
+    prepared->parameter_types = prepared->plan->parameter_types;
+  } else {
+    std::ranges::replace(prepared->parameter_types, sql::TypeId::kUnspecified, sql::TypeId::kText);
+  }
+  if (!name.empty() && coordinator_.prepared_statements.find_entry(name)) {
+    sql::throw_error(sqlstate::kDuplicatePreparedStatement, R"(prepared statement "{}" already exists)",
+                     name);
+  }
+  if (!name.empty() && coordinator_.prepared_statements.get_named_count() >= kMaxPreparedStatementCount) {
+    sql::throw_error(sqlstate::kProgramLimitExceeded, "a session can have at most {} prepared statements",
+                     kMaxPreparedStatementCount);
+  }
+  coordinator_.prepared_statements.set_entry(name, std::move(prepared));
+  append_message(BackendMessage::kParseComplete, {}, context_.output);
+}
+
+const std::shared_ptr<PreparedStatement>& Session::get_prepared_statement(std::string_view name) const {
+  const std::shared_ptr<PreparedStatement>& prepared = coordinator_.prepared_statements.find_entry(name);
+  if (prepared) return prepared;
+  sql::throw_error(sqlstate::kInvalidStatementName, R"(prepared statement "{}" does not exist)", name);
+}
+
+const std::shared_ptr<Portal>& Session::get_portal(std::string_view name) const {
+  const std::shared_ptr<Portal>& portal = coordinator_.portals.find_entry(name);
+  if (portal) return portal;
+  sql::throw_error(sqlstate::kInvalidCursorName, R"(portal "{}" does not exist)", name);
+}
+
+void Session::bind_portal(const BindRequest& request) {
+  auto portal = std::make_shared<Portal>();
+  portal->prepared = get_prepared_statement(request.statement_name);
+  const PreparedStatement& prepared = *portal->prepared;
+  if (request.parameters.size() != prepared.parameter_types.size()) {
+    sql::throw_error(sqlstate::kProtocolViolation,
+                     R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
+                     request.parameters.size(), request.statement_name, prepared.parameter_types.size());
+  }
+  transaction_.check_not_failed(prepared.statement.get());
+  transaction_.ensure_started();
+  UndoableMap<Portal>& portals = coordinator_.portals;
+  if (!request.portal_name.empty() && portals.find_entry(request.portal_name)) {
+    sql::throw_error(sqlstate::kDuplicateCursor, R"(cursor "{}" already exists)", request.portal_name);
+  }
+  if (!request.portal_name.empty() && portals.get_named_count() >= kMaxPortalCount) {
+    sql::throw_error(sqlstate::kProgramLimitExceeded, "a transaction can have at most {} open portals",
+                     kMaxPortalCount);
+  }
+  if (request.result_formats.size() > 1 && prepared.plan && has_row_description(*prepared.plan) &&
+      request.result_formats.size() != prepared.plan->columns.size()) {
+    sql::throw_error(sqlstate::kProtocolViolation,
+                     "bind message has {} result formats but query has {} columns",
+                     request.result_formats.size(), prepared.plan->columns.size());
+  }
+  if (transaction_.state.has_statement && !transaction_.may_commit_writes() && !coordinator_.is_deferring() &&
+      request.portal_name.empty() && portals.get_named_count() == 0) {
+    // Nothing refers to earlier parameters, so a long read-only transaction stays small.
+    transaction_.program.clear_program();
+  }
+  const sql::TimeZone time_zone = context_.variables.get_values().time_zone.zone;
+  portal->parameters = transaction_.program.append_parameters([&](Bytes& buffer) {
+    for (size_t index = 0; index < request.parameters.size(); ++index) {
+      const BindRequest::Parameter& parameter = request.parameters[index];
+      sql::append_parameter(prepared.parameter_types[index], parameter.format, parameter.value, time_zone,
+                            buffer);
+    }
+  });
+  portal->result_formats = request.result_formats;
+  portals.set_entry(request.portal_name, std::move(portal));
+  append_message(BackendMessage::kBindComplete, {}, context_.output);
+}
+
+void Session::append_result_description(const PreparedStatement& prepared, FormatCodes formats) {
+  if (prepared.plan && has_row_description(*prepared.plan)) {
+    transaction_.check_not_failed(nullptr);
+    append_row_description(prepared.plan->columns, formats, context_.output);
+  } else if (prepared.statement && prepared.statement->kind == StatementKind::kShow) {
+    append_row_description(describe_session_command(*prepared.statement), formats, context_.output);
+  } else {
+    append_message(BackendMessage::kNoData, {}, context_.output);
+  }
+}
+
+void Session::describe_statement(std::string_view name) {
+  const PreparedStatement& prepared = *get_prepared_statement(name);
+  append_parameter_description(prepared.parameter_types, context_.output);
+  append_result_description(prepared, {});
+}
+
+void Session::describe_portal(std::string_view name) {
+  const Portal& portal = *get_portal(name);
+  append_result_description(*portal.prepared, portal.result_formats);
+}
+
+void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_before_sync) {
+  Portal& portal = *get_portal(name);
+  // A copy, because COMMIT destroys the portal.
+  const std::shared_ptr<const sql::Statement> statement = portal.prepared->statement;
+  if (!statement) {
+    append_message(BackendMessage::kEmptyQueryResponse, {}, context_.output);
+    return;
+  }
+  transaction_.check_not_failed(statement.get());
+  context_.start_statement_timer();
+  const sql::Plan* plan = portal.prepared->plan.get();
+  if (plan == nullptr) {
+    run_session_command(*statement, portal.result_formats, context_, coordinator_);
+    return;
+  }
+  const bool is_started = portal.is_finished || portal.suspended_execution ||
+                          portal.deferral_id == coordinator_.get_deferral_id();
+  const bool needs_snapshot = is_started || is_copy(*statement) || plan->uses_session_functions ||
+                              (is_before_sync && !ends_with_program(*statement));
+  if (needs_snapshot && !coordinator_.stop_deferring()) return;
+  transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
+  if (!has_row_description(*plan)) row_limit = 0;
+  if (portal.is_finished) {
+    if (!has_row_description(*plan)) {
+      sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
+    }
+    append_command_complete(*statement, 0, context_.output);
+    return;
+  }
+  if (!portal.suspended_execution) start_portal(portal, row_limit);
+  if (coordinator_.is_deferring()) return;
+  if (statement->kind == StatementKind::kCopyFrom) {
+    portal.suspended_execution->copy_rows_from_client();
+  } else if (!portal.suspended_execution->fetch_rows(row_limit)) {
+    return;
+  }
+  portal.suspended_execution.reset();
+  portal.is_finished = true;
+}
+
+void Session::start_portal(Portal& portal, uint64_t row_limit) {
+  PreparedStatement& prepared = *portal.prepared;
+  transaction_.admit_statement(*prepared.statement);
+  if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
+  if (!coordinator_.is_deferring() &&
+      !(prepared.plan->reads_table &&
+        sql::is_plan_valid(*prepared.plan, transaction_.snapshot.get_pages()))) {
+    // As in PostgreSQL, the parameter types of a prepared statement never change.
+    const ByteSpan resolved_types = get_type_bytes(prepared.parameter_types);
+    sql::PlanPointer plan = plan_on_snapshot(*prepared.statement, resolved_types);
+    if (has_row_description(*plan) && plan->columns != prepared.plan->columns) {
+      sql::throw_error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    }
+    prepared.planning_types = resolved_types;
+    prepared.plan = std::move(plan);
+  }
+  LoggedStatement request{.statement = prepared.statement,
+                          .parameter_types = prepared.planning_types,
+                          .plan = prepared.plan,
+                          .parameters = portal.parameters,
+                          .result_formats = portal.result_formats,
+                          .time_zone = context_.variables.get_values().time_zone.name,
+                          .row_limit = row_limit};
+  if (coordinator_.is_deferring()) {
+    portal.deferral_id = coordinator_.get_deferral_id();
+    coordinator_.defer_statement(std::move(request));
+  } else {
+    portal.suspended_execution =
+        std::make_unique<SnapshotExecution>(context_, transaction_, std::move(request));
+  }
+}
+
+void Session::close_statement(std::string_view name) {
+  coordinator_.prepared_statements.set_entry(name, nullptr);
+  append_message(BackendMessage::kCloseComplete, {}, context_.output);
+}
+
+void Session::close_portal(std::string_view name) {
+  coordinator_.portals.set_entry(name, nullptr);
+  append_message(BackendMessage::kCloseComplete, {}, context_.output);
+}
+
+bool Session::end_round_trip() {
+  return transaction_.state.block == TransactionBlock::kImplicit ? coordinator_.commit_transaction()
+                                                                 : coordinator_.preview_round();
+}
+
+void Session::send_output() {
+  coordinator_.end_round();
+  context_.flush_output();
+  clear_buffer(context_.output, SessionContext::kMaxRetainedBufferSize);
+}
+
+void Session::send_ready_for_query() {
+  context_.variables.report_changes(context_.output);
+  const TransactionBlock block = transaction_.state.block;
+  if (context_.is_on_standby) context_.refresh_access();
+  if (block == TransactionBlock::kIdle &&
+      std::exchange(reported_hot_standby_, context_.is_on_standby) != context_.is_on_standby) {
+    append_parameter_status("in_hot_standby", context_.is_on_standby ? "on" : "off", context_.output);
+  }
+  const char status = block == TransactionBlock::kFailed     ? 'E'
+                      : block == TransactionBlock::kExplicit ? 'T'
+                                                             : 'I';
+  append_message(BackendMessage::kReadyForQuery, {&status, 1}, context_.output);
+  send_output();
+}
+
+}  // namespace redoguard

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+#include "query/session/transaction_coordinator.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard {
+
+struct BindRequest {
+  struct Parameter {
+    sql::WireFormat format = sql::WireFormat::kText;
+    std::optional<ByteSpan> value;
+  };
+
+  std::string_view portal_name;
+  std::string_view statement_name;
+  std::vector<Parameter> parameters;
+  Bytes result_formats;  // FormatCodes.
+};
+
+// The SQL session of one connection; it runs on that connection's fiber. The request methods are called
+// inside run_step, append their responses to the output, and throw sql::SqlError.
+class Session {
+ public:
+  static constexpr size_t kMaxPreparedStatementCount = 10000;
+  static constexpr size_t kMaxPortalCount = 100;
+
+  Session(SessionEnvironment& environment, SessionClient& client, SessionIdentity identity);
+
+  [[nodiscard]] SessionContext& get_context() { return context_; }
+  [[nodiscard]] TransactionCoordinator& get_coordinator() { return coordinator_; }
+
+  // Runs one step and returns false if it has answered with an error. The caller then checks
+  // TransactionCoordinator::take_rewind_position.
+  template <typename Request>
+  bool run_step(uint64_t position, Request&& request) {
+    coordinator_.begin_step(position);
+    std::optional<sql::SqlError> error = capture_statement_error([&] {
+      request();
+      transaction_.charge_memory();
+    });
+    const bool has_failed = error && report_error(std::move(*error));
+    coordinator_.end_step();
+    return !has_failed;
+  }
+
+  [[nodiscard]] std::vector<sql::ParsedStatement> parse_query(std::string_view query);
+  // The last statement of a Query message also ends the round trip.
+  void execute_query_statement(const sql::ParsedStatement& parsed, bool is_last);
+  void parse_statement(std::string_view name, std::string_view query, std::span<const uint32_t> type_oids);
+  void bind_portal(const BindRequest& request);
+  void describe_statement(std::string_view name);
+  void describe_portal(std::string_view name);
+  // `is_before_sync` may be false if the next message has not arrived; it only saves a rewind.
+  void execute_portal(std::string_view name, uint64_t row_limit, bool is_before_sync);
+  void close_statement(std::string_view name);
+  void close_portal(std::string_view name);
+  // For Sync: commits an implicit transaction. Returns false if the round was rewound.
+  bool end_round_trip();
+
+  // Called between steps, once nothing is deferred.
+  void send_output();
+  void send_ready_for_query();
+
+ private:
+  // Returns false if the round was rewound instead.
+  bool report_error(sql::SqlError error);
+  const std::shared_ptr<PreparedStatement>& get_prepared_statement(std::string_view name) const;
+  const std::shared_ptr<Portal>& get_portal(std::string_view name) const;
+  void append_result_description(const PreparedStatement& prepared, FormatCodes formats);
+  sql::PlanPointer plan_on_snapshot(const sql::Statement& statement, ByteSpan parameter_types);
+  sql::PlanPointer plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
+                                        ByteSpan parameter_types);
+  // Whether a round trip that ends after `last_statement` submits a commit or a preview.
+  [[nodiscard]] bool ends_with_program(const sql::Statement& last_statement) const;
+  void run_query_statement(const sql::ParsedStatement& parsed, bool is_last);
+  void start_portal(Portal& portal, uint64_t row_limit);
+
+  SessionContext context_;
+  TransactionCoordinator coordinator_;
+  Transaction& transaction_ = coordinator_.transaction;
+  std::optional<bool> reported_hot_standby_;
+};
+
+}  // namespace redoguard

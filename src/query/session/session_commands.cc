@@ -1,0 +1,132 @@
+#include "query/session/session_commands.h"
+
+#include <absl/strings/str_join.h>
+
+#include "query/session/errors.h"
+
+namespace redoguard {
+namespace {
+
+using sql::StatementKind;
+
+void apply_transaction_modes(const sql::Statement& statement, Transaction& transaction) {
+  if (statement.isolation_level) transaction.set_isolation_level(*statement.isolation_level);
+  if (statement.is_read_only) transaction.set_read_only(*statement.is_read_only);
+}
+
+void apply_session_modes(const sql::Statement& statement, SessionVariables& variables) {
+  if (statement.isolation_level) {
+    variables.set_variable("default_transaction_isolation", *statement.isolation_level, statement.is_local);
+  }
+  if (statement.is_read_only) {
+    variables.set_variable("default_transaction_read_only", *statement.is_read_only ? "on" : "off",
+                           statement.is_local);
+  }
+}
+
+void run_set(const sql::Statement& statement, SessionVariables& variables, Transaction& transaction) {
+  const std::string value = absl::StrJoin(statement.values, ", ");
+  if (statement.name.empty()) {
+    variables.reset_all_variables();
+  } else if (statement.values.empty()) {
+    variables.set_variable(statement.name, std::nullopt, statement.is_local);
+  } else if (statement.name == "transaction_read_only") {
+    transaction.set_read_only(parse_boolean_setting(statement.name, value));
+  } else if (statement.name == "transaction_isolation") {
+    transaction.set_isolation_level(value);
+  } else {
+    variables.set_variable(statement.name, value, statement.is_local);
+  }
+}
+
+void run_deallocate(const sql::Statement& statement, UndoableMap<PreparedStatement>& prepared_statements) {
+  if (statement.name.empty()) {
+    prepared_statements.remove_named_entries();
+    return;
+  }
+  if (!prepared_statements.find_entry(statement.name)) {
+    sql::throw_error(sqlstate::kInvalidStatementName, R"(prepared statement "{}" does not exist)",
+                     statement.name);
+  }
+  prepared_statements.set_entry(statement.name, nullptr);
+}
+
+void check_outside_block(const sql::Statement& statement, const TransactionState& state) {
+  if (state.block == TransactionBlock::kExplicit) {
+    sql::throw_error(sqlstate::kActiveTransaction, "{} cannot run inside a transaction block",
+                     statement.command_tag);
+  }
+}
+
+// COMMIT and ROLLBACK.
+void run_transaction_end(const sql::Statement& statement, SessionContext& context,
+                         TransactionCoordinator& coordinator) {
+  const TransactionBlock block = coordinator.transaction.state.block;
+  const bool is_commit = statement.kind == StatementKind::kCommit && block != TransactionBlock::kFailed;
+  if (!(is_commit ? coordinator.commit_transaction() : coordinator.stop_deferring())) return;
+  if (!is_commit) coordinator.roll_back_transaction(TransactionBlock::kIdle);
+  if (block == TransactionBlock::kImplicit) {
+    context.append_warning(sqlstate::kNoActiveTransaction, "there is no transaction in progress");
+  }
+  append_command_complete(is_commit ? "COMMIT" : "ROLLBACK", context.output);
+}
+
+}  // namespace
+
+std::vector<sql::ResultColumn> describe_session_command(const sql::Statement& statement) {
+  if (statement.kind != StatementKind::kShow) return {};
+  return {{std::string(SessionVariables::get_display_name(statement.name)), {sql::TypeId::kText}}};
+}
+
+void run_session_command(const sql::Statement& statement, FormatCodes formats, SessionContext& context,
+                         TransactionCoordinator& coordinator) {
+  Transaction& transaction = coordinator.transaction;
+  switch (statement.kind) {
+    case StatementKind::kBegin:
+      if (transaction.state.block == TransactionBlock::kExplicit) {
+        context.append_warning(sqlstate::kActiveTransaction, "there is already a transaction in progress");
+      }
+      apply_transaction_modes(statement, transaction);
+      coordinator.begin_block();
+      break;
+    case StatementKind::kCommit:
+    case StatementKind::kRollback:
+      run_transaction_end(statement, context, coordinator);
+      return;
+    case StatementKind::kSetTransaction:
+      apply_transaction_modes(statement, transaction);
+      break;
+    case StatementKind::kSetSessionCharacteristics:
+      apply_session_modes(statement, context.variables);
+      break;
+    case StatementKind::kSet:
+      run_set(statement, context.variables, transaction);
+      break;
+    case StatementKind::kShow: {
+      if (statement.name.empty() || statement.name == "all") sql::throw_unsupported("SHOW ALL");
+      const std::string text = transaction.get_setting(statement.name);
+      const sql::Value value = sql::Value::make_bytes(text);
+      append_data_row(describe_session_command(statement), formats, {}, {&value, 1}, context.output);
+      break;
+    }
+    case StatementKind::kDeallocate:
+      run_deallocate(statement, coordinator.prepared_statements);
+      break;
+    case StatementKind::kDiscardAll:
+      check_outside_block(statement, transaction.state);
+      coordinator.prepared_statements.remove_named_entries();
+      coordinator.portals.remove_named_entries();
+      context.variables.reset_all_variables();
+      break;
+    case StatementKind::kVacuum:
+      check_outside_block(statement, transaction.state);
+      break;
+    case StatementKind::kAnalyze:
+      break;
+    default:
+      sql::throw_unsupported(statement.name);
+  }
+  append_command_complete(statement.command_tag, context.output);
+}
+
+}  // namespace redoguard

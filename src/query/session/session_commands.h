@@ -1,0 +1,17 @@
+#pragma once
+
+// The statements that have no plan: transaction control, SET, SHOW and the like.
+
+#include "query/session/backend_messages.h"
+#include "query/session/transaction_coordinator.h"
+
+namespace redoguard {
+
+// The result columns of such a statement; empty if it returns no rows.
+[[nodiscard]] std::vector<sql::ResultColumn> describe_session_command(const sql::Statement& statement);
+
+// Appends the rows and the CommandComplete, unless the round is rewound. Throws sql::SqlError.
+void run_session_command(const sql::Statement& statement, FormatCodes formats, SessionContext& context,
+                         TransactionCoordinator& coordinator);
+
+}  // namespace redoguard

@@ -1,0 +1,71 @@
+#include "query/session/session_context.h"
+
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+
+namespace redoguard {
+
+SessionContext::SessionContext(SessionEnvironment& session_environment, SessionClient& session_client,
+                               SessionIdentity session_identity)
+    : environment(session_environment),
+      client(session_client),
+      identity(std::move(session_identity)),
+      variables(identity.user_name, identity.is_read_only_user),
+      is_on_standby(identity.access.mode == AccessMode::kReadOnly) {}
+
+bool SessionContext::refresh_access() {
+  const Engine::Access access = environment.engine.get_access();
+  if (access.mode != AccessMode::kUnavailable) is_on_standby = access.mode == AccessMode::kReadOnly;
+  return access.generation == identity.access.generation;
+}
+
+void SessionContext::check_access() {
+  if (!refresh_access()) {
+    terminate_session(sqlstate::kAdminShutdown,
+                      "terminating connection because the role or history of this site has changed");
+  }
+}
+
+void SessionContext::start_statement_timer() {
+  const Duration timeout = variables.get_values().statement_timeout;
+  statement_deadline_ = timeout == 0s ? kNoDeadline : TimePoint::clock::now() + timeout;
+}
+
+TimePoint SessionContext::check_for_cancellation() {
+  if (client.take_cancel_request()) {
+    sql::throw_error(sqlstate::kQueryCanceled, "canceling statement due to user request");
+  }
+  if (statement_deadline_ != kNoDeadline && TimePoint::clock::now() >= statement_deadline_) {
+    sql::throw_error(sqlstate::kQueryCanceled, "canceling statement due to statement timeout");
+  }
+  return statement_deadline_;
+}
+
+void SessionContext::yield_to_other_sessions() {
+  if (Fiber::get_current().yield_after_time_slice() && client.is_disconnected()) throw ConnectionClosed{};
+  check_for_cancellation();
+}
+
+void SessionContext::flush_output() {
+  client.send_bytes(output);
+  clear_buffer(output, 4 * kFlushThreshold);
+  completed_output_size = 0;
+  ++flush_count;
+}
+
+bool SessionContext::are_notices_enabled() const {
+  const std::string& level = variables.get_text("client_min_messages");
+  return level != "warning" && level != "error";
+}
+
+void SessionContext::append_notice(std::string_view code, std::string_view message) {
+  if (!are_notices_enabled()) return;
+  append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), output);
+}
+
+void SessionContext::append_warning(std::string_view code, std::string_view message) {
+  if (variables.get_text("client_min_messages") == "error") return;
+  append_report(Severity::kWarning, sql::SqlError(code, std::string(message)), output);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <atomic>
+#include <random>
+
+#include "common/fiber/await.h"
+#include "common/protocol/engine.h"
+#include "query/session/memory_budget.h"
+#include "query/session/session_parser.h"
+#include "query/session/session_settings.h"
+#include "query/session/session_variables.h"
+#include "query/session/snapshot_opener.h"
+#include "query/sql/executor.h"
+
+namespace redoguard {
+
+[[nodiscard]] inline WallTime get_wall_time() {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
+struct CommitCounters {
+  std::atomic<uint64_t> commit_count = 0;
+  std::atomic<uint64_t> serialization_failure_count = 0;
+  std::atomic<uint64_t> refused_commit_count = 0;
+  std::atomic<uint64_t> unknown_commit_count = 0;
+};
+
+// What the sessions of one thread share.
+struct SessionEnvironment {
+  Engine& engine;
+  const SessionSettings& settings;
+  MemoryBudget& transaction_budget;
+  CommitCounters counters;
+  SnapshotOpener snapshot_opener{engine};
+  SessionParser parser;
+  sql::PlanCache plans;
+  // The plan that each statement last had. It may be outdated, so only a program can confirm it.
+  sql::BoundedCache<sql::Plan> recent_plans;
+  std::vector<std::unique_ptr<sql::Executor>> idle_executors;
+  std::mt19937_64 random{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  Bytes scratch;  // Never held across a wait.
+};
+
+// The connection as a session sees it. Methods may wait, and throw ConnectionClosed or SessionTerminated.
+class SessionClient {
+ public:
+  virtual ~SessionClient() = default;
+  virtual void send_bytes(ByteSpan bytes) = 0;
+  // The next CopyData, valid until the next call; nullopt for CopyDone. Throws SqlError for CopyFail.
+  virtual std::optional<ByteSpan> read_copy_data() = 0;
+  [[nodiscard]] virtual bool is_disconnected() const = 0;
+  // Whether a CancelRequest has arrived since the last call.
+  virtual bool take_cancel_request() = 0;
+};
+
+struct SessionIdentity {
+  std::string user_name;
+  std::string database_name;
+  bool is_read_only_user = true;
+  Engine::Access access;  // When the session was admitted.
+};
+
+// The state that all parts of one session use: variables, unsent output, and the reasons to stop waiting.
+class SessionContext {
+ public:
+  // Output is sent in pieces of about this size while a large result streams.
+  static constexpr size_t kFlushThreshold = 64 * kKibibyte;
+  // What a connection keeps of each reused buffer between round trips.
+  static constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
+
+  SessionContext(SessionEnvironment& session_environment, SessionClient& session_client,
+                 SessionIdentity session_identity);
+
+  // Updates `is_on_standby`, and returns false if the session belongs to an earlier generation.
+  bool refresh_access();
+  // Like refresh_access, but throws SessionTerminated.
+  void check_access();
+  void start_statement_timer();
+  // Throws 57014 after a CancelRequest or statement_timeout. Returns the statement's deadline.
+  TimePoint check_for_cancellation();
+  // Like check_for_cancellation, and lets the other sessions of the thread run now and then.
+  void yield_to_other_sessions();
+  // All of `output` must be confirmed.
+  void flush_output();
+  [[nodiscard]] bool are_notices_enabled() const;
+  void append_notice(std::string_view code, std::string_view message);
+  void append_warning(std::string_view code, std::string_view message);
+
+  // Waits for a callback of the engine until the statement is cancelled.
+  template <typename T, typename StartOperation>
+  [[nodiscard]] T await_cancellable(StartOperation&& start_operation) {
+    return await_callback<T>(start_operation, [this] { return check_for_cancellation(); });
+  }
+
+  SessionEnvironment& environment;
+  SessionClient& client;
+  const SessionIdentity identity;
+  SessionVariables variables;
+  bool is_on_standby;  // Unchanged while the instance is unavailable.
+  std::optional<Scn> last_commit_scn;
+  Bytes output;
+  // The output of the completed steps. An error discards the rest, which may be unconfirmed.
+  size_t completed_output_size = 0;
+  uint64_t flush_count = 0;
+
+ private:
+  TimePoint statement_deadline_ = kNoDeadline;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,288 @@
+#include "query/session/session_variables.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+
+namespace redoguard {
+namespace {
+
+// Debian builds Abseil with its own string_view.
+absl::string_view convert_view(std::string_view text) { return {text.data(), text.size()}; }
+
+bool are_equal_ignoring_case(std::string_view left, std::string_view right) {
+  return absl::EqualsIgnoreCase(convert_view(left), convert_view(right));
+}
+
+const std::string_view* find_choice(std::string_view value, std::span<const std::string_view> choices) {
+  const auto found = std::ranges::find_if(
+      choices, [&](std::string_view choice) { return are_equal_ignoring_case(choice, value); });
+  return found == choices.end() ? nullptr : &*found;
+}
+
+// One assignment. A normalizer validates `value`, updates the typed copy in `values`, and returns the text.
+struct Assignment {
+  [[noreturn]] void throw_invalid_value() const {
+    sql::throw_error(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", name,
+                     value);
+  }
+  [[noreturn]] void throw_unsupported_value() const {
+    sql::throw_unsupported(fmt::format(R"(value "{}" of parameter "{}")", value, name));
+  }
+
+  std::string_view name;
+  std::string_view value;
+  std::string_view default_text;
+  VariableValues& values;
+};
+
+struct TimeUnit {
+  std::string_view name;
+  double milliseconds;
+};
+constexpr std::array<TimeUnit, 6> kTimeUnits{
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
+
+std::string normalize_duration(const Assignment& assignment, Duration& duration) {
+  const absl::string_view text = absl::StripAsciiWhitespace(convert_view(assignment.value));
+  const size_t number_size = std::min(text.find_first_not_of("+-.0123456789"), text.size());
+  const std::string unit_name(absl::StripAsciiWhitespace(text.substr(number_size)));
+  const auto* unit = std::ranges::find(kTimeUnits, unit_name.empty() ? "ms" : unit_name, &TimeUnit::name);
+  double number = 0;
+  if (unit == kTimeUnits.end() || !absl::SimpleAtod(text.substr(0, number_size), &number)) {
+    assignment.throw_invalid_value();
+  }
+  const double milliseconds = std::nearbyint(number * unit->milliseconds);
+  if (milliseconds < 0 || milliseconds > std::numeric_limits<int32_t>::max())
+    assignment.throw_invalid_value();
+  duration = std::chrono::milliseconds(static_cast<int64_t>(milliseconds));
+  if (milliseconds == 0) return "0";
+  unit = std::ranges::find_if(
+      kTimeUnits, [&](const TimeUnit& larger) { return std::fmod(milliseconds, larger.milliseconds) == 0; });
+  return fmt::format("{}{}", static_cast<int64_t>(milliseconds / unit->milliseconds), unit->name);
+}
+
+std::string normalize_statement_timeout(const Assignment& assignment) {
+  return normalize_duration(assignment, assignment.values.statement_timeout);
+}
+
+std::string normalize_max_standby_lag(const Assignment& assignment) {
+  return normalize_duration(assignment, assignment.values.max_standby_lag);
+}
+
+// No statement waits for a lock, so every value is honoured.
+std::string normalize_lock_timeout(const Assignment& assignment) {
+  Duration timeout;
+  return normalize_duration(assignment, timeout);
+}
+
+std::string normalize_time_zone(const Assignment& assignment) {
+  std::optional<sql::NamedTimeZone> time_zone = sql::find_time_zone(assignment.value);
+  if (!time_zone) assignment.throw_invalid_value();
+  assignment.values.time_zone = std::move(*time_zone);
+  return assignment.values.time_zone.name;
+}
+
+std::string normalize_read_only(const Assignment& assignment) {
+  assignment.values.is_read_only_by_default = parse_boolean_setting(assignment.name, assignment.value);
+  return assignment.values.is_read_only_by_default ? "on" : "off";
+}
+
+std::string normalize_isolation(const Assignment& assignment) {
+  return std::string(parse_isolation_level(assignment.name, assignment.value));
+}
+
+std::string normalize_application_name(const Assignment& assignment) {
+  std::string name(assignment.value.substr(0, 63));
+  std::ranges::replace_if(
+      name, [](char character) { return !absl::ascii_isprint(character); }, '?');
+  return name;
+}
+
+std::string normalize_encoding(const Assignment& assignment) {
+  static constexpr std::array<std::string_view, 3> kUtf8Names{"UTF8", "UTF-8", "UNICODE"};
+  if (find_choice(assignment.value, kUtf8Names) != nullptr) return "UTF8";
+  // SQL_ASCII asks for no conversion.
+  if (are_equal_ignoring_case(assignment.value, "SQL_ASCII")) return "SQL_ASCII";
+  assignment.throw_unsupported_value();
+}
+
+// Accepts a list whose elements are all in `choices`.
+void check_list_elements(const Assignment& assignment, std::span<const std::string_view> choices) {
+  for (const absl::string_view element :
+       absl::StrSplit(convert_view(assignment.value), absl::ByAnyChar(", \""), absl::SkipEmpty())) {
+    if (find_choice({element.data(), element.size()}, choices) == nullptr)
+      assignment.throw_unsupported_value();
+  }
+}
+
+std::string normalize_date_style(const Assignment& assignment) {
+  static constexpr std::array<std::string_view, 3> kStyles{"ISO", "MDY", "US"};
+  check_list_elements(assignment, kStyles);
+  return std::string(assignment.default_text);
+}
+
+std::string normalize_search_path(const Assignment& assignment) {
+  static constexpr std::array<std::string_view, 3> kSchemas{"$user", "public", "pg_catalog"};
+  check_list_elements(assignment, kSchemas);
+  if (!absl::StrContains(convert_view(assignment.value), "public")) assignment.throw_unsupported_value();
+  return std::string(assignment.value);
+}
+
+// No supported type is floating-point, so every value is honoured.
+std::string normalize_float_digits(const Assignment& assignment) {
+  int digit_count = 0;
+  if (!absl::SimpleAtoi(convert_view(assignment.value), &digit_count) || digit_count < -15 ||
+      digit_count > 3) {
+    assignment.throw_invalid_value();
+  }
+  return std::to_string(digit_count);
+}
+
+std::string normalize_message_level(const Assignment& assignment) {
+  static constexpr std::array<std::string_view, 4> kLevels{"log", "notice", "warning", "error"};
+  const std::string_view* level = find_choice(assignment.value, kLevels);
+  if (level == nullptr) assignment.throw_unsupported_value();
+  return std::string(*level);
+}
+
+std::string accept_only_default(const Assignment& assignment) {
+  if (!are_equal_ignoring_case(assignment.value, assignment.default_text))
+    assignment.throw_unsupported_value();
+  return std::string(assignment.default_text);
+}
+
+struct VariableDefinition {
+  std::string_view name;
+  std::string_view default_text;
+  std::string (*normalize_value)(const Assignment&);  // nullptr if the variable cannot be changed.
+  bool is_reported = false;
+};
+
+constexpr auto kDefinitions = std::to_array<VariableDefinition>({
+    {"application_name", "", normalize_application_name, true},
+    {"bytea_output", "hex", accept_only_default},
+    {"client_encoding", "UTF8", normalize_encoding, true},
+    {"client_min_messages", "notice", normalize_message_level},
+    {"DateStyle", "ISO, MDY", normalize_date_style, true},
+    {"default_transaction_isolation", "serializable", normalize_isolation},
+    {"default_transaction_read_only", "off", normalize_read_only, true},
+    {"extra_float_digits", "1", normalize_float_digits},
+    {"idle_in_transaction_session_timeout", "0", accept_only_default},
+    {"integer_datetimes", "on", nullptr, true},
+    {"IntervalStyle", "postgres", accept_only_default, true},
+    {"is_superuser", "off", nullptr, true},
+    {"lock_timeout", "0", normalize_lock_timeout},
+    {"max_standby_lag", "0", normalize_max_standby_lag},
+    {"search_path", R"("$user", public)", normalize_search_path},
+    {"server_encoding", "UTF8", nullptr, true},
+    {"server_version", "15.0 (RedoGuard)", nullptr, true},
+    {"server_version_num", "150000", nullptr},
+    {"session_authorization", "", nullptr, true},
+    {"standard_conforming_strings", "on", accept_only_default, true},
+    {"statement_timeout", "0", normalize_statement_timeout},
+    {"synchronous_commit", "on", accept_only_default},
+    {"TimeZone", "UTC", normalize_time_zone, true},
+});
+
+size_t find_variable_index(std::string_view name) {
+  for (size_t index = 0; index < kDefinitions.size(); ++index) {
+    if (are_equal_ignoring_case(kDefinitions[index].name, name)) return index;
+  }
+  sql::throw_unsupported(fmt::format(R"(configuration parameter "{}")", name));
+}
+
+}  // namespace
+
+SessionVariables::SessionVariables(std::string_view user_name, bool is_read_only_user)
+    : is_read_only_user_(is_read_only_user) {
+  VariableValues values;
+  for (const VariableDefinition& definition : kDefinitions)
+    values.texts.emplace_back(definition.default_text);
+  values.texts[find_variable_index("session_authorization")] = user_name;
+  current_ = assign_variable(values, find_variable_index("default_transaction_read_only"),
+                             is_read_only_user ? "on" : "off");
+  finish_startup();
+}
+
+const std::string& SessionVariables::get_text(std::string_view name) const {
+  return current_->texts[find_variable_index(name)];
+}
+
+std::string_view SessionVariables::get_display_name(std::string_view name) {
+  const auto* found = std::ranges::find_if(kDefinitions, [&](const VariableDefinition& definition) {
+    return are_equal_ignoring_case(definition.name, name);
+  });
+  return found == kDefinitions.end() ? name : found->name;
+}
+
+void SessionVariables::set_variable(std::string_view name, std::optional<std::string_view> value,
+                                    bool is_local) {
+  const size_t index = find_variable_index(name);
+  const std::string_view text = value.value_or(initial_->texts[index]);
+  current_ = assign_variable(*current_, index, text);
+  if (!is_local) uncommitted_ = assign_variable(*uncommitted_, index, text);
+}
+
+SessionVariables::ValuesPointer SessionVariables::assign_variable(const VariableValues& values, size_t index,
+                                                                  std::string_view value) const {
+  const VariableDefinition& definition = kDefinitions[index];
+  if (definition.normalize_value == nullptr) {
+    sql::throw_error(sqlstate::kCannotChangeParameter, R"(parameter "{}" cannot be changed)",
+                     definition.name);
+  }
+  auto changed = std::make_shared<VariableValues>(values);
+  changed->texts[index] =
+      definition.normalize_value({definition.name, value, definition.default_text, *changed});
+  if (is_read_only_user_ && !changed->is_read_only_by_default) {
+    sql::throw_error(sqlstate::kInsufficientPrivilege, R"(a read-only user cannot set "{}" to "{}")",
+                     definition.name, value);
+  }
+  return changed;
+}
+
+void SessionVariables::reset_all_variables() { current_ = uncommitted_ = initial_; }
+
+void SessionVariables::finish_startup() { initial_ = committed_ = uncommitted_ = current_; }
+
+void SessionVariables::commit_changes() { current_ = committed_ = uncommitted_; }
+
+void SessionVariables::roll_back_changes() { current_ = uncommitted_ = committed_; }
+
+void SessionVariables::report_changes(Bytes& output) {
+  if (reported_ == current_) return;
+  for (size_t index = 0; index < kDefinitions.size(); ++index) {
+    if (kDefinitions[index].is_reported &&
+        (!reported_ || reported_->texts[index] != current_->texts[index])) {
+      append_parameter_status(kDefinitions[index].name, current_->texts[index], output);
+    }
+  }
+  reported_ = current_;
+}
+
+bool parse_boolean_setting(std::string_view name, std::string_view value) {
+  static constexpr std::array<std::string_view, 6> kTrueNames{"on", "true", "yes", "1", "t", "y"};
+  static constexpr std::array<std::string_view, 6> kFalseNames{"off", "false", "no", "0", "f", "n"};
+  if (find_choice(value, kTrueNames) != nullptr) return true;
+  if (find_choice(value, kFalseNames) != nullptr) return false;
+  sql::throw_error(sqlstate::kInvalidParameterValue, R"(parameter "{}" requires a Boolean value, not "{}")",
+                   name, value);
+}
+
+std::string_view parse_isolation_level(std::string_view name, std::string_view value) {
+  static constexpr std::array<std::string_view, 4> kLevels{"serializable", "repeatable read",
+                                                           "read committed", "read uncommitted"};
+  if (const std::string_view* level = find_choice(value, kLevels)) return *level;
+  sql::throw_error(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", name,
+                   value);
+}
+
+}  // namespace redoguard

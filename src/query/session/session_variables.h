@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/time.h"
+#include "query/sql/time_zone.h"
+
+namespace redoguard {
+
+// The values of all variables of one session.
+struct VariableValues {
+  std::vector<std::string> texts;  // As SHOW prints them, in the order of the definitions.
+  sql::NamedTimeZone time_zone{{}, "UTC"};
+  Duration statement_timeout{};  // 0 is no limit.
+  Duration max_standby_lag{};    // 0 is no limit.
+  bool is_read_only_by_default = false;
+};
+
+// The transactional variables of SET and SHOW. Copies are cheap and independent. Names are case-insensitive.
+// Methods throw sql::SqlError.
+class SessionVariables {
+ public:
+  SessionVariables(std::string_view user_name, bool is_read_only_user);
+
+  [[nodiscard]] const VariableValues& get_values() const { return *current_; }
+  [[nodiscard]] const std::string& get_text(std::string_view name) const;
+  // The spelling of `name` in the column header of SHOW.
+  [[nodiscard]] static std::string_view get_display_name(std::string_view name);
+
+  // Without `value`, restores the value from the start of the session.
+  void set_variable(std::string_view name, std::optional<std::string_view> value, bool is_local);
+  void reset_all_variables();
+  // Makes the current values those that RESET restores.
+  void finish_startup();
+  void commit_changes();
+  void roll_back_changes();
+
+  // Appends a ParameterStatus for each reported variable that has changed since the last call.
+  void report_changes(Bytes& output);
+
+ private:
+  using ValuesPointer = std::shared_ptr<const VariableValues>;
+
+  [[nodiscard]] ValuesPointer assign_variable(const VariableValues& values, size_t index,
+                                              std::string_view value) const;
+
+  ValuesPointer initial_;
+  ValuesPointer committed_;
+  ValuesPointer uncommitted_;  // `current_` without SET LOCAL.
+  ValuesPointer current_;
+  ValuesPointer reported_;
+  bool is_read_only_user_;
+};
+
+// Parses a Boolean variable's value; throws 22023.
+[[nodiscard]] bool parse_boolean_setting(std::string_view name, std::string_view value);
+// Returns the lower-case name of an isolation level; throws 22023.
+[[nodiscard]] std::string_view parse_isolation_level(std::string_view name, std::string_view value);
+
+}  // namespace redoguard

@@ -1,0 +1,228 @@
+#include "query/session/snapshot_execution.h"
+
+#include <algorithm>
+
+#include "common/base/serialization.h"
+#include "common/redo/frame.h"
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+#include "query/sql/copy.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxIdleExecutorCount = 16;
+constexpr size_t kCopyBatchSize = 256 * kKibibyte;
+
+}  // namespace
+
+SnapshotExecution::SnapshotExecution(SessionContext& context, Transaction& transaction,
+                                     LoggedStatement request)
+    : context_(context),
+      transaction_(transaction),
+      request_(std::move(request)),
+      plan_(*request_.plan),
+      time_zone_(context.variables.get_values().time_zone.zone) {
+  std::vector<std::unique_ptr<sql::Executor>>& idle_executors = context_.environment.idle_executors;
+  if (idle_executors.empty()) idle_executors.push_back(std::make_unique<sql::Executor>());
+  executor_ = std::move(idle_executors.back());
+  idle_executors.pop_back();
+}
+
+SnapshotExecution::~SnapshotExecution() {
+  generator_.reset();
+  std::vector<std::unique_ptr<sql::Executor>>& idle_executors = context_.environment.idle_executors;
+  if (idle_executors.size() < kMaxIdleExecutorCount) idle_executors.push_back(std::move(executor_));
+}
+
+bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
+  const bool is_copy = plan_.kind == sql::StatementKind::kCopyTo;
+  row_limit_ = plan_.returns_rows && !is_copy ? row_limit : 0;
+  fetched_row_count_ = 0;
+  if (is_copy) {
+    append_copy_response(BackendMessage::kCopyOutResponse, plan_.columns.size(), context_.output);
+    Bytes header;
+    sql::append_copy_header(plan_, header);
+    if (!header.empty()) append_message(BackendMessage::kCopyData, header, context_.output);
+  }
+  if (!std::exchange(is_started_, true)) start_execution();
+  const bool is_suspended = generator_ ? generator_->advance_body() : fetch_buffered_rows();
+  transaction_.snapshot.confirm_reads();
+  log_result(is_suspended);
+  if (is_suspended) {
+    append_message(BackendMessage::kPortalSuspended, {}, context_.output);
+    return false;
+  }
+  if (is_copy) append_message(BackendMessage::kCopyDone, {}, context_.output);
+  append_command_complete(*request_.statement, plan_.returns_rows ? fetched_row_count_ : result_row_count_,
+                          context_.output);
+  return true;
+}
+
+void SnapshotExecution::start_execution() {
+  if (plan_.reads_table) {
+    transaction_.snapshot.pin_snapshot();
+  } else {
+    // The statement may call wait_for_scn.
+    transaction_.snapshot.release_unpinned_snapshot();
+  }
+  const ByteSpan parameters = transaction_.program.get_parameters(request_.parameters);
+  if (row_limit_ != 0 && plan_.reads_table && !transaction_.state.has_write) {
+    // On its own pages the statement does not see what the transaction writes while it is suspended.
+    generator_ = std::make_unique<Generator>([this, own_parameters = Bytes(parameters)] {
+      result_row_count_ = execute_plan(own_parameters, *transaction_.snapshot.make_unchanged_pages());
+    });
+    return;
+  }
+  is_buffering_ = row_limit_ != 0;
+  result_row_count_ = execute_plan(parameters, transaction_.snapshot.get_pages());
+}
+
+uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, SnapshotPageAccess& pages) {
+  sql::ExecutionContext execution_context{.transaction_time = transaction_.state.start_time,
+                                          .time_zone = time_zone_,
+                                          .origin = context_.environment.settings.origin,
+                                          .row_sequence = transaction_.state.row_sequence,
+                                          .session = this};
+  const uint64_t row_count = executor_->execute_plan(plan_, parameters, pages, execution_context, *this);
+  if (request_.statement->is_write) {
+    transaction_.state.row_sequence = execution_context.row_sequence;
+    check_for_interrupt();
+  }
+  return row_count;
+}
+
+void SnapshotExecution::write_row(std::span<const sql::Value> values) {
+  if (is_buffering_) {
+    append_result_row(plan_, request_.result_formats, time_zone_, values, buffered_rows_);
+    const uint64_t max_size = context_.environment.settings.max_buffered_result_size;
+    if (buffered_rows_.size() <= max_size) return;
+    sql::throw_error(
+        sqlstate::kProgramLimitExceeded,
+        "a result that is fetched in parts after a write in the same transaction exceeds {} bytes", max_size);
+  }
+  const size_t row_offset = context_.output.size();
+  append_result_row(plan_, request_.result_formats, time_zone_, values, context_.output);
+  finish_row(row_offset);
+  if (is_fetch_complete()) generator_->pause_body();
+}
+
+bool SnapshotExecution::fetch_buffered_rows() {
+  while (!is_fetch_complete() && buffered_row_offset_ < buffered_rows_.size()) {
+    const ByteSpan rows = ByteSpan(buffered_rows_).substr(buffered_row_offset_);
+    const ByteSpan row = rows.substr(0, get_message_size(rows));
+    buffered_row_offset_ += row.size();
+    context_.output.append(row);
+    finish_row(context_.output.size() - row.size());
+  }
+  return is_fetch_complete();
+}
+
+void SnapshotExecution::finish_row(size_t row_offset) {
+  if (transaction_.may_commit_writes()) digest_.add_row(ByteSpan(context_.output).substr(row_offset));
+  ++fetched_row_count_;
+  ++sent_row_count_;
+  if (context_.output.size() < SessionContext::kFlushThreshold) return;
+  transaction_.snapshot.confirm_reads();
+  context_.flush_output();
+  context_.yield_to_other_sessions();
+}
+
+void SnapshotExecution::log_result(bool is_suspended) {
+  if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
+  if (!log_index_) log_index_ = transaction_.program.add_statement(request_);
+  LoggedStatement& logged = transaction_.program.get_statement(*log_index_);
+  logged.action = StatementAction::kVerify;
+  logged.row_limit = is_suspended ? sent_row_count_ : 0;
+  logged.digest = digest_.compute_digest(is_suspended ? sent_row_count_ : result_row_count_);
+  if (plan_.uses_session_functions) logged.session_answers = encode_value(get_answers());
+}
+
+void SnapshotExecution::copy_rows_from_client() {
+  transaction_.snapshot.pin_snapshot();
+  transfer_copy_data(true);
+  transaction_.snapshot.confirm_reads();
+  log_result(false);
+  append_command_complete(*request_.statement, result_row_count_, context_.output);
+}
+
+LoggedStatement SnapshotExecution::receive_copy_data() {
+  transfer_copy_data(false);
+  return request_;
+}
+
+void SnapshotExecution::transfer_copy_data(bool is_executed) {
+  transaction_.snapshot.confirm_reads();
+  append_copy_response(BackendMessage::kCopyInResponse, plan_.columns.size(), context_.output);
+  context_.flush_output();
+  ProgramBuilder& program = transaction_.program;
+  sql::CopyParser parser(request_.plan, time_zone_);
+  request_.parameters = program.append_parameters([](Bytes& /*buffer*/) {});
+  ParameterRange batch = request_.parameters;
+  for (bool is_done = false; !is_done;) {
+    const std::optional<ByteSpan> data = context_.client.read_copy_data();
+    is_done = !data;
+    const ParameterRange rows = program.append_parameters(
+        [&](Bytes& buffer) { is_done ? parser.finish_data(buffer) : parser.parse_data(*data, buffer); });
+    request_.parameters.size += rows.size;
+    batch.size += rows.size;
+    context_.yield_to_other_sessions();
+    transaction_.charge_memory();
+    if (is_executed && (is_done || batch.size >= kCopyBatchSize)) {
+      result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_pages());
+      batch = {.offset = batch.offset + batch.size};
+    }
+  }
+}
+
+void SnapshotExecution::check_for_interrupt() {
+  context_.yield_to_other_sessions();
+  if (transaction_.snapshot.get_changed_page_count() > kMaxRecordSize / kPageSize) {
+    sql::throw_error(sqlstate::kProgramLimitExceeded,
+                     "the pages that the transaction changes exceed {} bytes", kMaxRecordSize);
+  }
+  transaction_.charge_memory();
+}
+
+void SnapshotExecution::report_notice(std::string_view code, std::string_view message) {
+  context_.append_notice(code, message);
+}
+
+SessionAnswers& SnapshotExecution::get_answers() {
+  if (!answers_) {
+    answers_ = {.current_scn = plan_.reads_table ? transaction_.snapshot.pin_snapshot() : Scn{},
+                .last_commit_scn = get_last_commit_scn(),
+                .user_name = get_user_name(),
+                .database_name = get_database_name()};
+  }
+  return *answers_;
+}
+
+bool SnapshotExecution::is_in_recovery() { return transaction_.state.is_on_standby; }
+
+Scn SnapshotExecution::get_current_scn() { return transaction_.snapshot.pin_snapshot(); }
+
+std::optional<Scn> SnapshotExecution::get_last_commit_scn() { return context_.last_commit_scn; }
+
+Scn SnapshotExecution::wait_for_scn(Scn scn) { return transaction_.snapshot.wait_for_scn(scn); }
+
+std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
+  const auto& fetch_rows = context_.environment.settings.fetch_replication_rows;
+  if (!fetch_rows) return {};
+  return context_.await_cancellable<std::vector<sql::ReplicationRow>>(
+      [&](auto callback) { fetch_rows(std::move(callback)); });
+}
+
+std::string SnapshotExecution::get_user_name() { return context_.identity.user_name; }
+
+std::string SnapshotExecution::get_database_name() { return context_.identity.database_name; }
+
+std::string SnapshotExecution::get_setting(std::string_view name) {
+  std::vector<SessionAnswers::Setting>& settings = get_answers().settings;
+  const auto found = std::ranges::find(settings, name, &SessionAnswers::Setting::name);
+  if (found != settings.end()) return found->value;
+  settings.push_back({std::string(name), transaction_.get_setting(name)});
+  return settings.back().value;
+}
+
+}  // namespace redoguard

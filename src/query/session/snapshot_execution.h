@@ -1,0 +1,69 @@
+#pragma once
+
+#include "common/fiber/generator.h"
+#include "query/session/result_digest.h"
+#include "query/session/transaction.h"
+
+namespace redoguard {
+
+// Runs one planned statement on the transaction's snapshot, appends its confirmed responses to the output,
+// and logs it with the digest of what the client was given. Methods may wait, and throw sql::SqlError.
+class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
+ public:
+  // `request.plan` must be valid for the transaction's pages.
+  SnapshotExecution(SessionContext& context, Transaction& transaction, LoggedStatement request);
+  ~SnapshotExecution() override;
+
+  // Appends up to `row_limit` rows (0 is all). Returns true after CommandComplete, false after
+  // PortalSuspended.
+  bool fetch_rows(uint64_t row_limit);
+  // Runs COPY FROM STDIN.
+  void copy_rows_from_client();
+  // Receives the data of COPY FROM STDIN without running it, and returns the statement for a program.
+  [[nodiscard]] LoggedStatement receive_copy_data();
+
+ private:
+  void start_execution();
+  bool fetch_buffered_rows();
+  void transfer_copy_data(bool is_executed);
+  uint64_t execute_plan(ByteSpan parameters, SnapshotPageAccess& pages);
+  // Accounts for the row at `row_offset` of the output.
+  void finish_row(size_t row_offset);
+  [[nodiscard]] bool is_fetch_complete() const { return row_limit_ != 0 && fetched_row_count_ == row_limit_; }
+  void log_result(bool is_suspended);
+  SessionAnswers& get_answers();
+
+  void write_row(std::span<const sql::Value> values) override;
+  void check_for_interrupt() override;
+  void report_notice(std::string_view code, std::string_view message) override;
+  bool is_in_recovery() override;
+  Scn get_current_scn() override;
+  std::optional<Scn> get_last_commit_scn() override;
+  Scn wait_for_scn(Scn scn) override;
+  std::vector<sql::ReplicationRow> fetch_replication_rows() override;
+  std::string get_user_name() override;
+  std::string get_database_name() override;
+  std::string get_setting(std::string_view name) override;
+
+  SessionContext& context_;
+  Transaction& transaction_;
+  LoggedStatement request_;
+  const sql::Plan& plan_;
+  const sql::TimeZone time_zone_;
+  std::unique_ptr<sql::Executor> executor_;
+  std::optional<size_t> log_index_;
+  ResultDigest digest_;
+  std::optional<SessionAnswers> answers_;
+  bool is_started_ = false;
+  uint64_t row_limit_ = 0;          // Of the current fetch.
+  uint64_t fetched_row_count_ = 0;  // Of the current fetch.
+  uint64_t sent_row_count_ = 0;     // Of all fetches.
+  uint64_t result_row_count_ = 0;   // Of the statement, once it has run to the end.
+  // A result that is fetched in parts is either produced on demand or buffered.
+  bool is_buffering_ = false;
+  Bytes buffered_rows_;
+  size_t buffered_row_offset_ = 0;
+  std::unique_ptr<Generator> generator_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,392 @@
+#include "query/session/transaction_coordinator.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+#include "query/session/program_runner.h"
+#include "query/session/result_digest.h"
+
+namespace redoguard {
+namespace {
+
+// A round that cannot be deferred is retried on a new snapshot this often before the client gets 40001.
+constexpr uint32_t kMaxRetryCount = 1000;
+// Each preview repeats the earlier statements on the writer's thread, and must be small enough to be
+// forwarded.
+constexpr size_t kMaxPreviewStatementCount = 64;
+constexpr size_t kMaxPreviewSize = 128 * kKibibyte;
+
+bool is_previewable(const LoggedStatement& logged) {
+  // A suspended portal and the answers of session functions belong to a snapshot. Planning must not need the
+  // transaction's own changes.
+  return logged.statement->kind < sql::StatementKind::kCopyFrom && logged.session_answers.empty() &&
+         (logged.action != StatementAction::kReport || logged.row_limit == 0);
+}
+
+// Whether the error says that a statement was interrupted, and nothing about its result.
+bool is_interruption(const sql::SqlError& error) {
+  return error.code == sqlstate::kQueryCanceled || error.code == sqlstate::kCannotConnectNow ||
+         error.code == sqlstate::kSnapshotTooOld || error.code == sqlstate::kDataCorrupted;
+}
+
+sql::SqlError make_serialization_failure() {
+  return {sqlstate::kSerializationFailure, "could not serialize access due to a concurrent transaction",
+          "A result that this transaction has read has changed. It was not committed and can be retried."};
+}
+
+}  // namespace
+
+void TransactionCoordinator::begin_step(uint64_t position) {
+  context_.completed_output_size = context_.output.size();
+  if (mode_ != Mode::kBetweenRounds) return;
+  const TransactionState& state = transaction.state;
+  if (context_.identity.is_read_only_user || state.block == TransactionBlock::kFailed ||
+      (state.has_statement && !transaction.may_commit_writes())) {
+    mode_ = Mode::kOnSnapshot;
+    return;
+  }
+  mode_ = Mode::kDeferring;
+  ++deferral_id_;
+  rewind_point_ = RewindPoint{position,
+                              context_.output.size(),
+                              context_.flush_count,
+                              state,
+                              transaction.program.get_position(),
+                              context_.variables};
+}
+
+void TransactionCoordinator::end_step() {
+  if (is_deferring() && context_.output.size() > kMaxProgramOutputSize && !stop_deferring()) return;
+  context_.completed_output_size = context_.output.size();
+  if (!is_deferring() && !is_rewind_pending_ && context_.output.size() >= SessionContext::kFlushThreshold) {
+    context_.flush_output();
+  }
+  if (mode_ == Mode::kOnSnapshot && !can_rewind()) {
+    prepared_statements.forget_changes();
+    portals.forget_changes();
+  }
+}
+
+bool TransactionCoordinator::can_rewind() const {
+  return rewind_point_ && rewind_point_->flush_count == context_.flush_count;
+}
+
+std::optional<uint64_t> TransactionCoordinator::get_retained_position() const {
+  return can_rewind() ? std::optional(rewind_point_->position) : std::nullopt;
+}
+
+std::optional<uint64_t> TransactionCoordinator::take_rewind_position() {
+  return std::exchange(is_rewind_pending_, false) ? std::optional(rewind_point_->position) : std::nullopt;
+}
+
+void TransactionCoordinator::defer_statement(LoggedStatement statement) {
+  ProgramBuilder& program = transaction.program;
+  const bool has_result = statement.action == StatementAction::kReport;
+  statement.reserves_rows = has_result && submitter_.should_reserve_rows(*statement.statement);
+  size_t index = program.get_statement_count() - 1;
+  if (has_deferred_statement_ && program.get_statement(index).action == StatementAction::kDescribe &&
+      program.get_statement(index).plan == statement.plan &&
+      program.get_statement(index).parameter_types == statement.parameter_types) {
+    // Executing a statement also checks its signature.
+    program.get_statement(index) = std::move(statement);
+  } else {
+    index = program.add_statement(std::move(statement));
+  }
+  has_deferred_statement_ = true;
+  if (has_result) {
+    gaps_.push_back({index, context_.output.size(), prepared_statements.get_change_count(),
+                     portals.get_change_count(), transaction.state.block});
+  }
+}
+
+bool TransactionCoordinator::stop_deferring() {
+  if (!is_deferring()) return true;
+  mode_ = Mode::kOnSnapshot;
+  if (!has_deferred_statement_) return true;
+  rewind_round(Mode::kOnSnapshot);
+  return false;
+}
+
+bool TransactionCoordinator::release_input() {
+  if (!stop_deferring()) return false;
+  end_round();
+  return true;
+}
+
+void TransactionCoordinator::rewind_round(Mode next_mode) {
+  REDOGUARD_CHECK(can_rewind());
+  prepared_statements.undo_changes(0);
+  portals.undo_changes(0);
+  if (rewind_point_->state.block == TransactionBlock::kIdle) {
+    transaction.reset_transaction(TransactionBlock::kIdle);
+  } else {
+    transaction.state = rewind_point_->state;
+    transaction.program.truncate_to(rewind_point_->program_position);
+    transaction.snapshot.release_unpinned_snapshot();
+  }
+  context_.variables = rewind_point_->variables;
+  context_.output.resize(rewind_point_->output_size);
+  context_.completed_output_size = context_.output.size();
+  gaps_.clear();
+  has_deferred_statement_ = false;
+  ++deferral_id_;
+  mode_ = next_mode;
+  is_rewind_pending_ = true;
+}
+
+bool TransactionCoordinator::needs_preview(const sql::Statement& statement) const {
+  const TransactionState& state = transaction.state;
+  if (state.block != TransactionBlock::kExplicit || state.is_read_only) return false;
+  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
+  return state.is_previewed || submitter_.should_reserve_rows(statement) ||
+         std::ranges::any_of(
+             gaps_, [&](const OutputGap& gap) { return statements[gap.statement_index].reserves_rows; });
+}
+
+bool TransactionCoordinator::can_preview() {
+  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
+  if (!is_deferring() || gaps_.empty() ||
+      !needs_preview(*statements[gaps_.back().statement_index].statement) ||
+      statements.size() > kMaxPreviewStatementCount || transaction.program.get_size() > kMaxPreviewSize) {
+    return false;
+  }
+  bool has_suspended_portal = false;
+  portals.visit_entries(
+      [&](Portal& portal) { has_suspended_portal |= portal.suspended_execution != nullptr; });
+  return !has_suspended_portal && std::ranges::all_of(statements, is_previewable);
+}
+
+bool TransactionCoordinator::preview_round() {
+  if (!can_preview()) return stop_deferring();
+  std::optional<Bytes> output;
+  std::optional<sql::SqlError> error = capture_statement_error(
+      [&] { output = submitter_.submit_preview(transaction.program, transaction.state.start_time); });
+  if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
+  // On the snapshot, an error or a conflict is reported at the statement that causes it.
+  if (!output) return stop_deferring();
+  Decoder decoder(*output);
+  OutputHeader header;
+  decoder.read_value(header);
+  if (header.result_count != gaps_.size()) return stop_deferring();
+  fill_gaps(decoder, header.result_count, true);
+  portals.visit_entries([this](Portal& portal) { portal.is_finished |= portal.deferral_id == deferral_id_; });
+  transaction.state.is_previewed = true;
+  transaction.snapshot.release_snapshot();
+  end_round();
+  return true;
+}
+
+void TransactionCoordinator::prepare_snapshot() {
+  if (!std::exchange(transaction.state.is_previewed, false)) return;
+  const SharedBytes encoded_program = transaction.program.build_program(
+      transaction.state.start_time, context_.environment.settings.origin, {});
+  transaction.program.restore_parameters(encoded_program.get_span());
+  const std::optional<DecodedProgram> program = decode_program(encoded_program.get_span());
+  REDOGUARD_CHECK(program.has_value());
+  transaction.snapshot.pin_snapshot();
+  PageAccess& pages = transaction.snapshot.get_pages();
+  const ReservationTable no_reservations;
+  RecordingPageAccess recorder(pages, no_reservations, program->header.reservation);
+  ProgramRunner::Outcome outcome =
+      ProgramRunner(context_.environment.plans).run_statements(*program, pages, recorder);
+  transaction.state.row_sequence = outcome.row_sequence;
+  if (outcome.status == ProgramStatus::kCompleted) return;
+  if (outcome.error && is_interruption(*outcome.error)) throw std::move(*outcome.error);
+  record_conflict({outcome.statement_index, recorder.get_read_leaves()});
+  ++context_.environment.counters.serialization_failure_count;
+  throw make_serialization_failure();
+}
+
+void TransactionCoordinator::record_conflict(const StatementConflict& conflict) {
+  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
+  submitter_.record_conflict(
+      transaction.state.start_time,
+      conflict.statement_index < statements.size() ? statements[conflict.statement_index].statement : nullptr,
+      conflict.leaves);
+}
+
+void TransactionCoordinator::begin_block() {
+  if (!transaction.state.is_read_only && !transaction.state.has_statement &&
+      submitter_.reserve_leaves(transaction.state.start_time)) {
+    transaction.snapshot.release_unpinned_snapshot();
+  }
+  transaction.state.block = TransactionBlock::kExplicit;
+}
+
+bool TransactionCoordinator::commit_transaction() {
+  if (!transaction.state.has_write) {
+    if (!stop_deferring()) return false;
+    context_.variables.commit_changes();
+    end_transaction(TransactionBlock::kIdle);
+    return true;
+  }
+  const auto [result, program] = submitter_.submit_commit(transaction.program, transaction.state.start_time);
+  CommitCounters& counters = context_.environment.counters;
+  switch (result.outcome) {
+    case CommitOutcome::kCommitted:
+      if (result.scn != Scn{}) context_.last_commit_scn = result.scn;
+      [[fallthrough]];
+    case CommitOutcome::kRolledBack:
+      return handle_program_output(result.output, program);
+    case CommitOutcome::kUnavailable:
+      fail_commit(counters.refused_commit_count,
+                  {sqlstate::kCannotConnectNow, "the transaction was not committed: " + result.output});
+    case CommitOutcome::kNotPrimary:
+      fail_commit(counters.refused_commit_count,
+                  {sqlstate::kReadOnlyTransaction,
+                   "the transaction was not committed because this site is not the primary", result.output});
+    case CommitOutcome::kTooLarge:
+      fail_commit(counters.refused_commit_count,
+                  {sqlstate::kProgramLimitExceeded, "the transaction is too large: " + result.output});
+    case CommitOutcome::kDamaged:
+      fail_commit(counters.refused_commit_count,
+                  {sqlstate::kDataCorrupted, "the transaction was not committed: " + result.output});
+    case CommitOutcome::kUnknown:
+      break;
+  }
+  fail_commit(
+      counters.unknown_commit_count,
+      {sqlstate::kTransactionResolutionUnknown, "the outcome of the transaction is unknown: " + result.output,
+       "It is either committed or absent as a whole. Send it again under the same primary key."});
+}
+
+bool TransactionCoordinator::handle_program_output(ByteSpan program_output, const SharedBytes& program) {
+  CommitCounters& counters = context_.environment.counters;
+  Decoder decoder(program_output);
+  OutputHeader header;
+  decoder.read_value(header);
+  const bool is_completed = header.status == ProgramStatus::kCompleted && header.result_count == gaps_.size();
+  const bool has_failed =
+      header.status == ProgramStatus::kStatementFailed && header.result_count < gaps_.size();
+  if (decoder.is_truncated() || !(is_completed || has_failed || header.status == ProgramStatus::kConflict ||
+                                  header.status == ProgramStatus::kNeedsSession)) {
+    terminate_session(sqlstate::kInternalError, "malformed program output: status={} result_count={}",
+                      static_cast<int>(header.status), header.result_count);
+  }
+  if (is_completed) {
+    fill_gaps(decoder, header.result_count);
+    ++counters.commit_count;
+    context_.variables.commit_changes();
+    end_transaction(TransactionBlock::kIdle);
+    return true;
+  }
+  if (has_failed) {
+    // As if the steps after the failed statement had been skipped.
+    const OutputGap gap = gaps_[header.result_count];
+    context_.output.resize(gap.output_offset);
+    fill_gaps(decoder, header.result_count);
+    prepared_statements.undo_changes(gap.prepared_change_count);
+    portals.undo_changes(gap.portal_change_count);
+    roll_back_transaction(gap.block == TransactionBlock::kExplicit ? TransactionBlock::kFailed
+                                                                   : TransactionBlock::kIdle);
+    StatementFailure failure;
+    decoder.read_value(failure);
+    sql::SqlError error(failure.code, failure.message, std::move(failure.detail));
+    error.context = std::move(failure.context);
+    throw std::move(error);
+  }
+  if (header.status == ProgramStatus::kNeedsSession && is_deferring()) {
+    transaction.program.restore_parameters(program.get_span());
+    rewind_round(Mode::kOnSnapshot);
+    return false;
+  }
+  StatementConflict conflict;
+  decoder.read_value(conflict);
+  record_conflict(conflict);
+  if (can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle &&
+      ++retry_count_ <= kMaxRetryCount) {
+    // The client has seen nothing of this transaction.
+    rewind_round(Mode::kDeferring);
+    return false;
+  }
+  fail_commit(counters.serialization_failure_count, make_serialization_failure());
+}
+
+void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, bool is_preview) {
+  if (result_count == 0) return;
+  Bytes& output = context_.output;
+  Bytes& responses = context_.environment.scratch;
+  const size_t base_offset = gaps_.front().output_offset;
+  responses.assign(output, base_offset);
+  output.resize(base_offset);
+  size_t copied_size = 0;
+  for (const OutputGap& gap : std::span(gaps_).first(result_count)) {
+    output.append(responses, copied_size, gap.output_offset - base_offset - copied_size);
+    copied_size = gap.output_offset - base_offset;
+    StatementResult result;
+    results.read_value(result);
+    LoggedStatement& logged = transaction.program.get_statement(gap.statement_index);
+    if (is_preview) {
+      ResultDigest digest;
+      digest.add_row(result.messages);
+      logged.action = StatementAction::kVerify;
+      logged.digest = digest.compute_digest(result.row_count);
+    }
+    // The messages of a schema change are notices.
+    if (logged.statement->kind < sql::StatementKind::kCreateTable || context_.are_notices_enabled())
+      output.append(result.messages);
+    if (logged.row_limit != 0 && result.row_count == logged.row_limit) {
+      append_message(BackendMessage::kPortalSuspended, {}, output);
+    } else {
+      append_command_complete(*logged.statement, result.row_count, output);
+    }
+  }
+  output.append(responses, copied_size);
+  clear_buffer(responses, SessionContext::kFlushThreshold);
+}
+
+void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error) {
+  ++counter;
+  fail_round(std::move(error), TransactionBlock::kIdle);
+}
+
+void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock next_block) {
+  if (has_deferred_statement_ && is_deferring()) {
+    // The deferred statements have no results, so the error answers the first step of the round.
+    const bool has_prepared = prepared_statements.get_change_count() > 0;
+    prepared_statements.undo_changes(0);
+    if (has_prepared) prepared_statements.remove_unnamed_entry();
+    context_.completed_output_size = rewind_point_->output_size;
+  }
+  context_.output.resize(context_.completed_output_size);
+  roll_back_transaction(next_block);
+  throw std::move(error);
+}
+
+void TransactionCoordinator::roll_back_transaction(TransactionBlock next_block) {
+  context_.variables.roll_back_changes();
+  end_transaction(next_block);
+}
+
+void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
+  submitter_.end_transaction(transaction.state.block == TransactionBlock::kExplicit);
+  if (next_block == TransactionBlock::kFailed) {
+    // As in PostgreSQL, the portals of a failed block exist until it ends, but cannot run.
+    portals.forget_changes();
+    portals.visit_entries([](Portal& portal) { portal.suspended_execution.reset(); });
+  } else {
+    portals.clear_entries();
+  }
+  transaction.reset_transaction(next_block);
+  end_round();
+}
+
+void TransactionCoordinator::end_round() {
+  mode_ = Mode::kBetweenRounds;
+  rewind_point_.reset();
+  clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
+  has_deferred_statement_ = false;
+  retry_count_ = 0;
+  prepared_statements.forget_changes();
+  portals.forget_changes();
+  transaction.snapshot.release_unpinned_snapshot();
+  context_.completed_output_size = context_.output.size();
+}
+
+void TransactionCoordinator::discard_unconfirmed_output() {
+  context_.output.resize(is_deferring() ? rewind_point_->output_size : context_.completed_output_size);
+}
+
+}  // namespace redoguard

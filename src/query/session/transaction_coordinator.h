@@ -1,0 +1,103 @@
+#pragma once
+
+#include "common/base/serialization.h"
+#include "query/session/errors.h"
+#include "query/session/portal.h"
+#include "query/session/program_submitter.h"
+
+namespace redoguard {
+
+// Decides where the statements of a transaction run, and ends the transaction.
+//
+// A *round* is the part of one transaction that arrives before the client can see a response. A round starts
+// out deferring: statements are only logged, and the output has a gap for each result. If the round commits a
+// write, one program fills the gaps. If it reserves rows, or an earlier round has, a *preview* fills them: a
+// program that runs the transaction so far on the current pages and rolls back. If anything else happens, the
+// coordinator undoes the round's effects and asks the caller to repeat its steps, which then run on the
+// snapshot. Methods throw sql::SqlError.
+class TransactionCoordinator {
+ public:
+  explicit TransactionCoordinator(SessionContext& context)
+      : transaction(context), context_(context), submitter_(context) {}
+
+  // A step is one message, or one statement of a Query message; `position` identifies it to the caller.
+  void begin_step(uint64_t position);
+  void end_step();
+  // The earliest step that the caller may have to repeat.
+  [[nodiscard]] std::optional<uint64_t> get_retained_position() const;
+  // If set, the last step had no effect and the caller continues with the step at this position.
+  [[nodiscard]] std::optional<uint64_t> take_rewind_position();
+  [[nodiscard]] bool is_rewind_pending() const { return is_rewind_pending_; }
+
+  [[nodiscard]] bool is_deferring() const { return mode_ == Mode::kDeferring; }
+  [[nodiscard]] uint64_t get_deferral_id() const { return deferral_id_; }
+  // Logs `statement` and leaves a gap at the end of the output.
+  void defer_statement(LoggedStatement statement);
+  // Returns false if the round was rewound; the caller must then end its step.
+  [[nodiscard]] bool stop_deferring();
+  // Like stop_deferring, and ends the round if it returns true.
+  [[nodiscard]] bool release_input();
+
+  // Whether a round that ends with `statement` and without a commit would try a preview.
+  [[nodiscard]] bool needs_preview(const sql::Statement& statement) const;
+  // Called when the client awaits the responses inside a block. Returns false if the round was rewound.
+  [[nodiscard]] bool preview_round();
+  // Called before a statement runs on the snapshot. After a preview it opens a new snapshot and repeats the
+  // earlier statements on it; it throws 40001 if one of them has another result.
+  void prepare_snapshot();
+
+  void begin_block();
+  // Returns false if the round was rewound.
+  [[nodiscard]] bool commit_transaction();
+  void roll_back_transaction(TransactionBlock next_block);
+  // Called before the client sees the output.
+  void end_round();
+  // Removes the output that must not be sent before a FATAL response.
+  void discard_unconfirmed_output();
+
+  Transaction transaction;
+  UndoableMap<PreparedStatement> prepared_statements;
+  UndoableMap<Portal> portals;  // Destroyed before `transaction`, whose pages they use.
+
+ private:
+  enum class Mode : uint8_t { kBetweenRounds, kDeferring, kOnSnapshot };
+
+  struct RewindPoint {
+    uint64_t position = 0;
+    size_t output_size = 0;
+    uint64_t flush_count = 0;
+    TransactionState state;
+    ProgramBuilder::Position program_position;
+    SessionVariables variables;
+  };
+  // Where a deferred result belongs, and what its failure leaves.
+  struct OutputGap {
+    size_t statement_index = 0;
+    size_t output_offset = 0;
+    size_t prepared_change_count = 0;
+    size_t portal_change_count = 0;
+    TransactionBlock block = TransactionBlock::kIdle;
+  };
+
+  [[nodiscard]] bool can_rewind() const;
+  void rewind_round(Mode next_mode);
+  bool handle_program_output(ByteSpan program_output, const SharedBytes& program);
+  [[nodiscard]] bool can_preview();
+  void fill_gaps(Decoder& results, uint32_t result_count, bool is_preview = false);
+  void record_conflict(const StatementConflict& conflict);
+  [[noreturn]] void fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error);
+  [[noreturn]] void fail_round(sql::SqlError error, TransactionBlock next_block);
+  void end_transaction(TransactionBlock next_block);
+
+  SessionContext& context_;
+  ProgramSubmitter submitter_;
+  Mode mode_ = Mode::kBetweenRounds;
+  std::optional<RewindPoint> rewind_point_;
+  bool is_rewind_pending_ = false;
+  bool has_deferred_statement_ = false;
+  std::vector<OutputGap> gaps_;
+  uint64_t deferral_id_ = 1;
+  uint32_t retry_count_ = 0;
+};
+
+}  // namespace redoguard

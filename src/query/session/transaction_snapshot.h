@@ -1,0 +1,49 @@
+#pragma once
+
+#include "query/session/session_context.h"
+#include "query/tree/snapshot_page_access.h"
+
+namespace redoguard {
+
+// The snapshot of one transaction. It opens at the first page read, so statements without a table need none.
+// Methods, and the pages that they return, may wait and throw sql::SqlError.
+class TransactionSnapshot {
+ public:
+  explicit TransactionSnapshot(SessionContext& context) : context_(context) {}
+
+  // With the transaction's changes.
+  [[nodiscard]] SnapshotPageAccess& get_pages();
+  // Without the transaction's changes. Must be destroyed before release_snapshot.
+  [[nodiscard]] std::unique_ptr<SnapshotPageAccess> make_unchanged_pages();
+  [[nodiscard]] size_t get_changed_page_count() const {
+    return pages_ ? pages_->get_private_page_count() : 0;
+  }
+  // Opens the snapshot and keeps it until the transaction ends, because a result depends on it.
+  Scn pin_snapshot();
+  // Waits until this instance has reached `scn`, so that the next snapshot includes it. Returns the SCN
+  // reached.
+  Scn wait_for_scn(Scn scn);
+  // Waits until everything that was read may be revealed to the client.
+  void confirm_reads();
+
+  // Drops a snapshot that served only for planning, so that the next statement sees later commits.
+  void release_unpinned_snapshot();
+  void release_snapshot();
+
+ private:
+  const CommitPoint& open_snapshot();
+  // nullptr if the page must be fetched. The snapshot must be open.
+  SnapshotPagePointer find_local_page(PageId page_id);
+  std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids);
+  void check_standby_lag(const CommitPoint& commit_point) const;
+
+  SessionContext& context_;
+  std::optional<CommitPoint> commit_point_;
+  std::shared_ptr<const PrefetchedPages> prefetched_pages_;
+  std::unique_ptr<SnapshotPageAccess> pages_;
+  ScnVector dependencies_;
+  bool is_pinned_ = false;
+  bool has_unconfirmed_reads_ = false;
+};
+
+}  // namespace redoguard

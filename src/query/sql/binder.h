@@ -1,0 +1,80 @@
+#pragma once
+
+// Turns the expressions of one statement's parse tree into typed expressions. Throws SqlError.
+
+#include "query/sql/coercion.h"
+#include "query/sql/parse_tree.h"
+#include "query/sql/table.h"
+
+namespace redoguard::sql {
+
+struct NamedExpression {
+  std::string name;
+  Expression expression;
+};
+
+class Binder {
+ public:
+  explicit Binder(std::span<const TypeId> parameter_types) : coercer_(parameter_types) {}
+
+  // Makes the columns of `table` visible; they follow those of earlier tables in the row. `alias` may be
+  // nullptr.
+  void add_table(const Table& table, const PgQuery__Alias* alias);
+  void add_table(const Table& table, std::string name);
+  void remove_last_table() { tables_.pop_back(); }
+
+  // `clause` names the clause in errors. Aggregates are allowed only in kAggregateClause.
+  static constexpr std::string_view kAggregateClause = "HAVING";
+  [[nodiscard]] Expression bind_expression(const Node& node, std::string_view clause);
+  [[nodiscard]] Expression bind_condition(const Node& node, std::string_view clause);
+  // Expands stars. Untyped results stay untyped until resolve_untyped.
+  [[nodiscard]] std::vector<NamedExpression> bind_targets(NodeList targets, std::string_view clause);
+  void resolve_untyped(Expression& expression);
+  [[nodiscard]] Expression coerce_for_assignment(Expression expression, const Column& column);
+  // For the argument of `construct`; throws 42804 without an assignment cast.
+  [[nodiscard]] Expression coerce_argument(Expression expression, TypeId type, std::string_view construct);
+
+  [[nodiscard]] std::vector<TypeId> get_parameter_types() const { return coercer_.get_parameter_types(); }
+  [[nodiscard]] bool uses_session_functions() const { return uses_session_functions_; }
+
+ private:
+  struct VisibleTable {
+    std::string name;
+    const Table* table;
+    size_t first_index;
+  };
+
+  Expression bind_node(const Node& node);
+  std::vector<Expression> bind_nodes(NodeList nodes);
+  const VisibleTable& get_visible_table(std::string_view name) const;
+  Expression bind_column(NodeList fields);
+  Expression bind_cast(const PgQuery__TypeCast& node);
+  Expression bind_operator(const PgQuery__AExpr& node);
+  Expression bind_binary_operator(std::string_view name, const Node& left, const Node& right);
+  Expression bind_distinct(const Node& left, const Node& right);
+  Expression bind_nullif(const PgQuery__AExpr& node);
+  Expression bind_in(const PgQuery__AExpr& node, std::string_view name);
+  Expression bind_between(const PgQuery__AExpr& node);
+  Expression bind_logical_operator(const PgQuery__BoolExpr& node);
+  Expression bind_boolean_test(const PgQuery__BooleanTest& node);
+  Expression bind_case(const PgQuery__CaseExpr& node);
+  Expression bind_choice(ExpressionKind kind, NodeList nodes, std::string_view construct,
+                         int64_t comparison = 0);
+  Expression bind_function(const PgQuery__FuncCall& node);
+  Expression bind_value_function(const PgQuery__SQLValueFunction& node);
+  Expression make_function(std::string_view name, std::vector<Expression> arguments);
+  Type unify_types(std::span<Expression> expressions, std::string_view construct);
+
+  TypeCoercer coercer_;
+  std::vector<VisibleTable> tables_;
+  std::string_view clause_;
+  size_t bound_size_ = 0;
+  bool uses_session_functions_ = false;
+};
+
+// The name of a result column without AS.
+[[nodiscard]] std::string derive_column_name(const Node& node);
+// Throws 54011 past PostgreSQL's limit.
+void check_target_count(size_t count);
+
+}  // namespace redoguard::sql

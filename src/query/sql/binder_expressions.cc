@@ -1,0 +1,345 @@
+// The half of Binder that handles each kind of expression node.
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "query/sql/binder.h"
+#include "query/sql/functions.h"
+#include "query/sql/numeric.h"
+#include "query/sql/operators.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr Type kBoolean{TypeId::kBoolean};
+
+Expression make_integer_literal(int64_t integer) {
+  return make_constant({is_in_range(TypeId::kInteger, integer) ? TypeId::kInteger : TypeId::kBigint},
+                       Value::make_integer(integer));
+}
+
+Expression bind_literal(const PgQuery__AConst& node) {
+  if (node.isnull != 0) return {};
+  switch (node.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return make_integer_literal(node.ival->ival);
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      if (int64_t integer = 0; absl::SimpleAtoi(node.fval->fval, &integer))
+        return make_integer_literal(integer);
+      return make_constant({TypeId::kNumeric}, Value::make_bytes(parse_numeric(node.fval->fval)));
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return make_constant(kBoolean, Value::make_boolean(node.boolval->boolval != 0));
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      validate_utf8(node.sval->sval);  // Escapes can produce any byte.
+      return make_constant({TypeId::kUnknown}, Value::make_bytes(node.sval->sval));
+    default:
+      throw_unsupported("a bit string");
+  }
+}
+
+Expression make_null_test(Expression operand) {
+  return make_operation(ExpressionKind::kIsNull, kBoolean, make_list(std::move(operand)));
+}
+
+Expression negate_if(bool is_negated, Expression operand) {
+  return is_negated ? make_negation(std::move(operand)) : std::move(operand);
+}
+
+bool is_null_literal(const Node& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull != 0;
+}
+
+}  // namespace
+
+// Constructs that repeat an operand, such as BETWEEN, bind it again. Counting here bounds their total size.
+Expression Binder::bind_node(const Node& node) {
+  bound_size_ += sizeof(Expression);
+  check_work_memory(bound_size_, "planning");
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST: {
+      Expression literal = bind_literal(*node.a_const);
+      bound_size_ += literal.bytes.size();
+      return literal;
+    }
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return coercer_.make_parameter(node.param_ref->number);
+    case PG_QUERY__NODE__NODE_COLUMN_REF:
+      return bind_column({node.column_ref->fields, node.column_ref->n_fields});
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return bind_cast(*node.type_cast);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return bind_operator(*node.a_expr);
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+      return bind_logical_operator(*node.bool_expr);
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+      return negate_if(node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL,
+                       make_null_test(bind_node(*node.null_test->arg)));
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+      return bind_boolean_test(*node.boolean_test);
+    case PG_QUERY__NODE__NODE_CASE_EXPR:
+      return bind_case(*node.case_expr);
+    case PG_QUERY__NODE__NODE_COALESCE_EXPR:
+      return bind_choice(ExpressionKind::kCoalesce, {node.coalesce_expr->args, node.coalesce_expr->n_args},
+                         "COALESCE");
+    case PG_QUERY__NODE__NODE_MIN_MAX_EXPR: {
+      const bool is_greatest = node.min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST;
+      return bind_choice(ExpressionKind::kExtremum, {node.min_max_expr->args, node.min_max_expr->n_args},
+                         is_greatest ? "GREATEST" : "LEAST", is_greatest ? kGreater : kLess);
+    }
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return bind_function(*node.func_call);
+    case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
+      return bind_value_function(*node.sqlvalue_function);
+    case PG_QUERY__NODE__NODE_SET_TO_DEFAULT:
+      throw_error(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
+    default:
+      throw_unsupported(describe_node(node));
+  }
+}
+
+std::vector<Expression> Binder::bind_nodes(NodeList nodes) {
+  std::vector<Expression> expressions;
+  expressions.reserve(nodes.size());
+  for (const Node* node : nodes) expressions.push_back(bind_node(*node));
+  return expressions;
+}
+
+Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
+  Expression operand = bind_node(*node.arg);
+  // Unlike PostgreSQL, libpg_query accepts a parameter in the notation DATE '2024-01-31', which has no
+  // location.
+  if (node.location < 0 && node.arg->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
+      operand.type.id != TypeId::kUnknown) {
+    throw_error(sqlstate::kSyntaxError, "syntax error: only a string literal may follow a type name");
+  }
+  return coercer_.coerce_expression(std::move(operand), resolve_type_name(*node.type_name),
+                                    CastContext::kExplicit);
+}
+
+Expression Binder::bind_operator(const PgQuery__AExpr& node) {
+  const std::string_view name = get_builtin_name({node.name, node.n_name});
+  switch (node.kind) {
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
+      if (node.lexpr == nullptr) return make_prefix_operator(name, bind_node(*node.rexpr));
+      return bind_binary_operator(name, *node.lexpr, *node.rexpr);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
+      return bind_distinct(*node.lexpr, *node.rexpr);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
+      return make_negation(bind_distinct(*node.lexpr, *node.rexpr));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
+      return bind_nullif(node);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
+      return negate_if(name != "=", bind_in(node, name));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN:
+      return bind_between(node);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN:
+      return make_negation(bind_between(node));
+    default:
+      throw_unsupported(describe_enum_value(pg_query__a__expr__kind__descriptor, node.kind, "AEXPR_"));
+  }
+}
+
+Expression Binder::bind_binary_operator(std::string_view name, const Node& left, const Node& right) {
+  Expression left_operand = bind_node(left);
+  Expression right_operand = bind_node(right);
+  return make_binary_operator(coercer_, name, std::move(left_operand), std::move(right_operand));
+}
+
+Expression Binder::bind_distinct(const Node& left, const Node& right) {
+  if (is_null_literal(left) || is_null_literal(right))
+    return make_negation(make_null_test(bind_node(is_null_literal(right) ? left : right)));
+  Expression comparison = bind_binary_operator("<>", left, right);
+  comparison.kind = ExpressionKind::kIsDistinct;
+  return comparison;
+}
+
+Expression Binder::bind_nullif(const PgQuery__AExpr& node) {
+  Expression comparison = bind_binary_operator("=", *node.lexpr, *node.rexpr);
+  Expression result = bind_node(*node.lexpr);
+  // The result has the operator's left type, and PostgreSQL has operators across integer and datetime types.
+  const TypeId type = comparison.operand_type;
+  if (is_untyped(result.type.id) || !is_stored_as_integer(type))
+    result = coercer_.coerce_expression(std::move(result), {type});
+  const Type result_type = result.type;
+  return make_operation(ExpressionKind::kCase, result_type,
+                        make_list(std::move(comparison), Expression{}, std::move(result)));
+}
+
+// Like PostgreSQL, gives the elements without columns one common type if there are several, and compares the
+// others one by one.
+Expression Binder::bind_in(const PgQuery__AExpr& node, std::string_view name) {
+  Expression left = bind_node(*node.lexpr);
+  std::vector<Expression> elements = bind_nodes({node.rexpr->list->items, node.rexpr->list->n_items});
+  const auto has_no_column = [](const Expression& element) {
+    return !contains_kind(element, ExpressionKind::kColumn);
+  };
+  std::vector<TypeId> types{left.type.id};
+  for (const Expression& element : elements) {
+    if (has_no_column(element)) types.push_back(element.type.id);
+  }
+  const std::optional<TypeId> common_type = select_common_type(types);
+  std::optional<Expression> unused_left = std::move(left);
+  const auto take_left = [&] {
+    return unused_left ? *std::exchange(unused_left, std::nullopt) : bind_node(*node.lexpr);
+  };
+  std::vector<Expression> alternatives;
+  auto separate_begin = elements.begin();
+  if (common_type && types.size() > 2) {
+    separate_begin = std::stable_partition(elements.begin(), elements.end(), has_no_column);
+    const TypeId type = resolve_comparison_type(name, types[0], *common_type);
+    std::vector<Expression> arguments = make_list(coerce_for_comparison(coercer_, take_left(), type));
+    for (Expression& element : std::span(elements.begin(), separate_begin)) {
+      arguments.push_back(coerce_for_comparison(
+          coercer_, coercer_.coerce_expression(std::move(element), {*common_type}), type));
+    }
+    alternatives.push_back(make_operation(ExpressionKind::kIn, kBoolean, std::move(arguments), type));
+  }
+  for (Expression& element : std::span(separate_begin, elements.end())) {
+    alternatives.push_back(make_binary_operator(coercer_, "=", take_left(), std::move(element)));
+  }
+  return alternatives.size() == 1 ? std::move(alternatives[0])
+                                  : make_operation(ExpressionKind::kOr, kBoolean, std::move(alternatives));
+}
+
+Expression Binder::bind_between(const PgQuery__AExpr& node) {
+  Expression lower = bind_binary_operator(">=", *node.lexpr, *node.rexpr->list->items[0]);
+  Expression upper = bind_binary_operator("<=", *node.lexpr, *node.rexpr->list->items[1]);
+  return make_operation(ExpressionKind::kAnd, kBoolean, make_list(std::move(lower), std::move(upper)));
+}
+
+Expression Binder::bind_logical_operator(const PgQuery__BoolExpr& node) {
+  const bool is_and = node.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR;
+  const bool is_or = node.boolop == PG_QUERY__BOOL_EXPR_TYPE__OR_EXPR;
+  std::vector<Expression> arguments;
+  for (const Node* argument : NodeList(node.args, node.n_args)) {
+    arguments.push_back(coerce_argument(bind_node(*argument), TypeId::kBoolean,
+                                        is_and  ? "AND"
+                                        : is_or ? "OR"
+                                                : "NOT"));
+  }
+  return make_operation(is_and  ? ExpressionKind::kAnd
+                        : is_or ? ExpressionKind::kOr
+                                : ExpressionKind::kNot,
+                        kBoolean, std::move(arguments));
+}
+
+Expression Binder::bind_boolean_test(const PgQuery__BooleanTest& node) {
+  const std::string test = describe_enum_value(pg_query__bool_test_type__descriptor, node.booltesttype, "");
+  Expression operand = coerce_argument(bind_node(*node.arg), TypeId::kBoolean, test);
+  Expression expected = make_constant(
+      kBoolean, test.ends_with("UNKNOWN") ? Value() : Value::make_boolean(test.ends_with("TRUE")));
+  return negate_if(
+      !test.starts_with("IS NOT"),
+      make_operation(ExpressionKind::kIsDistinct, kBoolean,
+                     make_list(std::move(operand), std::move(expected)), TypeId::kBoolean, kLess | kGreater));
+}
+
+Type Binder::unify_types(std::span<Expression> expressions, std::string_view construct) {
+  std::vector<TypeId> types;
+  for (const Expression& expression : expressions) types.push_back(expression.type.id);
+  const std::optional<TypeId> common_type = select_common_type(types);
+  if (!common_type) {
+    // bytea and uuid share a category in PostgreSQL, which changes the error.
+    const bool is_one_category = std::ranges::all_of(types, [](TypeId type) {
+      return is_untyped(type) || type == TypeId::kBytea || type == TypeId::kUuid;
+    });
+    throw_error(is_one_category ? sqlstate::kCannotCoerce : sqlstate::kDatatypeMismatch,
+                "{} types cannot be matched", construct);
+  }
+  for (Expression& expression : expressions)
+    expression = coercer_.coerce_expression(std::move(expression), {*common_type});
+  const bool has_one_modifier =
+      std::ranges::count(expressions, expressions[0].type, &Expression::type) == std::ssize(expressions);
+  return has_one_modifier ? expressions[0].type : Type{*common_type};
+}
+
+Expression Binder::bind_case(const PgQuery__CaseExpr& node) {
+  std::vector<Expression> conditions;
+  std::vector<Expression> results(1);  // The default comes first in type resolution.
+  for (const Node* branch : NodeList(node.args, node.n_args)) {
+    if (node.arg == nullptr) {
+      conditions.push_back(
+          coerce_argument(bind_node(*branch->case_when->expr), TypeId::kBoolean, "CASE/WHEN"));
+    } else {
+      Expression subject = bind_node(*node.arg);
+      resolve_untyped(subject);
+      conditions.push_back(
+          make_binary_operator(coercer_, "=", std::move(subject), bind_node(*branch->case_when->expr)));
+    }
+    results.push_back(bind_node(*branch->case_when->result));
+  }
+  if (node.defresult != nullptr) results[0] = bind_node(*node.defresult);
+  const Type type = unify_types(results, "CASE");
+  std::vector<Expression> arguments;
+  for (size_t index = 0; index < conditions.size(); ++index) {
+    arguments.push_back(std::move(conditions[index]));
+    arguments.push_back(std::move(results[index + 1]));
+  }
+  arguments.push_back(std::move(results[0]));
+  return make_operation(ExpressionKind::kCase, type, std::move(arguments));
+}
+
+Expression Binder::bind_choice(ExpressionKind kind, NodeList nodes, std::string_view construct,
+                               int64_t comparison) {
+  std::vector<Expression> arguments = bind_nodes(nodes);
+  const Type type = unify_types(arguments, construct);
+  return make_operation(kind, type, std::move(arguments), type.id, comparison);
+}
+
+Expression Binder::make_function(std::string_view name, std::vector<Expression> arguments) {
+  uses_session_functions_ |= is_session_function(name);
+  return make_function_call(coercer_, name, std::move(arguments));
+}
+
+Expression Binder::bind_function(const PgQuery__FuncCall& node) {
+  require_only_fields(node.base, {"funcname", "args", "agg_star", "funcformat"});
+  const std::string_view name = get_builtin_name({node.funcname, node.n_funcname});
+  std::vector<Expression> arguments = bind_nodes({node.args, node.n_args});
+  if (node.agg_star != 0) {
+    if (name != "count") throw_unsupported(fmt::format("the function {}(*)", name));
+    arguments.push_back(make_integer_literal(1));
+  }
+  if (!find_aggregate_function(name) || arguments.size() != 1)
+    return make_function(name, std::move(arguments));
+  Expression aggregate = make_aggregate_call(coercer_, name, std::move(arguments[0]));
+  if (contains_kind(aggregate.arguments[0], ExpressionKind::kAggregate)) {
+    throw_error(sqlstate::kGroupingError, "aggregate function calls cannot be nested");
+  }
+  if (clause_ != kAggregateClause)
+    throw_error(sqlstate::kGroupingError, "aggregate functions are not allowed in {}", clause_);
+  return aggregate;
+}
+
+Expression Binder::bind_value_function(const PgQuery__SQLValueFunction& node) {
+  const auto make_time = [this](Type type) {
+    return coercer_.coerce_expression(make_function("now", {}), type, CastContext::kExplicit);
+  };
+  const int32_t precision = std::min(node.typmod, 6);
+  switch (node.op) {
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:
+      return make_time({TypeId::kDate});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N:
+      return make_time({TypeId::kTimestampTz, precision});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N:
+      return make_time({TypeId::kTimestamp, precision});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER:
+      return make_function("current_user", {});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG:
+      return make_function("current_database", {});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA:
+      return make_function("current_schema", {});
+    default:
+      throw_unsupported("the type time");
+  }
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,293 @@
+// The COPY FROM half of copy.h.
+
+#include <charconv>
+
+#include "query/sql/coercion.h"
+#include "query/sql/compression.h"
+#include "query/sql/copy.h"
+#include "query/sql/plan_body.h"
+#include "query/sql/text.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr size_t kMaxLineSize = 128 * kMebibyte;
+
+[[noreturn]] void throw_format_error(const std::string& message) {
+  throw SqlError(sqlstate::kBadCopyFileFormat, message);
+}
+
+// Returns the offset of the first of `bytes` at or after `offset`, or the size of `text`. It tests 8 bytes at
+// a time.
+size_t find_first_byte(std::string_view text, size_t offset, auto... bytes) {
+  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
+  const auto mark_zero_bytes = [](uint64_t word) { return (word - kLowBits) & ~word & kLowBits << 7; };
+  for (; offset + sizeof(uint64_t) <= text.size(); offset += sizeof(uint64_t)) {
+    const auto word = load_unaligned<uint64_t>(text.data() + offset);
+    // Only the lowest mark is exact.
+    const uint64_t marks = (mark_zero_bytes(word ^ kLowBits * static_cast<uint8_t>(bytes)) | ...);
+    if (marks != 0) return offset + std::countr_zero(marks) / 8;
+  }
+  while (offset < text.size() && ((text[offset] != bytes) && ...)) ++offset;
+  return offset;
+}
+
+// Splits a stream into lines. The first line determines the terminator of all others.
+class LineReader {
+ public:
+  explicit LineReader(const CopyOptions& options) : options_(options) {}
+
+  void append_data(ByteSpan data) {
+    if (has_end_marker_) return;
+    buffer_.erase(0, line_start_).append(data);
+    offset_ -= std::exchange(line_start_, 0);
+  }
+
+  void finish_data() { is_complete_ = true; }
+
+  // The line is valid until the next append_data. nullopt if more data is needed or there is no further line.
+  std::optional<std::string_view> read_line() {
+    while (offset_ < buffer_.size() && !has_end_marker_) {
+      if (!options_.is_csv)
+        offset_ = std::min(find_first_byte(buffer_, offset_, '\\', '\r', '\n'), buffer_.size() - 1);
+      const char byte = buffer_[offset_];
+      const bool may_start_marker = byte == '\\' && (!options_.is_csv || offset_ == line_start_);
+      // The longest sequence to recognize is the end marker with CRLF.
+      if ((may_start_marker || byte == '\r') && !is_complete_ && buffer_.size() - offset_ < 4) break;
+      if (may_start_marker && is_at_end_marker()) {
+        has_end_marker_ = true;
+        break;
+      }
+      if (options_.is_csv) track_quotes(byte);
+      if ((byte == '\n' || byte == '\r') && !is_in_quotes_) return take_line(match_terminator().size());
+      offset_ = std::min(offset_ + (may_start_marker && !options_.is_csv ? 2 : 1), buffer_.size());
+    }
+    check_line_size();
+    if ((has_end_marker_ || is_complete_) && offset_ > line_start_) return take_line(0);
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] std::string_view get_unread_data() const { return std::string_view(buffer_).substr(offset_); }
+
+  void check_line_size() const {
+    if (offset_ - line_start_ <= kMaxLineSize) return;
+    throw_error(sqlstate::kProgramLimitExceeded, "COPY line exceeds the limit of {} bytes", kMaxLineSize);
+  }
+
+  std::string_view take_line(size_t terminator_size) {
+    check_line_size();
+    const std::string_view line(buffer_.data() + line_start_, offset_ - line_start_);
+    line_start_ = offset_ += terminator_size;
+    return line;
+  }
+
+  void track_quotes(char byte) {
+    const bool is_escape = byte == options_.escape && options_.escape != options_.quote;
+    if (byte == options_.quote && !is_escaped_) is_in_quotes_ = !is_in_quotes_;
+    is_escaped_ = is_escape && is_in_quotes_ && !is_escaped_;
+  }
+
+  std::string_view match_terminator() {
+    const std::string_view data = get_unread_data();
+    if (terminator_.empty()) terminator_ = data.starts_with("\r\n") ? "\r\n" : data[0] == '\r' ? "\r" : "\n";
+    if (data.starts_with(terminator_)) return terminator_;
+    throw_format_error(fmt::format("{} {} found in data; all lines must end like the first",
+                                   options_.is_csv ? "unquoted" : "literal",
+                                   data[0] == '\r' ? "carriage return" : "newline"));
+  }
+
+  [[nodiscard]] bool is_at_end_marker() const {
+    if (!get_unread_data().starts_with("\\.")) return false;
+    std::string_view rest = get_unread_data().substr(2);
+    if (terminator_.size() == 2) rest = rest.starts_with('\r') ? rest.substr(1) : "";
+    if (!rest.starts_with('\r') && !rest.starts_with('\n')) {
+      if (options_.is_csv) return false;
+      throw_format_error("end-of-copy marker corrupt");
+    }
+    if (!terminator_.empty() && rest[0] != terminator_.back())
+      throw_format_error("end-of-copy marker does not match previous newline style");
+    return true;
+  }
+
+  const CopyOptions& options_;
+  Bytes buffer_;
+  size_t line_start_ = 0;
+  size_t offset_ = 0;
+  std::string_view terminator_;
+  bool is_in_quotes_ = false;
+  bool is_escaped_ = false;
+  bool is_complete_ = false;
+  bool has_end_marker_ = false;
+};
+
+struct Field {
+  std::string text;
+  bool is_null = false;
+};
+
+// Decodes the escape sequence after a backslash at `offset` - 1, and advances `offset` past it.
+char decode_escape(std::string_view line, size_t& offset) {
+  const char letter = line[offset];
+  const char* digits = line.data() + offset + (letter == 'x' ? 1 : 0);
+  unsigned number = 0;
+  const auto [end, error] = std::from_chars(digits, line.data() + std::min(offset + 3, line.size()), number,
+                                            letter == 'x' ? 16 : 8);
+  if (error == std::errc()) {
+    offset = end - line.data();
+    return static_cast<char>(number);
+  }
+  ++offset;
+  const size_t control_index = std::string_view("btnvfr").find(letter);
+  return control_index == std::string_view::npos ? letter : static_cast<char>('\b' + control_index);
+}
+
+// These read the field at `offset` and return the offset of the delimiter or line end after it.
+size_t read_text_field(const CopyOptions& options, std::string_view line, size_t offset, Field& field) {
+  const size_t start = offset;
+  bool has_escape = false;
+  while (offset < line.size() && line[offset] != options.delimiter) {
+    if (line[offset] != '\\') {
+      const size_t end = find_first_byte(line, offset, options.delimiter, '\\');
+      field.text.append(line, offset, end - offset);
+      offset = end;
+    } else if (++offset < line.size()) {
+      field.text.push_back(decode_escape(line, offset));
+      has_escape = true;
+    }
+  }
+  field.is_null = line.substr(start, offset - start) == options.null_text;
+  if (has_escape && !field.is_null) validate_utf8(field.text);
+  return offset;
+}
+
+size_t read_csv_field(const CopyOptions& options, std::string_view line, size_t offset, Field& field) {
+  bool has_quotes = false;
+  bool is_in_quotes = false;
+  for (; offset < line.size() && (is_in_quotes || line[offset] != options.delimiter); ++offset) {
+    const char byte = line[offset];
+    const char next = offset + 1 < line.size() ? line[offset + 1] : '\0';
+    if (is_in_quotes && byte == options.escape && (next == options.escape || next == options.quote)) {
+      field.text.push_back(line[++offset]);
+    } else if (byte == options.quote) {
+      is_in_quotes = !is_in_quotes;
+      has_quotes = true;
+    } else {
+      field.text.push_back(byte);
+    }
+  }
+  if (is_in_quotes) throw_format_error("unterminated CSV quoted field");
+  field.is_null = !has_quotes && field.text == options.null_text;
+  return offset;
+}
+
+}  // namespace
+
+class CopyParser::Implementation {
+ public:
+  Implementation(PlanPointer plan, TimeZone time_zone)
+      : plan_(std::move(plan)),
+        options_(plan_->body->copy),
+        time_zone_(time_zone),
+        lines_(options_),
+        fields_(plan_->columns.size()) {}
+
+  void parse_data(ByteSpan data, Bytes& batch) {
+    lines_.append_data(data);
+    parse_lines(batch);
+  }
+
+  void finish_data(Bytes& batch) {
+    lines_.finish_data();
+    parse_lines(batch);
+    if (line_number_ == 1 && options_.header == CopyHeader::kMatch) check_header({});
+  }
+
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+
+ private:
+  void parse_lines(Bytes& batch) {
+    try {
+      for (; const std::optional<std::string_view> line = lines_.read_line(); ++line_number_) {
+        validate_utf8(*line);
+        if (line_number_ > 1 || options_.header == CopyHeader::kNone) {
+          append_row(split_line(*line), batch);
+        } else if (options_.header == CopyHeader::kMatch) {
+          check_header(split_line(*line));
+        }
+      }
+    } catch (SqlError& error) {
+      error.context = fmt::format("COPY {}, line {}", plan_->body->table->name, line_number_);
+      if (current_column_ != nullptr) error.context += ", column " + current_column_->name;
+      throw;
+    }
+  }
+
+  std::span<const Field> split_line(std::string_view line) {
+    size_t field_count = 0;
+    for (size_t offset = 0; offset <= line.size(); ++offset) {
+      if (field_count == fields_.size()) throw_format_error("extra data after last expected column");
+      Field& field = fields_[field_count++];
+      field.text.clear();
+      offset = (options_.is_csv ? read_csv_field : read_text_field)(options_, line, offset, field);
+    }
+    return std::span(fields_).first(field_count);
+  }
+
+  void check_header(std::span<const Field> fields) const {
+    for (size_t index = 0; index < plan_->columns.size(); ++index) {
+      const std::string& expected_name = plan_->columns[index].name;
+      if (index < fields.size() && !fields[index].is_null && fields[index].text == expected_name) continue;
+      throw_format_error(
+          fmt::format(R"(column name mismatch in header line field {}: got "{}", expected "{}")", index + 1,
+                      index < fields.size() ? abbreviate_text(fields[index].text) : "", expected_name));
+    }
+  }
+
+  void append_row(std::span<const Field> fields, Bytes& batch) {
+    for (size_t index = 0; index < plan_->columns.size(); ++index) {
+      const ResultColumn& column = plan_->columns[index];
+      if (index == fields.size())
+        throw_format_error(fmt::format("missing data for column \"{}\"", column.name));
+      const Field& field = fields[index];
+      const bool is_null = field.is_null ? !options_.force_not_null[index]
+                                         : options_.force_null[index] && field.text == options_.null_text;
+      current_column_ = &column;
+      compress_and_append_value(column.type.id, is_null ? Value() : convert_field(column.type, field.text),
+                                batch);
+      current_column_ = nullptr;
+    }
+    ++row_count_;
+  }
+
+  Value convert_field(Type type, std::string_view text) {
+    arena_.release_memory();
+    // char(n) is checked like varchar(n), which keeps its padding out of the batch.
+    if (type.id == TypeId::kChar) type.id = TypeId::kVarchar;
+    return apply_modifier(type, parse_text_value(type.id, text, time_zone_, arena_), CastContext::kAssignment,
+                          arena_);
+  }
+
+  PlanPointer plan_;
+  const CopyOptions& options_;
+  TimeZone time_zone_;
+  LineReader lines_;
+  std::vector<Field> fields_;
+  Arena arena_;
+  const ResultColumn* current_column_ = nullptr;
+  uint64_t line_number_ = 1;
+  uint64_t row_count_ = 0;
+};
+
+CopyParser::CopyParser(PlanPointer plan, TimeZone time_zone)
+    : implementation_(std::make_unique<Implementation>(std::move(plan), time_zone)) {}
+CopyParser::~CopyParser() = default;
+
+void CopyParser::parse_data(ByteSpan data, Bytes& batch) { implementation_->parse_data(data, batch); }
+
+void CopyParser::finish_data(Bytes& batch) { implementation_->finish_data(batch); }
+
+uint64_t CopyParser::get_row_count() const { return implementation_->get_row_count(); }
+
+}  // namespace redoguard::sql

@@ -1,0 +1,69 @@
+// The COPY TO half of copy.h.
+
+#include "query/sql/copy.h"
+#include "query/sql/plan_body.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+void append_text_field(const CopyOptions& options, std::string_view text, Bytes& output) {
+  constexpr std::string_view kControlLetters = "btnvfr";  // For the bytes from '\b' to '\r'.
+  for (const char byte : text) {
+    const bool is_control = byte >= '\b' && byte <= '\r';
+    if (is_control || byte == '\\' || byte == options.delimiter) output.push_back('\\');
+    output.push_back(is_control ? kControlLetters[byte - '\b'] : byte);
+  }
+}
+
+void append_csv_field(const Plan& plan, std::string_view text, bool forces_quote, Bytes& output) {
+  const CopyOptions& options = plan.body->copy;
+  const std::array special_bytes{options.delimiter, options.quote, '\n', '\r'};
+  const bool is_end_marker = plan.columns.size() == 1 && text == "\\.";
+  if (!forces_quote && !is_end_marker && text != options.null_text &&
+      text.find_first_of(special_bytes.data(), 0, special_bytes.size()) == std::string_view::npos) {
+    output.append(text);
+    return;
+  }
+  output.push_back(options.quote);
+  for (const char byte : text) {
+    if (byte == options.quote || byte == options.escape) output.push_back(options.escape);
+    output.push_back(byte);
+  }
+  output.push_back(options.quote);
+}
+
+void append_field(const Plan& plan, std::string_view text, bool forces_quote, Bytes& output) {
+  if (plan.body->copy.is_csv) {
+    append_csv_field(plan, text, forces_quote, output);
+  } else {
+    append_text_field(plan.body->copy, text, output);
+  }
+}
+
+}  // namespace
+
+void append_copy_header(const Plan& plan, Bytes& output) {
+  if (plan.body->copy.header == CopyHeader::kNone) return;
+  for (size_t index = 0; index < plan.columns.size(); ++index) {
+    if (index > 0) output.push_back(plan.body->copy.delimiter);
+    append_field(plan, plan.columns[index].name, false, output);
+  }
+  output.push_back('\n');
+}
+
+void append_copy_row(const Plan& plan, std::span<const Value> values, TimeZone time_zone, Bytes& output) {
+  const CopyOptions& options = plan.body->copy;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (index > 0) output.push_back(options.delimiter);
+    if (values[index].is_null()) {
+      output.append(options.null_text);
+    } else {
+      append_field(plan, format_value(plan.columns[index].type.id, values[index], time_zone),
+                   options.force_quote[index], output);
+    }
+  }
+  output.push_back('\n');
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,236 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "query/sql/row_decoder.h"
+#include "query/sql/test_database.h"
+#include "query/tree/annotation.h"
+#include "query/tree/snapshot_page_access.h"
+
+namespace redoguard::sql {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kPaymentSchema = R"(
+    CREATE TABLE accounts (account_id bigint PRIMARY KEY, balance bigint NOT NULL);
+    CREATE TABLE payments (payment_id bigint PRIMARY KEY, debtor_id bigint NOT NULL, creditor_id bigint NOT NULL,
+        amount bigint NOT NULL CHECK (amount > 0), created_at timestamptz NOT NULL DEFAULT now(), message text NOT NULL))";
+
+std::string make_account_data(int row_count) {
+  std::string data;
+  for (int account_id = 1; account_id <= row_count; ++account_id) data += fmt::format("{}\t0\n", account_id);
+  return data;
+}
+
+class ExecutorTest : public testing::Test {
+ protected:
+  void SetUp() override { database_.run_query(kPaymentSchema); }
+
+  // Runs `query` as a session would, without committing.
+  std::vector<std::string> run_on_snapshot(std::string_view query) {
+    fetched_page_count_ = 0;
+    const auto fetch_pages = [this](std::span<const PageId> page_ids) {
+      fetched_page_count_ += page_ids.size();
+      std::vector<SnapshotPagePointer> pages;
+      for (const PageId page_id : page_ids) pages.push_back(database_.pages.get_committed_page(page_id));
+      return pages;
+    };
+    SnapshotPageAccess snapshot(fetch_pages, database_.pages.get_thread_count(), ++random_seed_);
+    ExecutionContext context;
+    std::vector<std::string> rows;
+    for (const ParsedStatement& parsed : database_.parser.parse_simple_query(query)) {
+      rows = database_.run_statement(parsed, {}, snapshot, context);
+    }
+    return rows;
+  }
+
+  std::vector<RowChange> get_last_changes() {
+    ByteSpan bytes = database_.last_record;
+    return decode_row_changes(take_record(bytes)).value();
+  }
+
+  TestDatabase database_;
+  size_t fetched_page_count_ = 0;
+  uint64_t random_seed_ = 100;
+};
+
+TEST_F(ExecutorTest, RunsPayment) {
+  database_.run_query("COPY accounts FROM STDIN", make_account_data(3));
+  database_.run_query(R"(
+      INSERT INTO payments (payment_id, debtor_id, creditor_id, amount, message) VALUES (7, 1, 3, 25, 'rent');
+      UPDATE accounts SET balance = balance + -25 WHERE account_id = 1;
+      UPDATE accounts SET balance = balance + 25 WHERE account_id = 3)");
+  EXPECT_THAT(database_.run_query("SELECT * FROM accounts"), ElementsAre("1|-25", "2|0", "3|25"));
+  EXPECT_THAT(database_.run_query("SELECT * FROM payments"),
+              ElementsAre("7|1|3|25|2025-01-01 00:00:03+00|rent"));
+  EXPECT_EQ(database_.get_error_code("INSERT INTO payments VALUES (7, 1, 3, 25, DEFAULT, '')"), "23505");
+  EXPECT_EQ(database_.get_error_code("INSERT INTO payments VALUES (8, 1, 3, 0, DEFAULT, '')"), "23514");
+  EXPECT_EQ(database_.get_error_code("INSERT INTO payments VALUES (8, 1, 3, 1)"), "23502");
+}
+
+TEST_F(ExecutorTest, ComputesTheKeyOnlyOfAStatementOnOneRow) {
+  database_.run_query(
+      "CREATE TABLE t (a int, b text DEFAULT 'x', c int, PRIMARY KEY (b, a)); CREATE TABLE u (a int)");
+  const auto compute_key = [&](std::string_view query) -> std::optional<Bytes> {
+    const ParsedStatement parsed = database_.parser.parse_simple_query(query).at(0);
+    const PlanPointer plan =
+        database_.plans.get_plan(parsed.statement->text, parsed.statement->literal_types, database_.pages);
+    Bytes key;
+    if (!database_.executor.compute_row_key(*plan, parsed.literals, {}, key)) return std::nullopt;
+    return key;
+  };
+  database_.run_query("INSERT INTO t VALUES (7, 'x')");
+  const Bytes expected_key = get_last_changes().at(0).key;
+  for (const char* query :
+       {"INSERT INTO t VALUES (7)", "INSERT INTO t (c, b, a) VALUES (1, DEFAULT, 3 + 4)",
+        "UPDATE t SET c = 1 WHERE a = 7 AND b = 'x'", "DELETE FROM t WHERE b = 'x' AND a = '7'",
+        "SELECT c FROM t WHERE a = 7 AND b = 'x' AND c > 0"}) {
+    EXPECT_EQ(compute_key(query), expected_key) << query;
+  }
+  const std::optional<Bytes> hidden_key = compute_key("INSERT INTO u VALUES (7)");
+  database_.run_query("INSERT INTO u VALUES (7)");
+  EXPECT_EQ(hidden_key.value().size(), get_last_changes().at(0).key.size());
+  for (const char* query :
+       {"INSERT INTO t VALUES (7), (8)", "INSERT INTO t DEFAULT VALUES", "INSERT INTO t VALUES (1 / 0)",
+        "DELETE FROM u WHERE a = 7", "UPDATE t SET c = 1 WHERE b = 'x'", "COPY t FROM STDIN",
+        "SELECT c FROM t WHERE a IN (7, 8) AND b = 'x'", "SELECT 1", "DROP TABLE t"}) {
+    EXPECT_EQ(compute_key(query), std::nullopt) << query;
+  }
+}
+
+TEST_F(ExecutorTest, TwoPaymentRowsFitOnePage) {
+  database_.run_query("INSERT INTO payments VALUES (1, 2, 3, 4, DEFAULT, repeat('x', 4000))");
+  const RowChange change = get_last_changes().at(0);
+  EXPECT_LE(change.key.size() + change.value->size(), 4060);
+}
+
+TEST_F(ExecutorTest, KeyConditionsReadFewPages) {
+  database_.run_query("COPY accounts FROM STDIN", make_account_data(100'000));
+  for (const auto& [query, expected_row] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"SELECT count(*) FROM accounts WHERE 500 = account_id", "1"},
+           {"SELECT count(*) FROM accounts WHERE account_id IN (1, 99999, 1, NULL, 5000000000)", "2"},
+           {"SELECT count(*) FROM accounts WHERE account_id = 4 OR account_id = 90000", "2"},
+           {"SELECT count(*) FROM accounts WHERE account_id BETWEEN 5000 AND 5009 AND balance = 0", "10"},
+           {"SELECT count(*) FROM accounts WHERE account_id > 99990", "10"},
+           {"SELECT max(account_id) FROM accounts", "100000"},
+           {"SELECT account_id FROM accounts ORDER BY account_id DESC LIMIT 1 OFFSET 1", "99999"}}) {
+    EXPECT_THAT(run_on_snapshot(query), ElementsAre(expected_row)) << query;
+    EXPECT_LT(fetched_page_count_, 10) << query;
+  }
+  EXPECT_THAT(run_on_snapshot("SELECT count(*) FROM accounts WHERE account_id + 0 = 500"), ElementsAre("1"));
+  EXPECT_GT(fetched_page_count_, 200);
+}
+
+TEST_F(ExecutorTest, StatementWithoutTableReadsNoPage) {
+  EXPECT_THAT(run_on_snapshot("SELECT 1 + 1; SELECT 2 + 2"), ElementsAre("4"));
+  EXPECT_EQ(fetched_page_count_, 0);
+}
+
+TEST_F(ExecutorTest, PlanOfUncommittedSchemaChangeIsNotReused) {
+  EXPECT_THAT(run_on_snapshot("DROP TABLE accounts; CREATE TABLE accounts (name text);"
+                              "INSERT INTO accounts VALUES ('private'); SELECT * FROM accounts"),
+              ElementsAre("private"));
+  database_.run_query("INSERT INTO accounts VALUES (1, 2)");
+  EXPECT_THAT(run_on_snapshot("SELECT * FROM accounts"), ElementsAre("1|2"));
+  database_.run_query("TRUNCATE accounts");
+  EXPECT_THAT(run_on_snapshot("SELECT * FROM accounts"), IsEmpty());
+}
+
+TEST_F(ExecutorTest, UpdateOfKeyChangesEachRowOnce) {
+  database_.run_query("COPY accounts FROM STDIN", make_account_data(2000));
+  database_.run_query("UPDATE accounts SET account_id = account_id + 10000, balance = balance + 1");
+  EXPECT_THAT(database_.run_query("SELECT min(account_id), max(account_id), sum(balance) FROM accounts"),
+              ElementsAre("10001|12000|2000"));
+}
+
+TEST_F(ExecutorTest, TransactionsWithEqualTimeKeepAllRowsOfTableWithoutKey) {
+  database_.run_query("CREATE TABLE history (amount int)");
+  const ParsedStatement insert =
+      database_.parser.parse_simple_query("INSERT INTO history VALUES (1), (2)").at(0);
+  for (ThreadIndex thread = 0; thread < 2; ++thread) {
+    ExecutionContext context;
+    database_.pages.run_transaction(thread,
+                                    [&] { database_.run_statement(insert, {}, database_.pages, context); });
+  }
+  EXPECT_THAT(database_.run_query("SELECT * FROM history"), ElementsAre("1", "2", "1", "2"));
+}
+
+TEST_F(ExecutorTest, EnforcesSizeLimits) {
+  database_.run_query("CREATE TABLE documents (name text PRIMARY KEY, body text)");
+  database_.run_query("INSERT INTO documents VALUES ('largest', repeat('x', 16 * 1024 * 1024))");
+  EXPECT_THAT(database_.run_query("SELECT length(body) FROM documents"), ElementsAre("16777216"));
+  EXPECT_EQ(database_.get_error_code("UPDATE documents SET body = body || 'x'"), "54000");
+  EXPECT_EQ(database_.get_error_code("INSERT INTO documents VALUES (repeat('k', 2000), '')"), "54000");
+  EXPECT_THAT(database_.run_query(
+                  "SELECT name FROM documents WHERE name = repeat('k', 9000) OR name > repeat('z', 9000)"),
+              IsEmpty());
+}
+
+TEST_F(ExecutorTest, BoundsMemoryOfSortAndGrouping) {
+  database_.run_query("COPY accounts FROM STDIN", make_account_data(300));
+  const std::string large_value = "account_id || repeat('x', 1000000)";
+  EXPECT_EQ(database_.get_error_code(fmt::format("SELECT 1 FROM accounts ORDER BY {}", large_value)),
+            "54000");
+  EXPECT_EQ(database_.get_error_code(fmt::format("SELECT 1 FROM accounts GROUP BY {}", large_value)),
+            "54000");
+  EXPECT_THAT(
+      database_.run_query(fmt::format("SELECT account_id FROM accounts ORDER BY {} LIMIT 2", large_value)),
+      ElementsAre("100", "101"));
+}
+
+TEST_F(ExecutorTest, DecodesAnnotatedRows) {
+  database_.run_query(
+      "CREATE TABLE items (price numeric(6,2), code char(3), note text, PRIMARY KEY (code, price))");
+  RowDecoder decoder;
+  for (const RowChange& change : get_last_changes()) {
+    if (change.tree_stamp != kCatalogTree.stamp) continue;
+    ASSERT_TRUE(decoder.add_catalog_row(*change.value));
+  }
+  database_.run_query("INSERT INTO items VALUES (-1.5, 'a', NULL); DELETE FROM items");
+  std::vector<std::string> actual_columns;
+  for (const RowChange& change : get_last_changes()) {
+    const DecodedRow row = decoder.decode_row(change.tree_stamp, change.key, change.value).value();
+    for (const DecodedColumn& column : change.value ? row.values : row.key) {
+      actual_columns.push_back(
+          fmt::format("{}.{}={}", row.table_name, column.name, column.text.value_or("NULL")));
+    }
+  }
+  EXPECT_THAT(actual_columns, ElementsAre("items.price=-1.50", "items.code=a  ", "items.note=NULL",
+                                          "items.code=a  ", "items.price=-1.5"));
+  EXPECT_EQ(decoder.decode_row(12345, "", std::nullopt).error().code, ErrorCode::kNotFound);
+}
+
+std::vector<std::string> run_mixed_workload(TestDatabase& database) {
+  std::vector<std::string> results;
+  for (int round = 0; round < 3; ++round) {
+    database.run_query(
+        "DROP TABLE IF EXISTS items; CREATE TABLE items (id int, amount int, body text); COPY items (id, "
+        "amount) FROM STDIN",
+        make_account_data(1500));
+    for (const char* query :
+         {"UPDATE items SET body = repeat('x', 20000) WHERE id % 100 = 0 RETURNING id",
+          "ALTER TABLE items ADD PRIMARY KEY (id); SELECT count(*) FROM items",
+          "INSERT INTO items VALUES (100), (9999) ON CONFLICT (id) DO UPDATE SET amount = 7 RETURNING *",
+          "UPDATE items SET id = -id WHERE id > 1400; DELETE FROM items WHERE id % 3 = 0 RETURNING id",
+          "SELECT amount, count(*), sum(length(body)) FROM items GROUP BY 1",
+          "TRUNCATE items; INSERT INTO items VALUES (1); SELECT * FROM items"}) {
+      std::ranges::copy(database.run_query(query), std::back_inserter(results));
+    }
+  }
+  return results;
+}
+
+TEST(IncompleteExecutionTest, MissingPagesDoNotChangeResults) {
+  TestDatabase reference;
+  const std::vector<std::string> expected_results = run_mixed_workload(reference);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestDatabase database({.has_outdated_hints = true,
+                           .missing_probability = 0.09 * static_cast<double>(seed),
+                           .random_seed = seed});
+    EXPECT_EQ(run_mixed_workload(database), expected_results) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace redoguard::sql

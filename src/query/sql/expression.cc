@@ -1,0 +1,187 @@
+#include "query/sql/expression.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "query/sql/key_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+bool test_comparison(int64_t comparison, TypeId type, Value left, Value right) {
+  const int order = compare_values(type, left, right);
+  return (comparison & (order < 0 ? kLess : order == 0 ? kEqual : kGreater)) != 0;
+}
+
+Value evaluate_call(const Evaluator& evaluator, const Expression& expression) {
+  Call call{expression, evaluator.context, evaluator.arena, {}};
+  bool has_null = false;
+  for (size_t index = 0; index < expression.arguments.size(); ++index) {
+    call.arguments[index] = evaluator.evaluate_expression(expression.arguments[index]);
+    has_null |= call.arguments[index].is_null();
+  }
+  return has_null ? Value() : expression.function(call);
+}
+
+Value evaluate_comparison(const Evaluator& evaluator, const Expression& expression) {
+  const Value left = evaluator.evaluate_expression(expression.arguments[0]);
+  const Value right = evaluator.evaluate_expression(expression.arguments[1]);
+  if (!left.is_null() && !right.is_null()) {
+    return Value::make_boolean(test_comparison(expression.integer, expression.operand_type, left, right));
+  }
+  if (expression.kind == ExpressionKind::kComparison) return {};
+  return Value::make_boolean(left.is_null() != right.is_null());
+}
+
+Value evaluate_in(const Evaluator& evaluator, const Expression& expression) {
+  const Value left = evaluator.evaluate_expression(expression.arguments[0]);
+  // As in PostgreSQL, an element can fail although the result is known without it.
+  Value result = Value::make_boolean(false);
+  for (const Expression& element : std::span(expression.arguments).subspan(1)) {
+    const Value right = evaluator.evaluate_expression(element);
+    if (result.is_true()) continue;
+    if (left.is_null() || right.is_null()) {
+      result = {};
+    } else if (compare_values(expression.operand_type, left, right) == 0) {
+      result = Value::make_boolean(true);
+    }
+  }
+  return result;
+}
+
+Value evaluate_junction(const Evaluator& evaluator, const Expression& expression) {
+  const bool deciding_value = expression.kind == ExpressionKind::kOr;
+  Value result = Value::make_boolean(!deciding_value);
+  for (const Expression& argument : expression.arguments) {
+    const Value value = evaluator.evaluate_expression(argument);
+    if (value.is_null()) {
+      result = {};
+    } else if (value.is_true() == deciding_value) {
+      return value;
+    }
+  }
+  return result;
+}
+
+Value evaluate_case(const Evaluator& evaluator, const std::vector<Expression>& arguments) {
+  for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
+    if (evaluator.evaluate_expression(arguments[index]).is_true())
+      return evaluator.evaluate_expression(arguments[index + 1]);
+  }
+  return evaluator.evaluate_expression(arguments.back());
+}
+
+Value evaluate_extremum(const Evaluator& evaluator, const Expression& expression) {
+  Value result;
+  for (const Expression& argument : expression.arguments) {
+    const Value value = evaluator.evaluate_expression(argument);
+    if (value.is_null()) continue;
+    if (result.is_null() || test_comparison(expression.integer, expression.operand_type, value, result))
+      result = value;
+  }
+  return result;
+}
+
+}  // namespace
+
+Expression make_constant(Type type, Value value) {
+  if (value.is_null()) return {.type = type};
+  if (is_stored_as_integer(type.id)) {
+    return {.kind = ExpressionKind::kIntegerConstant, .type = type, .integer = value.get_integer()};
+  }
+  return {.kind = ExpressionKind::kBytesConstant, .type = type, .bytes = Bytes(value.get_bytes())};
+}
+
+Expression make_reference(ExpressionKind kind, Type type, size_t index) {
+  return {.kind = kind,
+          .type = type,
+          .is_invariant = kind == ExpressionKind::kSlot,
+          .is_immutable = kind == ExpressionKind::kSlot,
+          .integer = static_cast<int64_t>(index)};
+}
+
+Expression make_operation(ExpressionKind kind, Type type, std::vector<Expression> arguments,
+                          TypeId operand_type, int64_t integer) {
+  const bool is_invariant =
+      kind != ExpressionKind::kAggregate && std::ranges::all_of(arguments, &Expression::is_invariant);
+  const bool is_immutable = is_invariant && std::ranges::all_of(arguments, &Expression::is_immutable);
+  return {kind,  type,    operand_type, is_invariant, is_immutable,
+          false, integer, nullptr,      {},           std::move(arguments)};
+}
+
+Expression make_call(ScalarFunction function, Type type, std::vector<Expression> arguments,
+                     TypeId operand_type, int64_t integer) {
+  REDOGUARD_CHECK(arguments.size() <= Call::kMaxArgumentCount);
+  Expression call = make_operation(ExpressionKind::kCall, type, std::move(arguments), operand_type, integer);
+  call.function = function;
+  return call;
+}
+
+Expression mark_stable_if(bool is_stable, Expression call) {
+  call.is_stable = is_stable;
+  call.is_immutable &= !is_stable;
+  return call;
+}
+
+bool are_equivalent(const Expression& left, const Expression& right) {
+  return left.kind == right.kind && left.operand_type == right.operand_type &&
+         left.integer == right.integer && left.function == right.function && left.bytes == right.bytes &&
+         std::ranges::equal(left.arguments, right.arguments, are_equivalent);
+}
+
+bool contains_kind(const Expression& expression, ExpressionKind kind) {
+  return expression.kind == kind ||
+         std::ranges::any_of(expression.arguments,
+                             [kind](const Expression& argument) { return contains_kind(argument, kind); });
+}
+
+size_t measure_expression(const Expression& expression) {
+  size_t size = sizeof(Expression) + expression.bytes.size();
+  for (const Expression& argument : expression.arguments) size += measure_expression(argument);
+  return size;
+}
+
+void mark_used_columns(const Expression& expression, std::vector<bool>& is_used) {
+  if (expression.kind == ExpressionKind::kColumn && expression.integer < std::ssize(is_used)) {
+    is_used[expression.integer] = true;
+  }
+  for (const Expression& argument : expression.arguments) mark_used_columns(argument, is_used);
+}
+
+Value Evaluator::evaluate_operation(const Expression& expression) const {
+  switch (expression.kind) {
+    case ExpressionKind::kNull:
+      return {};
+    case ExpressionKind::kBytesConstant:
+      return Value::make_bytes(expression.bytes);
+    case ExpressionKind::kCall:
+      return evaluate_call(*this, expression);
+    case ExpressionKind::kComparison:
+    case ExpressionKind::kIsDistinct:
+      return evaluate_comparison(*this, expression);
+    case ExpressionKind::kIn:
+      return evaluate_in(*this, expression);
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+      return evaluate_junction(*this, expression);
+    case ExpressionKind::kNot: {
+      const Value value = evaluate_expression(expression.arguments[0]);
+      return value.is_null() ? value : Value::make_boolean(value.is_false());
+    }
+    case ExpressionKind::kIsNull:
+      return Value::make_boolean(evaluate_expression(expression.arguments[0]).is_null());
+    case ExpressionKind::kCase:
+      return evaluate_case(*this, expression.arguments);
+    case ExpressionKind::kCoalesce:
+      for (const Expression& argument : expression.arguments) {
+        if (const Value value = evaluate_expression(argument); !value.is_null()) return value;
+      }
+      return {};
+    case ExpressionKind::kExtremum:
+      return evaluate_extremum(*this, expression);
+    default:
+      REDOGUARD_CHECK(false, "kind={} is not an operation", static_cast<int>(expression.kind));
+  }
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,81 @@
+#include "query/sql/key_codec.h"
+
+#include "query/sql/byte_order.h"
+#include "query/sql/numeric.h"
+#include "query/sql/text.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+
+ByteSpan get_significant_bytes(TypeId type, Value value) {
+  return type == TypeId::kChar ? trim_trailing_spaces(value.get_bytes()) : value.get_bytes();
+}
+
+// Removes the bytes before the next zero byte, and that byte.
+ByteSpan take_terminated_bytes(ByteSpan& key) {
+  const ByteSpan bytes = take_bytes(key, key.find('\0'));
+  key.remove_prefix(1);
+  return bytes;
+}
+
+}  // namespace
+
+int compare_values(TypeId type, Value left, Value right) {
+  if (is_stored_as_integer(type)) {
+    return left.get_integer() < right.get_integer() ? -1 : left.get_integer() > right.get_integer() ? 1 : 0;
+  }
+  if (type == TypeId::kNumeric) return compare_numerics(left.get_bytes(), right.get_bytes());
+  return get_significant_bytes(type, left).compare(get_significant_bytes(type, right));
+}
+
+void append_key_value(TypeId type, Value value, Bytes& key) {
+  if (is_stored_as_integer(type)) {
+    // All widths take 8 bytes, so a bigint can be looked up in a smallint column.
+    append_big_endian(static_cast<uint64_t>(value.get_integer()) ^ kSignBit, key);
+  } else if (type == TypeId::kNumeric) {
+    append_numeric_key(value.get_bytes(), key);
+  } else if (type == TypeId::kUuid) {
+    key.append(value.get_bytes());
+  } else if (type == TypeId::kBytea) {
+    for (const char byte : value.get_bytes()) {
+      key.push_back(byte);
+      if (byte == 0) key.push_back(1);
+    }
+    key.append(2, '\0');
+  } else {
+    key.append(get_significant_bytes(type, value)).push_back('\0');
+  }
+}
+
+Value take_key_value(TypeId type, ByteSpan& key, Arena& arena) {
+  if (is_stored_as_integer(type)) {
+    return Value::make_integer(
+        static_cast<int64_t>(load_big_endian<uint64_t>(take_bytes(key, 8).data()) ^ kSignBit));
+  }
+  if (type == TypeId::kNumeric) return arena.copy_bytes(take_numeric_key(key));
+  if (type == TypeId::kUuid) return Value::make_bytes(take_bytes(key, 16));
+  if (type != TypeId::kBytea) return Value::make_bytes(take_terminated_bytes(key));
+  Bytes bytes(take_terminated_bytes(key));
+  while (take_bytes(key, 1)[0] != 0) bytes.append(1, '\0').append(take_terminated_bytes(key));
+  return arena.copy_bytes(bytes);
+}
+
+void append_sort_key(TypeId type, Value value, SortOrder order, Bytes& key) {
+  key.push_back(value.is_null() == order.has_nulls_first ? 0 : 1);
+  if (value.is_null()) return;
+  const size_t offset = key.size();
+  append_key_value(type, value, key);
+  if (order.is_descending) invert_bytes(key, offset);
+}
+
+std::optional<Bytes> get_prefix_end(Bytes prefix) {
+  while (prefix.ends_with('\xFF')) prefix.pop_back();
+  if (prefix.empty()) return std::nullopt;
+  prefix.back() = static_cast<char>(prefix.back() + 1);
+  return prefix;
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,19 @@
+#pragma once
+
+// Resolves operators by their operand types, as PostgreSQL does. Throws SqlError.
+
+#include "query/sql/coercion.h"
+
+namespace redoguard::sql {
+
+[[nodiscard]] Expression make_binary_operator(TypeCoercer& coercer, std::string_view name, Expression left,
+                                              Expression right);
+[[nodiscard]] Expression make_prefix_operator(std::string_view name, Expression operand);
+
+// The type in which values of the two types are compared.
+[[nodiscard]] TypeId resolve_comparison_type(std::string_view name, TypeId left, TypeId right);
+[[nodiscard]] Expression coerce_for_comparison(TypeCoercer& coercer, Expression operand,
+                                               TypeId comparison_type);
+[[nodiscard]] Expression make_negation(Expression operand);
+
+}  // namespace redoguard::sql

@@ -1,0 +1,227 @@
+#include "query/sql/parse_tree.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <pg_query.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "query/sql/bounded_cache.h"
+#include "query/sql/numeric.h"
+#include "query/sql/scanner.h"
+#include "query/sql/text.h"
+
+namespace redoguard::sql {
+namespace {
+
+// libpg_query reports no SQLSTATE.
+[[noreturn]] void throw_parse_error(std::string_view message) {
+  const std::string_view summary = message.substr(0, message.find(" at or near "));
+  const auto mentions = [summary](std::string_view text) {
+    return summary.find(text) != std::string_view::npos;
+  };
+  std::string_view code = sqlstate::kSyntaxError;
+  if (mentions("invalid byte sequence")) code = sqlstate::kCharacterNotInRepertoire;
+  if (summary == "invalid Unicode escape") code = sqlstate::kInvalidEscapeSequence;
+  if (mentions("implemented") || mentions("supported")) code = sqlstate::kFeatureNotSupported;
+  throw SqlError(code, abbreviate_text(message));
+}
+
+// Turns an identifier of the parse tree, such as "create_seq_stmt", into SQL keywords.
+std::string describe_identifier(std::string_view identifier) {
+  constexpr auto kDescriptions = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"sub_link", "a subquery"},
+      {"range_subselect", "a subquery"},
+      {"range_function", "a function in FROM"},
+      {"join_expr", "JOIN"},
+      {"from_clause", "a join (UPDATE ... FROM)"},
+      {"using_clause", "a join (DELETE ... USING)"},
+      {"op", "UNION, INTERSECT or EXCEPT"},
+      {"over", "a window function"},
+      {"agg_distinct", "DISTINCT in an aggregate"},
+      {"agg_filter", "FILTER in an aggregate"},
+      {"agg_order", "ORDER BY in an aggregate"},
+      {"values_lists", "VALUES as a query"},
+      {"a_array_expr", "an array"},
+      {"array_bounds", "an array type"},
+      {"a_indirection", "a subscript or field selection"},
+      {"row_expr", "a row constructor"},
+      {"multi_assign_ref", "assignment to a column list"},
+      {"wait_policy", "NOWAIT or SKIP LOCKED"},
+      {"inh_relations", "INHERITS"},
+      {"partspec", "PARTITION BY"},
+      {"coll_clause", "COLLATE"},
+      {"filename", "COPY with a server file or program"},
+      {"is_program", "COPY with a server file or program"},
+      {"chain", "AND CHAIN"},
+      {"index_stmt", "CREATE INDEX"},
+      {"view_stmt", "CREATE VIEW"},
+      {"create_seq_stmt", "CREATE SEQUENCE"},
+  });
+  for (const auto& [name, description] : kDescriptions) {
+    if (name == identifier) return std::string(description);
+  }
+  return absl::AsciiStrToUpper(
+      absl::StrReplaceAll(std::string(identifier), {{"_stmt", ""}, {"_clause", ""}, {"_", " "}}));
+}
+
+bool is_field_set(const ProtobufCMessage& message, const ProtobufCFieldDescriptor& field) {
+  const char* base = reinterpret_cast<const char*>(&message);
+  if (field.label == PROTOBUF_C_LABEL_REPEATED)
+    return load_unaligned<size_t>(base + field.quantifier_offset) > 0;
+  switch (field.type) {
+    case PROTOBUF_C_TYPE_MESSAGE:
+      return load_unaligned<const void*>(base + field.offset) != nullptr;
+    case PROTOBUF_C_TYPE_STRING:
+      return *load_unaligned<const char*>(base + field.offset) != '\0';
+    case PROTOBUF_C_TYPE_ENUM:
+      // The first value of PostgreSQL's enumeration, its default, has the number 1.
+      return load_unaligned<int32_t>(base + field.offset) > 1;
+    default:
+      return load_unaligned<int32_t>(base + field.offset) != 0;
+  }
+}
+
+int32_t resolve_type_modifier(TypeId type, NodeList nodes) {
+  constexpr int32_t kMaxCharacterCount = 10'485'760;
+  const std::string_view name = get_type_name(type);
+  const bool is_timestamp = type == TypeId::kTimestamp || type == TypeId::kTimestampTz;
+  if (type != TypeId::kNumeric && type != TypeId::kVarchar && type != TypeId::kChar && !is_timestamp) {
+    throw_error(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"", name);
+  }
+  std::vector<int32_t> values;
+  for (const Node* node : nodes) {
+    const PgQuery__Integer* integer = find_integer_literal(*node);
+    if (integer == nullptr) throw_unsupported("a type modifier that is not an integer literal");
+    values.push_back(integer->ival);
+  }
+  const int32_t maximum = type == TypeId::kNumeric ? 1000 : is_timestamp ? INT32_MAX : kMaxCharacterCount;
+  if (values.size() > (type == TypeId::kNumeric ? 2 : 1) || values[0] < (is_timestamp ? 0 : 1) ||
+      values[0] > maximum) {
+    throw_error(sqlstate::kInvalidParameterValue, "invalid modifier ({}) for type {}", fmt::join(values, ","),
+                name);
+  }
+  if (is_timestamp) return std::min(values[0], 6);
+  if (type != TypeId::kNumeric) return values[0] + kModifierOffset;
+  values.resize(2);
+  if (values[0] > kMaxNumericPrecision || values[1] < 0 || values[1] > values[0]) {
+    throw_unsupported(fmt::format("numeric({},{}), which is outside 0 <= scale <= precision <= {},",
+                                  values[0], values[1], kMaxNumericPrecision));
+  }
+  return (values[0] << 16 | values[1]) + kModifierOffset;
+}
+
+}  // namespace
+
+ParseTree::ParseTree(std::string_view text) {
+  check_nesting_depth(scan_tokens(text));
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(std::string(text).c_str());
+  const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
+  if (result.error != nullptr) throw_parse_error(result.error->message);
+  ProtobufCAllocator allocator{[](void* owner, size_t size) {
+                                 auto* tree = static_cast<ParseTree*>(owner);
+                                 tree->memory_size += round_up(size + 1, alignof(std::max_align_t));
+                                 return tree->memory_.allocate(size + 1);
+                               },
+                               [](void* /*owner*/, void* /*pointer*/) {}, this};
+  const PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
+      &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
+  if (tree == nullptr || tree->n_stmts != 1)
+    throw_error(sqlstate::kSyntaxError, "expected exactly one statement");
+  root_ = tree->stmts[0]->stmt;
+}
+
+std::shared_ptr<const ParseTree> get_parse_tree(std::string_view text) {
+  // A shorter statement parses in well under a millisecond.
+  constexpr size_t kMinSharedTextSize = kKibibyte;
+  static std::mutex mutex;
+  static BoundedCache<ParseTree> shared_trees(32 * kMebibyte);
+  if (text.size() < kMinSharedTextSize) return std::make_shared<const ParseTree>(text);
+  std::unique_lock lock(mutex);
+  if (auto tree = shared_trees.find_entry(text, {})) return tree;
+  lock.unlock();
+  auto tree = std::make_shared<const ParseTree>(text);
+  lock.lock();
+  shared_trees.store_entry(text, {}, tree);
+  return tree;
+}
+
+void require_only_fields(const ProtobufCMessage& message,
+                         std::initializer_list<std::string_view> handled_fields) {
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(message.descriptor->fields, message.descriptor->n_fields)) {
+    const std::string_view name = field.name;
+    if (!is_field_set(message, field) || name == "location") continue;
+    if (std::ranges::find(handled_fields, name) == handled_fields.end())
+      throw_unsupported(describe_identifier(name));
+  }
+}
+
+std::string describe_node(const Node& node) {
+  const ProtobufCFieldDescriptor* field =
+      protobuf_c_message_descriptor_get_field(node.base.descriptor, node.node_case);
+  return field == nullptr ? "an empty construct" : describe_identifier(field->name);
+}
+
+std::string describe_enum_value(const ProtobufCEnumDescriptor& descriptor, int value,
+                                std::string_view prefix) {
+  return describe_identifier(protobuf_c_enum_descriptor_get_value(&descriptor, value)->name + prefix.size());
+}
+
+std::string_view get_string(const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_STRING) throw_unsupported(describe_node(node));
+  return node.string->sval;
+}
+
+std::vector<std::string> get_strings(NodeList nodes) {
+  std::vector<std::string> strings;
+  for (const Node* node : nodes) strings.emplace_back(get_string(*node));
+  return strings;
+}
+
+std::string_view get_builtin_name(NodeList names) {
+  if (names.size() > 2 || (names.size() == 2 && get_string(*names[0]) != "pg_catalog")) {
+    throw_unsupported(fmt::format("the qualified name {}", fmt::join(get_strings(names), ".")));
+  }
+  return get_string(*names.back());
+}
+
+std::string get_table_name(std::string_view schema, std::string_view name) {
+  if (!schema.empty() && schema != "public") throw_unsupported(fmt::format("the schema {}", schema));
+  if (name.starts_with("pg_")) throw_unsupported(fmt::format("the pg_catalog name {}", name));
+  return std::string(name);
+}
+
+std::string get_table_name(const PgQuery__RangeVar& relation) {
+  require_only_fields(relation.base, {"schemaname", "relname", "inh", "relpersistence", "alias"});
+  if (std::string_view(relation.relpersistence) != "p") throw_unsupported("a temporary or unlogged table");
+  return get_table_name(relation.schemaname, relation.relname);
+}
+
+const PgQuery__Integer* find_integer_literal(const Node& node) {
+  const bool is_integer = node.node_case == PG_QUERY__NODE__NODE_A_CONST &&
+                          node.a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL;
+  return is_integer ? node.a_const->ival : nullptr;
+}
+
+std::string get_option_text(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_INTEGER) return std::to_string(node.integer->ival);
+  if (node.node_case == PG_QUERY__NODE__NODE_BOOLEAN) return node.boolean->boolval != 0 ? "true" : "false";
+  if (node.node_case != PG_QUERY__NODE__NODE_A_CONST) return std::string(get_string(node));
+  if (const PgQuery__Integer* integer = find_integer_literal(node)) return std::to_string(integer->ival);
+  if (node.a_const->val_case == PG_QUERY__A__CONST__VAL_FVAL) return node.a_const->fval->fval;
+  if (node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) return node.a_const->sval->sval;
+  throw_unsupported("an option value that is neither a string nor a number");
+}
+
+Type resolve_type_name(const PgQuery__TypeName& name) {
+  require_only_fields(name.base, {"names", "typmods", "typemod"});
+  const std::string_view internal_name = get_builtin_name({name.names, name.n_names});
+  const std::optional<TypeId> type = find_type_by_internal_name(internal_name);
+  if (!type) throw_unsupported(fmt::format("the type {}", internal_name));
+  return {*type, name.n_typmods == 0 ? -1 : resolve_type_modifier(*type, {name.typmods, name.n_typmods})};
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,61 @@
+#pragma once
+
+// Access to the parse trees of libpg_query. Functions throw SqlError.
+
+#include <pg_query/pg_query.pb-c.h>
+
+#include <initializer_list>
+#include <memory>
+#include <memory_resource>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "query/sql/types.h"
+
+namespace redoguard::sql {
+
+using Node = PgQuery__Node;
+using NodeList = std::span<Node* const>;
+
+// Owns the tree of one statement.
+class ParseTree {
+ public:
+  explicit ParseTree(std::string_view text);
+  [[nodiscard]] const Node& get_root() const { return *root_; }
+
+  size_t memory_size = 0;
+
+ private:
+  std::pmr::monotonic_buffer_resource memory_;
+  const Node* root_ = nullptr;
+};
+
+// Like the constructor, but the trees of recent long statements are shared by all threads of the process. So
+// a writer plans a statement that a session has classified without parsing it again.
+[[nodiscard]] std::shared_ptr<const ParseTree> get_parse_tree(std::string_view text);
+
+// Throws 0A000 if a field of `message` outside `handled_fields` differs from its default. Every consumer of a
+// message calls this, so that no clause is ignored.
+void require_only_fields(const ProtobufCMessage& message,
+                         std::initializer_list<std::string_view> handled_fields);
+// The SQL construct that `node` stands for.
+[[nodiscard]] std::string describe_node(const Node& node);
+// The SQL keywords of an enumeration value, whose name has the prefix `prefix`.
+[[nodiscard]] std::string describe_enum_value(const ProtobufCEnumDescriptor& descriptor, int value,
+                                              std::string_view prefix);
+
+[[nodiscard]] std::string_view get_string(const Node& node);
+[[nodiscard]] std::vector<std::string> get_strings(NodeList nodes);
+// The name of a function, operator or type, optionally in pg_catalog.
+[[nodiscard]] std::string_view get_builtin_name(NodeList names);
+// Accepts the schema "public".
+[[nodiscard]] std::string get_table_name(std::string_view schema, std::string_view name);
+[[nodiscard]] std::string get_table_name(const PgQuery__RangeVar& relation);
+// nullptr unless `node` is an integer literal.
+[[nodiscard]] const PgQuery__Integer* find_integer_literal(const Node& node);
+// The argument of an option or of SET.
+[[nodiscard]] std::string get_option_text(const Node& node);
+[[nodiscard]] Type resolve_type_name(const PgQuery__TypeName& name);
+
+}  // namespace redoguard::sql

@@ -1,0 +1,118 @@
+#include "query/sql/plan.h"
+
+#include <algorithm>
+
+#include "query/sql/catalog.h"
+#include "query/sql/planner.h"
+
+namespace redoguard::sql {
+namespace {
+
+void require_table_object(PgQuery__ObjectType type, std::string_view command) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return;
+  throw_unsupported(
+      fmt::format("{} {}", command, describe_enum_value(pg_query__object_type__descriptor, type, "OBJECT_")));
+}
+
+// CASCADE and RESTART IDENTITY have no effect, since no object depends on a table.
+StatementKind read_schema_change(const Node& node, SchemaPlan& change) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      change.table_names = {get_table_name(*node.create_stmt->relation)};
+      change.is_conditional = node.create_stmt->if_not_exists != 0;
+      return StatementKind::kCreateTable;
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      require_table_object(node.alter_table_stmt->objtype, "ALTER");
+      change.table_names = {get_table_name(*node.alter_table_stmt->relation)};
+      change.is_conditional = node.alter_table_stmt->missing_ok != 0;
+      return StatementKind::kAlterTable;
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      require_table_object(node.drop_stmt->remove_type, "DROP");
+      for (const Node* object : NodeList(node.drop_stmt->objects, node.drop_stmt->n_objects)) {
+        const std::vector<std::string> names = get_strings({object->list->items, object->list->n_items});
+        if (names.size() > 2) throw_unsupported("a table name qualified with a database");
+        change.table_names.push_back(get_table_name(names.size() == 2 ? names[0] : "", names.back()));
+      }
+      change.is_conditional = node.drop_stmt->missing_ok != 0;
+      return StatementKind::kDropTable;
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      for (const Node* table : NodeList(node.truncate_stmt->relations, node.truncate_stmt->n_relations)) {
+        change.table_names.push_back(get_table_name(*table->range_var));
+      }
+      return StatementKind::kTruncate;
+    default:
+      throw_unsupported(describe_node(node));
+  }
+}
+
+void plan_schema_change(Planner& planner, const Node& node, std::string_view text) {
+  SchemaPlan change{.text = std::string(text)};
+  planner.plan.kind = read_schema_change(node, change);
+  if (std::ranges::count(change.table_names, kReplicationViewName) > 0) {
+    throw_unsupported(fmt::format("a change of the view {}", kReplicationViewName));
+  }
+  planner.plan.reads_table = true;
+  planner.plan.catalog_stamp = planner.store.get_catalog_stamp().value_or(0);
+  planner.body.operation = std::move(change);
+  planner.finish_binding();
+}
+
+PlanPointer make_plan(Planner& planner, std::string_view text) {
+  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
+  const Node& node = tree->get_root();
+  StatementKind& kind = planner.plan.kind;
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+      kind = StatementKind::kSelect;
+      plan_select(planner, *node.select_stmt);
+      break;
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      kind = StatementKind::kInsert;
+      plan_insert(planner, *node.insert_stmt);
+      break;
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      kind = StatementKind::kUpdate;
+      plan_update(planner, *node.update_stmt);
+      break;
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      kind = StatementKind::kDelete;
+      plan_delete(planner, *node.delete_stmt);
+      break;
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      kind = node.copy_stmt->is_from != 0 ? StatementKind::kCopyFrom : StatementKind::kCopyTo;
+      plan_copy(planner, *node.copy_stmt);
+      break;
+    default:
+      plan_schema_change(planner, node, text);
+  }
+  planner.plan.memory_size += sizeof(PlanBody) + text.size();
+  planner.plan.body = std::make_shared<const PlanBody>(std::move(planner.body));
+  return std::make_shared<const Plan>(std::move(planner.plan));
+}
+
+}  // namespace
+
+bool is_plan_valid(const Plan& plan, PageAccess& pages) {
+  return !plan.reads_table || TreeStore(pages).get_catalog_stamp() == plan.catalog_stamp;
+}
+
+PlanPointer PlanCache::find_plan(std::string_view text, std::span<const TypeId> parameter_types,
+                                 PageAccess& pages) {
+  PlanPointer plan = plans_.find_entry(text, parameter_types);
+  if (plan != nullptr && !is_plan_valid(*plan, pages)) plan.reset();
+  return plan;
+}
+
+PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> parameter_types,
+                                PageAccess& pages) {
+  PlanPointer plan = find_plan(text, parameter_types, pages);
+  if (plan != nullptr) return plan;
+  Planner planner(parameter_types, pages, tables_);
+  plan = make_plan(planner, text);
+  // After a missing page, the stamp may not describe the catalog: a schema change may have been partly
+  // applied.
+  if (!pages.is_incomplete()) plans_.store_entry(text, parameter_types, plan);
+  return plan;
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,108 @@
+#pragma once
+
+// The parts of a Plan that only this directory reads.
+
+#include <variant>
+
+#include "query/sql/key_codec.h"
+#include "query/sql/plan.h"
+#include "query/sql/table.h"
+
+namespace redoguard::sql {
+
+struct KeyBound {
+  int64_t comparison;  // Of the key column with `value`.
+  Expression value;
+};
+
+// Which rows of the table a statement reads. `key_values` replace their conditions in `filter`; `bounds` only
+// narrow the scan.
+struct RowSource {
+  std::optional<Expression> filter;
+  std::vector<std::vector<Expression>> key_values;  // For each leading key column, its possible values.
+  std::vector<KeyBound> bounds;                     // On the next key column.
+  bool is_single_key = false;  // `key_values` has exactly one value for every key column.
+  bool is_reverse = false;
+  bool reads_values = true;  // If false, only key columns are decoded.
+};
+
+struct SortKey {
+  size_t target_index;
+  SortOrder order;
+};
+
+struct Grouping {
+  std::vector<Expression> keys;
+  // The result of aggregate i is the column after those of the table, plus i.
+  std::vector<Expression> aggregates;
+  std::vector<size_t> retained_columns;  // Taken from the first row of each group.
+  std::optional<Expression> having;
+  bool needs_first_row_only = false;  // min or max of the column in whose order the rows arrive.
+};
+
+struct SelectPlan {
+  RowSource source;
+  std::optional<Grouping> grouping;
+  std::vector<Expression> targets;  // The result columns, then values that only sorting needs.
+  std::vector<SortKey> sort_keys;   // Empty if the scan already has the required order.
+  Expression offset;
+  Expression limit;
+};
+
+struct RowUpdate {
+  std::vector<std::pair<size_t, Expression>> assignments;
+  bool assigns_key = false;
+};
+
+enum class ConflictAction : uint8_t { kFail, kSkip, kUpdate };
+
+// INSERT and COPY FROM.
+struct InsertPlan {
+  std::vector<size_t> target_columns;
+  std::vector<std::vector<std::optional<Expression>>> rows;  // nullopt is DEFAULT.
+  std::vector<Expression> defaults;                          // Per table column; NULL if no row needs it.
+  ConflictAction conflict_action = ConflictAction::kFail;
+  // These read the existing row followed by the proposed row.
+  RowUpdate conflict_update;
+  std::optional<Expression> conflict_filter;
+};
+
+// UPDATE and DELETE.
+struct ModifyPlan {
+  RowSource source;
+  std::optional<RowUpdate> update;
+};
+
+// A schema change reads the catalog when it runs.
+struct SchemaPlan {
+  std::string text;
+  std::vector<std::string> table_names;
+  bool is_conditional = false;  // IF EXISTS or IF NOT EXISTS.
+};
+
+enum class CopyHeader : uint8_t { kNone, kPresent, kMatch };
+
+struct CopyOptions {
+  bool is_csv = false;
+  CopyHeader header = CopyHeader::kNone;
+  char delimiter = '\t';
+  char quote = '"';
+  char escape = '"';
+  std::string null_text = "\\N";
+  // Per Plan::columns.
+  std::vector<bool> force_quote;
+  std::vector<bool> force_not_null;
+  std::vector<bool> force_null;
+};
+
+struct PlanBody {
+  std::shared_ptr<const Table> table;  // nullptr if the statement has none.
+  std::variant<SchemaPlan, SelectPlan, InsertPlan, ModifyPlan> operation;
+  // Folded in order before the first row, into the slots that follow the parameters. One that is not
+  // immutable is here only for the errors of its constants.
+  std::vector<Expression> invariants;
+  std::vector<Expression> returning;
+  CopyOptions copy;
+};
+
+}  // namespace redoguard::sql

@@ -1,0 +1,160 @@
+#include "query/sql/statement.h"
+
+#include <absl/strings/ascii.h>
+
+#include "query/sql/parse_tree.h"
+#include "query/sql/scanner.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+using enum StatementKind;
+
+Statement make_write_statement(StatementKind kind, const char* command_tag) {
+  return {.kind = kind, .command_tag = command_tag, .is_write = true};
+}
+
+Statement read_transaction_modes(Statement statement, NodeList options) {
+  for (const Node* option : options) {
+    const std::string_view name = option->def_elem->defname;
+    const std::string value = get_option_text(*option->def_elem->arg);
+    if (name == "transaction_isolation") statement.isolation_level = value;
+    if (name == "transaction_read_only") statement.is_read_only = value != "0";
+    // The remaining mode, DEFERRABLE, asks for a snapshot that cannot fail, which every snapshot is.
+  }
+  return statement;
+}
+
+Statement classify_transaction_statement(const PgQuery__TransactionStmt& node) {
+  switch (node.kind) {
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+      return read_transaction_modes({.kind = kBegin, .command_tag = "BEGIN"}, {node.options, node.n_options});
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+      return read_transaction_modes({.kind = kBegin, .command_tag = "START TRANSACTION"},
+                                    {node.options, node.n_options});
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+      require_only_fields(node.base, {"kind"});
+      return {.kind = kCommit, .command_tag = "COMMIT"};
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+      require_only_fields(node.base, {"kind"});
+      return {.kind = kRollback, .command_tag = "ROLLBACK"};
+    default:
+      throw_unsupported(*node.savepoint_name != '\0' ? "SAVEPOINT" : "PREPARE TRANSACTION");
+  }
+}
+
+Statement classify_set_statement(const PgQuery__VariableSetStmt& node) {
+  Statement statement{.kind = kSet, .command_tag = "SET", .is_local = node.is_local != 0};
+  const std::string name = absl::AsciiStrToLower(node.name);
+  const NodeList arguments(node.args, node.n_args);
+  if (node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) throw_unsupported("SET FROM CURRENT");
+  if (node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) {
+    if (name == "transaction snapshot") throw_unsupported("SET TRANSACTION SNAPSHOT");
+    statement.kind = name == "transaction" ? kSetTransaction : kSetSessionCharacteristics;
+    return read_transaction_modes(std::move(statement), arguments);
+  }
+  if (node.kind >= PG_QUERY__VARIABLE_SET_KIND__VAR_RESET) statement.command_tag = "RESET";
+  statement.name = name;
+  for (const Node* argument : arguments) statement.values.push_back(get_option_text(*argument));
+  return statement;
+}
+
+Statement classify_statement(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+      return {.kind = kSelect,
+              .command_tag = "SELECT",
+              .locks_rows = node.select_stmt->n_locking_clause > 0 && node.select_stmt->n_from_clause > 0};
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return make_write_statement(kInsert, "INSERT 0");
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return make_write_statement(kUpdate, "UPDATE");
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return make_write_statement(kDelete, "DELETE");
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      return node.copy_stmt->is_from != 0 ? make_write_statement(kCopyFrom, "COPY")
+                                          : Statement{.kind = kCopyTo, .command_tag = "COPY"};
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return make_write_statement(kCreateTable, "CREATE TABLE");
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return make_write_statement(kAlterTable, "ALTER TABLE");
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return make_write_statement(kDropTable, "DROP TABLE");
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      return make_write_statement(kTruncate, "TRUNCATE TABLE");
+    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
+      return classify_transaction_statement(*node.transaction_stmt);
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      return classify_set_statement(*node.variable_set_stmt);
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT: {
+      const std::string name = absl::AsciiStrToLower(node.variable_show_stmt->name);
+      return {.kind = kShow, .command_tag = "SHOW", .name = name == "all" ? "" : name};
+    }
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT: {
+      const std::string name = node.deallocate_stmt->name;
+      return {
+          .kind = kDeallocate, .command_tag = name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", .name = name};
+    }
+    case PG_QUERY__NODE__NODE_DISCARD_STMT:
+      if (node.discard_stmt->target != PG_QUERY__DISCARD_MODE__DISCARD_ALL)
+        throw_unsupported("DISCARD without ALL");
+      return {.kind = kDiscardAll, .command_tag = "DISCARD ALL"};
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      if (node.vacuum_stmt->is_vacuumcmd != 0) return {.kind = kVacuum, .command_tag = "VACUUM"};
+      return {.kind = kAnalyze, .command_tag = "ANALYZE"};
+    default:
+      throw_unsupported(describe_node(node));
+  }
+}
+
+}  // namespace
+
+std::vector<ParsedStatement> QueryParser::parse_simple_query(std::string_view query) {
+  validate_utf8(query);
+  const std::vector<Token> tokens = scan_tokens(query);
+  std::vector<ParsedStatement> statements;
+  for (const std::span<const Token> statement_tokens : split_statements(tokens)) {
+    ParameterizedText parameterized = parameterize_literals(statement_tokens);
+    if (!parameterized.types.empty()) {
+      try {
+        statements.push_back(
+            {get_statement(parameterized.text, parameterized.types), std::move(parameterized.parameters)});
+        continue;
+      } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch)
+        // The grammar requires a literal here, as in char(2), or the original text is wrong too.
+      }
+    }
+    statements.push_back({get_statement(get_source_text(statement_tokens), {}), {}});
+  }
+  return statements;
+}
+
+std::shared_ptr<const Statement> QueryParser::parse_prepared_statement(std::string_view query) {
+  validate_utf8(query);
+  const std::vector<Token> tokens = scan_tokens(query);
+  const std::vector<std::span<const Token>> statements = split_statements(tokens);
+  if (statements.size() > 1)
+    throw_error(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+  return statements.empty() ? nullptr : get_statement(get_source_text(statements[0]), {});
+}
+
+std::shared_ptr<const Statement> QueryParser::get_statement(std::string_view text,
+                                                            std::span<const TypeId> literal_types) {
+  if (auto cached = cache_.find_entry(text, literal_types)) return cached;
+  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
+  auto statement = std::make_shared<Statement>();
+  try {
+    *statement = classify_statement(tree->get_root());
+  } catch (const UnsupportedError& error) {
+    // Unlike a syntax error, this does not prevent the earlier statements of the query from running.
+    statement->name = error.construct;
+  }
+  statement->text = text;
+  statement->literal_types.assign(literal_types.begin(), literal_types.end());
+  statement->memory_size = 2 * text.size();
+  cache_.store_entry(text, literal_types, statement);
+  return statement;
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,145 @@
+#include "query/sql/text.h"
+
+#include <algorithm>
+
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+bool is_continuation_byte(char byte) { return (static_cast<uint8_t>(byte) & 0xC0) == 0x80; }
+
+size_t skip_character(std::string_view text, size_t offset) {
+  do {
+    ++offset;
+  } while (offset < text.size() && is_continuation_byte(text[offset]));
+  return offset;
+}
+
+constexpr size_t kBlockSize = 64;
+
+// Written so that the compiler vectorizes it.
+bool is_nonzero_ascii_block(const char* block) {
+  uint8_t bits = 0;
+  for (size_t index = 0; index < kBlockSize; ++index) {
+    const auto byte = static_cast<uint8_t>(block[index]);
+    bits |= byte | static_cast<uint8_t>(byte - 1);
+  }
+  return bits < 0x80;
+}
+
+bool is_nonzero_ascii_word(const char* bytes) {
+  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
+  const auto word = load_unaligned<uint64_t>(bytes);
+  return ((word | (word - kLowBits)) & kLowBits << 7) == 0;
+}
+
+// Returns 0 if `text` does not start with a valid character.
+size_t get_character_size(std::string_view text) {
+  const auto first = static_cast<uint8_t>(text[0]);
+  if (first < 0x80) return first == 0 ? 0 : 1;
+  const auto size = static_cast<size_t>(std::countl_one(first));
+  if (first < 0xC2 || first > 0xF4 || size > text.size()) return 0;
+  if (!std::all_of(text.begin() + 1, text.begin() + size, is_continuation_byte)) return 0;
+  const auto second = static_cast<uint8_t>(text[1]);
+  const bool is_overlong = (first == 0xE0 && second < 0xA0) || (first == 0xF0 && second < 0x90);
+  const bool is_unassignable = (first == 0xED && second > 0x9F) || (first == 0xF4 && second > 0x8F);
+  return is_overlong || is_unassignable ? 0 : size;
+}
+
+}  // namespace
+
+void validate_utf8(std::string_view text) {
+  size_t offset = 0;
+  while (offset < text.size()) {
+    const size_t block_end = std::min(offset + kBlockSize, text.size());
+    if (block_end - offset == kBlockSize && is_nonzero_ascii_block(text.data() + offset)) offset = block_end;
+    while (offset + sizeof(uint64_t) <= block_end && is_nonzero_ascii_word(text.data() + offset))
+      offset += sizeof(uint64_t);
+    while (offset < block_end) {
+      const size_t size = get_character_size(text.substr(offset));
+      if (size == 0) {
+        throw_error(sqlstate::kCharacterNotInRepertoire,
+                    "invalid byte sequence for encoding \"UTF8\": 0x{:02x}",
+                    static_cast<uint8_t>(text[offset]));
+      }
+      offset += size;
+    }
+  }
+}
+
+size_t count_characters(std::string_view text) {
+  return text.size() - std::count_if(text.begin(), text.end(), is_continuation_byte);
+}
+
+std::string_view get_character_prefix(std::string_view text, size_t count) {
+  if (text.size() <= count) return text;
+  size_t offset = 0;
+  for (; count > 0 && offset < text.size(); --count) offset = skip_character(text, offset);
+  return text.substr(0, offset);
+}
+
+std::string_view trim_trailing_spaces(std::string_view text) {
+  while (text.ends_with("        ")) text.remove_suffix(8);
+  while (text.ends_with(' ')) text.remove_suffix(1);
+  return text;
+}
+
+Value pad_characters(std::string_view text, int32_t modifier, Arena& arena) {
+  const int64_t padding_size = modifier - kModifierOffset - static_cast<int64_t>(count_characters(text));
+  if (padding_size <= 0) return Value::make_bytes(text);
+  char* data = arena.allocate_bytes(text.size() + padding_size);
+  std::fill_n(std::copy(text.begin(), text.end(), data), padding_size, ' ');
+  return Value::make_bytes({data, text.size() + padding_size});
+}
+
+bool match_pattern(std::string_view text, std::string_view pattern) {
+  constexpr size_t kMaxStepCount = 250'000'000;
+  size_t text_offset = 0;
+  size_t pattern_offset = 0;
+  // Only the last percent sign needs backtracking.
+  size_t retry_text_offset = 0;
+  size_t retry_pattern_offset = std::string_view::npos;
+  for (size_t step_count = 0; text_offset < text.size(); ++step_count) {
+    if (step_count > kMaxStepCount) {
+      throw_error(sqlstate::kProgramLimitExceeded, "LIKE needs more than {} steps", kMaxStepCount);
+    }
+    if (pattern_offset < pattern.size()) {
+      char expected = pattern[pattern_offset++];
+      if (expected == '%') {
+        if (pattern_offset == pattern.size()) return true;
+        retry_pattern_offset = pattern_offset;
+        retry_text_offset = text_offset;
+        continue;
+      }
+      if (expected == '_') {
+        text_offset = skip_character(text, text_offset);
+        continue;
+      }
+      if (expected == '\\') {
+        if (pattern_offset == pattern.size()) {
+          throw_error(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+        }
+        expected = pattern[pattern_offset++];
+      }
+      if (text[text_offset++] == expected) continue;
+    }
+    if (retry_pattern_offset == std::string_view::npos) return false;
+    text_offset = retry_text_offset = skip_character(text, retry_text_offset);
+    pattern_offset = retry_pattern_offset;
+  }
+  return pattern.find_first_not_of('%', pattern_offset) == std::string_view::npos;
+}
+
+std::string abbreviate_text(std::string_view text) {
+  const std::string_view prefix = get_character_prefix(text, 100);
+  return std::string(prefix) + (prefix.size() < text.size() ? "..." : "");
+}
+
+void throw_invalid_input(TypeId type, std::string_view text) {
+  throw_error(
+      is_datetime_type(type) ? sqlstate::kInvalidDatetimeFormat : sqlstate::kInvalidTextRepresentation,
+      "invalid input syntax for type {}: \"{}\"", get_type_name(type), abbreviate_text(text));
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,24 @@
+#pragma once
+
+// Operations on valid UTF-8 with the C collation.
+
+#include <string>
+#include <string_view>
+
+#include "query/sql/arena.h"
+
+namespace redoguard::sql {
+
+[[nodiscard]] size_t count_characters(std::string_view text);
+// The first `count` characters, or all of `text`.
+[[nodiscard]] std::string_view get_character_prefix(std::string_view text, size_t count);
+[[nodiscard]] std::string_view trim_trailing_spaces(std::string_view text);
+// Appends spaces up to the length of char(n) with this modifier.
+[[nodiscard]] Value pad_characters(std::string_view text, int32_t modifier, Arena& arena);
+// LIKE with backslash as the escape character.
+[[nodiscard]] bool match_pattern(std::string_view text, std::string_view pattern);
+// Shortens `text` for an error message.
+[[nodiscard]] std::string abbreviate_text(std::string_view text);
+[[noreturn]] void throw_invalid_input(TypeId type, std::string_view text);
+
+}  // namespace redoguard::sql

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/base/bytes.h"
+
+namespace redoguard::sql {
+
+inline constexpr size_t kMaxValueSize = 16 * kMebibyte;
+
+// The numeric values are part of the transaction program format.
+enum class TypeId : uint8_t {
+  kUnspecified,  // A parameter whose type the planner infers.
+  kUnknown,      // A string literal, converted to the type that its context requires.
+  kBoolean,
+  kSmallint,
+  kInteger,
+  kBigint,
+  kNumeric,
+  kText,
+  kVarchar,
+  kChar,
+  kBytea,
+  kUuid,
+  kDate,
+  kTimestamp,
+  kTimestampTz,
+};
+
+struct Type {
+  TypeId id = TypeId::kUnspecified;
+  int32_t modifier = -1;  // PostgreSQL's typmod.
+
+  friend bool operator==(const Type&, const Type&) = default;
+};
+
+[[nodiscard]] uint32_t get_type_oid(TypeId type);
+// PostgreSQL's typlen.
+[[nodiscard]] int16_t get_type_length(TypeId type);
+// The name in error messages, such as "character varying".
+[[nodiscard]] std::string_view get_type_name(TypeId type);
+// OIDs 0 and 705 give kUnspecified. Throws 0A000 for a type outside the subset.
+[[nodiscard]] TypeId get_type_by_oid(uint32_t oid);
+// Looks up a name of pg_type, such as "int8".
+[[nodiscard]] std::optional<TypeId> find_type_by_internal_name(std::string_view name);
+
+[[nodiscard]] constexpr bool is_integer_type(TypeId type) {
+  return type >= TypeId::kSmallint && type <= TypeId::kBigint;
+}
+[[nodiscard]] constexpr bool is_number_type(TypeId type) {
+  return type >= TypeId::kSmallint && type <= TypeId::kNumeric;
+}
+[[nodiscard]] constexpr bool is_string_type(TypeId type) {
+  return type >= TypeId::kText && type <= TypeId::kChar;
+}
+[[nodiscard]] constexpr bool is_datetime_type(TypeId type) { return type >= TypeId::kDate; }
+// Whether a Value of this type holds an integer rather than bytes.
+[[nodiscard]] constexpr bool is_stored_as_integer(TypeId type) {
+  return type == TypeId::kBoolean || is_integer_type(type) || is_datetime_type(type);
+}
+
+// For a type that is stored as an integer: whether `integer` fits its width.
+[[nodiscard]] constexpr bool is_in_range(TypeId type, int64_t integer) {
+  if (type == TypeId::kSmallint) return integer == static_cast<int16_t>(integer);
+  return type != TypeId::kInteger || integer == static_cast<int32_t>(integer);
+}
+[[noreturn]] void throw_out_of_range(TypeId type);
+// Throws 54000 if `size` exceeds kMaxValueSize.
+void check_value_size(size_t size);
+
+// The modifier of char(n) and varchar(n) is n + kModifierOffset; that of numeric(p,s) is (p << 16 | s) +
+// kModifierOffset; that of timestamp(p) is p.
+inline constexpr int32_t kModifierOffset = 4;
+
+struct CompressedBytes;
+
+// NULL, an integer or borrowed bytes; the type is known from the plan. A date is in days and a timestamp in
+// microseconds since 2000-01-01.
+class Value {
+ public:
+  Value() = default;  // NULL.
+  [[nodiscard]] static Value make_integer(int64_t integer) {
+    Value value;
+    value.integer_ = integer;
+    value.is_null_ = false;
+    return value;
+  }
+  [[nodiscard]] static Value make_boolean(bool boolean) { return make_integer(boolean ? 1 : 0); }
+  [[nodiscard]] static Value make_bytes(ByteSpan bytes) {
+    Value value;
+    value.data_ = bytes.data();
+    value.size_ = static_cast<uint32_t>(bytes.size());
+    value.is_null_ = false;
+    return value;
+  }
+  // `size` is that of the decompressed bytes.
+  [[nodiscard]] static Value make_compressed(CompressedBytes& compressed, size_t size) {
+    Value value;
+    value.compressed_ = &compressed;
+    value.size_ = static_cast<uint32_t>(size);
+    value.is_null_ = false;
+    value.is_compressed_ = true;
+    return value;
+  }
+
+  [[nodiscard]] bool is_null() const { return is_null_; }
+  [[nodiscard]] bool is_true() const { return !is_null_ && integer_ != 0; }
+  [[nodiscard]] bool is_false() const { return !is_null_ && integer_ == 0; }
+  [[nodiscard]] int64_t get_integer() const { return integer_; }
+  // The first call on a compressed value or any of its copies decompresses it.
+  [[nodiscard]] ByteSpan get_bytes() const {
+    return is_compressed_ ? decompress_bytes() : ByteSpan(data_, size_);
+  }
+  // The size of get_bytes, without decompression.
+  [[nodiscard]] size_t get_size() const { return size_; }
+  [[nodiscard]] const CompressedBytes* find_compressed_bytes() const {
+    return is_compressed_ ? compressed_ : nullptr;
+  }
+
+ private:
+  [[nodiscard]] ByteSpan decompress_bytes() const;  // In compression.cc.
+
+  union {
+    int64_t integer_ = 0;
+    const char* data_;
+    CompressedBytes* compressed_;
+  };
+  uint32_t size_ = 0;
+  bool is_null_ = true;
+  bool is_compressed_ = false;
+};
+
+}  // namespace redoguard::sql

@@ -1,0 +1,103 @@
+// The output half of value_codec.h, and the encoding of parameter blocks.
+
+#include <absl/strings/escaping.h>
+
+#include "query/sql/byte_order.h"
+#include "query/sql/datetime.h"
+#include "query/sql/numeric.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+void append_hexadecimal(ByteSpan bytes, Bytes& output) {
+  output.append(absl::BytesToHexString({bytes.data(), bytes.size()}));
+}
+
+void append_text_value(TypeId type, Value value, TimeZone time_zone, Bytes& output) {
+  if (is_integer_type(type)) {
+    const fmt::format_int digits(value.get_integer());
+    output.append(digits.data(), digits.size());
+  } else if (is_datetime_type(type)) {
+    append_datetime_text(type, value.get_integer(), time_zone, output);
+  } else if (type == TypeId::kBoolean) {
+    output.push_back(value.is_true() ? 't' : 'f');
+  } else if (type == TypeId::kNumeric) {
+    append_numeric_text(value.get_bytes(), output);
+  } else if (type == TypeId::kBytea) {
+    append_hexadecimal(value.get_bytes(), output.append("\\x"));
+  } else if (type == TypeId::kUuid) {
+    const size_t offset = output.size();
+    append_hexadecimal(value.get_bytes(), output);
+    for (const size_t position : {8, 13, 18, 23}) output.insert(offset + position, 1, '-');
+  } else {
+    output.append(value.get_bytes());
+  }
+}
+
+}  // namespace
+
+void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone time_zone, Bytes& output) {
+  if (format == WireFormat::kText) {
+    append_text_value(type, value, time_zone, output);
+  } else if (is_stored_as_integer(type)) {
+    const int64_t big_endian = boost::endian::native_to_big(value.get_integer());
+    output.append(get_object_bytes(big_endian).substr(sizeof(big_endian) - get_type_length(type)));
+  } else if (type == TypeId::kNumeric) {
+    append_binary_numeric(value.get_bytes(), output);
+  } else {
+    output.append(value.get_bytes());
+  }
+}
+
+std::string format_value(TypeId type, Value value, TimeZone time_zone) {
+  std::string text;
+  append_text_value(type, value, time_zone, text);
+  return text;
+}
+
+// An encoded value is a base-128 varint, 0 for NULL and otherwise the size plus 1, and that many bytes. An
+// integer is little-endian without redundant sign bytes.
+void append_encoded_value(TypeId type, Value value, Bytes& output) {
+  if (value.is_null()) {
+    output.push_back('\0');
+  } else if (is_stored_as_integer(type)) {
+    const int64_t integer = value.get_integer();
+    const size_t size = std::bit_width(static_cast<uint64_t>(integer < 0 ? ~integer : integer)) / 8 + 1;
+    output.push_back(static_cast<char>(size + 1));
+    output.append(get_object_bytes(integer).substr(0, size));
+  } else {
+    size_t header = value.get_bytes().size() + 1;
+    for (; header >= 0x80; header >>= 7) output.push_back(static_cast<char>(header | 0x80));
+    output.push_back(static_cast<char>(header));
+    output.append(value.get_bytes());
+  }
+}
+
+Value take_encoded_value(TypeId type, ByteSpan& input) {
+  size_t header = 0;
+  for (size_t shift = 0; shift < 35; shift += 7) {
+    const auto byte = static_cast<uint8_t>(take_bytes(input, 1)[0]);
+    header |= static_cast<size_t>(byte & 0x7F) << shift;
+    if (byte < 0x80) break;
+  }
+  if (header == 0) return {};
+  const ByteSpan bytes = take_bytes(input, header - 1);
+  if (!is_stored_as_integer(type)) return Value::make_bytes(bytes);
+  uint64_t integer = !bytes.empty() && static_cast<int8_t>(bytes.back()) < 0 ? UINT64_MAX : 0;
+  for (size_t index = bytes.size(); index > 0; --index)
+    integer = integer << 8 | static_cast<uint8_t>(bytes[index - 1]);
+  return Value::make_integer(static_cast<int64_t>(integer));
+}
+
+ByteSpan take_bytes(ByteSpan& input, size_t size) {
+  if (size > input.size()) {
+    throw_error(sqlstate::kDataCorrupted, "truncated value: expected_size={} remaining_size={}", size,
+                input.size());
+  }
+  const ByteSpan bytes(input.data(), size);
+  input.remove_prefix(size);
+  return bytes;
+}
+
+}  // namespace redoguard::sql

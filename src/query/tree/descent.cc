@@ -1,0 +1,64 @@
+#include "query/tree/descent.h"
+
+namespace redoguard {
+namespace {
+
+struct PathElement {
+  const Page* page;
+  uint64_t page_number;
+  size_t child_index;
+  bool is_exact;
+};
+
+}  // namespace
+
+// An exact node that matches names the right child, so each retreat ends at a lower exact node than the one
+// before it, and the loop terminates.
+NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& search, uint8_t level) {
+  if (tree == kMissingTree && pages.is_incomplete()) return {};
+  std::array<PathElement, kMaxTreeHeight> path;
+  size_t depth = 0;
+  PageId page_id = tree.root;
+  bool is_exact = false;
+  while (true) {
+    const PathElement* parent = depth == 0 ? nullptr : &path[depth - 1];
+    NodeLocation location{page_id};
+    int expected_level = -1;
+    if (parent != nullptr) {
+      location.parent = parent->page;
+      location.child_index = parent->child_index;
+      expected_level = Node(*parent->page).get_level() - 1;
+      is_exact |= expected_level == level;
+    }
+    const Page* page = is_exact ? pages.read_page(page_id) : pages.read_hint(page_id);
+    if (page == nullptr) return location;
+
+    const Node node(*page);
+    node.prefetch_slots();
+    const size_t node_level = node.get_level();
+    if (is_page_of_tree(*page, page_id, PageType::kNode, tree) && node_level < kMaxTreeHeight &&
+        (parent == nullptr || static_cast<int>(node_level) == expected_level) &&
+        (node_level > level || (node_level == level && is_exact))) {
+      location.position = node.search_key(search);
+    }
+    if (location.position.is_within_fences) {
+      if (node_level == level) {
+        location.page = page;
+        return location;
+      }
+      path[depth++] = {page, page_id.value, location.position.index, is_exact};
+      page_id = node.get_child(location.position.index);
+      is_exact = false;
+    } else if (!is_exact) {
+      is_exact = true;
+    } else if (parent != nullptr && !parent->is_exact) {
+      page_id = {parent->page_number};
+      --depth;
+    } else {
+      report_unexpected_page(pages, *page, page_id, tree);
+      return location;
+    }
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "query/tree/node.h"
+
+namespace redoguard {
+
+inline constexpr size_t kMaxTreeHeight = 64;
+
+struct NodeLocation {
+  PageId page_id;
+  const Page* page = nullptr;  // Exact; nullptr if it or an ancestor is missing.
+  SearchResult position;
+  // The inner node, possibly a hint, that led to `page_id`; nullptr for the root.
+  const Page* parent = nullptr;
+  size_t child_index = 0;
+};
+
+// Finds the node at `level` that covers `search`, reading its ancestors as hints unless they prove outdated.
+[[nodiscard]] NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& search,
+                                     uint8_t level = 0);
+
+}  // namespace redoguard

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <random>
+
+#include "common/protocol/engine.h"
+#include "common/redo/record.h"
+
+namespace redoguard {
+
+// An in-memory database for tests of the layers above PageAccess. Committed pages change only by replaying
+// the redo of a transaction. Hints can be outdated and pages can be missing, as on a writer.
+class MemoryPages final : public PageAccess {
+ public:
+  struct Settings {
+    ThreadIndex thread_count = 4;
+    bool has_outdated_hints =
+        false;  // Each thread keeps the first version that it saw, until it reads the page.
+    double missing_probability = 0;  // That a page is missing when a transaction first asks for it.
+    uint64_t random_seed = 1;
+    bool is_sliced = false;
+  };
+
+  explicit MemoryPages(const Settings& settings) : settings_(settings), random_(settings.random_seed) {}
+
+  // Runs `program` on `thread` until an execution is complete, commits it, and returns its record.
+  Bytes run_transaction(ThreadIndex thread, const std::function<void()>& program);
+  [[nodiscard]] size_t get_execution_count() const { return execution_count_; }
+  [[nodiscard]] size_t get_committed_page_count() const { return committed_pages_.size(); }
+  [[nodiscard]] SnapshotPagePointer get_committed_page(PageId page_id) const;
+  Settings& get_settings() { return settings_; }
+
+  const Page* read_page(PageId page_id) override;
+  const Page* read_hint(PageId page_id) override;
+  const Page* open_page_for_write(PageId page_id) override;
+  const Page* format_page(PageId page_id) override;
+  void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
+  void append_annotation(ByteSpan bytes) override { annotation_.append(bytes); }
+  [[nodiscard]] bool is_incomplete() const override { return !missing_pages_.empty(); }
+  [[nodiscard]] bool is_sliced() const override { return settings_.is_sliced; }
+  [[nodiscard]] bool is_new_page(PageId page_id) const override;
+  void defer_action(std::optional<PageId> page_id, DeferredAction action) override;
+  bool commit_separately(const std::function<void(PageAccess&)>& action) override;
+  [[nodiscard]] ThreadIndex get_thread() const override { return thread_; }
+  [[nodiscard]] ThreadIndex get_thread_count() const override { return settings_.thread_count; }
+  [[nodiscard]] uint64_t generate_random() override { return random_(); }
+
+ private:
+  struct ChangedPage {
+    std::unique_ptr<Page> page;
+    bool is_format = false;
+    Bytes ranges;
+  };
+
+  bool acquire_page(PageId page_id);
+  Bytes commit_changes();
+
+  Settings settings_;
+  std::mt19937_64 random_;
+  Scn scn_;
+  size_t execution_count_ = 0;
+  absl::flat_hash_map<PageId, SnapshotPagePointer> committed_pages_;
+  std::array<absl::flat_hash_map<PageId, SnapshotPagePointer>, kMaxThreadCount> hints_;
+
+  ThreadIndex thread_ = 0;
+  absl::flat_hash_set<PageId> acquired_pages_;
+  absl::flat_hash_set<PageId> missing_pages_;
+  absl::btree_map<PageId, ChangedPage> changed_pages_;
+  std::vector<SnapshotPagePointer> replaced_hints_;
+  Bytes annotation_;
+  std::vector<DeferredAction> deferred_actions_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,271 @@
+#include "query/tree/node.h"
+
+#include "common/base/check.h"
+#include "common/base/prefetch.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kHeadSize = 6;
+constexpr Slot kOffsetMask = 0xFFFF;
+// Equal bytes between two changes are logged too, unless a second byte range would be shorter.
+constexpr size_t kMaxLoggedGapSize = 8;
+// The header and the slots of a full node with short entries. Reading the count first would cost a miss.
+constexpr size_t kPrefetchedNodeSize = 2304;
+
+Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
+  const size_t size = std::min(key.size() - std::min(key.size(), prefix_size), kHeadSize);
+  Slot slot = entry_offset;
+  for (size_t index = 0; index < size; ++index) {
+    slot |= Slot{static_cast<uint8_t>(key[prefix_size + index])} << (56 - 8 * index);
+  }
+  return slot;
+}
+
+// A prefix longer than this would only be shortened again by later inserts: the heads already reach the end.
+ByteSpan choose_prefix(ByteSpan first_key, ByteSpan last_key) {
+  const size_t key_size = std::max({first_key.size(), last_key.size(), kHeadSize});
+  return first_key.substr(0, std::min({get_common_prefix_size(first_key, last_key), key_size - kHeadSize,
+                                       sizeof(NodeHeader::prefix)}));
+}
+
+void encode_entry(char* destination, const Entry& entry) {
+  store_unaligned(destination, EntryHeader{static_cast<uint16_t>(entry.key.size()),
+                                           static_cast<uint16_t>(entry.value.size())});
+  std::ranges::copy(entry.value, std::ranges::copy(entry.key, destination + sizeof(EntryHeader)).out);
+}
+
+}  // namespace
+
+size_t get_common_prefix_size(ByteSpan first, ByteSpan second) {
+  return std::ranges::mismatch(first, second).in1 - first.begin();
+}
+
+size_t NodeContent::get_size() const {
+  size_t size = sizeof(NodeHeader);
+  if (!lower_fence.empty()) size += Entry{lower_fence}.get_heap_size();
+  if (upper_fence) size += Entry{*upper_fence}.get_heap_size();
+  for (const Entry& entry : entries) size += entry.get_total_size();
+  return size;
+}
+
+ByteSpan Node::get_lower_fence() const {
+  const size_t offset = load_size(offsetof(NodeHeader, lower_fence_offset));
+  return offset == 0 ? ByteSpan{} : load_entry(offset).key;
+}
+
+std::optional<ByteSpan> Node::get_upper_fence() const {
+  const size_t offset = load_size(offsetof(NodeHeader, upper_fence_offset));
+  return offset == 0 ? std::nullopt : std::optional(load_entry(offset).key);
+}
+
+NodeContent Node::get_content() const {
+  NodeContent content{load_field<uint64_t>(*page_, kTreeStampOffset), get_level(), get_lower_fence(),
+                      get_upper_fence(), std::vector<Entry>(get_entry_count())};
+  for (size_t index = 0; index < content.entries.size(); ++index) content.entries[index] = get_entry(index);
+  return content;
+}
+
+bool Node::are_entries_in_bounds() const {
+  if (get_slot_offset(get_entry_count()) > kPageBodySize) return false;
+  for (size_t index = 0; index < get_entry_count(); ++index) {
+    const size_t offset = get_entry_offset(index);
+    if (offset + sizeof(EntryHeader) > kPageBodySize ||
+        offset + load_entry(offset).get_heap_size() > kPageBodySize) {
+      return false;
+    }
+  }
+  return true;
+}
+
+size_t Node::find_first_slot(Slot head) const {
+  size_t begin = get_first_key_index();
+  if (get_entry_count() <= begin) return begin;
+  size_t count = get_entry_count() - begin;
+  // Without a branch on the comparison, which would be mispredicted half of the time.
+  while (count > 1) {
+    const size_t half = count / 2;
+    begin += half * static_cast<size_t>(load_field<Slot>(*page_, get_slot_offset(begin + half - 1)) < head);
+    count -= half;
+  }
+  return begin + static_cast<size_t>(load_field<Slot>(*page_, get_slot_offset(begin)) < head);
+}
+
+SearchResult Node::find_lower_bound(ByteSpan key) const {
+  size_t end = get_entry_count();
+  const ByteSpan prefix = get_prefix();
+  if (!key.starts_with(prefix)) return {key < prefix ? get_first_key_index() : end};
+  const Slot head = make_slot(key, prefix.size(), 0);
+  size_t begin = find_first_slot(head);
+  const auto has_equal_head = [&](size_t index) {
+    return (load_field<Slot>(*page_, get_slot_offset(index)) & ~kOffsetMask) == head;
+  };
+  if (begin == end || !has_equal_head(begin)) return {begin};
+  // No entry has the offset kOffsetMask. Most heads are unique.
+  end = begin + 1 < end && has_equal_head(begin + 1) ? find_first_slot(head | kOffsetMask) : begin + 1;
+  while (begin < end) {
+    const size_t middle = (begin + end) / 2;
+    const int order = get_entry(middle).key.compare(key);
+    if (order == 0) return {middle, true};
+    begin = order < 0 ? middle + 1 : begin;
+    end = order < 0 ? end : middle;
+  }
+  return {begin};
+}
+
+void Node::prefetch_slots() const { prefetch_bytes({page_->body, kPrefetchedNodeSize}); }
+
+void Node::prefetch_entries(ByteSpan key) const {
+  const size_t index = find_first_slot(make_slot(key, get_prefix().size(), 0));
+  if (index < get_entry_count()) {
+    __builtin_prefetch(page_->body + get_entry_offset(index));
+  } else {
+    __builtin_prefetch(page_->body + load_size(offsetof(NodeHeader, upper_fence_offset)));
+  }
+  // The child's entry in an inner node, or the space for a new entry in a leaf.
+  __builtin_prefetch(page_->body + (get_level() == 0 ? get_heap_offset() - 1 : get_entry_offset(index - 1)));
+}
+
+SearchResult Node::search_key(const SearchKey& search) const {
+  SearchResult result = find_lower_bound(search.key);
+  const bool is_at_entry = result.is_found && !search.is_before;
+  // An entry on either side of the position proves that side, so the fences are rarely read.
+  result.is_within_fences = true;
+  if (!is_at_entry && result.index == get_first_key_index()) {
+    result.is_within_fences =
+        search.is_before ? get_lower_fence() < search.key : get_lower_fence() <= search.key;
+  }
+  if (result.index == get_entry_count()) {
+    const std::optional<ByteSpan> fence = get_upper_fence();
+    result.is_within_fences &= !fence || (search.is_before ? search.key <= *fence : search.key < *fence);
+  }
+  if (get_level() != 0 && !is_at_entry) --result.index;
+  return result;
+}
+
+void NodeEditor::insert_entry(size_t index, const Entry& entry) {
+  REDOGUARD_CHECK(entry.get_total_size() <= get_free_size());
+  const size_t count = get_entry_count();
+  if (count == get_first_key_index()) {
+    replace_prefix(choose_prefix(entry.key, entry.key));
+  } else if (!entry.key.starts_with(get_prefix())) {
+    replace_prefix(entry.key.substr(0, get_common_prefix_size(entry.key, get_prefix())));
+  }
+  const size_t offset = write_entry(entry);
+  const size_t moved_size = (count - index) * sizeof(Slot);
+  char slots[kPageBodySize];
+  store_unaligned(slots, make_slot(entry.key, get_prefix().size(), offset));
+  std::memcpy(slots + sizeof(Slot), get_page().body + get_slot_offset(index), moved_size);
+  pages_->write_bytes(page_id_, get_slot_offset(index), {slots, sizeof(Slot) + moved_size});
+  write_sizes(count + 1, offset);
+}
+
+void NodeEditor::erase_entry(size_t index) {
+  const size_t count = get_entry_count() - 1;
+  if (index < count) {
+    pages_->write_bytes(page_id_, get_slot_offset(index),
+                        {get_page().body + get_slot_offset(index + 1), (count - index) * sizeof(Slot)});
+  }
+  write_sizes(count, get_heap_offset());
+}
+
+bool NodeEditor::replace_value(size_t index, ByteSpan value) {
+  const Entry old_entry = get_entry(index);
+  const Entry new_entry{old_entry.key, value};
+  if (value.size() <= old_entry.value.size()) {
+    if (value.size() < old_entry.value.size()) {
+      write_field(*pages_, page_id_, get_entry_offset(index) + offsetof(EntryHeader, value_size),
+                  static_cast<uint16_t>(value.size()));
+    }
+    write_differences(old_entry.value.data() - get_page().body, value);
+    return true;
+  }
+  if (new_entry.get_heap_size() > get_free_size()) return false;
+  const size_t offset = write_entry(new_entry);
+  write_field(*pages_, page_id_, get_slot_offset(index), static_cast<uint16_t>(offset));
+  write_sizes(get_entry_count(), offset);
+  return true;
+}
+
+bool NodeEditor::replace_upper_fence(ByteSpan fence) {
+  if (Entry{fence}.get_heap_size() > get_free_size()) return false;
+  const size_t offset = write_entry({fence});
+  write_field(*pages_, page_id_, offsetof(NodeHeader, upper_fence_offset), static_cast<uint16_t>(offset));
+  write_sizes(get_entry_count(), offset);
+  return true;
+}
+
+void NodeEditor::write_content(const NodeContent& content) {
+  REDOGUARD_CHECK(content.get_size() <= kPageBodySize, "node_size={}", content.get_size());
+  const size_t count = content.entries.size();
+  NodeHeader header{.type = PageType::kNode, .level = content.level, .tree_stamp = content.tree_stamp};
+  if (const size_t first_index = content.level == 0 ? 0 : 1; first_index < count) {
+    const ByteSpan prefix = choose_prefix(content.entries[first_index].key, content.entries.back().key);
+    header.prefix_size = prefix.copy(header.prefix, prefix.size());
+  }
+
+  char body[kPageBodySize];
+  size_t heap_offset = kPageBodySize;
+  const auto append_entry = [&](const Entry& entry) {
+    heap_offset -= entry.get_heap_size();
+    encode_entry(body + heap_offset, entry);
+    return static_cast<uint16_t>(heap_offset);
+  };
+  if (!content.lower_fence.empty()) header.lower_fence_offset = append_entry({content.lower_fence});
+  if (content.upper_fence) header.upper_fence_offset = append_entry({*content.upper_fence});
+  // Descending order keeps these entries from looking like a run of ascending inserts.
+  for (size_t index = count; index-- > 0;) {
+    const Entry& entry = content.entries[index];
+    store_unaligned(body + get_slot_offset(index),
+                    make_slot(entry.key, header.prefix_size, append_entry(entry)));
+  }
+  header.entry_count = count;
+  header.heap_size = kPageBodySize - heap_offset;
+  store_unaligned(body, header);
+  pages_->write_bytes(page_id_, 0, {body, get_slot_offset(count)});
+  if (header.heap_size != 0)
+    pages_->write_bytes(page_id_, heap_offset, {body + heap_offset, header.heap_size});
+}
+
+size_t NodeEditor::write_entry(const Entry& entry) {
+  char encoded[kPageBodySize];
+  encode_entry(encoded, entry);
+  const size_t offset = get_heap_offset() - entry.get_heap_size();
+  pages_->write_bytes(page_id_, offset, {encoded, entry.get_heap_size()});
+  return offset;
+}
+
+void NodeEditor::write_sizes(size_t entry_count, size_t heap_offset) {
+  const std::array sizes{static_cast<uint16_t>(entry_count),
+                         static_cast<uint16_t>(kPageBodySize - heap_offset)};
+  write_field(*pages_, page_id_, offsetof(NodeHeader, entry_count), sizes);
+}
+
+void NodeEditor::write_differences(size_t offset, ByteSpan bytes) {
+  const char* old_bytes = get_page().body + offset;
+  for (size_t begin = 0; begin < bytes.size(); ++begin) {
+    if (bytes[begin] == old_bytes[begin]) continue;
+    size_t last = begin;
+    for (size_t index = begin + 1; index < bytes.size() && index - last <= kMaxLoggedGapSize; ++index) {
+      if (bytes[index] != old_bytes[index]) last = index;
+    }
+    pages_->write_bytes(page_id_, offset + begin, bytes.substr(begin, last + 1 - begin));
+    begin = last;
+  }
+}
+
+void NodeEditor::replace_prefix(ByteSpan prefix) {
+  if (prefix == get_prefix()) return;
+  char body[kPageBodySize];
+  std::memcpy(body, get_page().body, sizeof(NodeHeader));
+  body[offsetof(NodeHeader, prefix_size)] = static_cast<char>(prefix.size());
+  std::ranges::copy(prefix, body + offsetof(NodeHeader, prefix));
+  for (size_t index = 0; index < get_entry_count(); ++index) {
+    store_unaligned(body + get_slot_offset(index),
+                    make_slot(get_entry(index).key, prefix.size(), get_entry_offset(index)));
+  }
+  const size_t begin = offsetof(NodeHeader, prefix_size);
+  pages_->write_bytes(page_id_, begin, {body + begin, get_slot_offset(get_entry_count()) - begin});
+}
+
+}  // namespace redoguard

@@ -1,0 +1,150 @@
+#pragma once
+
+// A B+tree node: NodeHeader, sorted slots, free space, and a heap of entries that grows down from the end of
+// the page. An entry is EntryHeader, key and value. Fence keys are entries without a slot. The value of an
+// inner entry is a child's PageId, and the first inner entry has an empty key.
+
+#include <optional>
+#include <vector>
+
+#include "query/tree/page_layout.h"
+
+namespace redoguard {
+
+struct NodeHeader {
+  PageType type;
+  uint8_t level;  // 0 is a leaf.
+  uint16_t unused;
+  uint16_t lower_fence_offset;  // 0 if there is no lower bound.
+  uint16_t upper_fence_offset;  // 0 if there is no upper bound.
+  uint64_t tree_stamp;
+  uint16_t entry_count;
+  uint16_t heap_size;
+  uint8_t prefix_size;  // All keys start with this many bytes of `prefix`.
+  char prefix[27];
+  char padding[16];
+};
+
+struct EntryHeader {
+  uint16_t key_size;
+  uint16_t value_size;
+};
+
+// The 6 key bytes after the prefix, big-endian and zero-padded, above the 16-bit offset of the entry.
+using Slot = uint64_t;
+static_assert(sizeof(NodeHeader) == 64 && offsetof(NodeHeader, tree_stamp) == kTreeStampOffset);
+
+struct Entry {
+  ByteSpan key;
+  ByteSpan value;
+
+  [[nodiscard]] size_t get_heap_size() const { return sizeof(EntryHeader) + key.size() + value.size(); }
+  [[nodiscard]] size_t get_total_size() const { return get_heap_size() + sizeof(Slot); }
+};
+
+// A node in decoded form. It borrows its bytes. The node holds the keys with lower_fence <= key <
+// upper_fence.
+struct NodeContent {
+  uint64_t tree_stamp = 0;
+  uint8_t level = 0;
+  ByteSpan lower_fence;
+  std::optional<ByteSpan> upper_fence;
+  std::vector<Entry> entries;
+
+  // The bytes of a page body that the node occupies without garbage.
+  [[nodiscard]] size_t get_size() const;
+};
+
+// A position in key order: at `key`, or just before it.
+struct SearchKey {
+  ByteSpan key;
+  bool is_before = false;
+};
+
+struct SearchResult {
+  size_t index = 0;  // Of the first key that is not less than the search key; in an inner node, of the child.
+  bool is_found = false;
+  bool is_within_fences = false;
+};
+
+class Node {
+ public:
+  explicit Node(const Page& page) : page_(&page) {}
+
+  [[nodiscard]] const Page& get_page() const { return *page_; }
+  [[nodiscard]] uint8_t get_level() const { return load_field<uint8_t>(*page_, offsetof(NodeHeader, level)); }
+  [[nodiscard]] size_t get_entry_count() const { return load_size(offsetof(NodeHeader, entry_count)); }
+  [[nodiscard]] size_t get_entry_offset(size_t index) const { return load_size(get_slot_offset(index)); }
+  [[nodiscard]] Entry get_entry(size_t index) const { return load_entry(get_entry_offset(index)); }
+  [[nodiscard]] PageId get_child(size_t index) const {
+    return load_unaligned<PageId>(get_entry(index).value.data());
+  }
+  [[nodiscard]] ByteSpan get_lower_fence() const;
+  [[nodiscard]] std::optional<ByteSpan> get_upper_fence() const;
+  // The contiguous space between the slots and the heap.
+  [[nodiscard]] size_t get_free_size() const {
+    return get_heap_offset() - get_slot_offset(get_entry_count());
+  }
+  [[nodiscard]] NodeContent get_content() const;
+  [[nodiscard]] bool are_entries_in_bounds() const;
+  [[nodiscard]] SearchResult search_key(const SearchKey& search) const;
+  // These start the cache misses of a later search: first those of any key, then those of `key`.
+  void prefetch_slots() const;
+  void prefetch_entries(ByteSpan key) const;
+
+ protected:
+  static constexpr size_t get_slot_offset(size_t index) { return sizeof(NodeHeader) + index * sizeof(Slot); }
+  [[nodiscard]] size_t load_size(size_t offset) const { return load_field<uint16_t>(*page_, offset); }
+  [[nodiscard]] size_t get_heap_offset() const {
+    return kPageBodySize - load_size(offsetof(NodeHeader, heap_size));
+  }
+  [[nodiscard]] size_t get_first_key_index() const { return get_level() == 0 ? 0 : 1; }
+  [[nodiscard]] ByteSpan get_prefix() const {
+    return {page_->body + offsetof(NodeHeader, prefix),
+            load_field<uint8_t>(*page_, offsetof(NodeHeader, prefix_size))};
+  }
+  [[nodiscard]] Entry load_entry(size_t offset) const {
+    const auto header = load_field<EntryHeader>(*page_, offset);
+    const char* key = page_->body + offset + sizeof(header);
+    return {{key, header.key_size}, {key + header.key_size, header.value_size}};
+  }
+
+ private:
+  // The index of the first slot whose key bytes are not less than those of `head`. It reads no entry.
+  [[nodiscard]] size_t find_first_slot(Slot head) const;
+  [[nodiscard]] SearchResult find_lower_bound(ByteSpan key) const;
+
+  const Page* page_;
+};
+
+// Changes a node that is open for writing, with as few logged bytes as possible.
+class NodeEditor : public Node {
+ public:
+  NodeEditor(PageAccess& pages, PageId page_id, const Page& page)
+      : Node(page), pages_(&pages), page_id_(page_id) {}
+
+  [[nodiscard]] PageId get_page_id() const { return page_id_; }
+  // Needs get_free_size() >= entry.get_total_size().
+  void insert_entry(size_t index, const Entry& entry);
+  void erase_entry(size_t index);
+  // Returns false, and changes nothing, if a longer value does not fit.
+  [[nodiscard]] bool replace_value(size_t index, ByteSpan value);
+  // Returns false, and changes nothing, if the fence does not fit.
+  [[nodiscard]] bool replace_upper_fence(ByteSpan fence);
+  // `content` must fit, and may borrow from this node.
+  void write_content(const NodeContent& content);
+
+ private:
+  // Writes `entry` below the heap and returns its offset. The caller updates the header.
+  size_t write_entry(const Entry& entry);
+  void write_sizes(size_t entry_count, size_t heap_offset);
+  void write_differences(size_t offset, ByteSpan bytes);
+  void replace_prefix(ByteSpan prefix);
+
+  PageAccess* pages_;
+  PageId page_id_;
+};
+
+[[nodiscard]] size_t get_common_prefix_size(ByteSpan first, ByteSpan second);
+
+}  // namespace redoguard

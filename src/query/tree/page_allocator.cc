@@ -1,0 +1,247 @@
+#include "query/tree/page_allocator.h"
+
+#include <vector>
+
+namespace redoguard {
+namespace {
+
+// A stack of page identifiers inside a page: count, trunk, entries. When it is full, the pushed page becomes
+// the new trunk and receives a copy of the stack. So a pop reads another page only once per kCapacity
+// entries.
+class PageStack {
+ public:
+  static constexpr size_t kCapacity = 500;
+  static constexpr size_t kSize = 16 + kCapacity * sizeof(PageId);
+
+  PageStack(PageAccess& pages, PageId page_id, const Page& page, size_t offset)
+      : pages_(pages), page_id_(page_id), page_(page), offset_(offset) {}
+
+  [[nodiscard]] bool is_empty() const { return get_count() == 0 && get_trunk() == PageId{}; }
+  [[nodiscard]] bool is_full() const { return get_count() == kCapacity; }
+
+  void push_page(PageId pushed) {
+    if (!is_full()) {
+      write_field(pages_, page_id_, get_entry_offset(get_count()), pushed);
+      write_field(pages_, page_id_, offset_, static_cast<uint16_t>(get_count() + 1));
+    } else if (pages_.format_page(pushed) != nullptr) {
+      pages_.write_bytes(pushed, kTrunkStackOffset, {page_.body + offset_, kSize});
+      write_field(pages_, page_id_, offset_, std::array<uint64_t, 2>{0, pushed.value});
+    }
+  }
+
+  // The stack is not empty.
+  std::optional<PageId> pop_page() {
+    if (const size_t count = get_count(); count != 0) {
+      write_field(pages_, page_id_, offset_, static_cast<uint16_t>(count - 1));
+      return load_field<PageId>(page_, get_entry_offset(count - 1));
+    }
+    const PageId trunk_id = get_trunk();
+    const Page* trunk = pages_.read_page(trunk_id);
+    if (trunk == nullptr) return std::nullopt;
+    pages_.write_bytes(page_id_, offset_, {trunk->body + kTrunkStackOffset, kSize});
+    return trunk_id;
+  }
+
+  [[nodiscard]] std::vector<PageId> list_pages() const {
+    std::vector<PageId> page_ids;
+    for (std::optional<PageStack> stack = *this;;) {
+      for (size_t index = 0; index < stack->get_count(); ++index) {
+        page_ids.push_back(load_field<PageId>(stack->page_, stack->get_entry_offset(index)));
+      }
+      const PageId trunk_id = stack->get_trunk();
+      const Page* trunk = trunk_id == PageId{} ? nullptr : pages_.read_page(trunk_id);
+      if (trunk == nullptr) return page_ids;
+      page_ids.push_back(trunk_id);
+      stack.emplace(pages_, trunk_id, *trunk, kTrunkStackOffset);
+    }
+  }
+
+ private:
+  static constexpr size_t kTrunkStackOffset = 16;
+
+  [[nodiscard]] size_t get_count() const { return load_field<uint16_t>(page_, offset_); }
+  [[nodiscard]] PageId get_trunk() const { return load_field<PageId>(page_, offset_ + 8); }
+  [[nodiscard]] size_t get_entry_offset(size_t index) const { return offset_ + 16 + index * sizeof(PageId); }
+
+  PageAccess& pages_;
+  PageId page_id_;
+  const Page& page_;
+  size_t offset_;
+};
+
+// The allocation page of a thread.
+constexpr size_t kExtentCountOffset = 16;
+constexpr size_t kFreeExtentsOffset = 24;
+
+// The allocation page of a tree in a thread.
+constexpr size_t kNextPageOffset = 16;  // A multiple of kExtentPageCount: a new extent is needed.
+constexpr size_t kPackingPageOffset = 32;
+constexpr size_t kPackingSizeOffset = 40;
+constexpr size_t kFreePagesOffset = 48;
+constexpr size_t kOwnedExtentsOffset = kFreePagesOffset + PageStack::kSize;
+static_assert(kOwnedExtentsOffset + PageStack::kSize <= kPageBodySize);
+
+// The spare extents of a thread are a ring on two pages: one has the entries and how many were added, the
+// other how many were taken.
+constexpr size_t kSpareCountOffset = 16;
+constexpr size_t kSpareExtentsOffset = 24;
+constexpr size_t kMaxSpareExtentCount = (kPageBodySize - kSpareExtentsOffset) / sizeof(PageId);
+
+PageId get_added_spares_page(ThreadIndex thread) {
+  return {get_guard_page(thread).value + kExtentPageCount - 2};
+}
+
+PageId get_taken_spares_page(ThreadIndex thread) {
+  return {get_guard_page(thread).value + kExtentPageCount - 1};
+}
+
+PageId get_thread_allocation_page(ThreadIndex thread) { return {get_guard_page(thread).value + 1}; }
+
+PageId get_tree_allocation_page(const TreeId& tree, ThreadIndex thread) {
+  return {tree.root.value + 1 + thread};
+}
+
+// Returns the first page of an unused extent of the transaction's thread.
+std::optional<PageId> take_unused_extent(PageAccess& pages) {
+  const PageId state_id = get_thread_allocation_page(pages.get_thread());
+  const Page* state = pages.open_page_for_write(state_id);
+  if (state == nullptr) return std::nullopt;
+  PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
+  if (!free_extents.is_empty()) return free_extents.pop_page();
+  const uint64_t extent_count = load_field<uint64_t>(*state, kExtentCountOffset) + 1;
+  write_field(pages, state_id, kExtentCountOffset, extent_count);
+  return PageId{(extent_count * pages.get_thread_count() + pages.get_thread()) * kExtentPageCount};
+}
+
+// Returns the spare extent with the sequence number `index`, and adds it if it is the next one. Empty if the
+// ring is full.
+std::optional<PageId> provide_spare_extent(PageAccess& pages, uint64_t index) {
+  const PageId added_id = get_added_spares_page(pages.get_thread());
+  const Page* added = pages.open_page_for_write(added_id);
+  const Page* taken = pages.read_page(get_taken_spares_page(pages.get_thread()));
+  if (added == nullptr || taken == nullptr) return std::nullopt;
+  const size_t offset = kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
+  if (index < load_field<uint64_t>(*added, kSpareCountOffset)) return load_field<PageId>(*added, offset);
+  if (index - load_field<uint64_t>(*taken, kSpareCountOffset) >= kMaxSpareExtentCount) return std::nullopt;
+  const std::optional<PageId> extent = take_unused_extent(pages);
+  if (!extent) return std::nullopt;
+  write_field(pages, added_id, offset, *extent);
+  write_field(pages, added_id, kSpareCountOffset, index + 1);
+  return extent;
+}
+
+// A sliced transaction must not lock the allocation page of its thread, which all inserts need. So a separate
+// transaction makes the extent a spare one, and if this one rolls back, the next sliced one takes it.
+std::optional<PageId> allocate_extent(PageAccess& pages) {
+  if (!pages.is_sliced()) return take_unused_extent(pages);
+  const PageId taken_id = get_taken_spares_page(pages.get_thread());
+  const Page* taken = pages.open_page_for_write(taken_id);
+  if (taken == nullptr) return std::nullopt;
+  const auto index = load_field<uint64_t>(*taken, kSpareCountOffset);
+  std::optional<PageId> extent;
+  const bool is_committed =
+      pages.commit_separately([&](PageAccess& current) { extent = provide_spare_extent(current, index); });
+  if (!is_committed && pages.is_incomplete()) return std::nullopt;
+  if (!is_committed || !extent) return take_unused_extent(pages);
+  write_field(pages, taken_id, kSpareCountOffset, index + 1);
+  return extent;
+}
+
+void release_extents(PageAccess& pages, const TreeId& tree) {
+  // A push may overwrite the first page of an extent, so all lists are read first.
+  std::array<std::vector<PageId>, kMaxThreadCount> extents;
+  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
+    const PageId state_id = get_tree_allocation_page(tree, thread);
+    const Page* state =
+        check_tree_page(pages, pages.read_page(state_id), state_id, PageType::kAllocation, tree);
+    if (state != nullptr)
+      extents[thread] = PageStack(pages, state_id, *state, kOwnedExtentsOffset).list_pages();
+  }
+  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
+    const PageId state_id = get_thread_allocation_page(thread);
+    const Page* state = extents[thread].empty() ? nullptr : pages.open_page_for_write(state_id);
+    if (state == nullptr) continue;
+    PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
+    for (const PageId extent : extents[thread]) free_extents.push_page(extent);
+  }
+}
+
+}  // namespace
+
+std::optional<TreeId> allocate_tree(PageAccess& pages) {
+  const std::optional<PageId> extent = allocate_extent(pages);
+  if (!extent) return std::nullopt;
+  const TreeId tree{*extent, pages.generate_random() | 1};
+  bool is_complete = true;
+  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
+    const PageId state_id = get_tree_allocation_page(tree, thread);
+    const Page* state = format_tree_page(pages, state_id, PageType::kAllocation, tree);
+    is_complete &= state != nullptr;
+    if (state == nullptr || thread != pages.get_thread()) continue;
+    write_field(pages, state_id, kNextPageOffset, get_tree_allocation_page(tree, pages.get_thread_count()));
+    PageStack(pages, state_id, *state, kOwnedExtentsOffset).push_page(*extent);
+  }
+  return is_complete ? std::optional(tree) : std::nullopt;
+}
+
+void free_tree(PageAccess& pages, const TreeId& tree) {
+  // After all deferred releases of the tree's pages.
+  pages.defer_action(std::nullopt, [tree](PageAccess& current) { release_extents(current, tree); });
+}
+
+void free_node(PageAccess& pages, const TreeId& tree, PageId page_id) {
+  write_field(pages, page_id, 0, PageType::kUnused);
+  defer_page_release(pages, tree, page_id, [](PageAccess&, PageAllocator& allocator, PageId node_id) {
+    allocator.free_page(node_id);
+  });
+}
+
+void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
+                        void (*release_page)(PageAccess&, PageAllocator&, PageId)) {
+  const ThreadIndex thread = get_home_thread(page_id, pages.get_thread_count());
+  pages.defer_action(get_tree_allocation_page(tree, thread), [=](PageAccess& current) {
+    if (auto allocator = PageAllocator::open_state(current, tree, thread))
+      release_page(current, *allocator, page_id);
+  });
+}
+
+std::optional<PageAllocator> PageAllocator::open_state(PageAccess& pages, const TreeId& tree,
+                                                       ThreadIndex thread) {
+  const PageId page_id = get_tree_allocation_page(tree, thread);
+  const Page* page =
+      check_tree_page(pages, pages.open_page_for_write(page_id), page_id, PageType::kAllocation, tree);
+  if (page == nullptr) return std::nullopt;
+  return PageAllocator(pages, page_id, *page);
+}
+
+std::optional<PageId> PageAllocator::allocate_page() {
+  PageStack free_pages(*pages_, page_id_, *page_, kFreePagesOffset);
+  if (!free_pages.is_empty()) return free_pages.pop_page();
+  auto allocated = load_field<PageId>(*page_, kNextPageOffset);
+  if (allocated.value % kExtentPageCount == 0) {
+    const std::optional<PageId> extent = allocate_extent(*pages_);
+    if (!extent) return std::nullopt;
+    PageStack owned_extents(*pages_, page_id_, *page_, kOwnedExtentsOffset);
+    allocated = {extent->value + (owned_extents.is_full() ? 1 : 0)};
+    owned_extents.push_page(*extent);
+  }
+  write_field(*pages_, page_id_, kNextPageOffset, allocated.value + 1);
+  return allocated;
+}
+
+void PageAllocator::free_page(PageId page_id) {
+  PageStack(*pages_, page_id_, *page_, kFreePagesOffset).push_page(page_id);
+}
+
+PageAllocator::PackingPosition PageAllocator::get_packing_position() const {
+  return {load_field<PageId>(*page_, kPackingPageOffset), load_field<uint16_t>(*page_, kPackingSizeOffset)};
+}
+
+void PageAllocator::set_packing_position(const PackingPosition& position) {
+  if (position.page_id != get_packing_position().page_id) {
+    write_field(*pages_, page_id_, kPackingPageOffset, position.page_id);
+  }
+  write_field(*pages_, page_id_, kPackingSizeOffset, position.used_size);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,55 @@
+#pragma once
+
+// Extents per thread, and pages per (tree, thread). Every function does nothing if a page is missing.
+
+#include <optional>
+
+#include "query/tree/page_layout.h"
+
+namespace redoguard {
+
+[[nodiscard]] constexpr PageId get_guard_page(ThreadIndex thread) { return {thread * kExtentPageCount}; }
+
+class PageAllocator;
+
+// Takes an extent for a new tree and formats its allocation pages. The caller formats the root.
+[[nodiscard]] std::optional<TreeId> allocate_tree(PageAccess& pages);
+// Returns every extent of `tree` to its home thread.
+void free_tree(PageAccess& pages, const TreeId& tree);
+
+// Returns a node that is open for writing to its home thread. Clears its type, so that an outdated hint
+// cannot lead to its old content.
+void free_node(PageAccess& pages, const TreeId& tree, PageId page_id);
+// Calls `release_page`, possibly at the end of the transaction, with the state that manages `page_id`.
+void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
+                        void (*release_page)(PageAccess&, PageAllocator&, PageId));
+
+// The allocation state of one tree in one thread. It manages only pages whose home is that thread.
+class PageAllocator {
+ public:
+  // The overflow page that takes the next value, and how many of its bytes are in use. Page 0 is none.
+  struct PackingPosition {
+    PageId page_id;
+    uint16_t used_size = 0;
+  };
+
+  // Opens the allocation page for writing. Empty if it is missing.
+  [[nodiscard]] static std::optional<PageAllocator> open_state(PageAccess& pages, const TreeId& tree,
+                                                               ThreadIndex thread);
+
+  // The caller formats the page.
+  [[nodiscard]] std::optional<PageId> allocate_page();
+  void free_page(PageId page_id);
+  [[nodiscard]] PackingPosition get_packing_position() const;
+  void set_packing_position(const PackingPosition& position);
+
+ private:
+  PageAllocator(PageAccess& pages, PageId page_id, const Page& page)
+      : pages_(&pages), page_id_(page_id), page_(&page) {}
+
+  PageAccess* pages_;
+  PageId page_id_;
+  const Page* page_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,105 @@
+#include "query/tree/snapshot_page_access.h"
+
+#include "common/base/check.h"
+
+namespace redoguard {
+
+SnapshotPageAccess::SnapshotPageAccess(PageFetcher fetcher, ThreadIndex thread_count, uint64_t random_seed)
+    : fetcher_(std::move(fetcher)), thread_count_(thread_count), random_state_(random_seed) {}
+
+const Page* SnapshotPageAccess::read_page(PageId page_id) {
+  if (const Page* page = find_private_page(page_id)) return page;
+  const SnapshotPage* shared = load_shared_page(page_id);
+  if (shared == nullptr) return nullptr;
+  dependencies_.merge_from(shared->dependencies);
+  return &shared->page;
+}
+
+const Page* SnapshotPageAccess::read_hint(PageId page_id) {
+  if (const Page* page = find_private_page(page_id)) return page;
+  const SnapshotPage* shared = load_shared_page(page_id);
+  return shared == nullptr ? nullptr : &shared->page;
+}
+
+const Page* SnapshotPageAccess::open_page_for_write(PageId page_id) {
+  if (const Page* page = find_private_page(page_id)) return page;
+  const Page* shared = read_page(page_id);
+  if (shared == nullptr) return nullptr;
+  return (private_pages_[page_id] = std::make_unique<Page>(*shared)).get();
+}
+
+const Page* SnapshotPageAccess::format_page(PageId page_id) {
+  std::unique_ptr<Page>& page = private_pages_[page_id];
+  if (page == nullptr) {
+    page = std::make_unique<Page>();
+  } else {
+    *page = {};
+  }
+  return page.get();
+}
+
+void SnapshotPageAccess::write_bytes(PageId page_id, size_t offset, ByteSpan bytes) {
+  const auto found = private_pages_.find(page_id);
+  REDOGUARD_CHECK(found != private_pages_.end() && offset + bytes.size() <= kPageBodySize,
+                  "page_id={} offset={} size={}", page_id, offset, bytes.size());
+  std::memmove(found->second->body + offset, bytes.data(), bytes.size());
+}
+
+void SnapshotPageAccess::prefetch_pages(std::span<const PageId> page_ids) {
+  std::vector<PageId> absent_ids;
+  for (const PageId page_id : page_ids) {
+    if (find_private_page(page_id) == nullptr && find_shared_page(page_id) == nullptr) {
+      absent_ids.push_back(page_id);
+    }
+  }
+  if (absent_ids.empty()) return;
+  std::ranges::sort(absent_ids);
+  absent_ids.erase(std::unique(absent_ids.begin(), absent_ids.end()), absent_ids.end());
+  fetch_shared_pages(absent_ids);
+}
+
+bool SnapshotPageAccess::release_pages() {
+  if (recent_pages_.size() < kGenerationPageCount) return false;
+  older_pages_ = std::exchange(recent_pages_, {});
+  return true;
+}
+
+// SplitMix64.
+uint64_t SnapshotPageAccess::generate_random() {
+  uint64_t value = random_state_ += 0x9E3779B97F4A7C15;
+  value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
+  value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
+  return value ^ (value >> 31);
+}
+
+const Page* SnapshotPageAccess::find_private_page(PageId page_id) const {
+  const auto found = private_pages_.find(page_id);
+  return found == private_pages_.end() ? nullptr : found->second.get();
+}
+
+const SnapshotPage* SnapshotPageAccess::find_shared_page(PageId page_id) {
+  if (const auto found = recent_pages_.find(page_id); found != recent_pages_.end())
+    return found->second.get();
+  const auto found = older_pages_.find(page_id);
+  return found == older_pages_.end() ? nullptr : (recent_pages_[page_id] = found->second).get();
+}
+
+const SnapshotPage* SnapshotPageAccess::load_shared_page(PageId page_id) {
+  if (const SnapshotPage* page = find_shared_page(page_id)) return page;
+  if (missing_page_set_.contains(page_id)) return nullptr;
+  fetch_shared_pages({&page_id, 1});
+  if (const SnapshotPage* page = find_shared_page(page_id)) return page;
+  missing_page_set_.insert(page_id);
+  missing_pages_.push_back(page_id);
+  return nullptr;
+}
+
+void SnapshotPageAccess::fetch_shared_pages(std::span<const PageId> page_ids) {
+  std::vector<SnapshotPagePointer> pages = fetcher_(page_ids);
+  REDOGUARD_CHECK(pages.size() == page_ids.size(), "fetched={} requested={}", pages.size(), page_ids.size());
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (pages[index] != nullptr) recent_pages_.emplace(page_ids[index], std::move(pages[index]));
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "query/tree/tree_store.h"
+
+namespace redoguard {
+
+struct NodeLocation;
+
+// The keys with lower <= key < upper. The successor of a key is that key followed by a zero byte.
+struct KeyRange {
+  Bytes lower;
+  std::optional<Bytes> upper;
+};
+
+enum class ScanDirection : uint8_t { kForward, kReverse };
+
+// Iterates over a key range: `while (cursor.advance_row()) { ... }`. The tree may change between calls, and
+// the store may be attached to other pages; the cursor then continues after its current key. Rows of missing
+// leaves are skipped, and the scan may end early once the execution is incomplete.
+class TreeCursor {
+ public:
+  TreeCursor(TreeStore& store, const TreeId& tree, KeyRange range = {},
+             ScanDirection direction = ScanDirection::kForward);
+
+  // Moves to the first or next row. Returns false at the end.
+  [[nodiscard]] bool advance_row();
+  // Valid until the next advance_row.
+  [[nodiscard]] ByteSpan get_key() const { return key_; }
+  // Reads overflow pages on demand. Empty if one is missing or the row was erased. Valid as in TreeStore.
+  [[nodiscard]] std::optional<ByteSpan> read_value();
+
+ private:
+  [[nodiscard]] bool is_forward() const { return direction_ == ScanDirection::kForward; }
+  [[nodiscard]] bool is_leaf_current() const { return leaf_ != nullptr && store_version_ == store_.version_; }
+  void seek_leaf();
+  void exclude_visited_range(ByteSpan lower_fence, std::optional<ByteSpan> upper_fence);
+  void skip_missing_node(const NodeLocation& location);
+  void prefetch_leaves(const NodeLocation& location);
+  void prefetch_overflow_pages();
+
+  TreeStore& store_;
+  TreeId tree_;
+  KeyRange range_;  // Shrinks whenever the cursor leaves `leaf_`.
+  ScanDirection direction_;
+  Bytes key_;
+  bool is_key_in_range_ = false;  // `range_` does not yet exclude `key_`.
+  bool is_finished_ = false;
+  const Page* leaf_ = nullptr;
+  uint64_t store_version_ = 0;
+  // The slots of `leaf_` that are in the range and not yet returned.
+  size_t begin_index_ = 0;
+  size_t end_index_ = 0;
+  size_t row_index_ = 0;
+  size_t finished_leaf_count_ = 0;
+  size_t missing_node_count_ = 0;
+  size_t overflow_read_count_ = 0;
+  size_t next_leaf_prefetch_ = 1;      // The finished_leaf_count_ at which the next prefetch is due.
+  size_t next_overflow_prefetch_ = 2;  // The same for overflow_read_count_.
+};
+
+}  // namespace redoguard

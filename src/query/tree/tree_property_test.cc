@@ -1,0 +1,205 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "query/tree/annotation.h"
+#include "query/tree/leaf_request.h"
+#include "query/tree/memory_pages.h"
+#include "query/tree/tree_cursor.h"
+
+namespace redoguard {
+namespace {
+
+using Rows = std::map<Bytes, Bytes>;
+using RowList = std::vector<std::pair<Bytes, Bytes>>;
+
+enum class KeyShape { kInteger, kRandomBinary, kLongCommonPrefix, kMixedSize, kCount };
+
+struct Operation {
+  enum class Kind { kInsert, kPut, kErase, kFind, kScan, kEraseRange } kind;
+  Bytes key;
+  Bytes value;
+  KeyRange range;
+  ScanDirection direction;
+  size_t limit;
+};
+
+class TreePropertyTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  size_t draw_below(size_t limit) { return random_() % limit; }
+
+  Bytes draw_key() {
+    const uint64_t number = draw_below(4) == 0 ? ++ascending_number_ : draw_below(3000);
+    Bytes digits = fmt::format("{:08}", number);
+    std::mt19937 key_random(number);
+    switch (static_cast<KeyShape>(GetParam() % static_cast<uint64_t>(KeyShape::kCount))) {
+      case KeyShape::kInteger:
+        return digits;
+      case KeyShape::kRandomBinary: {
+        Bytes key(key_random() % 12, '\0');
+        for (char& byte : key) byte = "\x00\x01\xFF"[key_random() % 3];
+        return key;
+      }
+      case KeyShape::kLongCommonPrefix:
+        return Bytes(kMaxKeySize - digits.size(), '\xFF') + digits;
+      default:
+        return Bytes(key_random() % 4 * 660, 'k') + digits + Bytes(key_random() % 12, 'z');
+    }
+  }
+
+  Bytes draw_value() {
+    constexpr std::array<size_t, 8> kSizeLimits{1, 9, 9, 200, 200, 1100, 1100, 9000};
+    const size_t size = draw_below(500) == 0 ? draw_below(900'000) : draw_below(kSizeLimits[draw_below(8)]);
+    Bytes value(draw_below(10) == 0 ? 4060 : size, static_cast<char>(random_()));
+    for (size_t index = 0; index < value.size(); index += 61) value[index] = static_cast<char>(random_());
+    return value;
+  }
+
+  Operation draw_operation(bool is_shrinking) {
+    using enum Operation::Kind;
+    constexpr std::array kGrowing{kInsert, kInsert, kInsert, kPut, kPut, kPut, kErase, kFind, kScan};
+    constexpr std::array kShrinking{kInsert, kPut, kErase, kErase, kFind, kScan, kEraseRange};
+    Operation operation{
+        is_shrinking ? kShrinking[draw_below(kShrinking.size())] : kGrowing[draw_below(kGrowing.size())],
+        draw_key(), draw_value()};
+    if (draw_below(4) != 0) operation.range.lower = draw_key();
+    if (draw_below(4) != 0) operation.range.upper = draw_key();
+    operation.direction = draw_below(2) == 0 ? ScanDirection::kForward : ScanDirection::kReverse;
+    operation.limit = draw_below(60);
+    return operation;
+  }
+
+  RowList scan_tree(const Operation& operation) {
+    RowList rows;
+    TreeCursor cursor(store_, tree_, operation.range, operation.direction);
+    while (rows.size() < operation.limit && cursor.advance_row()) {
+      rows.emplace_back(cursor.get_key(), cursor.read_value().value_or("missing"));
+      if (operation.kind == Operation::Kind::kEraseRange) store_.erase_row(tree_, cursor.get_key());
+    }
+    return rows;
+  }
+
+  RowList scan_model(const Operation& operation) {
+    const KeyRange& range = operation.range;
+    if (range.upper && *range.upper <= range.lower) return {};
+    auto begin = model_.lower_bound(range.lower);
+    auto end = range.upper ? model_.lower_bound(*range.upper) : model_.end();
+    RowList rows;
+    while (begin != end && rows.size() < operation.limit) {
+      rows.emplace_back(operation.direction == ScanDirection::kForward ? *begin++ : *--end);
+    }
+    if (operation.kind == Operation::Kind::kEraseRange) {
+      for (const auto& row : rows) model_.erase(row.first);
+    }
+    return rows;
+  }
+
+  // The result is the rows that the operation saw.
+  RowList apply_to_tree(const Operation& operation) {
+    switch (operation.kind) {
+      case Operation::Kind::kInsert:
+        return RowList(store_.insert_row(tree_, operation.key, operation.value) ? 0 : 1);
+      case Operation::Kind::kPut:
+        store_.put_row(tree_, operation.key, operation.value);
+        return {};
+      case Operation::Kind::kErase:
+        return RowList(store_.erase_row(tree_, operation.key) ? 1 : 0);
+      case Operation::Kind::kFind: {
+        const std::optional<ByteSpan> value = store_.find_value(tree_, operation.key);
+        return value ? RowList{{operation.key, Bytes(*value)}} : RowList{};
+      }
+      default:
+        return scan_tree(operation);
+    }
+  }
+
+  RowList apply_to_model(const Operation& operation) {
+    switch (operation.kind) {
+      case Operation::Kind::kInsert:
+        return RowList(model_.emplace(operation.key, operation.value).second ? 0 : 1);
+      case Operation::Kind::kPut:
+        model_[operation.key] = operation.value;
+        return {};
+      case Operation::Kind::kErase:
+        return RowList(model_.erase(operation.key));
+      case Operation::Kind::kFind: {
+        const auto [begin, end] = model_.equal_range(operation.key);
+        return {begin, end};
+      }
+      default:
+        return scan_model(operation);
+    }
+  }
+
+  void apply_annotation(ByteSpan records) {
+    ASSERT_TRUE(validate_records(records));
+    const auto changes = decode_row_changes(take_record(records));
+    ASSERT_TRUE(changes) << changes.error().message;
+    for (const RowChange& change : *changes) {
+      ASSERT_EQ(change.tree_stamp, tree_.stamp);
+      ASSERT_EQ(annotated_rows_.contains(change.key), change.operation != RowOperation::kInsert);
+      annotated_rows_[change.key] = change.value.value_or("replaced");
+      if (change.operation == RowOperation::kDelete) annotated_rows_.erase(change.key);
+    }
+  }
+
+  void run_operations(const std::vector<Operation>& operations) {
+    std::vector<RowList> actual_results;
+    apply_annotation(pages_.run_transaction(draw_below(pages_.get_thread_count()), [&] {
+      store_.attach_pages(pages_);
+      actual_results.clear();
+      std::vector<RowAddress> rows;
+      rows.reserve(operations.size());
+      for (const Operation& operation : operations) rows.push_back({tree_, operation.key});
+      if (operations.size() % 2 == 0 && request_leaves(pages_, rows) && pages_.is_incomplete()) return;
+      for (const Operation& operation : operations) actual_results.push_back(apply_to_tree(operation));
+    }));
+    for (size_t index = 0; index < operations.size(); ++index) {
+      ASSERT_TRUE(actual_results[index] == apply_to_model(operations[index]))
+          << "kind=" << static_cast<int>(operations[index].kind);
+    }
+  }
+
+  void replace_tree() {
+    const TreeId old_tree = tree_;
+    pages_.run_transaction(draw_below(pages_.get_thread_count()), [&] {
+      store_.attach_pages(pages_);
+      if (old_tree != kCatalogTree) store_.drop_tree(old_tree);
+      tree_ = store_.create_tree();
+      store_.put_row(tree_, "key", "value");
+      store_.erase_row(tree_, "key");
+    });
+    model_.clear();
+    annotated_rows_.clear();
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  MemoryPages pages_{{.thread_count = static_cast<ThreadIndex>(1 + GetParam() % 5),
+                      .has_outdated_hints = GetParam() % 3 != 0,
+                      .missing_probability = GetParam() % 7 < 4 ? 0.3 : 0,
+                      .random_seed = GetParam(),
+                      .is_sliced = GetParam() >= 24}};
+  TreeStore store_;
+  TreeId tree_ = kCatalogTree;
+  Rows model_;
+  Rows annotated_rows_;
+  uint64_t ascending_number_ = 3000;
+};
+
+TEST_P(TreePropertyTest, MatchesOrderedMap) {
+  for (int phase = 0; phase < 8; ++phase) {
+    for (int transaction = 0; transaction < 250; ++transaction) {
+      std::vector<Operation> operations(1 + draw_below(12));
+      for (Operation& operation : operations) operation = draw_operation(phase % 4 == 2);
+      ASSERT_NO_FATAL_FAILURE(run_operations(operations));
+    }
+    ASSERT_NO_FATAL_FAILURE(run_operations({{.kind = Operation::Kind::kScan, .limit = SIZE_MAX}}));
+    ASSERT_TRUE(annotated_rows_ == model_);
+    if (phase == 3 || phase == 6) replace_tree();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, 40));
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,149 @@
+#include "query/tree/tree_store.h"
+
+#include "query/tree/annotation.h"
+#include "query/tree/descent.h"
+#include "query/tree/page_allocator.h"
+#include "query/tree/restructuring.h"
+#include "query/tree/stored_value.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kCatalogStampOffset = 16;
+
+void check_row_size(ByteSpan key, ByteSpan value) {
+  if (key.size() <= kMaxKeySize && value.size() <= kMaxValueSize) return;
+  throw TreeError(ErrorCode::kLimitExceeded,
+                  fmt::format("row is too large: key_size={} max_key_size={} value_size={} max_value_size={}",
+                              key.size(), kMaxKeySize, value.size(), kMaxValueSize));
+}
+
+}  // namespace
+
+void TreeStore::attach_pages(PageAccess& pages) {
+  pages_ = &pages;
+  invalidate_pointers();
+  if (value_buffer_.capacity() > kMebibyte) Bytes().swap(value_buffer_);
+}
+
+std::optional<ByteSpan> TreeStore::find_value(const TreeId& tree, ByteSpan key) {
+  const std::optional<RowPosition> position = locate_row(tree, key);
+  if (!position || !position->is_found) return std::nullopt;
+  return load_value(*pages_, tree, Node(*leaf_.page).get_entry(position->index).value, value_buffer_);
+}
+
+bool TreeStore::insert_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
+  check_row_size(key, value);
+  const std::optional<RowPosition> position = locate_row(tree, key);
+  if (!position) return true;
+  if (!position->is_found) write_row(tree, key, value, *position);
+  return !position->is_found;
+}
+
+void TreeStore::put_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
+  check_row_size(key, value);
+  if (const std::optional<RowPosition> position = locate_row(tree, key))
+    write_row(tree, key, value, *position);
+}
+
+bool TreeStore::erase_row(const TreeId& tree, ByteSpan key) {
+  const std::optional<RowPosition> position = locate_row(tree, key);
+  if (!position || !position->is_found || !open_leaf_for_write()) return false;
+  row_buffer_.assign(key);
+  NodeEditor leaf(*pages_, leaf_.page_id, *leaf_.page);
+  annotate_row_change(*pages_, RowOperation::kDelete, tree, row_buffer_);
+  free_value(*pages_, tree, leaf.get_entry(position->index).value);
+  leaf.erase_entry(position->index);
+  if (leaf.get_entry_count() == 0) {
+    invalidate_pointers();
+    remove_empty_leaf(*pages_, tree, row_buffer_);
+  }
+  return true;
+}
+
+TreeId TreeStore::create_tree() {
+  const std::optional<TreeId> tree = allocate_tree(*pages_);
+  if (!tree || format_tree_page(*pages_, tree->root, PageType::kNode, *tree) == nullptr) return kMissingTree;
+  annotate_row_change(*pages_, RowOperation::kCreateTree, *tree);
+  return *tree;
+}
+
+void TreeStore::drop_tree(const TreeId& tree) {
+  if (tree == kMissingTree) return;
+  if (tree == kCatalogTree)
+    throw TreeError(ErrorCode::kInvalidArgument, "the catalog tree cannot be dropped");
+  invalidate_pointers();
+  free_tree(*pages_, tree);
+  annotate_row_change(*pages_, RowOperation::kDropTree, tree);
+}
+
+std::optional<uint64_t> TreeStore::get_catalog_stamp() {
+  const Page* guard = pages_->read_page(get_guard_page(pages_->get_thread()));
+  if (guard == nullptr) return std::nullopt;
+  return load_field<uint64_t>(*guard, kCatalogStampOffset);
+}
+
+void TreeStore::bump_catalog_stamp() {
+  const uint64_t stamp = pages_->generate_random() | 1;
+  for (ThreadIndex thread = 0; thread < pages_->get_thread_count(); ++thread) {
+    if (pages_->open_page_for_write(get_guard_page(thread)) == nullptr) continue;
+    write_field(*pages_, get_guard_page(thread), kCatalogStampOffset, stamp);
+  }
+}
+
+std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key) {
+  pages_->record_row_access(tree.stamp, key);
+  release_pages();
+  if (leaf_.page != nullptr && leaf_.tree == tree) {
+    const SearchResult position = Node(*leaf_.page).search_key({key});
+    if (position.is_within_fences) return RowPosition{position.index, position.is_found};
+  }
+  const NodeLocation location = find_node(*pages_, tree, {key});
+  leaf_ = {tree, location.page_id, location.page};
+  if (location.page == nullptr) return std::nullopt;
+  return RowPosition{location.position.index, location.position.is_found};
+}
+
+bool TreeStore::open_leaf_for_write() {
+  ++version_;
+  if (!leaf_.is_writable) leaf_.page = pages_->open_page_for_write(leaf_.page_id);
+  leaf_.is_writable = leaf_.page != nullptr;
+  return leaf_.is_writable;
+}
+
+void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position) {
+  if (!open_leaf_for_write()) return;
+  NodeEditor leaf(*pages_, leaf_.page_id, *leaf_.page);
+  // The arguments may point into pages that are about to change.
+  row_buffer_.assign(key);
+  const ByteSpan old_value = position.is_found ? leaf.get_entry(position.index).value : ByteSpan{};
+  if (position.is_found && overwrite_overflow_value(*pages_, tree, old_value, value)) {
+    return annotate_row_change(*pages_, RowOperation::kUpdate, tree, row_buffer_, old_value);
+  }
+  if (!store_value(*pages_, tree, value, row_buffer_)) return;
+  const Entry entry{ByteSpan(row_buffer_).substr(0, key.size()), ByteSpan(row_buffer_).substr(key.size())};
+  if (!position.is_found) {
+    annotate_row_change(*pages_, RowOperation::kInsert, tree, entry.key,
+                        pages_->is_new_page(leaf_.page_id) ? ByteSpan{} : entry.value);
+  } else {
+    annotate_row_change(*pages_, RowOperation::kUpdate, tree, entry.key, entry.value);
+    free_value(*pages_, tree, old_value);
+    if (leaf.replace_value(position.index, entry.value)) return;
+    leaf.erase_entry(position.index);
+  }
+  if (get_required_free_size(leaf, entry) <= leaf.get_free_size())
+    return leaf.insert_entry(position.index, entry);
+  invalidate_pointers();
+  insert_with_splits(*pages_, tree, entry);
+}
+
+void TreeStore::release_pages() {
+  if (pages_->release_pages()) invalidate_pointers();
+}
+
+void TreeStore::invalidate_pointers() {
+  leaf_ = {};
+  ++version_;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+
+#include "query/tree/tree_id.h"
+
+namespace redoguard {
+
+// Ordered maps from byte keys to byte values, as one transaction sees them. Keys compare like memcmp.
+//
+// Once PageAccess::is_incomplete, every result is provisional: a read of a missing page finds nothing and a
+// write to it does nothing. Callers continue, so that one execution finds all missing pages.
+//
+// Methods throw TreeError and whatever PageAccess throws. A returned ByteSpan is valid until the next call on
+// the store or one of its cursors, and may be an argument of that call. Construction allocates nothing. Use
+// only one store at a time per PageAccess.
+class TreeStore {
+ public:
+  TreeStore() = default;
+  explicit TreeStore(PageAccess& pages) : pages_(&pages) {}
+
+  // Starts another execution and keeps the buffers. Earlier cursors continue after their current key.
+  void attach_pages(PageAccess& pages);
+  [[nodiscard]] PageAccess& get_pages() const { return *pages_; }
+
+  [[nodiscard]] std::optional<ByteSpan> find_value(const TreeId& tree, ByteSpan key);
+  // Returns false, and changes nothing, if `key` exists.
+  [[nodiscard]] bool insert_row(const TreeId& tree, ByteSpan key, ByteSpan value);
+  // Inserts or replaces. A value of unchanged size logs only the bytes that differ.
+  void put_row(const TreeId& tree, ByteSpan key, ByteSpan value);
+  // Returns whether `key` existed.
+  bool erase_row(const TreeId& tree, ByteSpan key);
+
+  // If a page is missing, returns an identifier on which every operation does nothing.
+  [[nodiscard]] TreeId create_tree();
+  // The same transaction must remove every stored reference to `tree` and call bump_catalog_stamp.
+  void drop_tree(const TreeId& tree);
+
+  // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
+  // of a new database is 0. Empty if the guard page is missing.
+  [[nodiscard]] std::optional<uint64_t> get_catalog_stamp();
+  // Every transaction that changes the catalog calls this. It stores a new random stamp for all threads.
+  void bump_catalog_stamp();
+
+ private:
+  friend class TreeCursor;
+
+  // The leaf of the last operation.
+  struct CachedLeaf {
+    TreeId tree;
+    PageId page_id;
+    const Page* page = nullptr;
+    bool is_writable = false;
+  };
+  struct RowPosition {
+    size_t index = 0;
+    bool is_found = false;
+  };
+
+  // Sets `leaf_`. Empty if a page is missing.
+  std::optional<RowPosition> locate_row(const TreeId& tree, ByteSpan key);
+  bool open_leaf_for_write();
+  void write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position);
+  void release_pages();
+  void invalidate_pointers();
+
+  PageAccess* pages_ = nullptr;
+  CachedLeaf leaf_;
+  uint64_t version_ = 0;  // Changes whenever the page pointer of a cursor may be outdated.
+  Bytes value_buffer_;
+  Bytes row_buffer_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,106 @@
+// The RPC connections of redoguard_faulty. They stop the process at a request to storage that a file in
+// $REDOGUARD_PAUSE_POINTS names; README.md describes the files.
+
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "common/protocol/storage_messages.h"
+#include "common/runtime/client_connection.h"
+
+namespace redoguard {
+namespace {
+
+// Empty for a request that has no pause point.
+std::string_view get_request_name(uint16_t type) {
+  switch (type) {
+    case UpdateSiteRecord::kType:
+      return "UpdateSiteRecord";
+    case OpenThread::kType:
+      return "OpenThread";
+    case AppendFrames::kType:
+      return "AppendFrames";
+    case ReadFrames::kType:
+      return "ReadFrames";
+    case TruncateThreads::kType:
+      return "TruncateThreads";
+    case ResetThreads::kType:
+      return "ResetThreads";
+    case ReadPages::kType:
+      return "ReadPages";
+    case WritePages::kType:
+      return "WritePages";
+    case ReadCheckpoint::kType:
+      return "ReadCheckpoint";
+    case WriteCheckpoint::kType:
+      return "WriteCheckpoint";
+    default:
+      return {};
+  }
+}
+
+// Decrements the count in `file`, which all processes share. The caller that reaches 0 appends its process
+// identifier and gets true.
+bool decrement_count(const std::string& file) {
+  const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  flock(descriptor, LOCK_EX);
+  int count = 0;
+  std::ifstream(file) >> count;
+  if (count > 0)
+    std::ofstream(file) << (count == 1 ? fmt::format("0 {}\n", getpid()) : std::to_string(count - 1));
+  close(descriptor);
+  return count == 1;
+}
+
+class PausingConnection final : public Connection {
+ public:
+  PausingConnection(std::unique_ptr<Connection> connection, std::string file_prefix)
+      : connection_(std::move(connection)), file_prefix_(std::move(file_prefix)) {}
+
+  void set_handlers(Handlers handlers) override {
+    handlers.on_message = [this, on_message = std::move(handlers.on_message)](const Message& message) {
+      const auto request = pending_requests_.extract(message.request_id);
+      if (request && message.type == kResponseMessageType) pause_if_requested("after", request.mapped());
+      on_message(message);
+    };
+    connection_->set_handlers(std::move(handlers));
+  }
+
+  void send_message(Message message) override {
+    if (const std::string_view name = get_request_name(message.type); !name.empty()) {
+      pause_if_requested("before", name);
+      pending_requests_.emplace(message.request_id, name);
+    }
+    connection_->send_message(std::move(message));
+  }
+
+  [[nodiscard]] size_t get_queued_size() const override { return connection_->get_queued_size(); }
+
+ private:
+  void pause_if_requested(std::string_view phase, std::string_view request_name) const {
+    if (decrement_count(fmt::format("{}-{}-{}", file_prefix_, phase, request_name)))
+      std::ignore = raise(SIGSTOP);
+  }
+
+  const std::unique_ptr<Connection> connection_;
+  const std::string file_prefix_;
+  absl::flat_hash_map<uint64_t, std::string_view> pending_requests_;  // Names by request identifier.
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> open_client_connection(EventLoop& loop, const Address& address) {
+  static const char* const directory = std::getenv("REDOGUARD_PAUSE_POINTS");
+  std::unique_ptr<Connection> connection = loop.open_connection(address);
+  if (directory == nullptr || address.instance != InstanceId{}) return connection;
+  return std::make_unique<PausingConnection>(std::move(connection),
+                                             fmt::format("{}/{}", directory, address.site));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,128 @@
+#include "testing/simulated_environment/memory_store.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxOutdatedRevisionCount = 100;
+
+}  // namespace
+
+struct MemoryStore::Request {
+  SimulatedLoop& loop;
+  StoreTransaction transaction;
+  Duration abandon_time;  // Of the store; later than the client's timeout for some requests.
+  std::function<void(Result<StoreResponse>)> complete_request;
+};
+
+class MemoryStore::Client final : public ConfigurationStore {
+ public:
+  Client(MemoryStore& store, SimulatedLoop& loop) : store_(store), loop_(loop) {}
+
+  void execute_transaction(StoreTransaction transaction, Duration timeout,
+                           std::function<void(Result<StoreResponse>)> callback) override {
+    const uint64_t id = ++last_request_id_;
+    const auto complete_request = [weak_requests = std::weak_ptr(requests_),
+                                   id](Result<StoreResponse> result) {
+      const auto requests = weak_requests.lock();
+      if (!requests) return;
+      if (const auto entry = requests->extract(id)) entry.mapped().callback(std::move(result));
+    };
+    PendingRequest& pending = (*requests_)[id];
+    pending = {std::move(callback), loop_.create_timer([complete_request] {
+                 complete_request(make_error(ErrorCode::kTimeout, "the configuration store did not answer"));
+               })};
+    pending.timer->start_after(timeout);
+
+    Scheduler& scheduler = store_.scheduler_;
+    const Duration lifetime = scheduler.draw_duration(timeout / 2, scheduler.draw_percent(20) ? 5s : timeout);
+    auto request = std::make_shared<Request>(
+        Request{loop_, std::move(transaction), scheduler.get_time() + lifetime, complete_request});
+    scheduler.schedule_after(scheduler.draw_duration(200us, 3ms),
+                             [&store = store_, request] { store.process_request(request); });
+  }
+
+ private:
+  struct PendingRequest {
+    std::function<void(Result<StoreResponse>)> callback;
+    std::unique_ptr<Timer> timer;
+  };
+  using PendingRequests = std::map<uint64_t, PendingRequest>;
+
+  MemoryStore& store_;
+  SimulatedLoop& loop_;
+  uint64_t last_request_id_ = 0;
+  std::shared_ptr<PendingRequests> requests_ = std::make_shared<PendingRequests>();
+};
+
+MemoryStore::MemoryStore(Environment& environment, const std::vector<std::string>& sites)
+    : scheduler_(environment.get_scheduler()), network_(environment.get_network()) {
+  for (const std::string& site : sites) down_counts_[site] = 0;
+}
+
+std::unique_ptr<ConfigurationStore> MemoryStore::create_client(EventLoop& loop) {
+  return std::make_unique<Client>(*this, dynamic_cast<SimulatedLoop&>(loop));
+}
+
+bool MemoryStore::are_connected(const std::string& first_site, const std::string& second_site) {
+  const Host first = get_member_host(first_site);
+  const Host second = get_member_host(second_site);
+  return down_counts_[first_site] == 0 && down_counts_[second_site] == 0 &&
+         network_.get_link(first, second).cut_count == 0 && network_.get_link(second, first).cut_count == 0;
+}
+
+std::optional<Host> MemoryStore::find_serving_member(const Host& client) {
+  if (scheduler_.get_time() < outage_end_time_) return std::nullopt;
+  std::optional<Host> nearest;
+  for (const auto& member : down_counts_) {
+    const Host host = get_member_host(member.first);
+    const size_t connected_count = std::ranges::count_if(
+        down_counts_, [&](const auto& other) { return are_connected(member.first, other.first); });
+    const Link& link = network_.get_link(client, host);
+    if (2 * connected_count <= down_counts_.size() || link.cut_count != 0) continue;
+    if (!nearest || link.delay < network_.get_link(client, *nearest).delay) nearest = host;
+  }
+  return nearest;
+}
+
+void MemoryStore::process_request(const std::shared_ptr<Request>& request) {
+  if (scheduler_.get_time() > request->abandon_time) return;
+  const Host& client = request->loop.get_process().get_host();
+  const std::optional<Host> member = find_serving_member(client);
+  if (!member) {
+    return scheduler_.schedule_after(scheduler_.draw_duration(20ms, 100ms),
+                                     [this, request] { process_request(request); });
+  }
+  StoreResponse response = apply_transaction(request->transaction);
+  if (scheduler_.draw_percent(anomaly_percent_)) {
+    scheduler_.schedule_after(scheduler_.draw_duration(0ms, 500ms),
+                              [this, request] { process_request(request); });
+    if (scheduler_.draw_percent(50)) return;
+  }
+  const Link& link = network_.get_link(*member, client);
+  if (link.cut_count != 0) return;
+  const Duration delay = 2 * link.delay + link.extra_delay + scheduler_.draw_duration(1ms, 4ms);
+  scheduler_.schedule_after(delay, [request, response = std::move(response)] {
+    request->loop.deliver_task([request, response] { request->complete_request(response); });
+  });
+}
+
+StoreResponse MemoryStore::apply_transaction(const StoreTransaction& transaction) {
+  StoreResponse response;
+  response.is_applied = std::ranges::all_of(transaction.conditions, [this](const auto& condition) {
+    return values_[condition.key].revision == condition.expected_revision;
+  });
+  if (response.is_applied && !transaction.writes.empty()) {
+    earlier_values_.push_back(values_);
+    if (earlier_values_.size() > kMaxOutdatedRevisionCount) earlier_values_.pop_front();
+    ++revision_;
+    for (const StoreTransaction::Write& write : transaction.writes)
+      values_[write.key] = {write.value, revision_};
+  }
+  const bool is_outdated =
+      transaction.writes.empty() && !earlier_values_.empty() && scheduler_.draw_percent(anomaly_percent_);
+  Values& values = is_outdated ? earlier_values_[scheduler_.draw_below(earlier_values_.size())] : values_;
+  for (const std::string& key : transaction.read_keys) response.values.push_back(values[key]);
+  return response;
+}
+
+}  // namespace redoguard

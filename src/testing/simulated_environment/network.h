@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+
+#include "common/runtime/runtime.h"
+#include "testing/simulated_environment/scheduler.h"
+
+namespace redoguard {
+
+class SimulatedLoop;
+class SimulatedProcess;
+
+// Where one process runs. Instance 0 is the storage process.
+struct Host {
+  std::string site;
+  InstanceId instance;
+
+  friend auto operator<=>(const Host&, const Host&) = default;
+  [[nodiscard]] std::string get_name() const {
+    return instance.value == 0 ? site + ".storage" : fmt::format("{}.{}", site, instance);
+  }
+};
+
+// One direction between two hosts.
+struct Link {
+  Duration delay = 50us;
+  Duration extra_delay{};
+  uint32_t cut_count = 0;  // While positive, messages wait, as they do in a TCP stream.
+};
+
+// Ordered, reliable streams between simulated loops.
+class Network {
+ public:
+  explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  [[nodiscard]] Link& get_link(const Host& source, const Host& destination) {
+    return links_[{source, destination}];
+  }
+  // Cuts nest: each cut_link needs one heal_link.
+  void cut_link(const Host& source, const Host& destination) { ++get_link(source, destination).cut_count; }
+  void heal_link(const Host& source, const Host& destination);
+  // Closes the connections between two hosts at both ends, and loses their undelivered messages.
+  void reset_connections(const Host& first, const Host& second);
+  // Delays what some existing connections of `host` carry during the next `duration` until its end. New
+  // connections are not affected, so a request can arrive after its own retry.
+  void stall_connections(const Host& host, uint64_t percent, Duration duration);
+
+  // `observer` sees each message just before its receiver does. It must not end a process.
+  using Observer = std::function<void(const Host& source, const Host& destination, const Message&)>;
+  void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  [[nodiscard]] std::unique_ptr<Connection> open_connection(SimulatedLoop& loop, const Address& address);
+  [[nodiscard]] std::unique_ptr<Listener> listen_for_service(
+      SimulatedLoop& loop, Service service, std::function<void(std::unique_ptr<Connection>)> on_accept);
+  // Closes the connections and listeners of a process that has ended.
+  void close_process(const SimulatedProcess& process);
+
+ private:
+  struct Packet;
+  struct Endpoint;
+  struct Stream;
+  struct Acceptor;
+  class SimulatedConnection;
+  class SimulatedListener;
+  using StreamPointer = std::shared_ptr<Stream>;
+
+  // `side` is the index of the sending endpoint.
+  void transmit_packet(const StreamPointer& stream, int side, Packet packet);
+  void schedule_delivery(const StreamPointer& stream, int side);
+  void deliver_packets(const StreamPointer& stream, int side);
+  void accept_stream(const StreamPointer& stream);
+  void receive_packet(const StreamPointer& stream, int side, const Packet& packet);
+  void close_endpoint(const StreamPointer& stream, int side);
+  std::vector<StreamPointer> list_streams();
+
+  Scheduler& scheduler_;
+  std::map<std::pair<Host, Host>, Link> links_;
+  std::vector<Observer> observers_;
+  std::map<Address, std::shared_ptr<Acceptor>> acceptors_;
+  std::vector<std::weak_ptr<Stream>> streams_;
+  size_t live_stream_count_ = 0;  // At the last pruning of `streams_`.
+  std::map<const Link*, std::vector<std::pair<StreamPointer, int>>> blocked_senders_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,47 @@
+#include "testing/simulated_environment/simulated_process.h"
+
+#include "testing/simulated_environment/environment.h"
+
+namespace redoguard {
+
+SimulatedProcess::SimulatedProcess(Environment& environment, Host host)
+    : environment_(environment),
+      host_(std::move(host)),
+      clock_offset_(environment.get_scheduler().draw_duration(1min, 1000h)) {}
+
+EventLoop& SimulatedProcess::create_loop(const std::string& name) { return loops_.emplace_back(*this, name); }
+
+void SimulatedProcess::terminate_process(const std::string& reason) {
+  termination_reason_ = reason;
+  stop_process();
+  environment_.get_scheduler().schedule_after(0ns, [this] {
+    crash_process();
+    if (termination_handler_) termination_handler_(termination_reason_);
+  });
+  throw ProcessTermination{};
+}
+
+void SimulatedProcess::crash_process() {
+  stop_process();
+  for (SimulatedLoop& loop : loops_) loop.discard_tasks();
+}
+
+void SimulatedProcess::stop_process() {
+  if (std::exchange(is_alive_, false)) environment_.get_network().close_process(*this);
+}
+
+void SimulatedProcess::resume_process() {
+  is_paused_ = false;
+  for (SimulatedLoop& loop : loops_) loop.wake_up();
+}
+
+TimePoint SimulatedProcess::get_time() const {
+  return TimePoint(environment_.get_scheduler().get_time() + clock_offset_);
+}
+
+WallTime SimulatedProcess::get_wall_time() const {
+  return kWallClockStart +
+         std::chrono::floor<WallTime::duration>(environment_.get_scheduler().get_time() + wall_clock_offset_);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,241 @@
+#include "testing/simulation/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/protocol/handoff_messages.h"
+
+namespace redoguard {
+
+FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster,
+                             SimulatedOperator& cluster_operator, Workload& workload, History& history)
+    : scheduler_(environment.get_scheduler()),
+      network_(environment.get_network()),
+      cluster_(cluster),
+      operator_(cluster_operator),
+      workload_(workload),
+      history_(history),
+      allows_disk_loss_(scheduler_.draw_percent(60)) {
+  using Self = FaultInjector;
+  std::vector<std::pair<Fault, size_t>> weights{{&Self::crash_process, 5},
+                                                {&Self::crash_at_protocol_step, 3},
+                                                {&Self::replace_applier, 8},
+                                                {&Self::pause_process, 3},
+                                                {&Self::pause_site, 1},
+                                                {&Self::stall_thread, 4},
+                                                {&Self::stall_connections, 4},
+                                                {&Self::stall_disk_requests, 2},
+                                                {&Self::drain_instance, 2},
+                                                {&Self::lose_power, 2},
+                                                {&Self::lose_power_everywhere, 1},
+                                                {&Self::cut_between_sites, 2},
+                                                {&Self::cut_instance_from_site, 2},
+                                                {&Self::cut_inside_site, 1},
+                                                {&Self::isolate_site, 1},
+                                                {&Self::delay_link, 2},
+                                                {&Self::reset_connections, 2},
+                                                {&Self::hang_disk, 1},
+                                                {&Self::slow_down_disk, 1},
+                                                {&Self::fail_disk, 1},
+                                                {&Self::fill_disk, 1},
+                                                {&Self::disturb_store, 1},
+                                                {&Self::shift_wall_clock, 1},
+                                                {&Self::lose_primary, 3},
+                                                {&Self::lose_primary_with_unshipped_redo, 5},
+                                                {&Self::request_switchover, 3},
+                                                {&Self::request_failover, 2},
+                                                {&Self::request_synchronous_standby, 2}};
+  if (allows_disk_loss_) {
+    weights.insert(weights.end(),
+                   {{&Self::lose_disk, 5}, {&Self::damage_disk, 2}, {&Self::lose_page_write, 2}});
+  } else {
+    weights.insert(
+        weights.end(),
+        {{&Self::request_forced_failover, 3}, {&Self::request_protection_mode, 3}, {&Self::lose_city, 3}});
+  }
+  if (scheduler_.draw_percent(30)) cluster_.get_store().enable_anomalies();
+  const uint64_t enabled_percent = scheduler_.draw_element({15, 40, 100});
+  while (enabled_faults_.empty()) {
+    for (const auto& [fault, weight] : weights) {
+      if (scheduler_.draw_percent(enabled_percent))
+        enabled_faults_.insert(enabled_faults_.end(), weight, fault);
+    }
+  }
+  network_.add_observer([this](const Host& source, const Host& destination, const Message& message) {
+    observe_message(source, destination, message);
+  });
+}
+
+void FaultInjector::run_faults(Duration duration) {
+  operator_.set_repair_percent(scheduler_.draw_element({0, 30, 100, 100}));
+  const Duration end_time = scheduler_.get_time() + duration;
+  wait_for_next_fault();
+  while (scheduler_.get_time() < end_time) {
+    if (allows_disk_loss_) {
+      const std::string site = draw_site();
+      disk_images_[site].push_back(cluster_.get_disk(site).copy_image());
+    }
+    inject_fault(scheduler_.draw_element(enabled_faults_));
+    wait_for_next_fault();
+  }
+  crash_triggers_.clear();
+  scheduler_.run_for(10ms);
+  end_all_faults();
+  operator_.set_repair_percent(100);
+  if (!damaged_site_) return;
+  // The runbook for damage is to empty the site and seed it, once another site has a copy.
+  scheduler_.run_for(1s);
+  scheduler_.run_until([&] { return operator_.has_copy_outside(*damaged_site_); }, 10s);
+  cluster_.get_disk(*damaged_site_).stop_losing_writes();
+  replace_disk(*damaged_site_, false);
+  end_all_faults();
+}
+
+// Faults matter most under load and in the middle of a role change.
+void FaultInjector::wait_for_next_fault() {
+  const Duration gap = scheduler_.draw_duration(0ms, scheduler_.draw_element({20ms, 300ms, 1500ms, 3000ms}));
+  const uint64_t awaited_count =
+      scheduler_.draw_percent(50) ? role_step_count_ + 1 + scheduler_.draw_below(6) : UINT64_MAX;
+  const bool is_in_role_change = scheduler_.run_until([&] { return role_step_count_ >= awaited_count; }, gap);
+  const Duration load_time =
+      is_in_role_change ? scheduler_.draw_duration(0ms, 3ms) : scheduler_.draw_duration(2ms, 40ms);
+  workload_.start_burst(load_time + scheduler_.draw_duration(0ms, 40ms));
+  scheduler_.run_for(load_time);
+}
+
+void FaultInjector::restart_all_sites() {
+  lose_power_everywhere();
+  end_all_faults();
+}
+
+void FaultInjector::end_all_faults() {
+  spdlog::info("ending all faults");
+  while (!recoveries_.empty()) end_fault(recoveries_.begin()->first);
+  if (expiry_time_ > scheduler_.get_time()) scheduler_.run_for(expiry_time_ - scheduler_.get_time());
+}
+
+// Around the timeouts of the protocol: shorter than a membership lease, than a write lease, and longer than
+// both.
+Duration FaultInjector::draw_fault_duration() {
+  return scheduler_.draw_duration(1ms, scheduler_.draw_element({100ms, 900ms, 2500ms, 4000ms}));
+}
+
+void FaultInjector::inject_fault(Fault fault) {
+  fault_duration_ = draw_fault_duration();
+  (this->*fault)();
+}
+
+void FaultInjector::schedule_recovery(std::function<void()> recover) {
+  recoveries_[++last_fault_id_] = std::move(recover);
+  scheduler_.schedule_after(fault_duration_, [this, fault_id = last_fault_id_] { end_fault(fault_id); });
+}
+
+void FaultInjector::end_fault(uint64_t fault_id) {
+  if (const auto recovery = recoveries_.extract(fault_id)) recovery.mapped()();
+}
+
+void FaultInjector::observe_message(const Host& source, const Host& destination, const Message& message) {
+  if (message.type == UpdateSiteRecord::kType || message.type == SetSiteVerification::kType)
+    ++role_step_count_;
+  if (message.type == TruncateThreads::kType) workload_.start_burst(30ms);
+  if (message.type == AppendHandoffSegment::kType && !message.payload.empty())
+    handoff_senders_[source.site] = source;
+  if (message.type == ReadHandoffSegment::kType &&
+      decode_value<ReadHandoffSegment>(message.header)->index == 0)
+    spdlog::info("an applier reads the handoff log: host={}", source.get_name());
+  const auto trigger = crash_triggers_.find(message.type);
+  if (trigger == crash_triggers_.end() || --trigger->second != 0) return;
+  crash_triggers_.erase(trigger);
+  const Host victim = scheduler_.draw_percent(50) ? source : destination;
+  scheduler_.schedule_after(scheduler_.draw_duration(0us, 1500us), [this, victim, type = message.type] {
+    spdlog::info("fault at a protocol step: message_type={}", type);
+    fault_duration_ = draw_fault_duration();
+    if (victim.site == SimulatedOperator::kSite) return operator_.interrupt_command();
+    if (scheduler_.draw_percent(25)) return cut_power(victim.site);
+    scheduler_.draw_percent(70) ? stop_hosts({victim}) : pause_hosts({victim});
+  });
+}
+
+std::string FaultInjector::draw_site() {
+  const ClusterConfiguration& configuration = operator_.get_configuration();
+  if (scheduler_.draw_percent(35)) return configuration.primary_site;
+  if (scheduler_.draw_percent(35)) return configuration.synchronous_site;
+  return scheduler_.draw_element(cluster_.list_sites());
+}
+
+std::string FaultInjector::draw_other_site(const std::string& site) {
+  std::string other = draw_site();
+  while (other == site) other = draw_site();
+  return other;
+}
+
+Host FaultInjector::draw_process(const std::string& site) {
+  return scheduler_.draw_element(cluster_.list_processes(site));
+}
+
+bool FaultInjector::may_lose_disk() const {
+  return allows_disk_loss_ && !damaged_site_ && operator_.is_complete_since(disk_return_time_);
+}
+
+void FaultInjector::stop_hosts(const std::vector<Host>& hosts) {
+  for (const Host& host : hosts) {
+    spdlog::info("fault crash: host={} duration_ms={}", host.get_name(), fault_duration_ / 1ms);
+    cluster_.stop_host(host);
+    // The last messages of the process reach only some of its peers.
+    for (const Host& peer : cluster_.list_instances()) {
+      if (scheduler_.draw_percent(20)) network_.reset_connections(host, peer);
+    }
+    schedule_recovery([this, host] { cluster_.start_host(host); });
+  }
+}
+
+void FaultInjector::pause_hosts(const std::vector<Host>& hosts) {
+  for (const Host& host : hosts) {
+    spdlog::info("fault pause: host={} duration_ms={}", host.get_name(), fault_duration_ / 1ms);
+    cluster_.pause_host(host);
+    schedule_recovery([this, host] { cluster_.resume_host(host); });
+  }
+}
+
+void FaultInjector::cut_links(const std::vector<Host>& sources, const std::vector<Host>& destinations,
+                              bool is_one_way) {
+  const bool ends_with_reset = scheduler_.draw_percent(30);
+  for (const Host& source : sources) {
+    for (const Host& destination : destinations) network_.cut_link(source, destination);
+  }
+  schedule_recovery([this, sources, destinations, ends_with_reset] {
+    for (const Host& source : sources) {
+      for (const Host& destination : destinations) {
+        if (ends_with_reset) network_.reset_connections(source, destination);
+        network_.heal_link(source, destination);
+      }
+    }
+  });
+  if (!is_one_way) cut_links(destinations, sources, true);
+}
+
+void FaultInjector::isolate_hosts(const std::vector<Host>& hosts) {
+  for (const std::string& site : cluster_.list_sites()) {
+    if (site != hosts.front().site) cut_links(hosts, cluster_.list_hosts(site), false);
+  }
+}
+
+// The peers see no connection close until the power is back.
+void FaultInjector::cut_power(const std::string& site) {
+  spdlog::info("fault power loss: site={}", site);
+  isolate_hosts(cluster_.list_hosts(site));
+  stop_hosts(cluster_.list_processes(site));
+  cluster_.get_disk(site).lose_unsynced_writes();
+}
+
+void FaultInjector::replace_disk(const std::string& site, bool may_be_old_copy) {
+  const std::vector<SimulatedDisk::Image>& images = disk_images_[site];
+  const bool is_wiped = !may_be_old_copy || images.empty() || scheduler_.draw_percent(40);
+  spdlog::info("fault {}: site={}", is_wiped ? "empty disk" : "old disk", site);
+  stop_hosts(scheduler_.draw_percent(50) ? cluster_.list_processes(site) : std::vector{Host{site}});
+  cluster_.get_disk(site).restore_image(is_wiped ? SimulatedDisk::Image{} : scheduler_.draw_element(images));
+  cluster_.get_disk(site).lose_unsynced_writes();
+  has_lost_disk_ = true;
+  disk_return_time_ = scheduler_.get_time() + fault_duration_;
+}
+
+}  // namespace redoguard

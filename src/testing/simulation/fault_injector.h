@@ -1,0 +1,105 @@
+#pragma once
+
+#include "testing/simulation/simulated_operator.h"
+#include "testing/simulation/workload.h"
+
+namespace redoguard {
+
+// Starts random, overlapping faults and role changes, and ends each after a random time. Each seed uses a
+// random subset of the kinds. Only one site at a time loses its disk, and only while the others hold every
+// commit.
+class FaultInjector {
+ public:
+  FaultInjector(Environment& environment, SimulatedCluster& cluster, SimulatedOperator& cluster_operator,
+                Workload& workload, History& history);
+
+  // Runs the simulation for about `duration`, and ends all faults.
+  void run_faults(Duration duration);
+  // A short power loss on all sites, after which they have only their disks.
+  void restart_all_sites();
+  [[nodiscard]] bool has_lost_disk() const { return has_lost_disk_; }
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void wait_for_next_fault();
+  void inject_fault(Fault fault);
+  void schedule_recovery(std::function<void()> recover);
+  // For a fault that ends by itself and cannot be ended early.
+  void schedule_expiry() { expiry_time_ = std::max(expiry_time_, scheduler_.get_time() + fault_duration_); }
+  void end_fault(uint64_t fault_id);
+  void end_all_faults();
+  void observe_message(const Host& source, const Host& destination, const Message& message);
+
+  Duration draw_fault_duration();
+  std::string draw_site();
+  std::string draw_other_site(const std::string& site);
+  Host draw_process(const std::string& site);
+  [[nodiscard]] bool may_lose_disk() const;
+
+  void stop_hosts(const std::vector<Host>& hosts);
+  void pause_hosts(const std::vector<Host>& hosts);
+  void cut_links(const std::vector<Host>& sources, const std::vector<Host>& destinations, bool is_one_way);
+  void isolate_hosts(const std::vector<Host>& hosts);
+  void cut_power(const std::string& site);
+  void replace_disk(const std::string& site, bool may_be_old_copy = true);
+
+  void crash_process();
+  void crash_at_protocol_step();
+  void replace_applier();
+  void drain_instance();
+  void pause_process();
+  void pause_site();
+  void stall_thread();
+  void stall_connections();
+  void stall_disk_requests();
+  void lose_power();
+  void lose_power_everywhere();
+  void cut_between_sites();
+  void cut_instance_from_site();
+  void cut_inside_site();
+  void isolate_site();
+  void delay_link();
+  void reset_connections();
+  void hang_disk();
+  void slow_down_disk();
+  void fail_disk();
+  void fill_disk();
+  void lose_disk();
+  void damage_disk();
+  void lose_page_write();
+  void disturb_store();
+  void shift_wall_clock();
+  void lose_primary();
+  void lose_primary_with_unshipped_redo();
+  void lose_city();
+  void request_switchover();
+  void request_failover();
+  void request_forced_failover();
+  void request_synchronous_standby();
+  void request_protection_mode();
+
+  Scheduler& scheduler_;
+  Network& network_;
+  SimulatedCluster& cluster_;
+  SimulatedOperator& operator_;
+  Workload& workload_;
+  History& history_;
+  std::vector<Fault> enabled_faults_;
+  bool allows_disk_loss_;  // Otherwise the operator may lower the protection or accept data loss.
+  uint64_t last_fault_id_ = 0;
+  std::map<uint64_t, std::function<void()>> recoveries_;
+  Duration fault_duration_{};     // Of the fault that is being injected.
+  uint64_t role_step_count_ = 0;  // Changes of any site's record or verification.
+  Duration expiry_time_{};
+  std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
+  bool has_lost_disk_ = false;
+  std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.
+  Duration disk_return_time_{};              // When the site that last lost its disk runs again.
+  // The message type and the number of its deliveries after which a process crashes.
+  std::map<uint16_t, uint64_t> crash_triggers_;
+  // By site, the sender of the last handoff segment that has changes.
+  std::map<std::string, Host> handoff_senders_;
+};
+
+}  // namespace redoguard

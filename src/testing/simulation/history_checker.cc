@@ -1,0 +1,250 @@
+#include "testing/simulation/history_checker.h"
+
+namespace redoguard {
+namespace {
+
+double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+std::string describe_attempt(const CommitAttempt& attempt) {
+  return fmt::format("attempt={} payment={:x} host={} epoch={} scn={} time={:.6f}..{:.6f}",
+                     attempt.program.attempt_index, attempt.program.payment.id, attempt.host.get_name(),
+                     attempt.epoch, attempt.scn, to_seconds(attempt.start_time),
+                     to_seconds(attempt.end_time));
+}
+
+std::string describe_read(const CompletedRead& read) {
+  return fmt::format("read_host={} snapshot_epoch={} snapshot_scn={} read_time={:.6f}..{:.6f}",
+                     read.host.get_name(), read.snapshot.epoch, read.snapshot.scn,
+                     to_seconds(read.start_time), to_seconds(read.end_time));
+}
+
+// A surviving payment, and the range in which its SCN must lie. The range of an acknowledged one is one SCN.
+struct OrderedPayment {
+  PaymentRow row;
+  Scn minimum_scn;
+  Scn maximum_scn = kMaxScn;
+};
+
+struct AccountVersion {
+  AccountRow row;
+  OrderedPayment* payment = nullptr;  // That made the version; nullptr for version 0.
+};
+
+// The highest SCN that clients had seen before each time.
+class SeenScns {
+ public:
+  void add_observation(Duration time, Scn scn) { scns_[time] = std::max(scns_[time], scn); }
+  void accumulate_maximum() {
+    Scn maximum;
+    for (auto& [time, scn] : scns_) scn = maximum = std::max(maximum, scn);
+  }
+  [[nodiscard]] Scn get_scn_before(Duration time) const {
+    const auto next = scns_.lower_bound(time);
+    return next == scns_.begin() ? Scn{} : std::prev(next)->second;
+  }
+
+ private:
+  std::map<Duration, Scn> scns_;
+};
+
+class HistoryChecker {
+ public:
+  HistoryChecker(const History& history, const QueryResult& final_state)
+      : history_(history), final_state_(final_state) {}
+
+  void check_all() {
+    if (!final_state_.error.empty()) throw Violation("inconsistent pages: {}", final_state_.error);
+    for (const auto& [id, row] : final_state_.payments) add_payment(*row);
+    for (const CommitAttempt& attempt : history_.attempts) check_attempt(attempt);
+    build_account_versions();
+    for (const CompletedRead& read : history_.reads) check_read(read);
+    check_serial_order();
+    check_real_time_order();
+  }
+
+ private:
+  [[nodiscard]] bool is_reported_lost(Epoch epoch, Scn scn, bool needs_exact_report = false) const {
+    return std::ranges::any_of(history_.losses, [&](const ReportedLoss& loss) {
+      return epoch <= loss.epoch && scn > loss.last_kept_scn && (loss.is_exact || !needs_exact_report);
+    });
+  }
+
+  [[nodiscard]] bool is_kept_commit(const CommitAttempt& attempt) const {
+    return attempt.outcome == CommitOutcome::kCommitted && attempt.scn != Scn{} &&
+           !is_reported_lost(attempt.epoch, attempt.scn);
+  }
+
+  void add_payment(const PaymentRow& row) {
+    if (row.attempt_index >= history_.attempts.size() ||
+        history_.attempts[row.attempt_index].program.payment != row.payment) {
+      throw Violation("payment that nobody submitted: payment={:x}", row.payment.id);
+    }
+    const CommitAttempt& attempt = history_.attempts[row.attempt_index];
+    OrderedPayment& payment = payments_[row.payment.id] = {row};
+    if (attempt.outcome == CommitOutcome::kUnknown) return;
+    if (attempt.outcome != CommitOutcome::kCommitted) {
+      throw Violation("refused commit exists: {}", describe_attempt(attempt));
+    }
+    if (is_reported_lost(attempt.epoch, attempt.scn, true))
+      throw Violation("commit reported lost exists: {}", describe_attempt(attempt));
+    payment.minimum_scn = payment.maximum_scn = attempt.scn;
+  }
+
+  [[nodiscard]] bool has_survived(const PaymentRow& row) const {
+    const auto found = payments_.find(row.payment.id);
+    return found != payments_.end() && found->second.row == row;
+  }
+
+  void check_attempt(const CommitAttempt& attempt) const {
+    if (!attempt.output.error.empty()) {
+      throw Violation("inconsistent pages: {} {}", attempt.output.error, describe_attempt(attempt));
+    }
+    if (attempt.program.kind != Program::Kind::kPay || has_survived(attempt.output.row)) return;
+    if (is_kept_commit(attempt)) throw Violation("acknowledged commit lost: {}", describe_attempt(attempt));
+    if (attempt.outcome == CommitOutcome::kRolledBack && !is_reported_lost(attempt.epoch, kMaxScn)) {
+      throw Violation("duplicate key of a lost payment: {}", describe_attempt(attempt));
+    }
+  }
+
+  void build_account_versions() {
+    for (const auto& [account, row] : final_state_.accounts) versions_[account].resize(row.version + 1);
+    for (auto& [id, payment] : payments_) {
+      const PaymentRow& row = payment.row;
+      add_version(row.payment.source, {{-row.payment.amount, row.source_version, id}, &payment});
+      add_version(row.payment.destination, {{row.payment.amount, row.destination_version, id}, &payment});
+    }
+    for (auto& [account, versions] : versions_) {
+      for (size_t version = 1; version < versions.size(); ++version) {
+        if (versions[version].payment == nullptr) {
+          throw Violation("account change without a payment: account={} version={}", account, version);
+        }
+        versions[version].row.balance += versions[version - 1].row.balance;
+      }
+      if (versions.back().row != final_state_.accounts.at(account)) {
+        throw Violation("balance differs from the payments: account={}", account);
+      }
+    }
+  }
+
+  void add_version(uint32_t account, const AccountVersion& version) {
+    std::vector<AccountVersion>& versions = versions_[account];
+    if (version.row.version >= versions.size() || versions[version.row.version].payment != nullptr) {
+      throw Violation("payment without its account change: payment={:x} account={} version={}",
+                      version.row.last_payment_id, account, version.row.version);
+    }
+    versions[version.row.version] = version;
+  }
+
+  void check_read(const CompletedRead& read) {
+    if (!read.result.error.empty()) {
+      throw Violation("inconsistent pages: {} {}", read.result.error, describe_read(read));
+    }
+    int64_t total_balance = 0;
+    for (const auto& [account, row] : read.result.accounts) total_balance += row.balance;
+    if (read.query.scans_accounts && total_balance != 0) {
+      throw Violation("snapshot is no prefix: total_balance={} {}", total_balance, describe_read(read));
+    }
+    if (is_reported_lost(read.snapshot.epoch, read.snapshot.scn)) return;
+
+    for (const auto& [account, row] : read.result.accounts) {
+      const std::vector<AccountVersion>& versions = versions_[account];
+      if (row.version >= versions.size() || versions[row.version].row != row) {
+        throw Violation("read returned lost data: account={} version={} payment={:x} {}", account,
+                        row.version, row.last_payment_id, describe_read(read));
+      }
+      if (row.version > 0) observe_payment(read, *versions[row.version].payment, true);
+      if (row.version + 1 < versions.size()) observe_payment(read, *versions[row.version + 1].payment, false);
+    }
+    for (const auto& [id, row] : read.result.payments) {
+      if (row && !has_survived(*row)) {
+        throw Violation("read returned lost data: payment={:x} {}", id, describe_read(read));
+      }
+      if (payments_.contains(id)) observe_payment(read, payments_.at(id), row.has_value());
+    }
+    if (!read.query.scans_payments) return;
+    for (auto& [id, payment] : payments_) {
+      if (!read.result.payments.contains(id)) observe_payment(read, payment, false);
+    }
+  }
+
+  void observe_payment(const CompletedRead& read, OrderedPayment& payment, bool is_visible) {
+    if (is_visible) {
+      payment.maximum_scn = std::min(payment.maximum_scn, read.snapshot.scn);
+      visible_payments_.emplace_back(read.end_time, &payment);
+    } else {
+      payment.minimum_scn = std::max(payment.minimum_scn, Scn{read.snapshot.scn.value + 1});
+    }
+    if (payment.minimum_scn > payment.maximum_scn) {
+      throw Violation("snapshot is no prefix: is_visible={} {} {}", is_visible,
+                      describe_attempt(history_.attempts[payment.row.attempt_index]), describe_read(read));
+    }
+  }
+
+  void check_serial_order() const {
+    for (const auto& [account, versions] : versions_) {
+      Scn scn;
+      for (const AccountVersion& version : std::span(versions).subspan(1)) {
+        scn = std::max(Scn{scn.value + 1}, version.payment->minimum_scn);
+        if (scn <= version.payment->maximum_scn) continue;
+        throw Violation("SCN order contradicts the order of changes: account={} {}", account,
+                        describe_attempt(history_.attempts[version.payment->row.attempt_index]));
+      }
+    }
+    std::map<Scn, const CommitAttempt*> commits;
+    for (const CommitAttempt& attempt : history_.attempts) {
+      if (!is_kept_commit(attempt) || commits.emplace(attempt.scn, &attempt).second) continue;
+      throw Violation("duplicate SCN: {} {}", describe_attempt(attempt),
+                      describe_attempt(*commits[attempt.scn]));
+    }
+  }
+
+  void check_real_time_order() const {
+    SeenScns seen;
+    std::map<Epoch, Duration> first_commit_times;
+    for (const auto& [time, payment] : visible_payments_) seen.add_observation(time, payment->minimum_scn);
+    for (const CommitAttempt& attempt : history_.attempts) {
+      if (is_kept_commit(attempt)) seen.add_observation(attempt.end_time, attempt.scn);
+      if (attempt.outcome != CommitOutcome::kCommitted) continue;
+      Duration& time = first_commit_times.try_emplace(attempt.epoch, attempt.end_time).first->second;
+      time = std::min(time, attempt.end_time);
+    }
+    seen.accumulate_maximum();
+
+    for (const CommitAttempt& attempt : history_.attempts) {
+      if (attempt.outcome != CommitOutcome::kCommitted) continue;
+      for (const auto& [epoch, time] : first_commit_times) {
+        if (epoch <= attempt.epoch || time > attempt.start_time) continue;
+        throw Violation("two primaries: later_epoch={} {}", epoch, describe_attempt(attempt));
+      }
+      if (const Scn scn = seen.get_scn_before(attempt.start_time);
+          is_kept_commit(attempt) && attempt.scn <= scn) {
+        throw Violation("SCN order contradicts real time: seen_scn={} {}", scn, describe_attempt(attempt));
+      }
+    }
+    for (const CompletedRead& read : history_.reads) {
+      if (const Scn scn = seen.get_scn_before(read.start_time);
+          read.is_on_primary && read.snapshot.scn < scn) {
+        throw Violation("stale read on a primary: seen_scn={} {}", scn, describe_read(read));
+      }
+      if (!history_.wall_clock_start) continue;
+      if (const Scn scn = seen.get_scn_before(read.snapshot.time - *history_.wall_clock_start);
+          read.snapshot.scn < scn && !is_reported_lost(read.snapshot.epoch, kMaxScn)) {
+        throw Violation("reported lag is too small: seen_scn={} {}", scn, describe_read(read));
+      }
+    }
+  }
+
+  const History& history_;
+  const QueryResult& final_state_;
+  std::map<PaymentId, OrderedPayment> payments_;
+  std::map<uint32_t, std::vector<AccountVersion>> versions_;
+  std::vector<std::pair<Duration, const OrderedPayment*>> visible_payments_;  // With the time of the read.
+};
+
+}  // namespace
+
+void check_history(const History& history, const QueryResult& final_state) {
+  HistoryChecker(history, final_state).check_all();
+}
+
+}  // namespace redoguard

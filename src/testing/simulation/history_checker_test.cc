@@ -1,0 +1,125 @@
+#include "testing/simulation/history_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace redoguard {
+namespace {
+
+// Three acknowledged payments of 1 from account 0 to account 1, at SCNs 10, 20 and 30 and seconds 1, 2 and 3.
+class HistoryCheckerTest : public testing::Test {
+ protected:
+  HistoryCheckerTest() {
+    for (uint64_t index = 0; index < 3; ++index) {
+      const PaymentRow row{{index + 1, 0, 1, 1}, index, index + 1, index + 1};
+      history_.attempts.push_back({.program = {Program::Kind::kPay, row.payment, index},
+                                   .start_time = 1s * (index + 1),
+                                   .end_time = 1s * (index + 1) + 1ms,
+                                   .outcome = CommitOutcome::kCommitted,
+                                   .epoch = {1},
+                                   .scn = {10 * (index + 1)},
+                                   .output = {row}});
+    }
+    final_state_ = make_state(3);
+  }
+
+  QueryResult make_state(uint64_t payment_count) {
+    const auto balance = static_cast<int64_t>(payment_count);
+    QueryResult state{
+        {{0, {-balance, payment_count, payment_count}}, {1, {balance, payment_count, payment_count}}}};
+    for (uint64_t index = 0; index < payment_count; ++index) {
+      state.payments[index + 1] = history_.attempts[index].output.row;
+    }
+    return state;
+  }
+
+  CompletedRead& add_read(uint64_t scn, uint64_t payment_count) {
+    return history_.reads.emplace_back(CompletedRead{
+        .start_time = 9s, .end_time = 9s, .snapshot = {{scn}, {}, {1}}, .result = make_state(payment_count)});
+  }
+
+  void expect_violation(const std::string& expected_text) {
+    EXPECT_THAT([&] { check_history(history_, final_state_); },
+                testing::ThrowsMessage<Violation>(testing::HasSubstr(expected_text)));
+  }
+
+  History history_;
+  QueryResult final_state_;
+};
+
+TEST_F(HistoryCheckerTest, AcceptsPrefixReadsAndEitherResultOfAnUnknownOutcome) {
+  history_.attempts[2].outcome = CommitOutcome::kUnknown;
+  add_read(25, 2);
+  EXPECT_NO_THROW(check_history(history_, make_state(3)));
+  EXPECT_NO_THROW(check_history(history_, make_state(2)));
+}
+
+TEST_F(HistoryCheckerTest, DetectsALostCommit) {
+  final_state_ = make_state(2);
+  expect_violation("acknowledged commit lost");
+}
+
+TEST_F(HistoryCheckerTest, AcceptsExactlyTheReportedLoss) {
+  history_.losses.push_back({{1}, {25}});
+  EXPECT_NO_THROW(check_history(history_, make_state(2)));
+  expect_violation("commit reported lost exists");
+  final_state_ = make_state(1);
+  expect_violation("acknowledged commit lost");
+}
+
+TEST_F(HistoryCheckerTest, DetectsARefusedCommitThatExists) {
+  history_.attempts[1].outcome = CommitOutcome::kUnavailable;
+  expect_violation("refused commit exists");
+}
+
+TEST_F(HistoryCheckerTest, DetectsADuplicateKeyOfALostPayment) {
+  history_.attempts[2].outcome = CommitOutcome::kRolledBack;
+  final_state_ = make_state(2);
+  expect_violation("duplicate key of a lost payment");
+}
+
+TEST_F(HistoryCheckerTest, DetectsAWrongBalance) {
+  ++final_state_.accounts[1].balance;
+  expect_violation("balance differs");
+}
+
+TEST_F(HistoryCheckerTest, DetectsAReadOfLostData) {
+  history_.attempts[2].outcome = CommitOutcome::kUnknown;
+  add_read(30, 3);
+  final_state_ = make_state(2);
+  expect_violation("read returned lost data");
+}
+
+TEST_F(HistoryCheckerTest, DetectsASnapshotThatIsNoPrefix) {
+  add_read(25, 2).result.accounts[0] = make_state(1).accounts[0];
+  expect_violation("snapshot is no prefix");
+}
+
+TEST_F(HistoryCheckerTest, DetectsScnsAgainstTheOrderOfChanges) {
+  history_.attempts[0].scn = {21};
+  expect_violation("SCN order contradicts the order of changes");
+}
+
+TEST_F(HistoryCheckerTest, DetectsScnsAgainstRealTime) {
+  history_.attempts[0].start_time = 5s;
+  history_.attempts[0].end_time = 6s;
+  expect_violation("SCN order contradicts real time");
+}
+
+TEST_F(HistoryCheckerTest, DetectsTwoPrimaries) {
+  history_.attempts[1].epoch = {2};
+  expect_violation("two primaries");
+}
+
+TEST_F(HistoryCheckerTest, DetectsAStaleReadOnAPrimary) {
+  add_read(25, 2).is_on_primary = true;
+  expect_violation("stale read on a primary");
+}
+
+TEST_F(HistoryCheckerTest, DetectsAnUnderstatedLag) {
+  history_.wall_clock_start = WallTime{};
+  add_read(25, 2).snapshot.time = WallTime(4s);
+  expect_violation("reported lag is too small");
+}
+
+}  // namespace
+}  // namespace redoguard

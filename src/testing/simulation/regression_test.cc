@@ -1,0 +1,550 @@
+// Scripted scenarios: failures that random seeds found, and expectations about roles that hold only for one
+// fault at a time. Each runs with several seeds, and is followed by the checks of every simulation. Set
+// REDOGUARD_TRACE to print their events.
+
+#include <gtest/gtest.h>
+
+#include "cluster/control/messages.h"
+#include "testing/simulation/seed_runner.h"
+#include "testing/simulation/simulated_operator.h"
+#include "testing/simulation/workload.h"
+
+namespace redoguard {
+namespace {
+
+class Scenario : public ScenarioContext {
+ public:
+  explicit Scenario(const ScenarioContext& context) : ScenarioContext(context) {}
+
+  void run_for(Duration duration) { environment.get_scheduler().run_for(duration); }
+
+  void run_load(Duration duration) {
+    workload.start_burst(duration);
+    run_for(duration);
+  }
+
+  void stop_site(const std::string& site) {
+    for (const Host& host : cluster.list_processes(site)) cluster.stop_host(host);
+  }
+
+  void start_site(const std::string& site) {
+    for (const Host& host : cluster.list_processes(site)) cluster.start_host(host);
+  }
+
+  void set_one_way_cut(const std::string& source_site, const std::string& destination_site, bool is_cut) {
+    const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
+    for (const Host& source : cluster.list_hosts(source_site)) {
+      for (const Host& destination : cluster.list_hosts(destination_site)) {
+        (environment.get_network().*change_link)(source, destination);
+      }
+    }
+  }
+
+  // Both directions.
+  void set_cut(const std::string& first_site, const std::string& second_site, bool is_cut) {
+    set_one_way_cut(first_site, second_site, is_cut);
+    set_one_way_cut(second_site, first_site, is_cut);
+  }
+
+  // From the instances of site a to all other instances.
+  void set_shipping_cut(bool is_cut) {
+    const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
+    for (const Host& source : cluster.list_instances("a")) {
+      for (const Host& destination : cluster.list_instances()) {
+        if (destination.site != "a") (environment.get_network().*change_link)(source, destination);
+      }
+    }
+  }
+
+  void expect_primary(const std::string& site, bool accepts_commits) {
+    if (cluster_operator.get_configuration().primary_site == site &&
+        cluster_operator.get_status().accepts_commits == accepts_commits) {
+      return;
+    }
+    throw Violation("expected primary_site={} accepts_commits={}: {}", site, accepts_commits,
+                    cluster_operator.describe_status());
+  }
+
+  void run_until_primary(const std::string& site, Duration timeout = 10s) {
+    const auto is_primary = [&] { return workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite; };
+    if (!environment.get_scheduler().run_until(is_primary, timeout))
+      throw Violation("site {} was not promoted: timeout_ms={}", site, timeout / 1ms);
+  }
+
+  void expect_no_writable_instance(const std::string& site) {
+    for (const Host& host : cluster.list_instances(site)) {
+      if (workload.get_access_mode(host) == AccessMode::kReadWrite)
+        throw Violation("instance {} is writable", host.get_name());
+    }
+  }
+
+  // The result becomes true when an instance leaves its site.
+  std::shared_ptr<bool> observe_departures() {
+    auto has_left = std::make_shared<bool>();
+    environment.get_network().add_observer([has_left](const Host&, const Host&, const Message& message) {
+      *has_left |= message.type == LeaveSite::kType;
+    });
+    return has_left;
+  }
+
+  void run_switchovers(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string site = cluster_operator.get_configuration().primary_site == "a" ? "b" : "a";
+      const auto is_primary = [&] { return cluster_operator.get_configuration().primary_site == site; };
+      for (int attempt = 0; !is_primary(); ++attempt) {
+        if (attempt == 20) throw Violation("no switchover: {}", cluster_operator.describe_status());
+        cluster_operator.start_switchover(site);
+        workload.start_burst(10ms);
+        environment.get_scheduler().run_until(is_primary, 1s);
+      }
+    }
+  }
+
+  // Restarts site a with `image`.
+  void roll_back_primary(const SimulatedDisk::Image& image) {
+    stop_site("a");
+    cluster.get_disk("a").restore_image(image);
+    start_site("a");
+  }
+};
+
+void check_scenario(const std::function<void(Scenario&)>& script, SimulationOptions options = {}) {
+  const auto run_scenario = [&](const ScenarioContext& context) {
+    Scenario scenario(context);
+    scenario.run_load(50ms);
+    script(scenario);
+  };
+  const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
+  options.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone;
+  options.run_scenario = run_scenario;
+  run_seeds(options, 8, is_traced ? 1 : 2, [](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    return true;
+  });
+}
+
+TEST(ScenarioTest, SynchronousStandbyTakesOverFromADestroyedPrimaryUnaided) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.stop_host({"a"});
+    scenario.cluster.get_disk("a").restore_image({});
+    scenario.run_for(4s);
+    scenario.expect_primary("b", true);
+    scenario.cluster.start_host({"a"});
+  });
+}
+
+TEST(RegressionTest, StatusReportsCommitsThatWaitForAStalledApplier) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_disk("b").set_hanging(true, "data-");
+        scenario.run_load(10s);
+        scenario.expect_primary("a", false);
+        scenario.cluster.get_disk("b").set_hanging(false);
+        scenario.run_for(3s);
+        scenario.expect_primary("a", true);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        // Apply must wait for its first page writes.
+        settings.instance.applier.worker_count = 1;
+        settings.instance.applier.cache_size = 16 * kPageSize;
+        settings.instance.applier.change_buffer_size = kKibibyte;
+      }});
+}
+
+TEST(ScenarioTest, SynchronousStandbyTakesOverFromAHangingDisk) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_disk("a").set_hanging(true);
+    scenario.run_for(5s);
+    scenario.expect_primary("b", true);
+    scenario.cluster.get_disk("a").set_hanging(false);
+  });
+}
+
+TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
+  check_scenario([](Scenario& scenario) {
+    scenario.set_cut("a", "b", true);
+    scenario.run_for(8s);
+    scenario.expect_primary("a", false);
+    scenario.set_cut("a", "b", false);
+    scenario.run_for(4s);
+    scenario.expect_primary("a", true);
+  });
+}
+
+// Each renewal that reached the store restarted the standby's wait, although site a got no answer.
+TEST(RegressionTest, StandbyTakesOverFromAPrimaryThatSendsButDoesNotReceive) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    // An unanswered write of the epoch's opening time would fail all later renewals.
+    scenario.run_for(1s);
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut(site, "a", true);
+    scenario.run_until_primary("b", 1500ms);
+    scenario.run_load(200ms);
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut(site, "a", false);
+  });
+}
+
+TEST(ScenarioTest, StandbyTakesOverFromAPrimaryThatReceivesButDoesNotSend) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(1s);
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut("a", site, true);
+    scenario.run_until_primary("b", 1500ms);
+    scenario.run_load(200ms);
+    for (const char* site : {"b", "c"}) scenario.set_one_way_cut("a", site, false);
+  });
+}
+
+// The first answer shows a revision that the instance wrote, and that the standby has already seen expire.
+TEST(ScenarioTest, LeaseDoesNotCountFromTheRetryOfAnUnansweredRenewal) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    const auto change_store_links = [&](auto change_link) {
+      for (const std::string& site : scenario.cluster.list_sites()) {
+        for (const Host& instance : scenario.cluster.list_instances("a"))
+          (scenario.environment.get_network().*change_link)(MemoryStore::get_member_host(site), instance);
+      }
+    };
+    scenario.run_for(1s);
+    change_store_links(&Network::cut_link);
+    scenario.run_for(1500ms);
+    change_store_links(&Network::heal_link);
+    scenario.run_until_primary("a");
+    for (const char* site : {"b", "c"}) scenario.set_cut("a", site, true);
+    scenario.run_until_primary("b");
+    scenario.expect_no_writable_instance("a");
+    for (const char* site : {"b", "c"}) scenario.set_cut("a", site, false);
+  });
+}
+
+// The killed instance cannot release its lease, so the takeover waits for one lease duration.
+TEST(ScenarioTest, StandbyTakesOverWhenAnInstanceDiesWithTheStorage) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    const std::vector<Host> hosts{{"a", {1}}, {"a"}};
+    for (const Host& host : hosts) scenario.cluster.stop_host(host);
+    scenario.run_until_primary("b", 1300ms);
+    for (const Host& host : hosts) scenario.cluster.start_host(host);
+  });
+}
+
+// The restart precedes the standby's failover, and counted the old lease from the start of the new process.
+TEST(RegressionTest, RestartedPrimaryWaitsOnlyOnceForTheLeaseOfAKilledInstance) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(2s);
+    const std::vector<Host> hosts{{"a", {1}}, {"a"}};
+    for (const Host& host : hosts) scenario.cluster.stop_host(host);
+    scenario.run_for(600ms);
+    for (const Host& host : hosts) scenario.cluster.start_host(host);
+    scenario.run_for(200ms);
+    scenario.expect_no_writable_instance("a");
+    scenario.run_until_primary("a", 500ms);
+    scenario.run_load(200ms);
+  });
+}
+
+// The silence of the promoted standby hid the missing lease, so commits waited for another outage_timeout.
+TEST(RegressionTest, DeposedPrimaryWithPausedStorageRefusesCommitsImmediately) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.run_for(2s);
+        scenario.cluster.pause_host({"a"});
+        scenario.run_until_primary("b");
+        scenario.run_for(300ms);
+        const auto is_refused = std::make_shared<bool>();
+        scenario.workload.submit_program({"a", {1}}, scenario.workload.draw_payment(0),
+                                         [is_refused](const CommitAttempt& attempt) {
+                                           *is_refused = attempt.outcome == CommitOutcome::kUnavailable;
+                                         });
+        scenario.run_for(150ms);
+        if (!*is_refused) throw Violation("instance a.1 has not refused the commit");
+        scenario.cluster.resume_host({"a"});
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.writer.standby_silence_limit = 200ms;
+      }});
+}
+
+// The coordinator's transaction is applied, so the direct copy of each renewal fails its condition.
+TEST(ScenarioTest, LeaseOutlastsLostAnswersOfTheCoordinator) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    if (instances.size() == 1) return;
+    scenario.environment.get_network().cut_link(instances[0], instances[1]);
+    const auto has_lapsed = [&] {
+      return scenario.workload.get_access_mode(instances[0]) != AccessMode::kReadWrite ||
+             scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
+    };
+    if (scenario.environment.get_scheduler().run_until(has_lapsed, 3s))
+      throw Violation("a write lease lapsed");
+    scenario.environment.get_network().heal_link(instances[0], instances[1]);
+  });
+}
+
+// The coordinator keeps its membership, so the others keep sending it their renewals.
+TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
+  check_scenario([](Scenario& scenario) {
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    if (instances.size() == 1) return;
+    Network& network = scenario.environment.get_network();
+    const std::vector<std::string> sites = scenario.cluster.list_sites();
+    for (const std::string& site : sites) network.cut_link(instances[0], MemoryStore::get_member_host(site));
+    const auto has_lapsed = [&] {
+      return scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
+    };
+    EXPECT_FALSE(scenario.environment.get_scheduler().run_until(has_lapsed, 3s));
+    EXPECT_EQ(scenario.workload.get_access_mode(instances[0]), AccessMode::kUnavailable);
+    for (const std::string& site : sites) network.heal_link(instances[0], MemoryStore::get_member_host(site));
+  });
+}
+
+// The standby counts the lease from the write, so the delay of the coordinator's answer must not prolong it.
+TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
+  check_scenario([](Scenario& scenario) {
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    if (instances.size() == 1) return;
+    const Host& coordinator = instances[0];
+    const Host& holder = instances[1];
+    Network& network = scenario.environment.get_network();
+    const std::vector<std::string> sites = scenario.cluster.list_sites();
+    for (const std::string& site : sites) network.cut_link(holder, MemoryStore::get_member_host(site));
+    network.get_link(coordinator, holder).extra_delay = 300ms;
+    scenario.run_for(1s);
+    const auto has_request_arrived = std::make_shared<bool>();
+    network.add_observer([=](const Host& source, const Host&, const Message& message) {
+      *has_request_arrived |= source == holder && message.type == CombineRenewal::kType;
+    });
+    EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *has_request_arrived; }, 1s));
+    network.cut_link(holder, coordinator);
+    scenario.run_for(900ms);
+    EXPECT_EQ(scenario.workload.get_access_mode(holder), AccessMode::kReadWrite);
+    scenario.run_for(100ms);
+    EXPECT_EQ(scenario.workload.get_access_mode(holder), AccessMode::kUnavailable);
+    network.heal_link(holder, coordinator);
+    network.get_link(coordinator, holder).extra_delay = {};
+    for (const std::string& site : sites) network.heal_link(holder, MemoryStore::get_member_host(site));
+  });
+}
+
+TEST(ScenarioTest, AsynchronousStandbyNeverPromotesItself) {
+  check_scenario([](Scenario& scenario) {
+    scenario.stop_site("a");
+    scenario.stop_site("b");
+    scenario.run_for(10s);
+    scenario.expect_primary("a", false);
+    scenario.start_site("a");
+    scenario.start_site("b");
+  });
+}
+
+TEST(ScenarioTest, DegradedStandbyIsNotPromoted) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "");
+    scenario.run_for(1s);
+    scenario.set_cut("a", "b", true);
+    scenario.run_for(5s);
+    scenario.expect_primary("a", true);
+    scenario.run_load(50ms);
+    scenario.stop_site("a");
+    scenario.set_cut("a", "b", false);
+    scenario.run_for(8s);
+    scenario.expect_primary("a", false);
+    scenario.start_site("a");
+  });
+}
+
+// Without a bound, this many epochs exceed the simulated site record.
+TEST(ScenarioTest, RoleChangesOutliveTheEpochHistoryAndAnAbsentSiteIsSeeded) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.stop_site("c");
+        scenario.run_switchovers(30);
+        if (!scenario.cluster_operator.get_configuration().has_dropped_cuts())
+          throw Violation("no epoch was dropped");
+        scenario.start_site("c");
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.storage.max_control_record_size = 16 * kKibibyte;
+        settings.instance.agent.max_epoch_count = 6;
+        settings.instance.applier.checkpoint_interval = settings.instance.applier.idle_checkpoint_interval =
+            200ms;
+      }});
+}
+
+void run_load_on_slow_disk(Scenario& scenario) {
+  for (const Duration latency : {220ms, 260ms, 300ms}) {
+    scenario.cluster.get_disk("a").set_extra_latency(latency);
+    scenario.run_load(10s);
+  }
+  scenario.cluster.get_disk("a").set_extra_latency({});
+}
+
+// No other instance would write the redo any faster, and each departure stops all commits for a moment.
+TEST(ScenarioTest, NoInstanceLeavesWhenAllShareASlowDisk) {
+  check_scenario([](Scenario& scenario) {
+    const std::shared_ptr<bool> has_left = scenario.observe_departures();
+    run_load_on_slow_disk(scenario);
+    if (*has_left) throw Violation("an instance left its site");
+  });
+}
+
+// Repeated runs waited with their pins behind the whole queue, and each slice extended all deadlines.
+TEST(RegressionTest, QueuesOfSlicedProgramsDrainAfterASlowDisk) {
+  const auto slice_all_programs = [](ClusterSettings& settings) {
+    settings.instance.writer.max_unsliced_work_count = 0;
+    settings.instance.writer.sliced_page_timeout = 200ms;
+  };
+  for (const uint64_t first_seed : {62, 106})
+    check_scenario(run_load_on_slow_disk, {.seed = first_seed, .adjust_settings = slice_all_programs});
+}
+
+TEST(ScenarioTest, InstanceWithASlowLinkToStorageLeaves) {
+  check_scenario([](Scenario& scenario) {
+    if (scenario.cluster.list_instances("a").size() == 1) return;
+    const std::shared_ptr<bool> has_left = scenario.observe_departures();
+    Link& link = scenario.environment.get_network().get_link({"a", {2}}, {"a"});
+    link.extra_delay = 280ms;
+    // The decision takes up to 2 s, and so does the drain.
+    scenario.run_load(5s);
+    link.extra_delay = {};
+    if (!*has_left) throw Violation("instance a.2 stayed in its site");
+  });
+}
+
+// The old disk equals the standbys' durable redo, and newer frames reach them after the comparison.
+TEST(RegressionTest, OldPrimaryDiskWithFramesOnTheirWayToTheStandbys) {
+  check_scenario([](Scenario& scenario) {
+    scenario.set_shipping_cut(true);
+    const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
+    scenario.run_load(50ms);
+    scenario.roll_back_primary(image);
+    scenario.run_load(1500ms);
+    scenario.set_shipping_cut(false);
+    scenario.run_load(500ms);
+  });
+}
+
+// The asynchronous standby holds redo that the old disk lacks, and is down during the comparison.
+TEST(RegressionTest, OldPrimaryDiskWithNewerRedoOnTheAbsentAsynchronousStandby) {
+  check_scenario([](Scenario& scenario) {
+    scenario.stop_site("b");
+    const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
+    scenario.run_load(100ms);
+    scenario.stop_site("c");
+    scenario.roll_back_primary(image);
+    scenario.start_site("b");
+    scenario.run_for(2s);
+    scenario.run_load(200ms);
+    scenario.start_site("c");
+    scenario.run_load(500ms);
+  });
+}
+
+// Site a returns with a tail that is longer than all that c has applied since, so only the identity of the
+// history shows that the cached pages of c are invalid.
+TEST(RegressionTest, ForcedReturnToADeposedPrimaryInvalidatesSnapshotCaches) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster_operator.set_repair_percent(0);
+    scenario.set_shipping_cut(true);
+    scenario.run_load(1s);
+    scenario.stop_site("a");
+    scenario.run_until_primary("b");
+    scenario.run_load(60ms);
+    const Instance& follower = *scenario.cluster.get_node({"c", {1}}).instance;
+    const uint64_t generation = follower.get_access().generation;
+    scenario.stop_site("b");
+    scenario.set_shipping_cut(false);
+    scenario.start_site("a");
+    scenario.run_for(500ms);
+    scenario.cluster_operator.start_failover("a", {.accepts_data_loss = true});
+    scenario.run_for(2s);
+    scenario.cluster_operator.set_repair_percent(100);
+    scenario.run_for(2s);
+    if (follower.get_access().generation == generation) throw Violation("site c kept its commit point");
+    scenario.run_load(100ms);
+    scenario.start_site("b");
+  });
+}
+
+TEST(RegressionTest, ReadOnAPromotedInstanceWhoseWriterThreadIsLate) {
+  check_scenario([](Scenario& scenario) {
+    const Host host = scenario.cluster.list_instances("b").back();
+    scenario.workload.start_burst(300ms);
+    scenario.cluster.stop_host({"a"});
+    // The standby's commit point stays behind the last acknowledged commits.
+    for (SimulatedLoop& loop : scenario.cluster.get_node(host).process->get_loops()) {
+      if (loop.get_name() == "writer") loop.stall_thread(500ms);
+    }
+    scenario.run_for(1s);
+    scenario.cluster.start_host({"a"});
+  });
+}
+
+// No instance has released its write lease, so each restart waits for the leases to expire.
+TEST(RegressionTest, OutdatedStoreReadsDoNotProlongTheWaitForLeases) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().enable_anomalies();
+    for (int restart = 0; restart < 3; ++restart) {
+      for (const std::string& site : scenario.cluster.list_sites()) scenario.stop_site(site);
+      for (const std::string& site : scenario.cluster.list_sites()) scenario.start_site(site);
+      scenario.run_until_primary("a");
+      scenario.run_for(1s);
+    }
+  });
+}
+
+// With one window per round trip of 30 ms, two returning sites needed 45 s for the redo of 25 s.
+TEST(RegressionTest, SingleThreadCatchesUpFasterThanOneWindowPerRoundTrip) {
+  static constexpr uint64_t kWindowSize = 256 * kKibibyte;
+  static constexpr int kWindowCount = 16;
+  check_scenario(
+      [](Scenario& scenario) {
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        scenario.stop_site("c");
+        const auto appended_sizes = std::make_shared<std::map<std::string, uint64_t>>();
+        scenario.environment.get_network().add_observer(
+            [appended_sizes](const Host& source, const Host&, const Message& message) {
+              if (message.type == AppendFrames::kType)
+                (*appended_sizes)[source.site] += message.payload.size();
+            });
+        while ((*appended_sizes)["a"] < kWindowCount * kWindowSize) scenario.run_load(100ms);
+        scenario.start_site("c");
+        scheduler.run_until([&] { return appended_sizes->contains("c"); }, 10s);
+        scenario.run_for((kWindowCount - 4) * 30ms);
+        if ((*appended_sizes)["c"] < kWindowCount * kWindowSize) {
+          throw Violation("site c has not caught up: appended_size={}", (*appended_sizes)["c"]);
+        }
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        for (SiteTopology& site : settings.sites) site.instance_count = 1;
+        settings.storage.max_retained_redo_size = 256 * kMebibyte;
+        settings.instance.shipping.window_size = kWindowSize;
+      }});
+}
+
+// The last frames of site a carry times an hour ahead, so site c seems to lag behind it for that long.
+TEST(RegressionTest, SeedEndsWhenItsSourceIsDeposed) {
+  check_scenario([](Scenario& scenario) {
+    scenario.stop_site("c");
+    scenario.cluster.get_disk("c").restore_image({});
+    scenario.cluster.start_host({"c"});
+    scenario.run_for(1500ms);
+    scenario.history.wall_clock_start.reset();  // The lag check needs equal wall clocks.
+    // Only site a gets those frames.
+    scenario.set_shipping_cut(true);
+    for (const Host& host : scenario.cluster.list_instances("a"))
+      scenario.cluster.get_node(host).process->shift_wall_clock(1h);
+    scenario.run_for(100ms);
+    scenario.cluster.stop_host({"a"});
+    scenario.run_for(300ms);
+    for (const Host& host : scenario.cluster.list_instances("a")) scenario.cluster.stop_host(host);
+    scenario.start_site("a");
+    scenario.set_shipping_cut(false);
+    for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.start_host(host);
+  });
+}
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,95 @@
+#include "testing/simulation/seed_runner.h"
+
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <map>
+
+#include "common/base/check.h"
+#include "common/base/serialization.h"
+
+namespace redoguard {
+namespace {
+
+constexpr rlim_t kMaxCpuSeconds = 120;
+constexpr size_t kMaxErrorOutputSize = 4000;
+
+using TemporaryFile = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+struct Child {
+  uint64_t seed;
+  TemporaryFile result_file{std::tmpfile(), std::fclose};
+  TemporaryFile error_file{std::tmpfile(), std::fclose};
+};
+
+Bytes read_file(FILE* file) {
+  std::fseek(file, 0, SEEK_END);
+  Bytes content(std::ftell(file), '\0');
+  std::fseek(file, 0, SEEK_SET);
+  content.resize(std::fread(content.data(), 1, content.size(), file));
+  return content;
+}
+
+[[noreturn]] void run_child(const SimulationOptions& options, const Child& child) {
+  const rlimit cpu_limit{kMaxCpuSeconds, kMaxCpuSeconds + 1};
+  const rlimit core_limit{0, 0};
+  setrlimit(RLIMIT_CPU, &cpu_limit);
+  setrlimit(RLIMIT_CORE, &core_limit);
+  dup2(fileno(child.error_file.get()), STDERR_FILENO);
+  const Bytes result = encode_value(run_simulation(options));
+  std::fwrite(result.data(), 1, result.size(), child.result_file.get());
+  std::fflush(nullptr);
+  _exit(0);
+}
+
+SimulationResult collect_result(const Child& child, int wait_status) {
+  if (auto result = decode_value<SimulationResult>(read_file(child.result_file.get()))) return *result;
+  return {child.seed, fmt::format("process died: {} {}",
+                                  WIFSIGNALED(wait_status) ? strsignal(WTERMSIG(wait_status)) : "exit",
+                                  read_file(child.error_file.get()).substr(0, kMaxErrorOutputSize))};
+}
+
+}  // namespace
+
+void run_seeds(SimulationOptions options, uint64_t seed_count, size_t job_count,
+               const std::function<bool(const SimulationResult&)>& on_result) {
+  std::map<pid_t, Child> children;
+  while (seed_count > 0 || !children.empty()) {
+    if (seed_count > 0 && children.size() < job_count) {
+      Child child{options.seed};
+      REDOGUARD_CHECK(child.result_file && child.error_file, "tmpfile: {}", std::strerror(errno));
+      std::fflush(nullptr);
+      const pid_t process_id = fork();
+      REDOGUARD_CHECK(process_id >= 0, "fork: {}", std::strerror(errno));
+      if (process_id == 0) run_child(options, child);
+      children.emplace(process_id, std::move(child));
+      ++options.seed;
+      --seed_count;
+      continue;
+    }
+    int wait_status = 0;
+    const auto child = children.extract(wait(&wait_status));
+    if (child && !on_result(collect_result(child.mapped(), wait_status))) seed_count = 0;
+  }
+}
+
+const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
+  static const std::vector<std::pair<std::string, Mutation>> kNames{
+      {"acknowledge-own-stream-only", Mutation::kAcknowledgeOwnStreamOnly},
+      {"cut-synchronous-standby-at-watermark", Mutation::kCutSynchronousStandbyAtWatermark},
+      {"plain-lamport-clock", Mutation::kPlainLamportClock},
+      {"non-transitive-vectors", Mutation::kNonTransitiveVectors},
+      {"reveal-without-protection", Mutation::kRevealWithoutProtection},
+      {"ignore-asynchronous-apply-limit", Mutation::kIgnoreAsynchronousApplyLimit},
+      {"skip-barrier", Mutation::kSkipBarrier},
+      {"skip-follower-truncation", Mutation::kSkipFollowerTruncation},
+      {"write-unprotected-page", Mutation::kWriteUnprotectedPage},
+      {"ship-partial-record", Mutation::kShipPartialRecord},
+      {"recompute-cut", Mutation::kRecomputeCut},
+  };
+  return kNames;
+}
+
+}  // namespace redoguard

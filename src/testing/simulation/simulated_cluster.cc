@@ -1,0 +1,208 @@
+#include "testing/simulation/simulated_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/protocol/storage_messages.h"
+#include "testing/simulation/history.h"
+
+namespace redoguard {
+namespace {
+
+std::vector<std::string> get_site_names(const std::vector<SiteTopology>& sites) {
+  std::vector<std::string> names;
+  std::ranges::transform(sites, std::back_inserter(names), &SiteTopology::name);
+  return names;
+}
+
+void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
+  applier.worker_count = scheduler.draw_element({1, 2, 3});
+  applier.cache_size = scheduler.draw_element({96, 256, 4096}) * kPageSize;
+  applier.version_history_size = scheduler.draw_element({64, 1024, 8192}) * kKibibyte;
+  applier.frame_queue_size = scheduler.draw_element({128, 4096}) * kKibibyte;
+  applier.redo_read_size = scheduler.draw_element({16, 256}) * kKibibyte;
+  applier.batch_size = scheduler.draw_element({2, 64}) * kKibibyte;
+  applier.max_batch_count = scheduler.draw_element({1, 8});
+  applier.slice_change_count = scheduler.draw_element({2, 256});
+  applier.io_page_count = scheduler.draw_element({4, 128});
+  applier.checkpoint_redo_size = scheduler.draw_element({128, 1024, 16384}) * kKibibyte;
+  applier.checkpoint_interval = scheduler.draw_element({200ms, 1000ms, 5000ms});
+  applier.idle_checkpoint_interval = applier.checkpoint_interval;
+  applier.handoff_log_size = applier.batch_size * applier.slice_change_count * 16;
+  applier.change_buffer_size = 2 * applier.handoff_log_size;
+  applier.tick_interval = 25ms;
+  applier.storage_timeout = 5s;
+}
+
+}  // namespace
+
+ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
+  const uint32_t instance_count =
+      scheduler.draw_percent(2) ? kMaxThreadCount : scheduler.draw_element({1U, 2U, 2U, 3U, 3U, 3U, 4U});
+  ClusterSettings settings{{{"a", instance_count},
+                            {"b", scheduler.draw_element({instance_count, std::min(instance_count, 2U)})},
+                            {"c", scheduler.draw_element({1U, 1U, std::min(instance_count, 2U)})}},
+                           StorageSettings::make_small()};
+  settings.storage.segment_size = scheduler.draw_element({64, 256, 1024}) * kKibibyte;
+  settings.storage.max_spare_redo_size = 8 * settings.storage.segment_size;
+  settings.storage.max_retained_redo_size = scheduler.draw_element({4, 256, 256, 256}) * kMebibyte;
+
+  // Periodic work is less frequent than in production, because it dominates the cost of a run.
+  WriterSettings& writer = settings.instance.writer;
+  writer.cache_size = scheduler.draw_element({12, 64, 4096}) * kPageSize;
+  writer.tick_interval = 20ms;
+  writer.gossip_interval = writer.heartbeat_interval = 50ms;
+  writer.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
+  writer.lazy_heartbeat_delay = std::max<Duration>(writer.heartbeat_delay, 10ms);
+  writer.max_pending_frame_count = scheduler.draw_element({1, 1, 3});
+  writer.pipelined_frame_size = 1;
+  writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
+  writer.commit_timeout = 4s;
+  writer.contention_interval = scheduler.draw_element({1ms, 10ms, 200ms});
+  writer.sharing_interval = scheduler.draw_element({0ms, 0ms, 20ms, 100ms});
+  // A payment does about 100 units of work. With the lower limits, many or all programs run in slices.
+  writer.max_unsliced_work_count = scheduler.draw_element({0, 100, 200, 200, 2048});
+  writer.slice_work_count = scheduler.draw_element({1, 32, 256});
+  writer.sliced_page_timeout = scheduler.draw_element({1ms, 20ms, 200ms});
+
+  ShippingSettings& shipping = settings.instance.shipping;
+  shipping.is_assistance_enabled = scheduler.draw_percent(50);
+  shipping.stall_threshold = 60ms;
+  shipping.keepalive_interval = 50ms;
+  shipping.idle_probe_interval = 100ms;
+  shipping.window_size = scheduler.draw_element({256, 4096}) * kKibibyte;
+  shipping.recent_frames_size = scheduler.draw_element({32, 4096}) * kKibibyte;
+  shipping.read_size = scheduler.draw_element({64, 1024}) * kKibibyte;
+
+  draw_applier_settings(scheduler, settings.instance.applier);
+  settings.instance.snapshot.cache_size = scheduler.draw_element({16, 4096}) * kPageSize;
+  settings.instance.snapshot.fetch_page_count = scheduler.draw_element({3, 256});
+  settings.instance.snapshot.idle_timeout = scheduler.draw_element({300ms, 10000ms});
+  return settings;
+}
+
+SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSettings settings)
+    : environment_(environment), settings_(std::move(settings)), store_(environment, list_sites()) {
+  set_link_delays();
+  environment_.get_network().add_observer([this](const Host& source, const Host&, const Message& message) {
+    if (message.type != AppendFrames::kType || message.payload.empty()) return;
+    Epoch& epoch = appended_epochs_[source.site];
+    epoch = std::max(epoch, load_unaligned<FrameHeader>(message.payload.data()).epoch);
+  });
+  for (const std::string& site : list_sites()) {
+    disks_.emplace(site, environment_.get_scheduler());
+    for (const Host& host : list_processes(site)) create_process(nodes_[host] = {host});
+  }
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (const auto& [host, node] : nodes_) stop_host(host);
+}
+
+std::vector<std::string> SimulatedCluster::list_sites() const { return get_site_names(settings_.sites); }
+
+std::vector<Host> SimulatedCluster::list_instances(const std::string& site) const {
+  std::vector<Host> hosts(std::ranges::find(settings_.sites, site, &SiteTopology::name)->instance_count);
+  for (uint32_t index = 0; index < hosts.size(); ++index) hosts[index] = {site, {index + 1}};
+  return hosts;
+}
+
+std::vector<Host> SimulatedCluster::list_instances() const {
+  std::vector<Host> hosts;
+  for (const SiteTopology& site : settings_.sites) {
+    std::ranges::copy(list_instances(site.name), std::back_inserter(hosts));
+  }
+  return hosts;
+}
+
+std::vector<Host> SimulatedCluster::list_processes(const std::string& site) const {
+  std::vector<Host> hosts = list_instances(site);
+  hosts.push_back({site});
+  return hosts;
+}
+
+std::vector<Host> SimulatedCluster::list_hosts(const std::string& site) const {
+  std::vector<Host> hosts = list_processes(site);
+  hosts.push_back(MemoryStore::get_member_host(site));
+  return hosts;
+}
+
+void SimulatedCluster::stop_host(const Host& host) {
+  Node& node = get_node(host);
+  if (node.stop_count++ != 0) return;
+  std::exchange(node.process, nullptr)->crash_process();
+  node.session_loop = nullptr;
+  node.instance.reset();
+  node.storage.reset();
+}
+
+void SimulatedCluster::start_host(const Host& host) {
+  Node& node = get_node(host);
+  if (--node.stop_count == 0) create_process(node);
+}
+
+void SimulatedCluster::pause_host(const Host& host) {
+  Node& node = get_node(host);
+  ++node.pause_count;
+  if (node.process != nullptr) node.process->pause_process();
+}
+
+void SimulatedCluster::resume_host(const Host& host) {
+  Node& node = get_node(host);
+  if (--node.pause_count == 0 && node.process != nullptr) node.process->resume_process();
+}
+
+void SimulatedCluster::drain_host(const Host& host) {
+  Node& node = get_node(host);
+  if (!node.instance) return;
+  node.instance->drain_instance([this, &node, process = node.process] {
+    environment_.get_scheduler().schedule_after(1ms, [this, &node, process] {
+      if (node.process == process) restart_host(node.host);
+    });
+  });
+}
+
+void SimulatedCluster::set_link_delays() {
+  std::vector<Host> hosts;
+  for (const std::string& site : list_sites()) std::ranges::copy(list_hosts(site), std::back_inserter(hosts));
+  const std::string& distant_site = settings_.sites.back().name;
+  for (const Host& source : hosts) {
+    for (const Host& destination : hosts) {
+      if (source.site == destination.site) continue;
+      environment_.get_network().get_link(source, destination).delay =
+          source.site == distant_site || destination.site == distant_site ? 15ms : 1ms;
+    }
+  }
+}
+
+void SimulatedCluster::create_process(Node& node) {
+  SimulatedProcess& process = environment_.create_process(node.host);
+  node.process = &process;
+  process.handle_termination([this, &node, &process](const std::string& reason) {
+    if (node.process == &process) restart_after_termination(node.host, reason);
+  });
+  if (node.host.instance == InstanceId{}) {
+    node.storage = std::make_unique<StorageService>(process, get_disk(node.host.site), settings_.storage);
+    return;
+  }
+  node.session_loop = &process.create_loop("session");
+  node.executor = std::make_unique<PaymentExecutor>();
+  node.instance = std::make_unique<Instance>(
+      process, InstanceIdentity{settings_.sites, node.host.site, node.host.instance}, settings_.instance,
+      *node.executor, [this](EventLoop& loop) { return store_.create_client(loop); });
+}
+
+void SimulatedCluster::restart_after_termination(const Host& host, const std::string& reason) {
+  if (host.instance != InstanceId{} || !sites_with_disk_errors_.contains(host.site)) {
+    throw Violation("unexpected termination: host={} reason={}", host.get_name(), reason);
+  }
+  spdlog::info("storage terminated: site={} reason={}", host.site, reason);
+  restart_host(host);
+}
+
+void SimulatedCluster::restart_host(const Host& host) {
+  stop_host(host);
+  environment_.get_scheduler().schedule_after(environment_.get_scheduler().draw_duration(10ms, 500ms),
+                                              [this, host] { start_host(host); });
+}
+
+}  // namespace redoguard

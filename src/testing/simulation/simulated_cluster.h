@@ -1,0 +1,77 @@
+#pragma once
+
+#include "cluster/instance/instance.h"
+#include "cluster/storage/storage_service.h"
+#include "testing/simulated_environment/memory_store.h"
+#include "testing/simulated_environment/simulated_disk.h"
+#include "testing/simulation/payment_program.h"
+
+namespace redoguard {
+
+// Drawn per seed, so that small caches, windows and segments make rare paths common.
+struct ClusterSettings {
+  std::vector<SiteTopology> sites;  // The first is the primary, the second the synchronous standby.
+  StorageSettings storage;
+  InstanceSettings instance;
+
+  [[nodiscard]] static ClusterSettings draw_settings(Scheduler& scheduler);
+};
+
+// The processes, disks and configuration store of all sites. A process that terminates itself is restarted.
+class SimulatedCluster {
+ public:
+  // The state of one host. The pointers are null while its process is down.
+  struct Node {
+    Host host;
+    SimulatedProcess* process = nullptr;
+    EventLoop* session_loop = nullptr;
+    std::unique_ptr<PaymentExecutor> executor;
+    std::unique_ptr<Instance> instance;
+    std::unique_ptr<StorageService> storage;
+    int stop_count = 0;
+    int pause_count = 0;
+  };
+
+  SimulatedCluster(Environment& environment, ClusterSettings settings);
+  ~SimulatedCluster();
+
+  [[nodiscard]] const ClusterSettings& get_settings() const { return settings_; }
+  [[nodiscard]] std::vector<std::string> list_sites() const;
+  [[nodiscard]] std::vector<Host> list_instances(const std::string& site) const;
+  [[nodiscard]] std::vector<Host> list_instances() const;
+  // The instances and the storage process.
+  [[nodiscard]] std::vector<Host> list_processes(const std::string& site) const;
+  // The processes and the member of the configuration store.
+  [[nodiscard]] std::vector<Host> list_hosts(const std::string& site) const;
+  [[nodiscard]] Node& get_node(const Host& host) { return nodes_.at(host); }
+  [[nodiscard]] SimulatedDisk& get_disk(const std::string& site) { return disks_.at(site); }
+  [[nodiscard]] MemoryStore& get_store() { return store_; }
+  // The highest in any frame that was sent to the storage of `site`.
+  [[nodiscard]] Epoch get_appended_epoch(const std::string& site) { return appended_epochs_[site]; }
+
+  // Stops and pauses nest: each needs one start or resume.
+  void stop_host(const Host& host);
+  void start_host(const Host& host);
+  void pause_host(const Host& host);
+  void resume_host(const Host& host);
+  // Like SIGTERM to an instance, followed by a restart.
+  void drain_host(const Host& host);
+  // From now on the site's storage process may terminate itself. Any other termination is a Violation.
+  void allow_storage_termination(const std::string& site) { sites_with_disk_errors_.insert(site); }
+
+ private:
+  void set_link_delays();
+  void create_process(Node& node);
+  void restart_host(const Host& host);
+  void restart_after_termination(const Host& host, const std::string& reason);
+
+  Environment& environment_;
+  ClusterSettings settings_;
+  MemoryStore store_;
+  std::map<std::string, SimulatedDisk> disks_;
+  std::map<Host, Node> nodes_;
+  std::map<std::string, Epoch> appended_epochs_;
+  std::set<std::string> sites_with_disk_errors_;
+};
+
+}  // namespace redoguard

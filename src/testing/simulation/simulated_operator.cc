@@ -1,0 +1,194 @@
+#include "testing/simulation/simulated_operator.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kStatusTimeout = 300ms;
+
+}  // namespace
+
+SimulatedOperator::SimulatedOperator(Environment& environment, SimulatedCluster& cluster)
+    : scheduler_(environment.get_scheduler()),
+      cluster_(cluster),
+      process_(environment.create_process({kSite, {1}})),
+      loop_(process_.create_loop("main")),
+      create_store_([&cluster](EventLoop& loop) { return cluster.get_store().create_client(loop); }),
+      collector_(loop_, cluster.get_settings().sites, create_store_, kStatusTimeout),
+      poll_timer_(loop_.create_timer([this] { poll_status(); })) {
+  poll_timer_->start_after(kPollInterval);
+}
+
+void SimulatedOperator::start_initialization() {
+  const std::vector<std::string> sites = cluster_.list_sites();
+  start_command("init", sites[0], [&](OperatorClient& client, OperatorClient::Callback callback) {
+    client.initialize_cluster(sites[0], sites[1], std::move(callback));
+  });
+}
+
+void SimulatedOperator::start_failover(const std::string& site, const FailoverOptions& options) {
+  start_command(options.accepts_data_loss ? "forced failover" : "failover", site,
+                [&](OperatorClient& client, OperatorClient::Callback callback) {
+                  if (options.accepts_data_loss) sites_accepting_loss_.insert(site);
+                  client.promote_site(site, options, std::move(callback));
+                });
+}
+
+void SimulatedOperator::start_switchover(const std::string& site) {
+  start_command("switchover", site, [&](OperatorClient& client, OperatorClient::Callback callback) {
+    client.switch_primary(site, std::move(callback));
+  });
+}
+
+void SimulatedOperator::start_protection_change(ProtectionMode mode, const std::string& synchronous_site) {
+  start_command(fmt::format("set-protection {}", get_protection_mode_name(mode)), synchronous_site,
+                [&](OperatorClient& client, OperatorClient::Callback callback) {
+                  has_lowered_protection_ |= mode != ProtectionMode::kMaximumProtection;
+                  client.set_protection(mode, synchronous_site, std::move(callback));
+                });
+}
+
+void SimulatedOperator::start_forced_recovery() {
+  std::optional<std::tuple<bool, Scn, std::string>> best;
+  for (const auto& [site, status] : status_.state.statuses) {
+    const bool is_promotable = check_promotable(record_, site, status_.state.statuses).has_value();
+    if (!is_promotable && !is_deposed(record_, site, status_.state.statuses)) continue;
+    best = std::max(best, std::optional(std::tuple(is_promotable, status.get_watermark(), site)));
+  }
+  if (best) start_failover(std::get<std::string>(*best), {.accepts_data_loss = true});
+}
+
+void SimulatedOperator::interrupt_command() {
+  if (command_) spdlog::info("operator interrupted");
+  command_.reset();
+  command_end_time_ = scheduler_.get_time();
+}
+
+bool SimulatedOperator::has_copy_outside(const std::string& site) const {
+  return std::ranges::any_of(status_.state.statuses, [&](const auto& entry) {
+    return entry.first != site && check_promotable(record_, entry.first, status_.state.statuses);
+  });
+}
+
+bool SimulatedOperator::is_primary_open() const {
+  const SiteStatus* primary = find_site_status(status_.state.statuses, record_.configuration.primary_site);
+  return primary != nullptr && primary->is_open_primary_of(record_);
+}
+
+bool SimulatedOperator::is_synchronous_standby_empty() const {
+  const SiteStatus* standby =
+      find_site_status(status_.state.statuses, record_.configuration.synchronous_site);
+  return standby != nullptr && standby->is_empty();
+}
+
+bool SimulatedOperator::is_complete_since(Duration time) const {
+  const ClusterConfiguration& configuration = record_.configuration;
+  if (command_ || status_time_ <= std::max(time, command_end_time_) || !status_.accepts_commits ||
+      status_.actual_protection != get_protection_mode_name(configuration.protection_mode)) {
+    return false;
+  }
+  return std::ranges::all_of(status_.sites, [&](const SiteReport& report) {
+    const SiteStatus* status = find_site_status(status_.state.statuses, report.name);
+    const bool must_be_ready =
+        report.name == configuration.synchronous_site && configuration.requires_standby();
+    return status != nullptr && status->is_in_epoch_of(record_) && status->is_verified() &&
+           !report.needs_seed &&
+           status->storage.view.members.size() == cluster_.list_instances(report.name).size() &&
+           (report.is_failover_ready || !must_be_ready);
+  });
+}
+
+std::string SimulatedOperator::describe_status() const {
+  std::string text = fmt::format("epoch={} protection={} refusal=\"{}\"", record_.configuration.epoch,
+                                 status_.actual_protection, status_.refusal);
+  for (const SiteReport& site : status_.sites) {
+    text += fmt::format(" | {} {} watermark={} published={}: {}", site.name, site.role,
+                        site.watermark_scn.value_or(Scn{}), site.published_scn.value_or(Scn{}),
+                        fmt::join(site.reasons, "; "));
+  }
+  return text;
+}
+
+std::vector<ReportedLoss> SimulatedOperator::list_reported_losses() const {
+  std::vector<ReportedLoss> losses;
+  for (const auto& [number, epoch] : epochs_) {
+    if (epoch.promotion.is_lossless) continue;
+    if (!sites_accepting_loss_.contains(epoch.promotion.target)) {
+      throw Violation("data loss without consent: epoch={} site={}", number, epoch.promotion.target);
+    }
+    losses.push_back({{number.value - 1}, epoch.complete_scn, !epoch.promotion.keeps_durable_vector});
+  }
+  if (has_rewound_site_ && losses.empty() && !has_lowered_protection_) {
+    throw Violation("unprotected page in a data file: a rejoin copied pages after a lossless failover");
+  }
+  return losses;
+}
+
+void SimulatedOperator::start_command(const std::string& name, const std::string& site,
+                                      const Procedure& procedure) {
+  if (command_) return;
+  spdlog::info("operator {}: site={}", name, site);
+  command_ = std::make_unique<OperatorClient>(
+      loop_, cluster_.get_settings().sites, create_store_,
+      OperatorSettings{.timeout = 3s,
+                       .status_timeout = kStatusTimeout,
+                       .request_timeout = 2s,
+                       .poll_interval = 50ms,
+                       .copy_batch_page_count = scheduler_.draw_element({16U, 128U}),
+                       .copy_progress_page_count = scheduler_.draw_element({64U, 4096U})});
+  procedure(*command_, [this, name, site, id = ++command_id_](const Result<std::string>& result) {
+    if (id != command_id_) return;
+    spdlog::info("operator {} {}: {}", name, result ? "finished" : "failed",
+                 result ? *result : result.error().message);
+    if (!result && result.error().message.find("--discard-data") != std::string::npos)
+      sites_to_discard_.insert(site);
+    command_.reset();
+    command_end_time_ = scheduler_.get_time();
+  });
+}
+
+void SimulatedOperator::poll_status() {
+  collector_.collect_status([this, start_time = scheduler_.get_time()](ClusterStatus status) {
+    status_ = std::move(status);
+    status_time_ = start_time;
+    poll_timer_->start_after(kPollInterval);
+    const std::optional<ClusterRecord>& record = status_.state.record;
+    if (record && record->configuration.version > record_.configuration.version) {
+      record_ = *record;
+      epochs_.erase(epochs_.lower_bound(record_.get_first_epoch()), epochs_.end());
+      for (Epoch epoch = record_.get_first_epoch(); epoch <= record_.configuration.epoch; ++epoch.value) {
+        epochs_[epoch] = record_.get_epoch(epoch);
+      }
+    }
+    spdlog::debug("status: {}", describe_status());
+    if (record_.is_initialized && !command_ && is_primary_open() &&
+        scheduler_.draw_percent(repair_percent_)) {
+      for (const SiteReport& report : status_.sites) repair_site(report);
+    }
+  });
+}
+
+void SimulatedOperator::repair_site(const SiteReport& report) {
+  const SiteStatus* status = find_site_status(status_.state.statuses, report.name);
+  if (command_ || status == nullptr || report.name == record_.configuration.primary_site) return;
+  const auto is_advised = [&](std::string_view text) {
+    return std::ranges::any_of(
+        report.reasons, [&](const std::string& reason) { return reason.find(text) != std::string::npos; });
+  };
+  const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
+  if (!discards_data && is_advised("`redoguard rejoin")) {
+    start_command("rejoin", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
+      client.rejoin_site(report.name,
+                         {.on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
+                         std::move(callback));
+    });
+  } else if (discards_data || is_advised("`redoguard seed")) {
+    start_command("seed", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
+      client.seed_site(report.name, {.discards_data = discards_data}, std::move(callback));
+    });
+  }
+}
+
+}  // namespace redoguard

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "cluster/operator/operator_client.h"
+#include "testing/simulation/history.h"
+#include "testing/simulation/simulated_cluster.h"
+
+namespace redoguard {
+
+// Runs the production operator procedures, one at a time, from a host that reaches every site. It watches the
+// status, and rejoins and seeds sites when the status asks for that. A start_ method does nothing while a
+// command runs.
+class SimulatedOperator {
+ public:
+  static constexpr const char* kSite = "operator";
+
+  SimulatedOperator(Environment& environment, SimulatedCluster& cluster);
+  ~SimulatedOperator() { process_.crash_process(); }
+
+  void start_initialization();
+  void start_failover(const std::string& site, const FailoverOptions& options);
+  void start_switchover(const std::string& site);
+  void start_protection_change(ProtectionMode mode, const std::string& synchronous_site);
+  // Accepts data loss to open the site with the newest copy, as the runbook does when no site is eligible.
+  void start_forced_recovery();
+  void interrupt_command();
+  void set_repair_percent(uint64_t percent) { repair_percent_ = percent; }
+
+  [[nodiscard]] EventLoop& get_loop() { return loop_; }
+  [[nodiscard]] const ClusterStatus& get_status() const { return status_; }
+  // The newest that was seen. Requires a status with a record.
+  [[nodiscard]] const ClusterConfiguration& get_configuration() const { return record_.configuration; }
+  [[nodiscard]] bool is_record_detached() const { return record_.is_detached; }
+  // Whether a site other than `site` could be promoted.
+  [[nodiscard]] bool has_copy_outside(const std::string& site) const;
+  [[nodiscard]] bool is_primary_open() const;
+  [[nodiscard]] bool is_synchronous_standby_empty() const;
+  // A status from after `time` and the last command shows all sites following one primary with all instances.
+  [[nodiscard]] bool is_complete_since(Duration time) const;
+  [[nodiscard]] std::string describe_status() const;
+  // Throws Violation if data may have been lost without the operator's consent, or if a site had to copy
+  // pages although every commit was protected.
+  [[nodiscard]] std::vector<ReportedLoss> list_reported_losses() const;
+
+ private:
+  using Procedure = std::function<void(OperatorClient&, OperatorClient::Callback)>;
+
+  void start_command(const std::string& name, const std::string& site, const Procedure& procedure);
+  void poll_status();
+  void repair_site(const SiteReport& report);
+
+  Scheduler& scheduler_;
+  SimulatedCluster& cluster_;
+  SimulatedProcess& process_;
+  EventLoop& loop_;
+  ConfigurationStoreFactory create_store_;
+  StatusCollector collector_;
+  std::unique_ptr<Timer> poll_timer_;
+  ClusterStatus status_;
+  ClusterRecord record_;
+  std::map<Epoch, EpochRecord> epochs_;  // Also those that the record has dropped.
+  Duration status_time_{};               // When the collection of `status_` started.
+  std::unique_ptr<OperatorClient> command_;
+  uint64_t command_id_ = 0;
+  Duration command_end_time_{};
+  uint64_t repair_percent_ = 100;  // The chance per status that a due repair starts.
+  bool has_lowered_protection_ = false;
+  bool has_rewound_site_ = false;
+  std::set<std::string> sites_accepting_loss_;
+  std::set<std::string> sites_to_discard_;  // A refusal has advised `seed --discard-data`.
+};
+
+}  // namespace redoguard

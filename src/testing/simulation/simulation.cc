@@ -1,0 +1,263 @@
+#include "testing/simulation/simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/check.h"
+#include "testing/simulation/fault_injector.h"
+#include "testing/simulation/history_checker.h"
+#include "testing/simulation/simulation_log.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kProgressTimeout = 40s;
+// After a lost disk or an unfinished copy, a restart can leave no site that is known to hold every commit.
+// The operator waits this long before forcing one.
+constexpr Duration kForcedRecoveryDelay = 10s;
+// Per request. A long run can have more than kMaxRequestPageCount pages.
+constexpr uint64_t kDigestPageCount = 16384;
+
+ClusterSettings draw_settings(Scheduler& scheduler, const SimulationOptions& options) {
+  ClusterSettings settings = ClusterSettings::draw_settings(scheduler);
+  if (options.adjust_settings) options.adjust_settings(settings);
+  return settings;
+}
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationOptions& options)
+      : environment_(options.seed),
+        scheduler_(environment_.get_scheduler()),
+        log_(environment_, options.trace_level),
+        cluster_(environment_, draw_settings(scheduler_, options)),
+        operator_(environment_, cluster_),
+        workload_(scheduler_, cluster_, history_),
+        faults_(environment_, cluster_, operator_, workload_, history_),
+        clients_(operator_.get_loop()) {
+    history_.wall_clock_start = kWallClockStart;
+    environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
+                                   scheduler_.draw_element({1ms, 20ms}));
+  }
+
+  void run_phases(const SimulationOptions& options) {
+    operator_.start_initialization();
+    wait_for_complete_cluster();
+    create_schema();
+
+    workload_.start_clients();
+    if (options.run_scenario) {
+      options.run_scenario({environment_, cluster_, operator_, workload_, history_});
+    } else {
+      faults_.run_faults(scheduler_.draw_duration(1s, scheduler_.draw_percent(10) ? 30s : 8s));
+    }
+    wait_for_complete_cluster();
+    workload_.stop_clients();
+
+    if (scheduler_.draw_percent(25)) {
+      faults_.restart_all_sites();
+      wait_for_complete_cluster();
+    }
+    // A role change that was under way may take the primary away again.
+    std::optional<QueryResult> final_state;
+    wait_for("every instance to serve clients",
+             [&] { return (final_state = read_final_state()).has_value(); });
+    history_.losses = operator_.list_reported_losses();
+    check_damage_reports();
+    compare_pages();
+    check_history(history_, *final_state);
+  }
+
+  void describe_run(SimulationResult& result) const {
+    result.trace_hash = scheduler_.get_trace_hash();
+    result.event_count = scheduler_.get_event_count();
+    result.simulated_time = scheduler_.get_time();
+    result.commit_count =
+        std::ranges::count(history_.attempts, CommitOutcome::kCommitted, &CommitAttempt::outcome);
+    result.read_count = history_.reads.size();
+    result.branch_counts = log_.get_branch_counts();
+  }
+
+ private:
+  // `condition` may run the simulation.
+  void wait_for(std::string_view goal, const std::function<bool()>& condition) {
+    const Duration deadline = scheduler_.get_time() + kProgressTimeout;
+    while (!condition()) {
+      if (scheduler_.get_time() > deadline) {
+        throw Violation("no progress: waiting for {}: {}", goal, operator_.describe_status());
+      }
+      scheduler_.run_for(20ms);
+    }
+  }
+
+  void wait_for_complete_cluster() {
+    const Duration start_time = scheduler_.get_time();
+    wait_for("all sites", [&] {
+      if ((faults_.has_lost_disk() || operator_.is_synchronous_standby_empty()) &&
+          !operator_.is_primary_open() && scheduler_.get_time() > start_time + kForcedRecoveryDelay) {
+        operator_.start_forced_recovery();
+      }
+      // With a tiny retention limit, a seed cannot outrun a heavy load.
+      if (scheduler_.get_time() > start_time + kProgressTimeout / 2) workload_.stop_clients();
+      return operator_.is_complete_since(start_time);
+    });
+  }
+
+  // Runs the simulation until `start` has called back, for at most 6 s.
+  template <typename T>
+  std::optional<T> await_result(const std::function<void(std::function<void(T)>)>& start) {
+    const auto result = std::make_shared<std::optional<T>>();
+    start([result](T value) { *result = std::move(value); });
+    scheduler_.run_until([&] { return result->has_value(); }, 6s);
+    return *result;
+  }
+
+  // Returns the SCN, or nothing unless the program committed.
+  std::optional<Scn> try_program(const Host& host, const Program& program) {
+    if (!cluster_.get_node(host).instance) return std::nullopt;
+    const auto attempt = await_result<CommitAttempt>(
+        [&](auto callback) { workload_.submit_program(host, program, callback); });
+    if (attempt && !attempt->output.error.empty())
+      throw Violation("inconsistent pages: {}", attempt->output.error);
+    return attempt && attempt->outcome == CommitOutcome::kCommitted ? std::optional(attempt->scn)
+                                                                    : std::nullopt;
+  }
+
+  // Every site must have the schema, because a forced failover could lose it.
+  void create_schema() {
+    const Program program{Program::Kind::kCreateSchema, {}, 0, workload_.get_account_count()};
+    wait_for("the schema",
+             [&] { return try_program(cluster_.list_instances().front(), program).has_value(); });
+    const Scn scn = history_.attempts.back().scn;
+    wait_for("the schema on all sites", [&] {
+      return std::ranges::all_of(cluster_.list_instances(),
+                                 [&](const Host& host) { return has_published(host, scn); });
+    });
+  }
+
+  bool has_published(const Host& host, Scn scn) {
+    Instance* instance = cluster_.get_node(host).instance.get();
+    const auto point = instance ? instance->get_snapshot_source().get_commit_point() : std::nullopt;
+    return point && point->scn >= scn;
+  }
+
+  // Commits on every instance of the primary, then reads those commits on every instance of every site.
+  std::optional<QueryResult> read_final_state() {
+    const bool has_pending_attempts =
+        std::ranges::any_of(history_.attempts, [&](const CommitAttempt& attempt) {
+          // A running instance must answer; what a stopped one forwarded may still commit for a moment.
+          return attempt.end_time == Duration::zero() &&
+                 (cluster_.get_node(attempt.host).process == attempt.process ||
+                  scheduler_.get_time() < attempt.start_time + 1s);
+        });
+    if (has_pending_attempts) return std::nullopt;
+    for (const Host& host : cluster_.list_instances(operator_.get_configuration().primary_site)) {
+      const std::optional<Scn> scn = try_program(host, workload_.draw_payment(0));
+      if (!scn) return std::nullopt;
+      final_scn_ = *scn;
+    }
+    const Host auditor{operator_.get_configuration().primary_site, {1}};
+    if (!try_program(auditor, {.kind = Program::Kind::kAudit, .argument = 1})) return std::nullopt;
+    QueryResult state;
+    for (const Host& host : cluster_.list_instances()) {
+      wait_for(fmt::format("a read on {}", host.get_name()), [&] {
+        if (!has_published(host, final_scn_)) return false;
+        const auto read = await_result<const CompletedRead*>([&](auto callback) {
+          workload_.submit_query(host, {{}, {}, true, host.instance.value == 1, true}, callback);
+        });
+        if (read && *read != nullptr && host.instance.value == 1) state = (*read)->result;
+        return read && *read != nullptr;
+      });
+    }
+    return state;
+  }
+
+  template <typename Request>
+  typename Request::Response ask_applier(const std::string& site, const Request& request) {
+    using Answer = Result<typename Request::Response>;
+    std::optional<Answer> answer;
+    wait_for("the applier of site " + site, [&] {
+      answer = await_result<Answer>([&](auto callback) {
+        const InstanceId applier =
+            operator_.get_status().state.statuses.at(site).storage.view.applier.instance;
+        clients_.get_client({site, applier, Service::kApplier}).send_request(request, 5s, callback);
+      });
+      return answer && answer->has_value();
+    });
+    return **answer;
+  }
+
+  // The operator seeds a site that reports damage, which would hide a false report.
+  void check_damage_reports() {
+    const auto has_lost_write = [&](const std::string& site) {
+      return cluster_.get_disk(site).has_lost_write();
+    };
+    const std::vector<BranchCount> branches = log_.get_branch_counts();
+    if (std::ranges::find(branches, kLostPageWriteDamage, &BranchCount::name) != branches.end() &&
+        std::ranges::none_of(cluster_.list_sites(), has_lost_write)) {
+      throw Violation("false damage report: {}", kLostPageWriteDamage);
+    }
+  }
+
+  // No page changes any more, so each site is read at its own commit point.
+  void compare_pages() {
+    PageId page_limit;
+    std::map<std::string, std::vector<PageDigest>> digests;
+    const auto fetch_digests = [&](const std::string& site, uint64_t page_count) {
+      const Scn scn = ask_applier(site, GetApplierStatus{}).progress.published_scn;
+      PageDigests result;
+      for (uint64_t index = 0; index < page_count; index += kDigestPageCount) {
+        const auto count = static_cast<uint32_t>(std::min(page_count - index, kDigestPageCount));
+        const PageDigests part = ask_applier(site, GetPageDigests{scn, {index}, count});
+        result.page_limit = part.page_limit;
+        std::ranges::copy(part.digests, std::back_inserter(result.digests));
+      }
+      return result;
+    };
+    for (const std::string& site : cluster_.list_sites()) {
+      page_limit = std::max({page_limit, fetch_digests(site, 1).page_limit,
+                             operator_.get_status().state.statuses.at(site).storage.page_limit});
+    }
+    for (const std::string& site : cluster_.list_sites()) {
+      const std::vector<PageDigest>& actual = digests[site] = fetch_digests(site, page_limit.value).digests;
+      const std::vector<PageDigest>& expected = digests.begin()->second;
+      for (size_t index = 0; index < actual.size(); ++index) {
+        if (actual[index] == expected[index] && !actual[index].is_damaged) continue;
+        throw Violation("pages differ: page_id={} site={} scn={} is_damaged={} other_site={} other_scn={}",
+                        index, site, actual[index].scn, actual[index].is_damaged, digests.begin()->first,
+                        expected[index].scn);
+      }
+    }
+  }
+
+  Environment environment_;
+  Scheduler& scheduler_;
+  SimulationLog log_;
+  History history_;
+  SimulatedCluster cluster_;
+  SimulatedOperator operator_;
+  Workload workload_;
+  FaultInjector faults_;
+  RpcPool clients_;
+  Scn final_scn_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(const SimulationOptions& options) {
+#ifdef REDOGUARD_MUTATIONS
+  enabled_mutation = options.mutation;
+#else
+  REDOGUARD_CHECK(options.mutation == Mutation::kNone, "mutations need cmake -DREDOGUARD_MUTATIONS=ON");
+#endif
+  SimulationResult result{options.seed};
+  Simulation simulation(options);
+  try {
+    simulation.run_phases(options);
+  } catch (const Violation& violation) {
+    result.failure = violation.what();
+  }
+  simulation.describe_run(result);
+  return result;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/base/mutation.h"
+#include "common/base/time.h"
+
+namespace redoguard {
+
+enum class TraceLevel : uint8_t { kNone, kEvents, kOperations, kMessages };
+
+class Environment;
+class SimulatedCluster;
+class SimulatedOperator;
+class Workload;
+struct ClusterSettings;
+struct History;
+
+// A complete cluster under load, with a as the primary, b as the synchronous standby and c as the
+// asynchronous one.
+struct ScenarioContext {
+  Environment& environment;
+  SimulatedCluster& cluster;
+  SimulatedOperator& cluster_operator;
+  Workload& workload;
+  History& history;
+};
+
+struct SimulationOptions {
+  uint64_t seed = 0;
+  Mutation mutation = Mutation::kNone;
+  TraceLevel trace_level = TraceLevel::kNone;             // The trace goes to standard output.
+  std::function<void(ClusterSettings&)> adjust_settings;  // Changes what the seed has drawn.
+  // Replaces the random faults. It ends its own faults, and may throw Violation.
+  std::function<void(const ScenarioContext&)> run_scenario;
+};
+
+struct BranchCount {
+  std::string name;
+  uint64_t count = 0;
+};
+
+struct SimulationResult {
+  uint64_t seed = 0;
+  std::string failure;  // Empty if every check passed.
+  uint64_t trace_hash = 0;
+  uint64_t event_count = 0;
+  Duration simulated_time{};
+  uint64_t commit_count = 0;
+  uint64_t read_count = 0;
+  std::vector<BranchCount> branch_counts;  // Ascending by name.
+};
+
+// Runs three sites under load and faults, ends the faults, and checks progress and the clients' history. It
+// replaces the process's logger and mutation, and a failed REDOGUARD_CHECK aborts; run_seeds isolates these
+// effects.
+[[nodiscard]] SimulationResult run_simulation(const SimulationOptions& options);
+
+}  // namespace redoguard

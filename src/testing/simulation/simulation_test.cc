@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "testing/simulation/seed_runner.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kJobCount = 2;
+
+TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
+  std::map<std::string, uint64_t> branch_counts;
+  run_seeds({}, 150, kJobCount, [&](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "redoguard_simulator --trace --seed " << result.seed;
+    for (const BranchCount& branch : result.branch_counts) branch_counts[branch.name] += branch.count;
+    return true;
+  });
+  for (const char* name :
+       {"operator failover finished", "operator forced failover finished", "operator switchover finished",
+        "operator rejoin finished", "operator seed finished", "starting an automatic failover",
+        "rewinding a site", "shipping route changed", "member evicted because it stopped renewing its lease",
+        "storage terminated", "fault at a protocol step", "fault old disk", "fault empty disk",
+        "fault flipped bit", "an applier reads the handoff log"}) {
+    EXPECT_GT(branch_counts[name], 0) << name;
+  }
+}
+
+// Within one process, heap addresses and with them the iteration order of hash maps differ between the runs.
+TEST(SimulationTest, EqualSeedsGiveEqualTraces) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const SimulationResult first = run_simulation({seed});
+    EXPECT_EQ(first.trace_hash, run_simulation({seed}).trace_hash) << "seed=" << seed;
+    EXPECT_GT(first.commit_count, 0);
+  }
+}
+
+class MutationTest : public testing::TestWithParam<std::pair<std::string, Mutation>> {};
+
+TEST_P(MutationTest, CausesAViolation) {
+#ifndef REDOGUARD_MUTATIONS
+  GTEST_SKIP() << "needs cmake -DREDOGUARD_MUTATIONS=ON";
+#endif
+  std::optional<SimulationResult> failed;
+  run_seeds({.mutation = GetParam().second}, 2000, kJobCount, [&](const SimulationResult& result) {
+    if (!result.failure.empty()) failed = result;
+    return !failed;
+  });
+  ASSERT_TRUE(failed);
+  run_seeds({failed->seed}, 1, 1, [&](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed << " also fails without the mutation";
+    return true;
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Mutations, MutationTest, testing::ValuesIn(get_mutation_names()),
+                         [](const auto& info) {
+                           std::string name = info.param.first;
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
+
+}  // namespace
+}  // namespace redoguard

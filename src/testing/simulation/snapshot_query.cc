@@ -1,0 +1,85 @@
+#include "testing/simulation/snapshot_query.h"
+
+#include "query/tree/snapshot_page_access.h"
+
+namespace redoguard {
+namespace {
+
+class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
+ public:
+  SnapshotQuery(Engine& engine, EventLoop& loop, Query query,
+                std::function<void(Result<CompletedRead>)> callback)
+      : engine_(engine), loop_(loop), access_(engine.get_access()), callback_(std::move(callback)) {
+    read_.query = std::move(query);
+    read_.is_on_primary = access_.mode == AccessMode::kReadWrite;
+  }
+
+  void open_snapshot() {
+    if (access_.mode == AccessMode::kUnavailable) {
+      return callback_(make_error(ErrorCode::kUnavailable, "the instance accepts no clients"));
+    }
+    engine_.open_snapshot(continue_with<CommitPoint>([this](const Result<CommitPoint>& snapshot) {
+      read_.snapshot = *snapshot;
+      run_query();
+    }));
+  }
+
+ private:
+  // Returns a callback that runs `step` on the session's loop after a success, and ends the query after an
+  // error.
+  template <typename T>
+  std::function<void(Result<T>)> continue_with(std::function<void(const Result<T>&)> step) {
+    return [self = shared_from_this(), step = std::move(step)](Result<T> result) {
+      self->loop_.post_task([self, step, result = std::move(result)] {
+        result ? step(result) : self->callback_(tl::unexpected(result.error()));
+      });
+    };
+  }
+
+  std::vector<SnapshotPagePointer> find_pages(std::span<const PageId> page_ids) {
+    std::vector<SnapshotPagePointer> pages;
+    for (const PageId page_id : page_ids) {
+      SnapshotPagePointer& page = pages_[page_id];
+      if (!page) page = engine_.get_snapshot_source().find_cached_page(page_id, read_.snapshot);
+      pages.push_back(page);
+    }
+    return pages;
+  }
+
+  void run_query() {
+    SnapshotPageAccess pages([this](std::span<const PageId> page_ids) { return find_pages(page_ids); },
+                             access_.thread_count, 0);
+    read_.result = execute_query(read_.query, pages);
+    if (pages.is_incomplete()) return fetch_pages(pages.get_missing_pages());
+    engine_.confirm_read(read_.snapshot, pages.get_dependencies(),
+                         continue_with<void>([this](const Result<>&) {
+                           if (engine_.get_access().generation == access_.generation) return callback_(read_);
+                           callback_(make_error(ErrorCode::kUnavailable, "the session was closed"));
+                         }));
+  }
+
+  void fetch_pages(const std::vector<PageId>& page_ids) {
+    using Pages = std::vector<SnapshotPagePointer>;
+    engine_.get_snapshot_source().fetch_pages(
+        page_ids, read_.snapshot, continue_with<Pages>([this, page_ids](const Result<Pages>& pages) {
+          for (size_t index = 0; index < page_ids.size(); ++index) pages_[page_ids[index]] = pages->at(index);
+          run_query();
+        }));
+  }
+
+  Engine& engine_;
+  EventLoop& loop_;
+  Engine::Access access_;
+  std::function<void(Result<CompletedRead>)> callback_;
+  CompletedRead read_;
+  std::map<PageId, SnapshotPagePointer> pages_;
+};
+
+}  // namespace
+
+void start_snapshot_query(Engine& engine, EventLoop& loop, Query query,
+                          std::function<void(Result<CompletedRead>)> callback) {
+  std::make_shared<SnapshotQuery>(engine, loop, std::move(query), std::move(callback))->open_snapshot();
+}
+
+}  // namespace redoguard

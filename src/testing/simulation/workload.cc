@@ -1,0 +1,201 @@
+#include "testing/simulation/workload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/serialization.h"
+#include "testing/simulation/snapshot_query.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint32_t kAccountsPerClient = 14;
+constexpr uint32_t kHotAccountCount = 3;
+
+}  // namespace
+
+Workload::Workload(Scheduler& scheduler, SimulatedCluster& cluster, History& history)
+    : scheduler_(scheduler),
+      cluster_(cluster),
+      history_(history),
+      instances_(cluster.list_instances()),
+      clients_(scheduler.draw_element({4, 8, 12})),
+      account_count_(clients_.size() * kAccountsPerClient),
+      hot_account_percent_(scheduler.draw_element({0, 5, 20, 60})),
+      large_message_percent_(scheduler.draw_element({0, 0, 10, 80})),
+      scratch_percent_(scheduler.draw_element({0, 3, 20})),
+      max_idle_time_(scheduler.draw_element({20ms, 100ms, 300ms, 300ms, 3000ms})) {
+  for (size_t index = 0; index < clients_.size(); ++index) clients_[index].index = index;
+}
+
+void Workload::start_clients() {
+  is_running_ = true;
+  for (Client& client : clients_) finish_step(client, client.step);
+}
+
+void Workload::start_burst(Duration duration) {
+  burst_end_time_ = std::max(burst_end_time_, scheduler_.get_time() + duration);
+  for (Client& client : clients_) {
+    if (client.is_idle) finish_step(client, client.step);
+  }
+}
+
+void Workload::submit_program(const Host& host, Program program,
+                              std::function<void(const CommitAttempt&)> callback) {
+  SimulatedCluster::Node& node = cluster_.get_node(host);
+  program.attempt_index = history_.attempts.size();
+  CommitAttempt& attempt =
+      history_.attempts.emplace_back(CommitAttempt{host, program, scheduler_.get_time()});
+  attempt.process = node.process;
+  const auto record_result = [this, &node, &attempt,
+                              callback = std::move(callback)](const CommitResult& result) {
+    attempt.end_time = scheduler_.get_time();
+    attempt.outcome = result.outcome;
+    attempt.epoch = cluster_.get_appended_epoch(node.host.site);
+    attempt.scn = result.scn;
+    const bool has_output = result.outcome <= CommitOutcome::kRolledBack;
+    if (has_output) attempt.output = decode_value<ProgramOutput>(result.output).value();
+    spdlog::debug("commit answered: attempt={} payment={:x} outcome={} scn={} {}",
+                  attempt.program.attempt_index, attempt.program.payment.id, static_cast<int>(result.outcome),
+                  result.scn, has_output ? attempt.output.error : result.output);
+    callback(attempt);
+  };
+  node.session_loop->post_task([&node, program, record_result] {
+    node.instance->submit_commit(SharedBytes(encode_value(program)), record_result);
+  });
+}
+
+void Workload::submit_query(const Host& host, Query query,
+                            std::function<void(const CompletedRead*)> callback) {
+  SimulatedCluster::Node& node = cluster_.get_node(host);
+  node.session_loop->post_task([this, &node, query = std::move(query), callback = std::move(callback)] {
+    Scn& floor = snapshot_floors_[{node.process, node.instance->get_access().generation}];
+    const auto record_result = [this, &node, &floor, callback, initial_floor = floor,
+                                start_time = scheduler_.get_time()](Result<CompletedRead> read) {
+      if (!read) {
+        spdlog::debug("read failed: {}", read.error().message);
+        return callback(nullptr);
+      }
+      spdlog::debug("read answered: epoch={} scn={}", read->snapshot.epoch, read->snapshot.scn);
+      if (read->snapshot.scn < initial_floor) {
+        throw Violation("snapshot went backwards: host={} scn={} earlier_scn={}", node.host.get_name(),
+                        read->snapshot.scn, initial_floor);
+      }
+      floor = std::max(floor, read->snapshot.scn);
+      read->host = node.host;
+      read->start_time = start_time;
+      read->end_time = scheduler_.get_time();
+      callback(&history_.reads.emplace_back(std::move(*read)));
+    };
+    start_snapshot_query(*node.instance, *node.session_loop, query, record_result);
+  });
+}
+
+Program Workload::draw_payment(uint64_t client_index) {
+  Payment payment{client_index << 32 | (payments_.size() + 1), draw_account(client_index), 0,
+                  static_cast<int64_t>(1 + scheduler_.draw_below(1000)), 700};
+  do {
+    payment.destination = draw_account(client_index);
+  } while (payment.destination == payment.source);
+  if (scheduler_.draw_percent(large_message_percent_)) {
+    payment.message_size =
+        scheduler_.draw_below(300) == 0 ? 800'000 : scheduler_.draw_element({1500, 4000, 4000, 20'000});
+  }
+  payments_.push_back(payment);
+  return {Program::Kind::kPay, payment};
+}
+
+AccessMode Workload::get_access_mode(const Host& host) {
+  const SimulatedCluster::Node& node = cluster_.get_node(host);
+  return node.instance ? node.instance->get_access().mode : AccessMode::kUnavailable;
+}
+
+void Workload::schedule_step(Client& client, Duration delay) {
+  scheduler_.schedule_after(delay, [this, &client, step = ++client.step] {
+    if (step == client.step && is_running_) run_step(client);
+  });
+}
+
+void Workload::finish_step(Client& client, uint64_t step) {
+  if (step != client.step) return;
+  client.is_idle = true;
+  schedule_step(
+      client, scheduler_.draw_duration(50us, scheduler_.get_time() < burst_end_time_ ? 3ms : max_idle_time_));
+}
+
+void Workload::run_step(Client& client) {
+  client.is_idle = false;
+  // The client goes on after this time even if its operation is still running.
+  schedule_step(client,
+                scheduler_.draw_duration(10ms, scheduler_.get_time() < burst_end_time_ ? 50ms : 600ms));
+  scheduler_.draw_percent(65) ? start_write(client) : start_read(client);
+}
+
+void Workload::start_write(Client& client) {
+  const std::optional<Host> host = draw_host(client.index, true);
+  if (!host) return;
+  Program program;
+  if (scratch_percent_ != 0 && scheduler_.draw_percent(2)) {
+    program = {.kind = Program::Kind::kAudit, .argument = scheduler_.draw_percent(10) ? 1U : 0U};
+  } else if (scheduler_.draw_percent(scratch_percent_)) {
+    program.kind =
+        scheduler_.draw_percent(10) ? Program::Kind::kReplaceScratch : Program::Kind::kChangeScratch;
+    program.argument = scheduler_.draw_below(20);
+  } else if (scratch_percent_ != 0 && scheduler_.draw_percent(1)) {
+    program.kind = Program::Kind::kChangeScratchBatch;
+  } else if (client.unresolved_payment && scheduler_.draw_percent(60)) {
+    program = *client.unresolved_payment;
+  } else {
+    client.unresolved_payment = program = draw_payment(client.index);
+  }
+  submit_program(*host, program, [this, &client, step = client.step](const CommitAttempt& attempt) {
+    if (attempt.outcome <= CommitOutcome::kRolledBack && client.unresolved_payment &&
+        client.unresolved_payment->payment == attempt.program.payment) {
+      client.unresolved_payment.reset();
+    }
+    finish_step(client, step);
+  });
+}
+
+void Workload::start_read(Client& client) {
+  const std::optional<Host> host = draw_host(client.index, false);
+  if (!host) return;
+  submit_query(*host, draw_query(),
+               [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); });
+}
+
+// Writers mostly keep to one instance, so that some of their transactions depend on no other thread.
+std::optional<Host> Workload::draw_host(uint64_t client_index, bool is_for_write) {
+  const bool needs_primary = is_for_write ? scheduler_.draw_percent(97) : scheduler_.draw_percent(30);
+  std::vector<Host> hosts;
+  std::ranges::copy_if(instances_, std::back_inserter(hosts), [&](const Host& host) {
+    return needs_primary ? get_access_mode(host) == AccessMode::kReadWrite
+                         : !!cluster_.get_node(host).instance;
+  });
+  if (hosts.empty()) return std::nullopt;
+  return is_for_write && scheduler_.draw_percent(90) ? hosts[client_index % hosts.size()]
+                                                     : scheduler_.draw_element(hosts);
+}
+
+uint32_t Workload::draw_account(uint64_t client_index) {
+  if (scheduler_.draw_percent(hot_account_percent_)) {
+    return scheduler_.draw_below(kHotAccountCount) * kAccountsPerClient;
+  }
+  if (scheduler_.draw_percent(10)) return scheduler_.draw_below(account_count_);
+  return client_index % clients_.size() * kAccountsPerClient + scheduler_.draw_below(kAccountsPerClient);
+}
+
+Query Workload::draw_query() {
+  Query query{.scans_accounts = scheduler_.draw_percent(15),
+              .scans_payments = scheduler_.draw_percent(1),
+              .scans_scratch = scheduler_.draw_percent(scratch_percent_)};
+  for (size_t count = 1 + scheduler_.draw_below(3); count > 0 && !payments_.empty(); --count) {
+    const size_t age =
+        scheduler_.draw_below(std::min<size_t>(payments_.size(), scheduler_.draw_element({8, 500})));
+    const Payment& payment = payments_[payments_.size() - 1 - age];
+    if (scheduler_.draw_percent(50)) query.payment_ids.push_back(payment.id);
+    if (scheduler_.draw_percent(60)) query.accounts.push_back(payment.source);
+  }
+  return query;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "testing/simulation/history.h"
+#include "testing/simulation/simulated_cluster.h"
+
+namespace redoguard {
+
+// Clients that pay, retry and read on every instance, and record what they see. They run inside the
+// instances, so a site that is cut off keeps its clients.
+class Workload {
+ public:
+  Workload(Scheduler& scheduler, SimulatedCluster& cluster, History& history);
+
+  [[nodiscard]] uint32_t get_account_count() const { return account_count_; }
+  void start_clients();
+  void stop_clients() { is_running_ = false; }
+  // The clients stop pausing between operations for this long. Load is most useful just before a fault.
+  void start_burst(Duration duration);
+
+  // `callback` runs when the answer has been recorded, and never if the process ends first.
+  void submit_program(const Host& host, Program program, std::function<void(const CommitAttempt&)> callback);
+  // `callback` gets nullptr after an error. `host` is running.
+  void submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback);
+  [[nodiscard]] Program draw_payment(uint64_t client_index);
+  [[nodiscard]] AccessMode get_access_mode(const Host& host);
+
+ private:
+  struct Client {
+    uint64_t index = 0;
+    uint64_t step = 0;  // Identifies the wait that may continue the client; later ones are ignored.
+    bool is_idle = false;
+    std::optional<Program> unresolved_payment;
+  };
+
+  void schedule_step(Client& client, Duration delay);
+  void finish_step(Client& client, uint64_t step);
+  void run_step(Client& client);
+  void start_write(Client& client);
+  void start_read(Client& client);
+  std::optional<Host> draw_host(uint64_t client_index, bool is_for_write);
+  uint32_t draw_account(uint64_t client_index);
+  Query draw_query();
+
+  Scheduler& scheduler_;
+  SimulatedCluster& cluster_;
+  History& history_;
+  std::vector<Host> instances_;
+  std::deque<Client> clients_;
+  uint32_t account_count_;
+  uint64_t hot_account_percent_;
+  uint64_t large_message_percent_;
+  uint64_t scratch_percent_;
+  Duration max_idle_time_;  // Between two operations of a client, outside bursts.
+  bool is_running_ = false;
+  Duration burst_end_time_{};
+  std::vector<Payment> payments_;
+  // Per process and Engine::Access::generation, the highest snapshot of a completed read.
+  std::map<std::pair<const SimulatedProcess*, uint64_t>, Scn> snapshot_floors_;
+};
+
+}  // namespace redoguard

@@ -1,1 +1,0 @@
-redoguard_add_component(tools DEPENDS redoguard_apply redoguard_io redoguard_sql TEST_DEPENDS redoguard_disk)
