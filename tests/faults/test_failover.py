@@ -19,10 +19,10 @@ PROMOTION_MESSAGE = "starting an automatic failover"
 PROMOTION_STEPS = {
     "promotion-stored": PausePoint("before", "UpdateSiteRecord"),
     "storage-closed": PausePoint("after", "UpdateSiteRecord"),
-    "cut-stored": PausePoint("before", "TruncateThreads"),
-    "threads-truncated": PausePoint("after", "TruncateThreads"),
+    "cut-stored": PausePoint("before", "TruncateStreams"),
+    "threads-truncated": PausePoint("after", "TruncateStreams"),
     "epoch-adopted": PausePoint("after", "UpdateSiteRecord", 2),
-    "thread-opened": PausePoint("after", "OpenThread"),
+    "thread-opened": PausePoint("after", "OpenStream"),
     "opening-time-stored": PausePoint("before", "UpdateSiteRecord", 3),
 }
 

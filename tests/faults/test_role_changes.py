@@ -140,11 +140,11 @@ def test_18_seed_finishes_after_a_kill_at_each_step(start_scenario):
     # Site c is incomplete at each of these points.
     for point in (
         PausePoint("after", "UpdateSiteRecord"),
-        PausePoint("after", "ResetThreads"),
+        PausePoint("after", "ResetStreams"),
         PausePoint("before", "WritePages"),
         PausePoint("after", "WritePages"),
-        PausePoint("before", "ResetThreads", 2),
-        PausePoint("after", "ResetThreads", 2),
+        PausePoint("before", "ResetStreams", 2),
+        PausePoint("after", "ResetStreams", 2),
     ):
         scenario.run_dev("destroy", "c.storage")
         scenario.run_dev("start", "c.storage")
@@ -189,7 +189,7 @@ def test_18_rejoin_finishes_after_a_kill_at_each_step(start_scenario, output_dir
     assert exported_text
     scenario.wait_for_status(lambda status: status["sites"]["a"]["role"] == "deposed", "role=deposed on a")
     # Once the command has recorded its export, the site's coordinator drops the redo.
-    truncation = PausePoint("after", "TruncateThreads")
+    truncation = PausePoint("after", "TruncateStreams")
     kill_command_at(scenario, "a", arguments, truncation, is_instance_request=True)
     scenario.run_command(*arguments)
     assert export_file.read_text() == exported_text

@@ -13,7 +13,7 @@ from harness import wait_until
 UNASSISTED = {"assisted_shipping": False}
 DELAY = 0.3
 MAX_MEMORY_GROWTH = 512 * 2**20
-# kMaxThreadCount in src/common/base/identifiers.h. An SCN modulo this value is the index of its redo thread.
+# kMaxStreamCount in src/common/base/identifiers.h. An SCN modulo this value is the index of its redo thread.
 MAX_THREAD_COUNT = 8
 
 
@@ -149,7 +149,7 @@ def test_05_receiver_is_replaced_at_each_step(start_scenario, phase, fault, reco
     successor that opens the threads and applies from the checkpoint, so a third instance takes over.
     """
     scenario = start_scenario(rate=1000, cache_size="16MiB", settings={"checkpoint_interval": "2s"})
-    takeover_requests = ("OpenThread", "ReadFrames", "ReadPages")
+    takeover_requests = ("OpenStream", "ReadFrames", "ReadPages")
     for request in ("AppendFrames", "WritePages", "WriteCheckpoint", *takeover_requests):
         point = PausePoint(phase, request)
         process_names = scenario.get_process_names()

@@ -73,7 +73,7 @@ class Applier::Implementation {
     if (view_ && (view->record.role != view_->record.role ||
                   view->record.configuration.epoch != view_->record.configuration.epoch)) {
       end_service();
-      // A checkpoint that was read before a truncation may start beyond the end of a thread.
+      // A checkpoint that was read before a truncation may start beyond the end of a stream.
       recovery_reader_.reset();
       early_protected_scn_ = {};
     }

@@ -5,7 +5,7 @@
 
 namespace redoguard {
 
-// Sizes are totals over all workers or threads. Memory is used only while the instance has the role.
+// Sizes are totals over all workers or streams. Memory is used only while the instance has the role.
 struct ApplierSettings {
   uint32_t worker_count = 4;
   uint64_t cache_size = 2 * kGibibyte;
@@ -13,7 +13,7 @@ struct ApplierSettings {
   uint64_t version_history_size = 512 * kMebibyte;
   // Changes of pages that are not worth a dirty slot in the cache.
   uint64_t change_buffer_size = 512 * kMebibyte;
-  // Frames that wait for the merge. Each thread may always hold one frame, whatever its size.
+  // Frames that wait for the merge. Each stream may always hold one frame, whatever its size.
   uint64_t frame_queue_size = 256 * kMebibyte;
   uint64_t redo_read_size = 4 * kMebibyte;
   // The merge hands the workers at most `max_batch_count` batches of about `batch_size` redo bytes.

@@ -39,10 +39,10 @@ TEST(ApplierTest, ReadsWhatIsNotOffered) {
   }
 }
 
-TEST(ApplierTest, WaitsForSlowestThreadAndReportsItsTime) {
+TEST(ApplierTest, WaitsForSlowestStreamAndReportsItsTime) {
   TestSite site(SiteRole::kPrimary);
   ASSERT_TRUE(site.wait_until_published(site.commit_random_records(3, 10)));
-  const ThreadPosition slow_tail = site.storage.tails[2];
+  const StreamPosition slow_tail = site.storage.tails[2];
   site.scheduler.run_for(1s);
   site.commit_pages(0, {1});
   site.append_frame(1, {});
@@ -295,9 +295,9 @@ TEST(ApplierTest, SuccessorPublishesNothingBelowPageScnLimit) {
 TEST(ApplierTest, PromotedStandbyKeepsItsStateAndSkipsVoidRecords) {
   TestSite site(SiteRole::kStandby);
   site.commit_random_records(20, 10);
-  std::vector<ThreadPosition> ends = site.storage.tails;
+  std::vector<StreamPosition> ends = site.storage.tails;
   site.commit_pages(1, {1});  // Never reaches the standby.
-  site.storage.truncate_threads(ends);
+  site.storage.truncate_streams(ends);
   site.view.record.role = SiteRole::kClosed;
   site.distribute_view();
   site.commit_pages(0, {1, 2});  // Depends on it.
@@ -325,7 +325,7 @@ TEST(ApplierTest, RestartedPrimaryWritesNothingUnprotectedThatItsCutKeeps) {
 TEST(ApplierTest, FollowerContinuesAfterAppliedHeartbeatsAreTruncated) {
   TestSite site(SiteRole::kStandby);
   site.commit_random_records(20, 10);
-  const std::vector<ThreadPosition> ends = site.storage.tails;
+  const std::vector<StreamPosition> ends = site.storage.tails;
   site.append_heartbeats();
   site.scheduler.run_for(1s);
   site.change_epoch(SiteRole::kStandby, ends);
@@ -337,7 +337,7 @@ TEST(ApplierTest, FollowerContinuesAfterAppliedHeartbeatsAreTruncated) {
 TEST(ApplierTest, OldPrimaryRestartsFromCheckpoint) {
   TestSite site(SiteRole::kPrimary);
   site.commit_random_records(100, kPageCount);
-  const std::vector<ThreadPosition> ends = site.storage.tails;
+  const std::vector<StreamPosition> ends = site.storage.tails;
   site.protects_commits = false;
   ASSERT_TRUE(site.wait_until_published(site.commit_random_records(3, 5)));
   site.change_epoch(SiteRole::kStandby, ends);

@@ -1,4 +1,4 @@
-// Measures the apply rate from a backlog of payments. The applier runs on real threads and reads the redo
+// Measures the apply rate from a backlog of payments. The applier runs on real streams and reads the redo
 // over loopback TCP from an in-memory storage, which keeps only the account pages; no disk takes part.
 
 #include <spdlog/spdlog.h>
@@ -16,14 +16,14 @@
 namespace redoguard {
 namespace {
 
-constexpr ThreadIndex kThreadCount = 4;
+constexpr StreamIndex kStreamCount = 4;
 constexpr uint64_t kAccountPageCount = 33000;
 constexpr PageId kFirstRowPageId{1 << 20};
 constexpr size_t kRowOverhead = 64;
 constexpr uint16_t kPageOverhead = 24;
 constexpr uint64_t kPaymentsPerFrame = 16;
 
-// Each payment changes two uniformly chosen account pages and appends a row to its thread's last page. A new
+// Each payment changes two uniformly chosen account pages and appends a row to its stream's last page. A new
 // page also changes the previous one, a parent and an allocation page.
 class PaymentGenerator {
  public:
@@ -31,12 +31,12 @@ class PaymentGenerator {
       : storage_(storage), row_(message_size + kRowOverhead, 'x') {}
 
   Scn generate_payments(uint64_t payment_count) {
-    std::array<Bytes, kThreadCount> records;
+    std::array<Bytes, kStreamCount> records;
     for (uint64_t index = 1; index <= payment_count; ++index) {
-      records[index % kThreadCount] += make_payment(index % kThreadCount);
-      if (index % (kPaymentsPerFrame * kThreadCount) != 0 && index != payment_count) continue;
-      for (ThreadIndex thread = 0; thread < kThreadCount; ++thread) {
-        storage_.append_frame(thread, std::exchange(records[thread], {}), scn_, Epoch{1}, {});
+      records[index % kStreamCount] += make_payment(index % kStreamCount);
+      if (index % (kPaymentsPerFrame * kStreamCount) != 0 && index != payment_count) continue;
+      for (StreamIndex stream = 0; stream < kStreamCount; ++stream) {
+        storage_.append_frame(stream, std::exchange(records[stream], {}), scn_, Epoch{1}, {});
       }
     }
     return scn_;
@@ -48,8 +48,8 @@ class PaymentGenerator {
     size_t used_size = kPageBodySize;
   };
 
-  static PageId get_row_page_id(ThreadIndex thread, uint64_t index) {
-    return {kFirstRowPageId.value + (index / kExtentPageCount * kThreadCount + thread) * kExtentPageCount +
+  static PageId get_row_page_id(StreamIndex stream, uint64_t index) {
+    return {kFirstRowPageId.value + (index / kExtentPageCount * kStreamCount + stream) * kExtentPageCount +
             index % kExtentPageCount};
   }
 
@@ -57,25 +57,25 @@ class PaymentGenerator {
     builder.add_change(page_id, std::exchange(page_scns_[page_id], scn_), ranges);
   }
 
-  Bytes make_payment(ThreadIndex thread) {
+  Bytes make_payment(StreamIndex stream) {
     ++scn_.value;
-    RecordBuilder builder(scn_, ScnVector::make_uniform(scn_, kThreadCount));
+    RecordBuilder builder(scn_, ScnVector::make_uniform(scn_, kStreamCount));
     const ByteSpan number = get_object_bytes(scn_);
     const auto draw_offset = [&] { return static_cast<uint16_t>(random_() % 8000); };
     const uint64_t payer = random_() % kAccountPageCount;
     const uint64_t payee = (payer + 1 + random_() % (kAccountPageCount - 1)) % kAccountPageCount;
     for (const uint64_t page_id : {payer, payee}) change_page(builder, {page_id}, {{draw_offset(), number}});
 
-    Appender& appender = appenders_[thread];
+    Appender& appender = appenders_[stream];
     if (appender.used_size + row_.size() <= kPageBodySize) {
-      change_page(builder, get_row_page_id(thread, appender.page_count),
+      change_page(builder, get_row_page_id(stream, appender.page_count),
                   {{0, number}, {static_cast<uint16_t>(appender.used_size), row_}});
     } else {
-      change_page(builder, get_row_page_id(thread, appender.page_count), {{8, number}});
-      change_page(builder, {kAccountPageCount + thread * kExtentPageCount},
+      change_page(builder, get_row_page_id(stream, appender.page_count), {{8, number}});
+      change_page(builder, {kAccountPageCount + stream * kExtentPageCount},
                   {{0, number}, {draw_offset(), number}});
-      change_page(builder, {kAccountPageCount + thread * kExtentPageCount + 1}, {{0, number}});
-      const PageId page_id = get_row_page_id(thread, ++appender.page_count);
+      change_page(builder, {kAccountPageCount + stream * kExtentPageCount + 1}, {{0, number}});
+      const PageId page_id = get_row_page_id(stream, ++appender.page_count);
       builder.add_change(page_id, std::nullopt, {{0, number}, {kPageOverhead, row_}});
       page_scns_[page_id] = scn_;
       appender.used_size = kPageOverhead;
@@ -88,7 +88,7 @@ class PaymentGenerator {
   const Bytes row_;
   std::mt19937_64 random_{1};
   Scn scn_;
-  std::array<Appender, kThreadCount> appenders_;
+  std::array<Appender, kStreamCount> appenders_;
   absl::flat_hash_map<PageId, Scn> page_scns_;
 };
 
@@ -102,9 +102,9 @@ bool measure_apply(const Config& config, BlockingClient& client, uint32_t worker
   // The cut declares all redo protected, so no writer has to offer that.
   view.record.configuration = {
       .database_id = kTestDatabaseId,
-      .thread_count = kThreadCount,
+      .stream_count = kStreamCount,
       .epoch = {2},
-      .cuts = {{{1}, {{.scn = last_scn}}, ScnVector::make_uniform(last_scn, kThreadCount)}}};
+      .cuts = {{{1}, {{.scn = last_scn}}, ScnVector::make_uniform(last_scn, kStreamCount)}}};
   const auto start_time = std::chrono::steady_clock::now();
   applier.update_state({view});
   const Address address{"a", {1}, Service::kApplier};
@@ -127,7 +127,7 @@ int run_benchmark(uint64_t payment_count, size_t message_size, const std::vector
   const auto runtime = IoRuntime::create_for_process(cluster.get_config(), {"a"}).value();
   EventLoop& redo_loop = runtime->create_loop("redo");
   EventLoop& page_loop = runtime->create_loop("pages");
-  MemoryStorage storage(redo_loop, page_loop, kThreadCount);
+  MemoryStorage storage(redo_loop, page_loop, kStreamCount);
   storage.applier_token = {1};
   storage.first_discarded_page_id = kFirstRowPageId;
   const Checkpoint initial_checkpoint = storage.checkpoint;

@@ -77,7 +77,7 @@ ShardContext ApplySession::make_shard_context(Scn handoff_scn) {
           .site = site_,
           .token = token_,
           .database_id = record_.configuration.database_id,
-          .thread_count = record_.configuration.thread_count,
+          .stream_count = record_.configuration.stream_count,
           .recovery_end_scn = recovery_end_scn_,
           .handoff_scn = handoff_scn,
           .on_batch_applied = bind_to_loop([this] {
@@ -110,7 +110,7 @@ bool ApplySession::update_record(const SiteRecord& record) {
   close_feed();
   for (const EpochCut& cut : configuration.cuts) {
     if (record_.configuration.find_cut(cut.epoch) != nullptr) continue;
-    if (std::max(merged_.scn, recovery_end_scn_) > cut.kept.get_minimum(configuration.thread_count))
+    if (std::max(merged_.scn, recovery_end_scn_) > cut.kept.get_minimum(configuration.stream_count))
       return false;
     // Heartbeats beyond the cut may have been merged, and storage has dropped them.
     clamp_positions(merged_.starts, cut);
@@ -124,11 +124,11 @@ bool ApplySession::update_record(const SiteRecord& record) {
   return true;
 }
 
-// While the site is closed its threads may be truncated, so nothing is read or merged.
+// While the site is closed its streams may be truncated, so nothing is read or merged.
 void ApplySession::open_feed() {
   if (record_.role != SiteRole::kPrimary && record_.role != SiteRole::kStandby) return;
   merger_ = std::make_unique<RedoMerger>(record_.configuration, merged_.starts, merged_.scn);
-  feed_ = std::make_unique<RedoFeed>(loop_, settings_, site_, *merger_, record_.configuration.thread_count,
+  feed_ = std::make_unique<RedoFeed>(loop_, settings_, site_, *merger_, record_.configuration.stream_count,
                                      [this] { schedule_merge(); });
   update_write_limit();
   schedule_merge();
@@ -142,12 +142,12 @@ void ApplySession::close_feed() {
 }
 
 void ApplySession::offer_frames(const OfferFrames& offer) {
-  if (!is_open() || offer.thread >= record_.configuration.thread_count) return;
+  if (!is_open() || offer.stream >= record_.configuration.stream_count) return;
   if (offer.protected_scn > protected_scn_) {
     protected_scn_ = offer.protected_scn;
     update_write_limit();
   }
-  feed_->offer_frames(offer.thread, offer.frames);
+  feed_->offer_frames(offer.stream, offer.frames);
   schedule_merge();
 }
 
@@ -219,14 +219,14 @@ ApplySession::PendingBatch ApplySession::build_batch() {
   ApplyBatch& batch = *pending.batch;
   const uint32_t worker_count = workers_.get_worker_count();
   batch.changes.resize(worker_count);
-  std::array<const char*, kMaxThreadCount> retained_buffers{};
+  std::array<const char*, kMaxStreamCount> retained_buffers{};
   const Scn limit = get_merge_limit();
   size_t change_count = 0;
   while (pending.size < settings_.batch_size) {
     std::optional<MergedRecord> merged = merger_->take_next_record(limit);
     if (!merged) break;
     if (merged->is_void) continue;
-    if (std::exchange(retained_buffers[merged->thread], merged->buffer->data()) != merged->buffer->data()) {
+    if (std::exchange(retained_buffers[merged->stream], merged->buffer->data()) != merged->buffer->data()) {
       batch.buffers.push_back(*merged->buffer);
     }
     pending.size += merged->bytes.size();
@@ -279,7 +279,7 @@ void ApplySession::handle_tick() {
 void ApplySession::update_backlog_limiter() {
   const ApplierStatus status = get_status();
   uint64_t applied_offset = 0;
-  for (const ThreadPosition& position : applied_.starts) applied_offset += position.offset.value;
+  for (const StreamPosition& position : applied_.starts) applied_offset += position.offset.value;
   backlog_limiter_.add_sample({loop_.get_time(), std::min(status.watermark_scn, get_merge_limit()),
                                applied_.scn, applied_offset, status.progress.backlog_size});
 }
@@ -340,20 +340,20 @@ void ApplySession::report_if_drained() {
 }
 
 WallTime ApplySession::get_published_time() const {
-  return has_commit_point_ ? std::ranges::min(applied_.starts, {}, &ThreadPosition::time).time : WallTime{};
+  return has_commit_point_ ? std::ranges::min(applied_.starts, {}, &StreamPosition::time).time : WallTime{};
 }
 
 ApplierStatus ApplySession::get_status() const {
-  std::vector<ThreadPosition> tails = merged_.starts;
-  for (ThreadIndex thread = 0; is_open() && thread < tails.size(); ++thread)
-    tails[thread] = feed_->get_tail(thread);
+  std::vector<StreamPosition> tails = merged_.starts;
+  for (StreamIndex stream = 0; is_open() && stream < tails.size(); ++stream)
+    tails[stream] = feed_->get_tail(stream);
   const Checkpoint& checkpoint = checkpointer_.get_durable_checkpoint();
   std::string failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_;
   return {.progress = {token_, get_published_scn(), get_published_time(),
                        has_commit_point_ ? get_redo_distance(applied_.starts, tails) : 0,
                        get_redo_distance(checkpoint.starts, tails),
                        limits_primary_ && failure.empty() && backlog_limiter_.should_pause_commits()},
-          .watermark_scn = std::ranges::min(tails, {}, &ThreadPosition::scn).scn,
+          .watermark_scn = std::ranges::min(tails, {}, &StreamPosition::scn).scn,
           .checkpoint_scn = checkpoint.scn,
           .applied_size = applied_size_,
           .applied_record_count = applied_record_count_,

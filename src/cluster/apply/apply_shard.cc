@@ -24,7 +24,7 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
       context_(std::move(context)),
       worker_index_(worker_index),
       history_(context_.settings.version_history_size / context_.settings.worker_count,
-               context_.thread_count),
+               context_.stream_count),
       cache_(context_.settings.cache_size / context_.settings.worker_count, history_),
       loader_(loop, context_, cache_, std::bind_front(&ApplyShard::handle_loaded_pages, this)),
       writer_(loop, context_, cache_, [this] { schedule_slice(); }),
@@ -240,7 +240,7 @@ bool ApplyShard::apply_change(CachedPage& cached, const PageChange& change, Scn 
   if (cached.dirty_state == DirtyState::kClean && !cached.stored_history)
     cached.stored_history = cached.metadata.history;
   cached.metadata = {dependencies != nullptr ? load_unaligned<ScnVector>(dependencies)
-                                             : ScnVector::make_uniform(scn, context_.thread_count),
+                                             : ScnVector::make_uniform(scn, context_.stream_count),
                      history};
   if (cached.dirty_state != DirtyState::kFormatted) add_changed_lines(cached.changed_lines, change);
   return true;

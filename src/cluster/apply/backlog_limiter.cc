@@ -7,7 +7,7 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxSampleCount = 1024;
-// One large record or a delayed thread shows no progress for a while, which says little about the apply rate.
+// One large record or a delayed stream shows no progress for a while, which says little about the apply rate.
 constexpr double kMaxTimePerLag = 3;
 // The time limit falls by half of the time that apply is behind, and rises by a tenth of the other time.
 constexpr int kFallDivisor = 2;

@@ -17,7 +17,7 @@ class BacklogLimiter {
     TimePoint time;
     Scn available_scn;  // Up to which the merge may proceed.
     Scn applied_scn;
-    uint64_t applied_offset = 0;  // The sum over the threads.
+    uint64_t applied_offset = 0;  // The sum over the streams.
     uint64_t backlog_size = 0;
   };
 

@@ -13,17 +13,17 @@ constexpr int kTicksPerLimitRaise = 4;
 
 }  // namespace
 
-void clamp_positions(std::vector<ThreadPosition>& positions, const EpochCut& cut) {
-  for (size_t thread = 0; thread < std::min(positions.size(), cut.ends.size()); ++thread) {
-    if (positions[thread].offset > cut.ends[thread].offset) positions[thread] = cut.ends[thread];
+void clamp_positions(std::vector<StreamPosition>& positions, const EpochCut& cut) {
+  for (size_t stream = 0; stream < std::min(positions.size(), cut.ends.size()); ++stream) {
+    if (positions[stream].offset > cut.ends[stream].offset) positions[stream] = cut.ends[stream];
   }
 }
 
-uint64_t get_redo_distance(const std::vector<ThreadPosition>& starts,
-                           const std::vector<ThreadPosition>& ends) {
+uint64_t get_redo_distance(const std::vector<StreamPosition>& starts,
+                           const std::vector<StreamPosition>& ends) {
   uint64_t distance = 0;
-  for (size_t thread = 0; thread < starts.size(); ++thread) {
-    distance += std::max(ends[thread].offset, starts[thread].offset).value - starts[thread].offset.value;
+  for (size_t stream = 0; stream < starts.size(); ++stream) {
+    distance += std::max(ends[stream].offset, starts[stream].offset).value - starts[stream].offset.value;
   }
   return distance;
 }

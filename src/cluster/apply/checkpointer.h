@@ -12,14 +12,14 @@ namespace redoguard {
 // A point of the merged order.
 struct MergePosition {
   Scn scn;
-  std::vector<ThreadPosition> starts;  // Per thread, at or before the first record above `scn`.
+  std::vector<StreamPosition> starts;  // Per stream, at or before the first record above `scn`.
 };
 
-// Moves back each of `positions` that lies beyond the end of its thread in `cut`.
-void clamp_positions(std::vector<ThreadPosition>& positions, const EpochCut& cut);
-// The sum over the threads of how far `ends` is ahead of `starts`.
-[[nodiscard]] uint64_t get_redo_distance(const std::vector<ThreadPosition>& starts,
-                                         const std::vector<ThreadPosition>& ends);
+// Moves back each of `positions` that lies beyond the end of its stream in `cut`.
+void clamp_positions(std::vector<StreamPosition>& positions, const EpochCut& cut);
+// The sum over the streams of how far `ends` is ahead of `starts`.
+[[nodiscard]] uint64_t get_redo_distance(const std::vector<StreamPosition>& starts,
+                                         const std::vector<StreamPosition>& ends);
 
 // Writes the checkpoint record: raises page_scn_limit when a page write needs it, and advances the recovery
 // start behind the page writes.

@@ -33,7 +33,7 @@ class HandoffTest : public testing::Test {
   // Each payment changes an account page and formats a new page.
   void commit_payments(int payment_count) {
     for (int index = 0; index < payment_count; ++index) {
-      site.commit_pages(index % TestSite::kThreadCount,
+      site.commit_pages(index % TestSite::kStreamCount,
                         {site.scheduler.draw_below(kAccountPageCount), page_count++});
       site.append_heartbeats();
       site.scheduler.run_for(2ms);

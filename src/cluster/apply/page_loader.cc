@@ -98,7 +98,7 @@ void PageLoader::install_page(CachedPage& page, ByteSpan image) {
   }
   std::memcpy(static_cast<void*>(page.page), image.data(), kPageSize);
   page.state = PageState::kValid;
-  page.metadata.dependencies = ScnVector::make_uniform(page.page->header.scn, context_.thread_count);
+  page.metadata.dependencies = ScnVector::make_uniform(page.page->header.scn, context_.stream_count);
 }
 
 void PageLoader::read_stored_page(PageId page_id, std::function<void(const char*)> callback) {

@@ -97,7 +97,7 @@ void QueryProcessor::rewind_stored_page(const Lookup& lookup, HistoryPosition hi
       return fail_replaced_page(lookup);
     Page& page = get_output_page(lookup);
     std::memcpy(static_cast<void*>(&page), image, kPageSize);
-    rewind_page(lookup, {ScnVector::make_uniform(page.header.scn, context_.thread_count), history}, false);
+    rewind_page(lookup, {ScnVector::make_uniform(page.header.scn, context_.stream_count), history}, false);
   });
 }
 

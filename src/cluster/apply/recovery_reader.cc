@@ -12,14 +12,14 @@ RecoveryReader::RecoveryReader(EventLoop& loop, const ApplierSettings& settings,
     : timeout_(settings.storage_timeout),
       token_(view.applier.token),
       epoch_(view.record.configuration.epoch),
-      thread_count_(view.record.configuration.thread_count),
+      stream_count_(view.record.configuration.stream_count),
       on_finished_(std::move(on_finished)),
       storage_(loop, {site}),
       page_storage_(loop, {site, {}, Service::kPageStorage}) {
   storage_.send_request(ReadCheckpoint{token_}, timeout_, [this](Result<Checkpoint> checkpoint) {
     if (!checkpoint) return finish_reading(std::nullopt);
     start_.checkpoint = std::move(*checkpoint);
-    start_.checkpoint.starts.resize(thread_count_);
+    start_.checkpoint.starts.resize(stream_count_);
     open_log(epoch_);
   });
 }
@@ -41,7 +41,7 @@ void RecoveryReader::open_log(Epoch epoch) {
 
 bool RecoveryReader::is_segment_valid(const HandoffSegment& segment) const {
   return (start_.segments.empty() || segment.is_successor_of(start_.segments.back())) &&
-         segment.scn <= start_.checkpoint.page_scn_limit && segment.starts.size() == thread_count_ &&
+         segment.scn <= start_.checkpoint.page_scn_limit && segment.starts.size() == stream_count_ &&
          segment.checksum == compute_crc32c(segment.changes.get_span());
 }
 

@@ -7,7 +7,7 @@ namespace redoguard {
 
 // Where a session starts.
 struct RecoveryStart {
-  Checkpoint checkpoint;                 // Has a start for each thread.
+  Checkpoint checkpoint;                 // Has a start for each stream.
   std::vector<HandoffSegment> segments;  // Validated; empty if all redo after the checkpoint is needed.
 
   // The position from which redo is merged.
@@ -30,7 +30,7 @@ class RecoveryReader {
   const Duration timeout_;
   const FencingToken token_;
   const Epoch epoch_;
-  const ThreadIndex thread_count_;
+  const StreamIndex stream_count_;
   std::function<void(std::optional<RecoveryStart>)> on_finished_;
   RpcClient storage_;
   RpcClient page_storage_;

@@ -18,31 +18,31 @@ std::optional<FrameHeader> skip_frame(ByteSpan& frames) {
 }  // namespace
 
 RedoFeed::RedoFeed(EventLoop& loop, const ApplierSettings& settings, const std::string& site,
-                   RedoMerger& merger, ThreadIndex thread_count, std::function<void()> on_frames_added)
+                   RedoMerger& merger, StreamIndex stream_count, std::function<void()> on_frames_added)
     : settings_(settings),
       merger_(merger),
       on_frames_added_(std::move(on_frames_added)),
-      queue_limit_(settings.frame_queue_size / 2 / thread_count),
-      sources_(thread_count),
+      queue_limit_(settings.frame_queue_size / 2 / stream_count),
+      sources_(stream_count),
       status_client_(loop, {site}),
       poll_timer_(loop.create_timer([this] { poll_tails(); })) {
-  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
-    sources_[thread].storage = std::make_unique<RpcClient>(loop, Address{site});
-    sources_[thread].tail = merger.get_queue_end(thread);
+  for (StreamIndex stream = 0; stream < stream_count; ++stream) {
+    sources_[stream].storage = std::make_unique<RpcClient>(loop, Address{site});
+    sources_[stream].tail = merger.get_queue_end(stream);
   }
   poll_tails();
 }
 
-void RedoFeed::offer_frames(ThreadIndex thread, const SharedBytes& frames) {
+void RedoFeed::offer_frames(StreamIndex stream, const SharedBytes& frames) {
   std::optional<FrameHeader> last_frame;
   for (ByteSpan remaining = frames.get_span(); !remaining.empty();) {
     last_frame = skip_frame(remaining);
     if (!last_frame) return;
   }
   if (!last_frame) return;
-  Source& source = sources_[thread];
+  Source& source = sources_[stream];
   source.has_recent_offer = true;
-  raise_tail(thread, last_frame->get_end_position());
+  raise_tail(stream, last_frame->get_end_position());
   // Offers beyond a gap are kept, or else the reads would never catch up with them.
   if (source.offers.empty() ||
       (source.offers_size < queue_limit_ &&
@@ -50,66 +50,66 @@ void RedoFeed::offer_frames(ThreadIndex thread, const SharedBytes& frames) {
     source.offers.push_back(frames);
     source.offers_size += frames.size();
   }
-  fill_queue(thread);
+  fill_queue(stream);
 }
 
 bool RedoFeed::fill_queues() {
   bool has_added_frames = false;
-  for (ThreadIndex thread = 0; thread < sources_.size(); ++thread) {
-    const RedoOffset end = merger_.get_queue_end(thread).offset;
-    fill_queue(thread);
-    has_added_frames |= merger_.get_queue_end(thread).offset != end;
+  for (StreamIndex stream = 0; stream < sources_.size(); ++stream) {
+    const RedoOffset end = merger_.get_queue_end(stream).offset;
+    fill_queue(stream);
+    has_added_frames |= merger_.get_queue_end(stream).offset != end;
   }
   return has_added_frames;
 }
 
-void RedoFeed::fill_queue(ThreadIndex thread) {
-  Source& source = sources_[thread];
-  // The thread that limits the watermark can always be merged completely, so a full queue cannot stop the
+void RedoFeed::fill_queue(StreamIndex stream) {
+  Source& source = sources_[stream];
+  // The stream that limits the watermark can always be merged completely, so a full queue cannot stop the
   // merge.
-  while (merger_.get_queued_size(thread) <= queue_limit_) {
-    const RedoOffset end = merger_.get_queue_end(thread).offset;
+  while (merger_.get_queued_size(stream) <= queue_limit_) {
+    const RedoOffset end = merger_.get_queue_end(stream).offset;
     const RedoOffset gap_end =
         source.offers.empty() ? source.tail.offset : get_first_offset(source.offers.front().get_span());
     if (gap_end > end)
-      return read_frames(thread, std::min(gap_end.value - end.value, settings_.redo_read_size));
+      return read_frames(stream, std::min(gap_end.value - end.value, settings_.redo_read_size));
     if (source.offers.empty()) return;
     const SharedBytes frames = std::move(source.offers.front());
     source.offers.pop_front();
     source.offers_size -= frames.size();
-    add_frames(thread, frames);
+    add_frames(stream, frames);
   }
 }
 
-void RedoFeed::read_frames(ThreadIndex thread, uint64_t max_size) {
-  Source& source = sources_[thread];
+void RedoFeed::read_frames(StreamIndex stream, uint64_t max_size) {
+  Source& source = sources_[stream];
   if (source.is_reading || source.is_waiting_to_retry) return;
   source.is_reading = true;
-  source.storage->send_request(ReadFrames{thread, merger_.get_queue_end(thread).offset, max_size},
-                               settings_.storage_timeout, [this, thread](const Result<FrameRange>& range) {
-                                 sources_[thread].is_reading = false;
-                                 if (!range) return record_error(thread, range.error());
-                                 sources_[thread].is_waiting_to_retry = range->frames.empty();
-                                 raise_tail(thread, range->tail);
-                                 add_frames(thread, range->frames);
-                                 fill_queue(thread);
+  source.storage->send_request(ReadFrames{stream, merger_.get_queue_end(stream).offset, max_size},
+                               settings_.storage_timeout, [this, stream](const Result<FrameRange>& range) {
+                                 sources_[stream].is_reading = false;
+                                 if (!range) return record_error(stream, range.error());
+                                 sources_[stream].is_waiting_to_retry = range->frames.empty();
+                                 raise_tail(stream, range->tail);
+                                 add_frames(stream, range->frames);
+                                 fill_queue(stream);
                                  on_frames_added_();
                                });
 }
 
-void RedoFeed::add_frames(ThreadIndex thread, const SharedBytes& frames) {
+void RedoFeed::add_frames(StreamIndex stream, const SharedBytes& frames) {
   ByteSpan remaining = frames.get_span();
   while (remaining.size() >= sizeof(FrameHeader) &&
-         get_first_offset(remaining) < merger_.get_queue_end(thread).offset) {
+         get_first_offset(remaining) < merger_.get_queue_end(stream).offset) {
     if (!skip_frame(remaining)) break;
   }
-  const auto added = merger_.add_frames(thread, frames.get_slice(frames.size() - remaining.size()));
-  if (!added) return record_error(thread, added.error());
-  sources_[thread].failure.clear();
+  const auto added = merger_.add_frames(stream, frames.get_slice(frames.size() - remaining.size()));
+  if (!added) return record_error(stream, added.error());
+  sources_[stream].failure.clear();
 }
 
-void RedoFeed::record_error(ThreadIndex thread, const Error& error) {
-  Source& source = sources_[thread];
+void RedoFeed::record_error(StreamIndex stream, const Error& error) {
+  Source& source = sources_[stream];
   source.is_waiting_to_retry = true;
   const bool is_damage = error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound;
   if (!is_damage || source.failure == error.message) return;
@@ -117,15 +117,15 @@ void RedoFeed::record_error(ThreadIndex thread, const Error& error) {
   spdlog::error("apply cannot read redo: {}", error.message);
 }
 
-void RedoFeed::raise_tail(ThreadIndex thread, const ThreadPosition& tail) {
-  if (tail.offset > sources_[thread].tail.offset) sources_[thread].tail = tail;
+void RedoFeed::raise_tail(StreamIndex stream, const StreamPosition& tail) {
+  if (tail.offset > sources_[stream].tail.offset) sources_[stream].tail = tail;
 }
 
 void RedoFeed::poll_tails() {
   poll_timer_->start_after(settings_.tail_poll_interval);
   bool needs_poll = false;
-  for (ThreadIndex thread = 0; thread < sources_.size(); ++thread) {
-    Source& source = sources_[thread];
+  for (StreamIndex stream = 0; stream < sources_.size(); ++stream) {
+    Source& source = sources_[stream];
     needs_poll |= !std::exchange(source.has_recent_offer, false);
     source.is_waiting_to_retry = false;
   }
@@ -134,9 +134,9 @@ void RedoFeed::poll_tails() {
   status_client_.send_request(GetStorageStatus{}, settings_.storage_timeout,
                               [this](const Result<StorageStatus>& status) {
                                 is_polling_ = false;
-                                if (!status || status->threads.size() < sources_.size()) return;
-                                for (ThreadIndex thread = 0; thread < sources_.size(); ++thread)
-                                  raise_tail(thread, status->threads[thread].tail);
+                                if (!status || status->streams.size() < sources_.size()) return;
+                                for (StreamIndex stream = 0; stream < sources_.size(); ++stream)
+                                  raise_tail(stream, status->streams[stream].tail);
                                 fill_queues();
                                 on_frames_added_();
                               });

@@ -25,32 +25,32 @@ Result<> validate_frame_content(const Frame& frame, Scn previous_scn) {
 
 }  // namespace
 
-RedoMerger::RedoMerger(ClusterConfiguration configuration, const std::vector<ThreadPosition>& starts,
+RedoMerger::RedoMerger(ClusterConfiguration configuration, const std::vector<StreamPosition>& starts,
                        Scn merged_scn)
     : configuration_(std::move(configuration)),
-      threads_(starts.size()),
+      streams_(starts.size()),
       skipped_scn_(merged_scn),
       merged_scn_(merged_scn) {
-  for (size_t thread = 0; thread < starts.size(); ++thread) {
-    threads_[thread].merged = threads_[thread].end = starts[thread];
+  for (size_t stream = 0; stream < starts.size(); ++stream) {
+    streams_[stream].merged = streams_[stream].end = starts[stream];
   }
 }
 
-Result<> RedoMerger::add_frames(ThreadIndex thread, SharedBytes frames) {
+Result<> RedoMerger::add_frames(StreamIndex stream, SharedBytes frames) {
   if (frames.empty()) return {};
-  ThreadQueue& queue = threads_[thread];
-  const auto end = validate_frames(frames.get_span(), configuration_.database_id, thread, queue.end);
+  StreamQueue& queue = streams_[stream];
+  const auto end = validate_frames(frames.get_span(), configuration_.database_id, stream, queue.end);
   if (!end) return tl::unexpected(end.error());
   Scn previous_scn = queue.end.scn;
   for (ByteSpan remaining = frames.get_span(); !remaining.empty();) {
     const Frame frame = take_frame(remaining);
     if (frame.header.epoch > configuration_.epoch) {
       return make_error(ErrorCode::kConflict,
-                        "frame of a later epoch: thread={} offset={} frame_epoch={} epoch={}", thread + 1,
+                        "frame of a later epoch: thread={} offset={} frame_epoch={} epoch={}", stream + 1,
                         frame.header.offset, frame.header.epoch, configuration_.epoch);
     }
     if (auto valid = validate_frame_content(frame, previous_scn); !valid) {
-      return make_error(ErrorCode::kCorruption, "{} thread={} offset={}", valid.error().message, thread + 1,
+      return make_error(ErrorCode::kCorruption, "{} thread={} offset={}", valid.error().message, stream + 1,
                         frame.header.offset);
     }
     previous_scn = frame.header.last_scn;
@@ -60,7 +60,7 @@ Result<> RedoMerger::add_frames(ThreadIndex thread, SharedBytes frames) {
   return {};
 }
 
-bool RedoMerger::seek_record(ThreadQueue& queue, Scn limit_scn) const {
+bool RedoMerger::seek_record(StreamQueue& queue, Scn limit_scn) const {
   while (queue.records.empty()) {
     if (queue.frame) {
       if (queue.frame->last_scn > limit_scn) return false;
@@ -83,9 +83,9 @@ bool RedoMerger::seek_record(ThreadQueue& queue, Scn limit_scn) const {
 
 std::optional<MergedRecord> RedoMerger::take_next_record(Scn limit_scn) {
   limit_scn = std::min(limit_scn, get_watermark());
-  ThreadQueue* next_queue = nullptr;
+  StreamQueue* next_queue = nullptr;
   Scn next_scn = limit_scn;
-  for (ThreadQueue& queue : threads_) {
+  for (StreamQueue& queue : streams_) {
     if (seek_record(queue, limit_scn) && get_first_scn(queue.records) <= next_scn) {
       next_queue = &queue;
       next_scn = get_first_scn(queue.records);
@@ -100,7 +100,7 @@ std::optional<MergedRecord> RedoMerger::take_next_record(Scn limit_scn) {
     __builtin_prefetch(&next_bytes[offset]);
   return MergedRecord{.bytes = {start, header.size},
                       .scn = header.scn,
-                      .thread = next_queue->frame->thread,
+                      .stream = next_queue->frame->stream,
                       .is_void = next_queue->cut != nullptr && !next_queue->cut->is_record_kept(header),
                       .frame = &*next_queue->frame,
                       .buffer = &next_queue->buffers.front()};
@@ -108,16 +108,16 @@ std::optional<MergedRecord> RedoMerger::take_next_record(Scn limit_scn) {
 
 Scn RedoMerger::get_watermark() const {
   Scn watermark = kMaxScn;
-  for (const ThreadQueue& queue : threads_) {
+  for (const StreamQueue& queue : streams_) {
     if (!queue.is_finished) watermark = std::min(watermark, queue.end.scn);
   }
   return watermark;
 }
 
-std::vector<ThreadPosition> RedoMerger::get_merged_positions() const {
-  std::vector<ThreadPosition> positions;
-  positions.reserve(threads_.size());
-  for (const ThreadQueue& queue : threads_) positions.push_back(queue.merged);
+std::vector<StreamPosition> RedoMerger::get_merged_positions() const {
+  std::vector<StreamPosition> positions;
+  positions.reserve(streams_.size());
+  for (const StreamQueue& queue : streams_) positions.push_back(queue.merged);
   return positions;
 }
 

@@ -12,23 +12,23 @@ namespace redoguard {
 struct MergedRecord {
   ByteSpan bytes;  // One record, for take_record.
   Scn scn;
-  ThreadIndex thread = 0;
+  StreamIndex stream = 0;
   bool is_void = false;  // The cut of its epoch dropped it; it is no part of commit order.
   const FrameHeader* frame = nullptr;
   const SharedBytes* buffer = nullptr;  // Owns `bytes`.
 };
 
-// Merges the frames of all threads into one sequence of records in SCN order. Does no I/O.
+// Merges the frames of all streams into one sequence of records in SCN order. Does no I/O.
 class RedoMerger {
  public:
-  // `starts` has one position per thread. Records up to `merged_scn` are skipped.
-  RedoMerger(ClusterConfiguration configuration, const std::vector<ThreadPosition>& starts, Scn merged_scn);
+  // `starts` has one position per stream. Records up to `merged_scn` are skipped.
+  RedoMerger(ClusterConfiguration configuration, const std::vector<StreamPosition>& starts, Scn merged_scn);
 
-  // `frames` must continue get_queue_end(thread). Fails and adds nothing if a frame or record is invalid
+  // `frames` must continue get_queue_end(stream). Fails and adds nothing if a frame or record is invalid
   // (kCorruption) or belongs to an epoch after that of the configuration (kConflict).
-  [[nodiscard]] Result<> add_frames(ThreadIndex thread, SharedBytes frames);
-  // No more frames will follow, so `thread` stops limiting the watermark.
-  void finish_thread(ThreadIndex thread) { threads_[thread].is_finished = true; }
+  [[nodiscard]] Result<> add_frames(StreamIndex stream, SharedBytes frames);
+  // No more frames will follow, so `stream` stops limiting the watermark.
+  void finish_stream(StreamIndex stream) { streams_[stream].is_finished = true; }
 
   // The next record, unless its SCN exceeds `limit_scn` or the watermark.
   [[nodiscard]] std::optional<MergedRecord> take_next_record(Scn limit_scn = kMaxScn);
@@ -37,17 +37,17 @@ class RedoMerger {
   [[nodiscard]] Scn get_watermark() const;
   // All records up to this SCN have been taken, and no later one.
   [[nodiscard]] Scn get_merged_scn() const { return merged_scn_; }
-  // Per thread, the end of the frames whose records have all been taken.
-  [[nodiscard]] std::vector<ThreadPosition> get_merged_positions() const;
-  [[nodiscard]] const ThreadPosition& get_queue_end(ThreadIndex thread) const { return threads_[thread].end; }
-  [[nodiscard]] uint64_t get_queued_size(ThreadIndex thread) const {
-    return threads_[thread].end.offset.value - threads_[thread].merged.offset.value;
+  // Per stream, the end of the frames whose records have all been taken.
+  [[nodiscard]] std::vector<StreamPosition> get_merged_positions() const;
+  [[nodiscard]] const StreamPosition& get_queue_end(StreamIndex stream) const { return streams_[stream].end; }
+  [[nodiscard]] uint64_t get_queued_size(StreamIndex stream) const {
+    return streams_[stream].end.offset.value - streams_[stream].merged.offset.value;
   }
 
  private:
-  struct ThreadQueue {
-    ThreadPosition merged;
-    ThreadPosition end;
+  struct StreamQueue {
+    StreamPosition merged;
+    StreamPosition end;
     std::deque<SharedBytes> buffers;
     ByteSpan later_frames;             // In buffers.front(), after `frame`.
     std::optional<FrameHeader> frame;  // The frame that starts at `merged`.
@@ -57,10 +57,10 @@ class RedoMerger {
   };
 
   // Passes exhausted frames that end at or below `limit_scn`. Returns whether `queue.records` has a record.
-  bool seek_record(ThreadQueue& queue, Scn limit_scn) const;
+  bool seek_record(StreamQueue& queue, Scn limit_scn) const;
 
   ClusterConfiguration configuration_;
-  std::vector<ThreadQueue> threads_;
+  std::vector<StreamQueue> streams_;
   Scn skipped_scn_;
   Scn merged_scn_;
 };

@@ -14,18 +14,18 @@ class RedoMergerTest : public testing::Test {
  protected:
   void create_merger(Scn merged_scn = {}) { merger_.emplace(configuration_, tails_, merged_scn); }
 
-  static Bytes make_records(ThreadIndex thread, const std::vector<uint64_t>& scns,
+  static Bytes make_records(StreamIndex stream, const std::vector<uint64_t>& scns,
                             ScnVector dependencies = {}) {
     Bytes records;
     for (const uint64_t scn : scns) {
-      dependencies[thread] = {scn};
+      dependencies[stream] = {scn};
       records += RecordBuilder({scn}, dependencies).add_change({scn}, std::nullopt, {}).get_bytes();
     }
     return records;
   }
 
-  Result<> add_frame(ThreadIndex thread, const Bytes& records, uint64_t last_scn, uint64_t epoch = 1) {
-    return merger_->add_frames(thread, make_test_frame(thread, tails_[thread], records, {last_scn}, {epoch}));
+  Result<> add_frame(StreamIndex stream, const Bytes& records, uint64_t last_scn, uint64_t epoch = 1) {
+    return merger_->add_frames(stream, make_test_frame(stream, tails_[stream], records, {last_scn}, {epoch}));
   }
 
   // Void records are negative.
@@ -36,8 +36,8 @@ class RedoMergerTest : public testing::Test {
     return scns;
   }
 
-  ClusterConfiguration configuration_{.database_id = kTestDatabaseId, .thread_count = 2, .epoch = {1}};
-  std::vector<ThreadPosition> tails_{2};
+  ClusterConfiguration configuration_{.database_id = kTestDatabaseId, .stream_count = 2, .epoch = {1}};
+  std::vector<StreamPosition> tails_{2};
   std::optional<RedoMerger> merger_;
 };
 
@@ -48,8 +48,8 @@ TEST_F(RedoMergerTest, MergesInScnOrderUpToWatermark) {
   ASSERT_TRUE(add_frame(1, make_records(1, {2, 3}), 5));
   EXPECT_THAT(take_records(), ElementsAre(1, 2, 3, 4));
   EXPECT_EQ(merger_->get_merged_scn(), Scn{5});
-  EXPECT_THAT(merger_->get_merged_positions(), ElementsAre(ThreadPosition{}, tails_[1]));
-  merger_->finish_thread(1);
+  EXPECT_THAT(merger_->get_merged_positions(), ElementsAre(StreamPosition{}, tails_[1]));
+  merger_->finish_stream(1);
   EXPECT_THAT(take_records(), ElementsAre(7));
   EXPECT_EQ(merger_->get_merged_positions(), tails_);
 }
@@ -76,7 +76,7 @@ TEST_F(RedoMergerTest, MarksRecordsThatCutDoesNotKeep) {
 TEST_F(RedoMergerTest, RejectsFrameOfLaterEpoch) {
   create_merger();
   EXPECT_EQ(add_frame(0, {}, 1, 2).error().code, ErrorCode::kConflict);
-  EXPECT_EQ(merger_->get_queue_end(0), ThreadPosition{});
+  EXPECT_EQ(merger_->get_queue_end(0), StreamPosition{});
 }
 
 TEST_F(RedoMergerTest, RejectsMalformedRecord) {

@@ -79,7 +79,7 @@ struct ShardContext {
   std::string site;
   FencingToken token;
   DatabaseId database_id;
-  ThreadIndex thread_count = 0;
+  StreamIndex stream_count = 0;
   // The page_scn_limit of the checkpoint from which apply started. No earlier version is served.
   Scn recovery_end_scn;
   Scn handoff_scn;  // Changes up to it are not added to the handoff log.

@@ -36,13 +36,13 @@ class RecordBuilder {
 };
 
 // Returns the frame that continues `tail`, and advances `tail`.
-inline SharedBytes make_test_frame(ThreadIndex thread, ThreadPosition& tail, ByteSpan records, Scn last_scn,
+inline SharedBytes make_test_frame(StreamIndex stream, StreamPosition& tail, ByteSpan records, Scn last_scn,
                                    Epoch epoch = Epoch{1}, WallTime time = {}) {
   Bytes frame(sizeof(FrameHeader), '\0');
   frame += records;
   tail = seal_frame(
       frame,
-      {.database_id = kTestDatabaseId, .epoch = epoch, .last_scn = last_scn, .time = time, .thread = thread},
+      {.database_id = kTestDatabaseId, .epoch = epoch, .last_scn = last_scn, .time = time, .stream = stream},
       tail);
   return SharedBytes(std::move(frame));
 }

@@ -16,7 +16,7 @@ namespace redoguard {
 // test plays the writers and the agents.
 class TestSite {
  public:
-  static constexpr ThreadIndex kThreadCount = 3;
+  static constexpr StreamIndex kStreamCount = 3;
   static constexpr Duration kTimeout = 20s;
 
   struct Version {
@@ -44,7 +44,7 @@ class TestSite {
       : environment(seed) {
     spdlog::set_level(spdlog::level::off);
     view.record.role = role;
-    view.record.configuration = {.database_id = kTestDatabaseId, .thread_count = kThreadCount, .epoch = {1}};
+    view.record.configuration = {.database_id = kTestDatabaseId, .stream_count = kStreamCount, .epoch = {1}};
     view.verification.protection_term = 1;
     for (const uint32_t instance : {1, 2}) {
       appliers_.push_back(std::make_unique<Applier>(environment.create_process({"a", {instance}}),
@@ -77,13 +77,13 @@ class TestSite {
     }
   }
 
-  // Closes the site, cuts its threads at `ends`, and opens the next epoch in `role`.
-  void change_epoch(SiteRole role, const std::vector<ThreadPosition>& ends) {
+  // Closes the site, cuts its streams at `ends`, and opens the next epoch in `role`.
+  void change_epoch(SiteRole role, const std::vector<StreamPosition>& ends) {
     view.record.role = SiteRole::kClosed;
     distribute_view();
     EpochCut cut{get_epoch(), ends};
-    for (ThreadIndex thread = 0; thread < kThreadCount; ++thread) cut.kept[thread] = ends[thread].scn;
-    storage.truncate_threads(ends);
+    for (StreamIndex stream = 0; stream < kStreamCount; ++stream) cut.kept[stream] = ends[stream].scn;
+    storage.truncate_streams(ends);
     for (auto& [page_id, versions] : versions_) {
       std::erase_if(versions, [&](const auto& version) {
         return version.first > view.record.configuration.get_epoch_base_scn() &&
@@ -98,13 +98,13 @@ class TestSite {
     distribute_view();
   }
 
-  // Commits random bytes to `page_ids` on `thread`. Formats the pages that are new or in
+  // Commits random bytes to `page_ids` on `stream`. Formats the pages that are new or in
   // `formatted_page_ids`.
-  Scn commit_pages(ThreadIndex thread, const std::set<uint64_t>& page_ids,
+  Scn commit_pages(StreamIndex stream, const std::set<uint64_t>& page_ids,
                    const std::set<uint64_t>& formatted_page_ids = {}) {
     const Scn scn{++last_scn.value};
     ScnVector dependencies;
-    dependencies[thread] = scn;
+    dependencies[stream] = scn;
     for (const uint64_t page_id : page_ids) dependencies.merge_from(get_version({page_id}, scn).dependencies);
     RecordBuilder builder(scn, dependencies);
     for (const uint64_t page_id : page_ids) {
@@ -124,36 +124,36 @@ class TestSite {
       REDOGUARD_CHECK(apply_page_change(version.page, change, scn) == ChangeOutcome::kApplied);
       versions_[change.header.page_id][scn] = version;
     }
-    append_frame(thread, builder.get_bytes());
+    append_frame(stream, builder.get_bytes());
     return scn;
   }
 
-  // Commits `record_count` records to random threads and pages below `page_count`, and then heartbeats.
+  // Commits `record_count` records to random streams and pages below `page_count`, and then heartbeats.
   Scn commit_random_records(int record_count, uint64_t page_count, uint64_t format_percent = 0) {
     for (int index = 0; index < record_count; ++index) {
       const std::set<uint64_t> page_ids{0, scheduler.draw_below(page_count),
                                         scheduler.draw_below(page_count)};
-      commit_pages(scheduler.draw_below(kThreadCount), page_ids,
+      commit_pages(scheduler.draw_below(kStreamCount), page_ids,
                    scheduler.draw_percent(format_percent) ? page_ids : std::set<uint64_t>());
     }
     append_heartbeats();
     return last_scn;
   }
 
-  void append_frame(ThreadIndex thread, ByteSpan records) {
+  void append_frame(StreamIndex stream, ByteSpan records) {
     if (protects_commits) protected_scn = last_scn;
     const SharedBytes frame =
-        storage.append_frame(thread, records, last_scn, get_epoch(), client_loop_.get_wall_time());
-    if (scheduler.draw_percent(offer_percent)) offer_frames(thread, frame);
+        storage.append_frame(stream, records, last_scn, get_epoch(), client_loop_.get_wall_time());
+    if (scheduler.draw_percent(offer_percent)) offer_frames(stream, frame);
   }
 
   void append_heartbeats() {
-    for (ThreadIndex thread = 0; thread < kThreadCount; ++thread) append_frame(thread, {});
+    for (StreamIndex stream = 0; stream < kStreamCount; ++stream) append_frame(stream, {});
     offer_frames(0, {});
   }
 
-  void offer_frames(ThreadIndex thread, const SharedBytes& frames) {
-    client_->send_notification(OfferFrames{view.applier.token, get_epoch(), thread, protected_scn, frames});
+  void offer_frames(StreamIndex stream, const SharedBytes& frames) {
+    client_->send_notification(OfferFrames{view.applier.token, get_epoch(), stream, protected_scn, frames});
   }
 
   template <typename Request>
@@ -216,7 +216,7 @@ class TestSite {
       const Version& expected = get_version({index}, scn);
       EXPECT_TRUE(description.dependencies == expected.dependencies ||
                   description.dependencies ==
-                      ScnVector::make_uniform(expected.page.header.scn, kThreadCount));
+                      ScnVector::make_uniform(expected.page.header.scn, kStreamCount));
     }
     return too_old_count;
   }
@@ -235,7 +235,7 @@ class TestSite {
   Scheduler& scheduler = environment.get_scheduler();
   SimulatedProcess& storage_process = environment.create_process({"a", {0}});
   MemoryStorage storage{storage_process.create_loop("redo"), storage_process.create_loop("pages"),
-                        kThreadCount};
+                        kStreamCount};
   SiteView view;
   std::function<void()> on_view_changed;
   Scn last_scn;

@@ -13,13 +13,13 @@ namespace redoguard {
 // breaks a rule of the data files.
 class MemoryStorage {
  public:
-  MemoryStorage(EventLoop& redo_loop, EventLoop& page_loop, ThreadIndex thread_count)
-      : tails(thread_count),
+  MemoryStorage(EventLoop& redo_loop, EventLoop& page_loop, StreamIndex stream_count)
+      : tails(stream_count),
         redo_server_(redo_loop, Service::kStorage),
         page_server_(page_loop, Service::kPageStorage) {
-    checkpoint.starts.resize(thread_count);
-    for (ThreadIndex thread = 0; thread < thread_count; ++thread)
-      threads_.push_back(std::make_shared<Bytes>());
+    checkpoint.starts.resize(stream_count);
+    for (StreamIndex stream = 0; stream < stream_count; ++stream)
+      streams_.push_back(std::make_shared<Bytes>());
     serve_request<GetStorageStatus>(redo_server_);
     serve_request<ReadFrames>(redo_server_);
     serve_request<ReadCheckpoint>(redo_server_);
@@ -37,21 +37,21 @@ class MemoryStorage {
         });
   }
 
-  SharedBytes append_frame(ThreadIndex thread, ByteSpan records, Scn last_scn, Epoch epoch, WallTime time) {
-    SharedBytes frame = make_test_frame(thread, tails[thread], records, last_scn, epoch, time);
-    get_unshared_thread(thread) += frame.get_span();
+  SharedBytes append_frame(StreamIndex stream, ByteSpan records, Scn last_scn, Epoch epoch, WallTime time) {
+    SharedBytes frame = make_test_frame(stream, tails[stream], records, last_scn, epoch, time);
+    get_unshared_stream(stream) += frame.get_span();
     return frame;
   }
 
-  void truncate_threads(const std::vector<ThreadPosition>& ends) {
+  void truncate_streams(const std::vector<StreamPosition>& ends) {
     tails = ends;
-    for (ThreadIndex thread = 0; thread < ends.size(); ++thread) {
-      get_unshared_thread(thread).resize(ends[thread].offset.value);
-      if (checkpoint.starts[thread].offset > ends[thread].offset) checkpoint.starts[thread] = ends[thread];
+    for (StreamIndex stream = 0; stream < ends.size(); ++stream) {
+      get_unshared_stream(stream).resize(ends[stream].offset.value);
+      if (checkpoint.starts[stream].offset > ends[stream].offset) checkpoint.starts[stream] = ends[stream];
     }
   }
 
-  std::vector<ThreadPosition> tails;
+  std::vector<StreamPosition> tails;
   FencingToken applier_token;
   Checkpoint checkpoint;
   std::map<PageId, Page> pages;
@@ -83,20 +83,20 @@ class MemoryStorage {
     });
   }
 
-  Bytes& get_unshared_thread(ThreadIndex thread) {
-    if (threads_[thread].use_count() > 1) threads_[thread] = std::make_shared<Bytes>(*threads_[thread]);
-    return *threads_[thread];
+  Bytes& get_unshared_stream(StreamIndex stream) {
+    if (streams_[stream].use_count() > 1) streams_[stream] = std::make_shared<Bytes>(*streams_[stream]);
+    return *streams_[stream];
   }
 
   Result<StorageStatus> execute_request(const GetStorageStatus& /*request*/) {
     StorageStatus status{.checkpoint = checkpoint};
-    for (const ThreadPosition& tail : tails) status.threads.push_back({.tail = tail});
+    for (const StreamPosition& tail : tails) status.streams.push_back({.tail = tail});
     return status;
   }
 
   Result<FrameRange> execute_request(const ReadFrames& request) {
     ++frame_read_count;
-    const std::shared_ptr<Bytes>& redo = threads_[request.thread];
+    const std::shared_ptr<Bytes>& redo = streams_[request.stream];
     const ByteSpan frames = ByteSpan(*redo).substr(std::min(request.offset.value, redo->size()));
     ByteSpan remaining = frames;
     while (!remaining.empty() && frames.size() - remaining.size() < request.max_size) {
@@ -105,7 +105,7 @@ class MemoryStorage {
       }
       take_frame(remaining);
     }
-    return FrameRange{tails[request.thread], {redo, frames.substr(0, frames.size() - remaining.size())}};
+    return FrameRange{tails[request.stream], {redo, frames.substr(0, frames.size() - remaining.size())}};
   }
 
   Result<Checkpoint> execute_request(const ReadCheckpoint& /*request*/) {
@@ -174,7 +174,7 @@ class MemoryStorage {
     return EmptyResponse{};
   }
 
-  std::vector<std::shared_ptr<Bytes>> threads_;
+  std::vector<std::shared_ptr<Bytes>> streams_;
   RpcServer redo_server_;
   RpcServer page_server_;
 };

@@ -30,9 +30,9 @@ char* save_range(char* output, const Page& page, uint16_t offset, uint16_t size)
 
 }  // namespace
 
-VersionHistory::VersionHistory(size_t size, ThreadIndex thread_count)
+VersionHistory::VersionHistory(size_t size, StreamIndex stream_count)
     : ring_(std::max(size, 2 * kMaxEntrySize)),
-      dependencies_size_(thread_count * sizeof(Scn)),
+      dependencies_size_(stream_count * sizeof(Scn)),
       end_position_(ring_.size()) {}
 
 HistoryPosition VersionHistory::save_before_image(const Page* page, const VersionMetadata& metadata,

@@ -21,7 +21,7 @@ struct VersionMetadata {
 // A ring of before-images, chained per page from the newest to the oldest. New ones overwrite the oldest.
 class VersionHistory {
  public:
-  VersionHistory(size_t size, ThreadIndex thread_count);
+  VersionHistory(size_t size, StreamIndex stream_count);
 
   // Saves what `change` is about to overwrite. `page` is nullptr if `change` formats a page that is not
   // cached, whose previous version is then the one in the data file.

@@ -30,7 +30,7 @@ struct AgentSettings {
   Duration downgrade_timeout = 1000ms;
   // The primary cancels a switchover or promotion that has made no progress for this long.
   Duration switchover_timeout = 5000ms;
-  // The record keeps this many epochs. With 8 threads they nearly fill a site record.
+  // The record keeps this many epochs. With 8 streams they nearly fill a site record.
   size_t max_epoch_count = 700;
   // An instance drains and rejoins when only its own redo writes take longer than this.
   Duration slow_append_threshold = 200ms;

@@ -57,12 +57,12 @@ Result<ByteSpan> unseal_control_value(ByteSpan sealed) {
 
 bool is_record_valid(const ClusterRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
-  return configuration.thread_count >= 1 && configuration.thread_count <= kMaxThreadCount &&
+  return configuration.stream_count >= 1 && configuration.stream_count <= kMaxStreamCount &&
          record.history.size() <= configuration.epoch.value &&
          configuration.cuts.size() + 1 == record.history.size() &&
          std::ranges::all_of(
              configuration.cuts, [&, epoch = record.get_first_epoch()](const EpochCut& cut) mutable {
-               return cut.ends.size() == configuration.thread_count && cut.epoch.value == epoch.value++;
+               return cut.ends.size() == configuration.stream_count && cut.epoch.value == epoch.value++;
              });
 }
 
@@ -94,9 +94,9 @@ ClusterRecord cancel_role_change(ClusterRecord record) {
 }
 
 void clamp_cut(EpochCut& cut, const EpochCut& limit) {
-  for (ThreadIndex thread = 0; thread < cut.ends.size(); ++thread) {
-    cut.kept[thread] = std::min(cut.kept[thread], limit.kept[thread]);
-    if (limit.ends[thread].offset < cut.ends[thread].offset) cut.ends[thread] = limit.ends[thread];
+  for (StreamIndex stream = 0; stream < cut.ends.size(); ++stream) {
+    cut.kept[stream] = std::min(cut.kept[stream], limit.kept[stream]);
+    if (limit.ends[stream].offset < cut.ends[stream].offset) cut.ends[stream] = limit.ends[stream];
   }
 }
 

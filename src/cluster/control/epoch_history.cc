@@ -78,14 +78,14 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   ClusterRecord next = record;
   ClusterConfiguration& configuration = next.configuration;
   const SiteStatus& target = statuses.at(record.promotion->target);
-  const ThreadPosition& limiting_tail = target.storage.threads[target.get_limiting_thread()].tail;
+  const StreamPosition& limiting_tail = target.storage.streams[target.get_limiting_stream()].tail;
   EpochRecord epoch{*std::exchange(next.promotion, {}), limiting_tail.scn, limiting_tail.time};
   Promotion& promotion = epoch.promotion;
   promotion.storage_start_id = target.storage.view.storage_start_id;
 
   EpochCut cut{{}, target.get_tails(), target.get_durable_vector()};
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
-    cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.thread_count);
+    cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.stream_count);
   }
   if (promotion.abandons_epochs) {
     for (const EpochRecord& missed : record.get_epochs_after(find_last_common_epoch(record, target))) {
@@ -152,7 +152,7 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   const bool has_diverged = common_epoch < own.epoch;
   if (has_diverged) clamp_cut(plan.limit, *own.find_cut(common_epoch));
   // Its applier would need the cuts of dropped epochs to tell which records are void.
-  if (std::min(status.storage.checkpoint.scn, plan.limit.kept.get_minimum(own.thread_count)) <
+  if (std::min(status.storage.checkpoint.scn, plan.limit.kept.get_minimum(own.stream_count)) <
       record.configuration.get_history_start_scn()) {
     return make_history_refusal(record, site);
   }
@@ -172,7 +172,7 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   plan.needs_export = plan.restarts_applier &&
                       (has_diverged || !is_lossless || first_missed.reason != PromotionReason::kSwitchover);
   plan.needs_rewind =
-      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.thread_count);
+      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.stream_count);
   return plan;
 }
 

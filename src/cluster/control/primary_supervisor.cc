@@ -114,7 +114,7 @@ Task<bool> PrimarySupervisor::is_degradation_change_due(const ClusterConfigurati
   if (link == writer->links.end()) co_return false;
 
   // The standby's lag is the time that it takes to reach an SCN that the primary had at the start.
-  if (!is_continuous || link->durable.get_minimum(configuration.thread_count) >= catch_up_scn_) {
+  if (!is_continuous || link->durable.get_minimum(configuration.stream_count) >= catch_up_scn_) {
     catch_up_scn_ = writer->last_commit_scn;
     catch_up_start_time_ = now;
   }

@@ -19,15 +19,15 @@ bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
   return std::ranges::find(sites, site) != sites.end();
 }
 
-// Returns the first thread in which `positions` has redo that `status` lacks.
-std::optional<ThreadIndex> find_missing_thread(const SiteStatus& status,
-                                               const std::vector<ThreadPosition>& positions) {
-  for (ThreadIndex thread = 0; thread < positions.size(); ++thread) {
-    const ThreadPosition& tail = status.storage.threads[thread].tail;
-    const ThreadPosition& position = positions[thread];
+// Returns the first stream in which `positions` has redo that `status` lacks.
+std::optional<StreamIndex> find_missing_stream(const SiteStatus& status,
+                                               const std::vector<StreamPosition>& positions) {
+  for (StreamIndex stream = 0; stream < positions.size(); ++stream) {
+    const StreamPosition& tail = status.storage.streams[stream].tail;
+    const StreamPosition& position = positions[stream];
     if (position.offset > tail.offset || position.scn > tail.scn ||
         (position.offset == tail.offset && position.checksum != tail.checksum)) {
-      return thread;
+      return stream;
     }
   }
   return std::nullopt;
@@ -132,16 +132,16 @@ Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& sta
   const ClusterConfiguration& configuration = record.configuration;
   const SiteStatus& primary = statuses.at(configuration.primary_site);
   if (!configuration.cuts.empty()) {
-    if (const auto thread = find_missing_thread(primary, configuration.cuts.back().ends)) {
+    if (const auto stream = find_missing_stream(primary, configuration.cuts.back().ends)) {
       return make_refusal("site {} has an old disk: thread {} ends before the start of epoch {}",
-                          configuration.primary_site, *thread + 1, configuration.epoch);
+                          configuration.primary_site, *stream + 1, configuration.epoch);
     }
   }
   for (const auto& [site, status] : statuses) {
     if (status.is_empty() || !status.is_in_epoch_of(record)) continue;
-    if (const auto thread = find_missing_thread(primary, status.get_tails())) {
+    if (const auto stream = find_missing_stream(primary, status.get_tails())) {
       return make_refusal("site {} has an old disk: site {} holds more of thread {}",
-                          configuration.primary_site, site, *thread + 1);
+                          configuration.primary_site, site, *stream + 1);
     }
   }
   return {};
@@ -244,10 +244,10 @@ Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::s
 
 Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby) {
   Duration lag{};
-  const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
-  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
+  const size_t stream_count = std::min(primary.storage.streams.size(), standby.storage.streams.size());
+  for (StreamIndex stream = 0; stream < stream_count; ++stream) {
     lag = std::max<Duration>(
-        lag, primary.storage.threads[thread].tail.time - standby.storage.threads[thread].tail.time);
+        lag, primary.storage.streams[stream].tail.time - standby.storage.streams[stream].tail.time);
   }
   return lag;
 }
@@ -301,9 +301,9 @@ bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& sta
 }
 
 bool has_redo_gap(const SiteStatus& primary, const SiteStatus& standby) {
-  const size_t thread_count = std::min(primary.storage.threads.size(), standby.storage.threads.size());
-  for (ThreadIndex thread = 0; thread < thread_count; ++thread) {
-    if (standby.storage.threads[thread].tail.offset < primary.storage.threads[thread].start.offset)
+  const size_t stream_count = std::min(primary.storage.streams.size(), standby.storage.streams.size());
+  for (StreamIndex stream = 0; stream < stream_count; ++stream) {
+    if (standby.storage.streams[stream].tail.offset < primary.storage.streams[stream].start.offset)
       return true;
   }
   return false;

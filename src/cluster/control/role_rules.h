@@ -36,7 +36,7 @@ struct FailoverOptions {
 // Refuses a site that cannot store the primary's redo, because every commit would wait for it.
 [[nodiscard]] Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
                                                      const SiteStatuses& statuses);
-// Of the thread that is furthest behind, on the primary's clock.
+// Of the stream that is furthest behind, on the primary's clock.
 [[nodiscard]] Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby);
 // Fails with kUnavailable, so that a command retries while the site receives its backlog.
 [[nodiscard]] Result<> check_transport_lag(const std::string& site, Duration lag);

@@ -50,7 +50,7 @@ TEST_F(RoleRulesTest, RestartedPrimaryOpensOnlyAfterComparingWithTheSynchronousS
   set_tails("c", 11, 10);
   EXPECT_THAT(get_verification_refusal(), HasSubstr("site c holds more of thread 1"));
   set_tails("c", 9, 9);
-  statuses_["b"].storage.threads[1].tail.checksum ^= 1;
+  statuses_["b"].storage.streams[1].tail.checksum ^= 1;
   EXPECT_THAT(get_verification_refusal(), HasSubstr("site b holds more of thread 2"));
   statuses_.erase("b");
   EXPECT_THAT(get_verification_refusal(), HasSubstr("cannot be compared with site b"));
@@ -72,7 +72,7 @@ TEST_F(RoleRulesTest, AsynchronousStandbyNeedsAcceptedLossAndIsCutAtItsWatermark
   EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {}, true)),
               HasSubstr("commits after SCN 7 may be lost"));
   promote_site("c", {true});
-  EXPECT_EQ(record_.configuration.cuts.back().kept, ScnVector::make_uniform({7}, kThreadCount));
+  EXPECT_EQ(record_.configuration.cuts.back().kept, ScnVector::make_uniform({7}, kStreamCount));
   EXPECT_EQ(record_.history.back().describe_loss(),
             "commits after SCN 7 (1970-01-01T00:00:00.007000Z) are lost");
 }
@@ -125,7 +125,7 @@ TEST_F(RoleRulesTest, PromotingASiteThatIsBehindAnEarlierCutShortensThatCut) {
   statuses_["c"].control.verified_term = 0;
   promote_site("c", {true});
   const EpochCut& first_cut = record_.configuration.cuts.front();
-  EXPECT_EQ(first_cut.kept, ScnVector::make_uniform({4}, kThreadCount));
+  EXPECT_EQ(first_cut.kept, ScnVector::make_uniform({4}, kStreamCount));
   EXPECT_EQ(first_cut.ends, statuses_["c"].get_tails());
   EXPECT_EQ(get_follow_plan("a").limit.ends, first_cut.ends);
 }
@@ -181,7 +181,7 @@ TEST_F(RoleRulesTest, DeposedSiteIsPromotedOnlyWhenThePrimaryIsGone) {
   EXPECT_EQ(record_.history.back().complete_scn, Scn{5});
   EXPECT_FALSE(get_follow_plan("b").needs_export);
   EXPECT_TRUE(get_follow_plan("c").needs_export);
-  EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({5}, kThreadCount));
+  EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({5}, kStreamCount));
 }
 
 class EpochHistoryTest : public RoleRulesTest {
@@ -224,7 +224,7 @@ TEST_F(EpochHistoryTest, AbsentSiteTruncatesAtTheFirstCutThatItMissed) {
   set_tails("c", 500, 500);
   change_roles(2);
   EXPECT_EQ(get_follow_plan("c").limit.epoch, Epoch{10});
-  EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({110}, kThreadCount));
+  EXPECT_EQ(get_follow_plan("c").limit.kept, ScnVector::make_uniform({110}, kStreamCount));
 }
 
 TEST_F(EpochHistoryTest, SiteThatNeedsADroppedCutMustBeSeeded) {
@@ -254,7 +254,7 @@ TEST_F(EpochHistoryTest, DeposedSiteBringsBackItsOwnCuts) {
   ASSERT_TRUE(is_record_valid(record_));
   EXPECT_EQ(record_.get_first_epoch(), Epoch{7});
   EXPECT_EQ(record_.configuration.epoch, Epoch{13});
-  EXPECT_EQ(get_follow_plan("a").limit.kept, ScnVector::make_uniform({110}, kThreadCount));
+  EXPECT_EQ(get_follow_plan("a").limit.kept, ScnVector::make_uniform({110}, kStreamCount));
   EXPECT_TRUE(get_follow_plan("a").needs_export);
 }
 
@@ -276,7 +276,7 @@ TEST(SiteRecordSizeTest, HoldsAFullHistoryWithTheLongestSiteNames) {
   const EpochRecord epoch{.promotion = {.target = site}, .opened_time = WallTime{}};
   const size_t epoch_count = AgentSettings().max_epoch_count + 1;
   ClusterRecord record{.promotion = epoch.promotion, .history = std::vector(epoch_count, epoch)};
-  record.configuration.cuts.assign(epoch_count - 1, {.ends = std::vector<ThreadPosition>(kMaxThreadCount)});
+  record.configuration.cuts.assign(epoch_count - 1, {.ends = std::vector<StreamPosition>(kMaxStreamCount)});
   const SiteRecord site_record{
       .configuration = record.configuration,
       .control_state = encode_control_value(SiteControlState{record, record.get_epoch_ids()})};

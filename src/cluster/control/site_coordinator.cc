@@ -201,7 +201,7 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   }
 
   if (!is_mutation_enabled(Mutation::kSkipFollowerTruncation)) {
-    const TruncateThreads request{status.storage.view.record.revision, plan->limit.ends};
+    const TruncateStreams request{status.storage.view.record.revision, plan->limit.ends};
     const auto response = co_await context_.clients.send_storage_request(inputs.site, request,
                                                                          context_.settings.storage_timeout);
     if (!response && response.error().message.find("another history") != std::string::npos) {
@@ -268,13 +268,13 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
 
   // Any site can become the primary, so each keeps what every other one may still need. A site of unknown
   // state or of an earlier epoch holds back all redo, up to storage's retention limit.
-  ReleaseRedo request{std::vector(record.configuration.thread_count, RedoOffset{UINT64_MAX})};
+  ReleaseRedo request{std::vector(record.configuration.stream_count, RedoOffset{UINT64_MAX})};
   for (const auto& [site, peer] : context_.observer.get_peers()) {
     const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
-    for (ThreadIndex thread = 0; thread < request.offsets.size(); ++thread) {
-      request.offsets[thread] =
-          std::min(request.offsets[thread],
-                   is_known ? peer.last_status->storage.checkpoint.starts[thread].offset : RedoOffset{});
+    for (StreamIndex stream = 0; stream < request.offsets.size(); ++stream) {
+      request.offsets[stream] =
+          std::min(request.offsets[stream],
+                   is_known ? peer.last_status->storage.checkpoint.starts[stream].offset : RedoOffset{});
     }
   }
   context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);

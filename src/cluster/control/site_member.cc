@@ -69,11 +69,11 @@ void SiteMember::accept_view(Duration evicted_lease_remaining, SiteView view) {
   if (std::ranges::find(view.members, incarnation_, &Assignment::token) == view.members.end()) {
     return end_membership();
   }
-  // The writers would wait for a member without a thread forever.
-  if (const ThreadIndex thread_count = view.record.configuration.thread_count;
-      thread_count != 0 && identity_.instance.value > thread_count) {
+  // The writers would wait for a member without a stream forever.
+  if (const StreamIndex stream_count = view.record.configuration.stream_count;
+      stream_count != 0 && identity_.instance.value > stream_count) {
     spdlog::error("instance={} cannot serve: the database was created with thread_count={}",
-                  identity_.instance, thread_count);
+                  identity_.instance, stream_count);
     return leave_site(TimePoint::max(), [] {});
   }
   const TimePoint now = loop_.get_time();

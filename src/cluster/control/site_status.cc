@@ -8,33 +8,33 @@ bool SiteStatus::has_page_that_primary_lost() const {
   return get_role() == SiteRole::kStandby && storage.damage.starts_with(kOutdatedPrimaryPageFailure);
 }
 
-std::vector<ThreadPosition> SiteStatus::get_tails() const {
-  std::vector<ThreadPosition> tails;
-  tails.reserve(storage.threads.size());
-  for (const ThreadExtent& thread : storage.threads) tails.push_back(thread.tail);
+std::vector<StreamPosition> SiteStatus::get_tails() const {
+  std::vector<StreamPosition> tails;
+  tails.reserve(storage.streams.size());
+  for (const StreamExtent& stream : storage.streams) tails.push_back(stream.tail);
   return tails;
 }
 
 ScnVector SiteStatus::get_durable_vector() const {
   ScnVector durable;
-  for (ThreadIndex thread = 0; thread < storage.threads.size(); ++thread) {
-    durable[thread] = storage.threads[thread].tail.scn;
+  for (StreamIndex stream = 0; stream < storage.streams.size(); ++stream) {
+    durable[stream] = storage.streams[stream].tail.scn;
   }
   return durable;
 }
 
 uint64_t SiteStatus::get_retained_redo_size() const {
   uint64_t size = 0;
-  for (const ThreadExtent& thread : storage.threads)
-    size += thread.tail.offset.value - thread.start.offset.value;
+  for (const StreamExtent& stream : storage.streams)
+    size += stream.tail.offset.value - stream.start.offset.value;
   return size;
 }
 
-ThreadIndex SiteStatus::get_limiting_thread() const {
-  const auto get_order = [](const ThreadExtent& thread) {
-    return std::pair(thread.tail.scn, thread.tail.time);
+StreamIndex SiteStatus::get_limiting_stream() const {
+  const auto get_order = [](const StreamExtent& stream) {
+    return std::pair(stream.tail.scn, stream.tail.time);
   };
-  return std::ranges::min_element(storage.threads, {}, get_order) - storage.threads.begin();
+  return std::ranges::min_element(storage.streams, {}, get_order) - storage.streams.begin();
 }
 
 Result<SiteControlState> decode_control_state(const SiteRecord& record) {

@@ -32,12 +32,12 @@ struct SiteStatus {
     if (storage.damage.empty()) storage.damage = failure;
   }
   [[nodiscard]] bool has_page_that_primary_lost() const;
-  [[nodiscard]] std::vector<ThreadPosition> get_tails() const;
+  [[nodiscard]] std::vector<StreamPosition> get_tails() const;
   [[nodiscard]] ScnVector get_durable_vector() const;
   [[nodiscard]] uint64_t get_retained_redo_size() const;
-  // The thread whose tail has the lowest SCN, and among those the oldest time. Requires a database.
-  [[nodiscard]] ThreadIndex get_limiting_thread() const;
-  [[nodiscard]] Scn get_watermark() const { return storage.threads[get_limiting_thread()].tail.scn; }
+  // The stream whose tail has the lowest SCN, and among those the oldest time. Requires a database.
+  [[nodiscard]] StreamIndex get_limiting_stream() const;
+  [[nodiscard]] Scn get_watermark() const { return storage.streams[get_limiting_stream()].tail.scn; }
 };
 
 using SiteStatuses = std::map<std::string, SiteStatus>;  // Of the reachable sites, by name.

@@ -7,9 +7,9 @@
 
 namespace redoguard {
 
-inline constexpr ThreadIndex kThreadCount = 2;
+inline constexpr StreamIndex kStreamCount = 2;
 
-inline ThreadPosition make_position(uint64_t scn) {
+inline StreamPosition make_position(uint64_t scn) {
   return {{scn * kFrameAlignment}, {scn}, static_cast<uint32_t>(scn), WallTime(scn * 1ms)};
 }
 
@@ -22,7 +22,7 @@ std::string get_refusal(const Result<T>& result) {
 class RoleRulesTest : public testing::Test {
  protected:
   RoleRulesTest() {
-    record_.configuration = {1,     {7}, kThreadCount, {1}, "a", "b", ProtectionMode::kMaximumProtection,
+    record_.configuration = {1,     {7}, kStreamCount, {1}, "a", "b", ProtectionMode::kMaximumProtection,
                              false, 1};
     record_.history.push_back({Promotion{.id = 100, .target = "a", .is_lossless = true}});
     for (const SiteTopology& site : sites_) {
@@ -42,7 +42,7 @@ class RoleRulesTest : public testing::Test {
   }
 
   void set_tails(const std::string& site, uint64_t first_scn, uint64_t second_scn) {
-    statuses_[site].storage.threads = {{{}, make_position(first_scn)}, {{}, make_position(second_scn)}};
+    statuses_[site].storage.streams = {{{}, make_position(first_scn)}, {{}, make_position(second_scn)}};
   }
 
   void restart_storage(const std::string& site) { statuses_[site].storage.view.verification = {}; }

@@ -38,7 +38,7 @@ void Instance::distribute_state(const InstanceState& state) {
   if (access_.mode == AccessMode::kReadWrite)
     access_deadline_ = std::min(access_deadline_, state.write_lease_deadline);
   if (!state.view) return;
-  access_.thread_count = state.view->record.configuration.thread_count;
+  access_.stream_count = state.view->record.configuration.stream_count;
   const bool is_primary = state.view->record.role == SiteRole::kPrimary;
   if (std::exchange(was_primary_, is_primary) && !is_primary) ++access_.generation;
 }
@@ -50,7 +50,7 @@ Engine::Access Instance::get_access() const {
   // Until the writer has adopted a promotion, snapshots would lack the commits of the old primary.
   const bool is_promotion_pending = access_.mode == AccessMode::kReadWrite && writer_.is_standby();
   return {now < access_deadline_ && !is_promotion_pending ? access_.mode : AccessMode::kUnavailable,
-          access_.generation + reset_count, access_.thread_count};
+          access_.generation + reset_count, access_.stream_count};
 }
 
 void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {

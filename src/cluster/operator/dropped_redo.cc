@@ -22,18 +22,18 @@ Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std:
                                             const StorageStatus& storage, const EpochCut& limit) {
   const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
   DroppedRedo dropped;
-  for (ThreadIndex thread = 0; thread < storage.threads.size(); ++thread) {
-    const auto is_common = [&](const ThreadPosition& position) {
-      return position.scn <= common_scn && position.offset <= limit.ends[thread].offset;
+  for (StreamIndex stream = 0; stream < storage.streams.size(); ++stream) {
+    const auto is_common = [&](const StreamPosition& position) {
+      return position.scn <= common_scn && position.offset <= limit.ends[stream].offset;
     };
-    ThreadPosition start = storage.checkpoint.starts[thread];
-    if (!is_common(start)) start = storage.threads[thread].start;
+    StreamPosition start = storage.checkpoint.starts[stream];
+    if (!is_common(start)) start = storage.streams[stream].start;
     if (!is_common(start)) {
       co_return make_error(ErrorCode::kNotFound, "site {} has recycled the redo after SCN {}", site,
                            common_scn);
     }
-    for (RedoOffset offset = start.offset; offset < storage.threads[thread].tail.offset;) {
-      const ReadFrames request{thread, offset, kRedoReadSize};
+    for (RedoOffset offset = start.offset; offset < storage.streams[stream].tail.offset;) {
+      const ReadFrames request{stream, offset, kRedoReadSize};
       const Result<FrameRange> range =
           co_await context.clients.send_storage_request(site, request, context.settings.request_timeout);
       if (!range) co_return tl::unexpected(range.error());

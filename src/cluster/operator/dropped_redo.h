@@ -9,7 +9,7 @@ namespace redoguard {
 // The redo of a site above the SCN up to which a cut keeps every record.
 struct DroppedRedo {
   absl::btree_set<PageId> page_ids;    // The pages that it changes.
-  std::vector<ThreadPosition> starts;  // Per thread, the last frame boundary before it.
+  std::vector<StreamPosition> starts;  // Per stream, the last frame boundary before it.
 };
 
 // Fails with kNotFound if `site` has recycled some of that redo.

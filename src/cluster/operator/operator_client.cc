@@ -24,7 +24,7 @@ ClusterRecord make_initial_record(const std::vector<SiteTopology>& sites, const 
   ClusterConfiguration& configuration = record.configuration;
   configuration.version = configuration.protection_term = configuration.epoch.value = 1;
   configuration.database_id = {loop.generate_random() | 1};
-  configuration.thread_count = std::ranges::max(sites, {}, &SiteTopology::instance_count).instance_count;
+  configuration.stream_count = std::ranges::max(sites, {}, &SiteTopology::instance_count).instance_count;
   configuration.primary_site = primary_site;
   configuration.synchronous_site = synchronous_site;
   if (synchronous_site.empty()) configuration.protection_mode = ProtectionMode::kMaximumPerformance;

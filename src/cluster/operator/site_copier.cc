@@ -8,15 +8,15 @@
 namespace redoguard {
 namespace {
 
-bool is_redo_retained(const SiteStatus& source, const std::vector<ThreadPosition>& starts) {
-  return std::ranges::equal(starts, source.storage.threads, [](const auto& start, const auto& thread) {
-    return start.offset >= thread.start.offset;
+bool is_redo_retained(const SiteStatus& source, const std::vector<StreamPosition>& starts) {
+  return std::ranges::equal(starts, source.storage.streams, [](const auto& start, const auto& stream) {
+    return start.offset >= stream.start.offset;
   });
 }
 
 // Whether the primary has everything that the site holds.
 bool is_contained_in(const SiteStatus& site, const SiteStatus& primary, const ClusterRecord& record) {
-  return site.is_in_epoch_of(record) && std::ranges::equal(site.storage.threads, primary.storage.threads,
+  return site.is_in_epoch_of(record) && std::ranges::equal(site.storage.streams, primary.storage.streams,
                                                            [](const auto& own, const auto& other) {
                                                              return own.tail.scn <= other.tail.scn;
                                                            });
@@ -181,7 +181,7 @@ Task<Result<>> SiteCopier::begin_seed(Copy& copy) {
   Result<> outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
   if (!outcome) co_return outcome;
   const StorageStatus& source = copy.source.storage;
-  const ResetThreads request{copy.target.storage.view.record.revision, source.checkpoint, true};
+  const ResetStreams request{copy.target.storage.view.record.revision, source.checkpoint, true};
   const auto response =
       co_await context_.clients.send_storage_request(copy.site, request, context_.get_request_timeout());
   if (!response) co_return make_retryable(get_outcome(response));
@@ -227,7 +227,7 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
 
 Task<Result<>> SiteCopier::open_standby(Copy& copy) {
   SiteControlState control = copy.target.control;
-  const ResetThreads request{copy.target.storage.view.record.revision, control.copy->checkpoint, false};
+  const ResetStreams request{copy.target.storage.view.record.revision, control.copy->checkpoint, false};
   const auto response =
       co_await context_.clients.send_storage_request(copy.site, request, context_.get_request_timeout());
   if (!response) co_return make_retryable(get_outcome(response));
@@ -316,9 +316,9 @@ Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
       true, copy.source.storage.view.storage_start_id, {common_scn, dropped->starts, common_scn}};
   for (const Checkpoint* checkpoint : {&copy.target.storage.checkpoint, &copy.source.storage.checkpoint}) {
     progress.checkpoint.scn = std::min(progress.checkpoint.scn, checkpoint->scn);
-    for (ThreadIndex thread = 0; thread < limit.ends.size(); ++thread) {
-      ThreadPosition& start = progress.checkpoint.starts[thread];
-      if (checkpoint->starts[thread].offset < start.offset) start = checkpoint->starts[thread];
+    for (StreamIndex stream = 0; stream < limit.ends.size(); ++stream) {
+      StreamPosition& start = progress.checkpoint.starts[stream];
+      if (checkpoint->starts[stream].offset < start.offset) start = checkpoint->starts[stream];
     }
   }
   if (!is_redo_retained(copy.source, progress.checkpoint.starts)) {

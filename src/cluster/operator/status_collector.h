@@ -16,8 +16,8 @@ struct ClusterState {
   SiteStatuses statuses;
 };
 
-struct ThreadReport {
-  std::optional<InstanceId> shipper;  // On the primary, the thread's writer.
+struct StreamReport {
+  std::optional<InstanceId> shipper;  // On the primary, the stream's writer.
   std::optional<Scn> durable_scn;
   std::optional<Duration> transport_lag;  // The age of the last durable frame.
 };
@@ -33,8 +33,8 @@ struct SiteReport {
   std::optional<Scn> watermark_scn;
   std::optional<Scn> published_scn;
   std::optional<Duration> apply_lag;           // The age of the published commit point.
-  std::optional<ThreadIndex> limiting_thread;  // The thread that holds back the merge.
-  std::vector<ThreadReport> threads;
+  std::optional<StreamIndex> limiting_stream;  // The stream that holds back the merge.
+  std::vector<StreamReport> streams;
 };
 
 struct ClusterStatus {

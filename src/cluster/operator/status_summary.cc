@@ -43,22 +43,22 @@ bool has_link(const InstanceAnswers& primary, const std::string& site,
 void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceAnswers& answers) {
   const SiteView& view = status.storage.view;
   report.watermark_scn = status.get_watermark();
-  report.limiting_thread = status.get_limiting_thread();
+  report.limiting_stream = status.get_limiting_stream();
   if (status.get_role() == SiteRole::kStandby && view.applier.instance != InstanceId{}) {
     report.receiver = view.applier.instance;
   }
   const auto receiver = answers.receivers.find(view.applier.instance);
   if (receiver != answers.receivers.end()) add_reason(report, receiver->second.failure);
-  report.threads.resize(status.storage.threads.size());
-  for (ThreadIndex thread = 0; thread < report.threads.size(); ++thread) {
-    const ThreadPosition& tail = status.storage.threads[thread].tail;
+  report.streams.resize(status.storage.streams.size());
+  for (StreamIndex stream = 0; stream < report.streams.size(); ++stream) {
+    const StreamPosition& tail = status.storage.streams[stream].tail;
     InstanceId shipper;
-    if (status.get_role() == SiteRole::kPrimary && thread < view.thread_writers.size()) {
-      shipper = view.thread_writers[thread].instance;
-    } else if (receiver != answers.receivers.end() && thread < receiver->second.threads.size()) {
-      shipper = receiver->second.threads[thread].shipper;
+    if (status.get_role() == SiteRole::kPrimary && stream < view.stream_writers.size()) {
+      shipper = view.stream_writers[stream].instance;
+    } else if (receiver != answers.receivers.end() && stream < receiver->second.streams.size()) {
+      shipper = receiver->second.streams[stream].shipper;
     }
-    report.threads[thread] = {shipper == InstanceId{} ? std::nullopt : std::optional(shipper), tail.scn,
+    report.streams[stream] = {shipper == InstanceId{} ? std::nullopt : std::optional(shipper), tail.scn,
                               get_age(tail.time, answers.storage_time)};
   }
   const auto applier = answers.appliers.find(view.applier.instance);
@@ -81,7 +81,7 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   report.is_failover_ready = eligibility && state.has_store_majority;
   if (!eligibility) add_reason(report, eligibility.error().message);
   if (eligibility && !state.has_store_majority) add_reason(report, "etcd has no majority");
-  report.threads.resize(record.configuration.thread_count);
+  report.streams.resize(record.configuration.stream_count);
   if (status == nullptr) return report;
 
   report.role = get_role_name(record, site, *status);

@@ -24,10 +24,10 @@ class ApplierFeed {
   }
 
   // Drops the offer if the applier does not keep up; it then reads the frames from storage.
-  void offer_frames(ThreadIndex thread, Scn protected_scn, SharedBytes frames) {
+  void offer_frames(StreamIndex stream, Scn protected_scn, SharedBytes frames) {
     if (client_.get_queued_size() > kMaxQueuedSize) return;
     delayed_size_ += frames.size();
-    delayed_offers_.push_back({applier_token_, epoch_, thread, protected_scn, std::move(frames)});
+    delayed_offers_.push_back({applier_token_, epoch_, stream, protected_scn, std::move(frames)});
     if (!progress_.may_delay_offers || delayed_size_ >= kMaxDelayedSize) return send_offers();
     if (!delay_timer_->is_scheduled()) delay_timer_->start_after(kMaxDelay);
   }

@@ -17,7 +17,7 @@ struct LinkProbeReply {
   static constexpr uint16_t kType = 402;
 };
 
-// What the writer of a thread knows when it ships.
+// What the writer of a stream knows when it ships.
 struct ShipperState {
   DatabaseId database_id;
   Epoch epoch;
@@ -31,13 +31,13 @@ struct ShipFrames {
   ShipperState state;
   FencingToken receiver_token;  // From the last acknowledgement; other receivers ignore the message.
   InstanceId shipper;
-  ThreadIndex thread = 0;
+  StreamIndex stream = 0;
   uint64_t attempt = 0;  // Random; changes whenever the shipper goes back to an earlier offset.
   RedoOffset offset;
   SharedBytes frames;  // Durable on the primary. Empty in the periodic message that detects a lost tail.
 };
 
-struct AcknowledgedThread {
+struct AcknowledgedStream {
   RedoOffset durable_offset;
   Scn durable_scn;
   uint64_t rejected_attempt = 0;  // The last attempt whose offset was beyond the received frames.
@@ -54,7 +54,7 @@ struct Acknowledgement {
   uint64_t backlog_size = 0;
   uint64_t checkpoint_age_size = 0;
   bool should_pause_commits = false;
-  std::vector<AcknowledgedThread> threads;
+  std::vector<AcknowledgedStream> streams;
 };
 
 // To a peer's Service::kWriter: forward `message` to `site`, and return that site's acknowledgements for a

@@ -40,15 +40,15 @@ void Receiver::apply_state(const InstanceState& state) {
       state_.view->verification.protection_term == state.view->verification.protection_term;
   state_ = state;
   const std::optional<SiteView>& view = state_.view;
-  if (!view || view->record.role != SiteRole::kStandby || view->thread_writers.empty() ||
-      view->thread_writers[0].instance != identity_.instance) {
+  if (!view || view->record.role != SiteRole::kStandby || view->stream_writers.empty() ||
+      view->stream_writers[0].instance != identity_.instance) {
     role_.reset();
     return;
   }
-  if (!role_ || role_->token != view->thread_writers[0].token) start_role(*view);
+  if (!role_ || role_->token != view->stream_writers[0].token) start_role(*view);
   const ClusterConfiguration& configuration = view->record.configuration;
   if (!role_->barrier || role_->barrier->get_protection_term() != configuration.protection_term) {
-    role_->barrier.emplace(configuration.protection_term, configuration.thread_count);
+    role_->barrier.emplace(configuration.protection_term, configuration.stream_count);
   }
   if (!was_verified) schedule_acknowledgement();
 }
@@ -57,42 +57,42 @@ void Receiver::start_role(const SiteView& view) {
   spdlog::info("receiving redo: epoch={}", view.record.configuration.epoch);
   role_ = std::make_unique<Role>();
   Role& role = *role_;
-  role.token = view.thread_writers[0].token;
+  role.token = view.stream_writers[0].token;
   role.storage.emplace(loop_, Address{identity_.site, {}, Service::kStorage});
   role.applier.emplace(loop_, Address{identity_.site, identity_.instance, Service::kApplier});
   role.feed.emplace(loop_, identity_.site, view.applier, view.record.configuration.epoch, [this] {
     if (role_->feed->get_progress().should_pause_commits != role_->has_paused_commits)
       schedule_acknowledgement();
   });
-  role.threads.resize(view.thread_writers.size());
-  for (ThreadIndex thread = 0; thread < role.threads.size(); ++thread) {
-    auto on_durable = [this, thread](const FrameBatch& batch) {
-      role_->feed->offer_frames(thread, role_->apply_limit, batch.frames);
+  role.streams.resize(view.stream_writers.size());
+  for (StreamIndex stream = 0; stream < role.streams.size(); ++stream) {
+    auto on_durable = [this, stream](const FrameBatch& batch) {
+      role_->feed->offer_frames(stream, role_->apply_limit, batch.frames);
       // No commit waits for an asynchronous standby, so its next periodic acknowledgement is soon enough.
       if (state_.view->record.configuration.synchronous_site == identity_.site) schedule_acknowledgement();
     };
-    role.threads[thread].appender = std::make_unique<ThreadAppender>(
-        loop_, identity_.site, thread, view.thread_writers[thread].token,
-        ThreadAppender::Callbacks{[this] { schedule_acknowledgement(); }, on_durable});
+    role.streams[stream].appender = std::make_unique<StreamAppender>(
+        loop_, identity_.site, stream, view.stream_writers[stream].token,
+        StreamAppender::Callbacks{[this] { schedule_acknowledgement(); }, on_durable});
   }
 }
 
 void Receiver::receive_frames(const ShipFrames& message) {
-  if (!is_open() || message.receiver_token != role_->token || message.thread >= role_->threads.size()) return;
+  if (!is_open() || message.receiver_token != role_->token || message.stream >= role_->streams.size()) return;
   const ClusterConfiguration& configuration = state_.view->record.configuration;
   if (message.state.database_id != configuration.database_id || message.state.epoch != configuration.epoch)
     return;
 
-  role_->barrier->record_clock(message.state.protection_term, message.thread, message.state.clock);
+  role_->barrier->record_clock(message.state.protection_term, message.stream, message.state.clock);
   if (message.state.apply_limit > role_->apply_limit) {
     role_->apply_limit = message.state.apply_limit;
-    if (message.frames.empty()) role_->feed->offer_frames(message.thread, role_->apply_limit, {});
+    if (message.frames.empty()) role_->feed->offer_frames(message.stream, role_->apply_limit, {});
   }
 
-  ReceivedThread& thread = role_->threads[message.thread];
-  const ThreadPosition tail = thread.appender->get_appended_tail();
+  ReceivedStream& stream = role_->streams[message.stream];
+  const StreamPosition tail = stream.appender->get_appended_tail();
   if (message.offset > tail.offset) {
-    if (std::exchange(thread.rejected_attempt, message.attempt) != message.attempt)
+    if (std::exchange(stream.rejected_attempt, message.attempt) != message.attempt)
       schedule_acknowledgement();
     return;
   }
@@ -100,21 +100,21 @@ void Receiver::receive_frames(const ShipFrames& message) {
   if (duplicate_size >= message.frames.size()) return;
   SharedBytes frames = message.frames.get_slice(duplicate_size);
   if (is_mutation_enabled(Mutation::kShipPartialRecord) && frames.size() < kFrameAlignment) {
-    thread.partial_frame_scn = load_unaligned<FrameHeader>(frames.data()).last_scn;
+    stream.partial_frame_scn = load_unaligned<FrameHeader>(frames.data()).last_scn;
     return schedule_acknowledgement();
   }
-  const auto end = validate_frames(frames.get_span(), configuration.database_id, message.thread, tail);
+  const auto end = validate_frames(frames.get_span(), configuration.database_id, message.stream, tail);
   if (!end) {
-    if (thread.refusal.empty()) spdlog::error("refused shipped redo: {}", end.error().message);
-    thread.refusal = end.error().message;
+    if (stream.refusal.empty()) spdlog::error("refused shipped redo: {}", end.error().message);
+    stream.refusal = end.error().message;
     return;
   }
-  thread.refusal.clear();
-  thread.shipper = message.shipper;
+  stream.refusal.clear();
+  stream.shipper = message.shipper;
   if (!starts_with_heartbeat(frames.get_span())) loop_.record_commit_activity();
   if (configuration.synchronous_site == identity_.site)
-    return thread.appender->append_frames(std::move(frames), *end);
-  thread.appender->append_frames_lazily(std::move(frames), *end, settings_.lazy_append_size,
+    return stream.appender->append_frames(std::move(frames), *end);
+  stream.appender->append_frames_lazily(std::move(frames), *end, settings_.lazy_append_size,
                                         settings_.lazy_append_delay);
 }
 
@@ -160,11 +160,11 @@ void Receiver::send_acknowledgement() {
       role_->feed->get_progress().checkpoint_age_size,
       role_->feed->get_progress().should_pause_commits};
   role_->has_paused_commits = acknowledgement.should_pause_commits;
-  for (const ReceivedThread& thread : role_->threads) {
-    const ThreadPosition& tail = thread.appender->get_durable_tail();
-    acknowledgement.threads.push_back({tail.offset, std::max(tail.scn, thread.partial_frame_scn),
-                                       thread.rejected_attempt, !thread.refusal.empty()});
-    if (!thread.appender->get_failure().empty()) acknowledgement.protecting_term = 0;
+  for (const ReceivedStream& stream : role_->streams) {
+    const StreamPosition& tail = stream.appender->get_durable_tail();
+    acknowledgement.streams.push_back({tail.offset, std::max(tail.scn, stream.partial_frame_scn),
+                                       stream.rejected_attempt, !stream.refusal.empty()});
+    if (!stream.appender->get_failure().empty()) acknowledgement.protecting_term = 0;
   }
   for (const PeerId subscriber : subscribers_) {
     if (server_.get_queued_size(subscriber) < kMaxSubscriberQueueSize) {
@@ -174,15 +174,15 @@ void Receiver::send_acknowledgement() {
 }
 
 bool Receiver::is_open() const {
-  return role_ && std::ranges::all_of(role_->threads, [](const ReceivedThread& thread) {
-           return thread.appender->is_open();
+  return role_ && std::ranges::all_of(role_->streams, [](const ReceivedStream& stream) {
+           return stream.appender->is_open();
          });
 }
 
 Scn Receiver::get_watermark() const {
   Scn watermark = kMaxScn;
-  for (const ReceivedThread& thread : role_->threads) {
-    watermark = std::min(watermark, thread.appender->get_durable_tail().scn);
+  for (const ReceivedStream& stream : role_->streams) {
+    watermark = std::min(watermark, stream.appender->get_durable_tail().scn);
   }
   return watermark;
 }
@@ -192,10 +192,10 @@ Result<ReceiverStatus> Receiver::get_status() const {
     return make_error(ErrorCode::kUnavailable, "instance={} is not the receiver", identity_.instance);
   ReceiverStatus status;
   status.watermark_scn = get_watermark();
-  for (const ReceivedThread& thread : role_->threads) {
-    status.threads.push_back({thread.appender->get_durable_tail(), thread.shipper});
+  for (const ReceivedStream& stream : role_->streams) {
+    status.streams.push_back({stream.appender->get_durable_tail(), stream.shipper});
     if (status.failure.empty())
-      status.failure = thread.refusal.empty() ? thread.appender->get_failure() : thread.refusal;
+      status.failure = stream.refusal.empty() ? stream.appender->get_failure() : stream.refusal;
   }
   return status;
 }

@@ -6,7 +6,7 @@
 #include "cluster/shipping/barrier.h"
 #include "cluster/shipping/messages.h"
 #include "cluster/shipping/settings.h"
-#include "cluster/shipping/thread_appender.h"
+#include "cluster/shipping/stream_appender.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -22,18 +22,18 @@ class Receiver {
   void update_state(const InstanceState& state);
 
  private:
-  struct ReceivedThread {
-    std::unique_ptr<ThreadAppender> appender;
+  struct ReceivedStream {
+    std::unique_ptr<StreamAppender> appender;
     InstanceId shipper;
     uint64_t rejected_attempt = 0;
-    std::string refusal;    // Why the last frames did not continue the thread.
+    std::string refusal;    // Why the last frames did not continue the stream.
     Scn partial_frame_scn;  // Only Mutation::kShipPartialRecord sets it.
   };
 
-  // Exists for one assignment of the threads.
+  // Exists for one assignment of the streams.
   struct Role {
     FencingToken token;
-    std::vector<ReceivedThread> threads;
+    std::vector<ReceivedStream> streams;
     std::optional<ApplierFeed> feed;
     std::optional<RpcClient> storage;
     std::optional<Barrier> barrier;

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <deque>
 
-#include "cluster/shipping/thread_appender.h"
+#include "cluster/shipping/stream_appender.h"
 
 namespace redoguard {
 
-// The newest durable frames of one thread, kept so that shippers need not read them from storage.
+// The newest durable frames of one stream, kept so that shippers need not read them from storage.
 class RecentFrames {
  public:
   explicit RecentFrames(RedoOffset tail) : tail_(tail) {}

@@ -20,12 +20,12 @@ struct ShippingSettings {
   Duration keepalive_interval = 20ms;
   Duration idle_probe_interval = 50ms;  // While no frame waits for its acknowledgement.
   Duration link_timeout = 3s;           // A connection that stays silent for this long is opened again.
-  // Unacknowledged bytes per thread and standby. Fewer than four threads share four windows, so that a
+  // Unacknowledged bytes per stream and standby. Fewer than four streams share four windows, so that a
   // distant standby catches up as fast as with four.
   uint64_t window_size = 64 * kMebibyte;
-  uint64_t recent_frames_size = 96 * kMebibyte;  // Per thread; older frames are read from storage.
+  uint64_t recent_frames_size = 96 * kMebibyte;  // Per stream; older frames are read from storage.
   uint64_t read_size = 4 * kMebibyte;
-  // No commit waits for an asynchronous standby, so it collects this much of a thread for one durable write.
+  // No commit waits for an asynchronous standby, so it collects this much of a stream for one durable write.
   uint64_t lazy_append_size = 256 * kKibibyte;
   Duration lazy_append_delay = 15ms;
 };

@@ -32,29 +32,29 @@ Shipper::Shipper(EventLoop& loop, const InstanceIdentity& identity, const SiteTo
       storage_(loop, {identity.site, {}, Service::kStorage}),
       acknowledgement_time_(loop.get_time()) {}
 
-void Shipper::add_thread(ThreadIndex thread, const RecentFrames& frames) { cursors_[thread] = {&frames}; }
+void Shipper::add_stream(StreamIndex stream, const RecentFrames& frames) { cursors_[stream] = {&frames}; }
 
-void Shipper::ship_thread(ThreadIndex thread) {
-  Cursor& cursor = cursors_.at(thread);
+void Shipper::ship_stream(StreamIndex stream) {
+  Cursor& cursor = cursors_.at(stream);
   if (cursor.attempt == 0) return;
-  const RedoOffset durable_offset = acknowledgement_.threads[thread].durable_offset;
+  const RedoOffset durable_offset = acknowledgement_.streams[stream].durable_offset;
   cursor.sent_offset = std::max(cursor.sent_offset, durable_offset);
   const uint64_t window_size =
-      settings_.window_size * kMinWindowCount / std::min(acknowledgement_.threads.size(), kMinWindowCount);
+      settings_.window_size * kMinWindowCount / std::min(acknowledgement_.streams.size(), kMinWindowCount);
   while (cursor.sent_offset < cursor.frames->get_tail() &&
          cursor.sent_offset.value - durable_offset.value < window_size) {
     SharedBytes frames = cursor.frames->find_frames(cursor.sent_offset);
-    if (frames.empty()) return read_frames(thread, cursor);
-    send_frames(thread, cursor, std::move(frames));
+    if (frames.empty()) return read_frames(stream, cursor);
+    send_frames(stream, cursor, std::move(frames));
   }
 }
 
-void Shipper::read_frames(ThreadIndex thread, Cursor& cursor) {
+void Shipper::read_frames(StreamIndex stream, Cursor& cursor) {
   if (cursor.is_reading || loop_.get_time() < cursor.next_read_time) return;
   cursor.is_reading = true;
-  const ReadFrames request{thread, cursor.sent_offset, settings_.read_size};
+  const ReadFrames request{stream, cursor.sent_offset, settings_.read_size};
   storage_.send_request(request, kReadTimeout, [this, request](Result<FrameRange> range) {
-    const auto entry = cursors_.find(request.thread);
+    const auto entry = cursors_.find(request.stream);
     if (entry == cursors_.end()) return;
     Cursor& cursor = entry->second;
     cursor.is_reading = false;
@@ -65,17 +65,17 @@ void Shipper::read_frames(ThreadIndex thread, Cursor& cursor) {
       return;
     }
     // Storage can be ahead of the tail that the writer has seen; the rest follows from memory.
-    send_frames(request.thread, cursor,
+    send_frames(request.stream, cursor,
                 range->frames.get_slice(0, cursor.frames->get_tail().value - request.offset.value));
-    ship_thread(request.thread);
+    ship_stream(request.stream);
   });
 }
 
-void Shipper::send_frames(ThreadIndex thread, Cursor& cursor, SharedBytes frames) {
+void Shipper::send_frames(StreamIndex stream, Cursor& cursor, SharedBytes frames) {
   ShipFrames message{host_.get_shipper_state(site_),
                      cursor.attempt == 0 ? FencingToken{} : acknowledgement_.receiver_token,
                      instance_,
-                     thread,
+                     stream,
                      cursor.attempt,
                      cursor.sent_offset,
                      std::move(frames)};
@@ -109,24 +109,24 @@ void Shipper::maintain_link(std::span<const PeerLinkDelay> peer_delays) {
     spdlog::info("shipping route changed: standby={} shipper={}", site_,
                  route_.get_assistant() == InstanceId{} ? instance_ : route_.get_assistant());
     // The next acknowledgement can be a keepalive interval away, and the receiver skips what it already has.
-    for (auto& [thread, cursor] : cursors_) {
-      if (cursor.attempt != 0) start_attempt(thread, cursor);
-      ship_thread(thread);
+    for (auto& [stream, cursor] : cursors_) {
+      if (cursor.attempt != 0) start_attempt(stream, cursor);
+      ship_stream(stream);
       cursor.last_send_time = {};
     }
   }
-  for (auto& [thread, cursor] : cursors_) {
-    if (now - cursor.last_send_time >= settings_.keepalive_interval) send_frames(thread, cursor, {});
+  for (auto& [stream, cursor] : cursors_) {
+    if (now - cursor.last_send_time >= settings_.keepalive_interval) send_frames(stream, cursor, {});
   }
 }
 
-void Shipper::start_attempt(ThreadIndex thread, Cursor& cursor) {
+void Shipper::start_attempt(StreamIndex stream, Cursor& cursor) {
   cursor.attempt = loop_.generate_random() | 1;
-  cursor.sent_offset = acknowledgement_.threads[thread].durable_offset;
+  cursor.sent_offset = acknowledgement_.streams[stream].durable_offset;
 }
 
 void Shipper::restart_cursors() {
-  for (auto& [thread, cursor] : cursors_) {
+  for (auto& [stream, cursor] : cursors_) {
     cursor.attempt = 0;
     cursor.last_send_time = {};
   }
@@ -156,30 +156,30 @@ void Shipper::process_relayed_acknowledgement(const RelayedAcknowledgement& rela
 void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   const ShipperState state = host_.get_shipper_state(site_);
   if (acknowledgement.database_id != state.database_id || acknowledgement.epoch != state.epoch ||
-      acknowledgement.threads.size() > kMaxThreadCount) {
+      acknowledgement.streams.size() > kMaxStreamCount) {
     return;
   }
   has_other_history_ =
-      std::ranges::any_of(acknowledgement.threads, &AcknowledgedThread::has_other_history) ||
+      std::ranges::any_of(acknowledgement.streams, &AcknowledgedStream::has_other_history) ||
       std::ranges::any_of(cursors_, [&](const auto& entry) {
-        return entry.first >= acknowledgement.threads.size() ||
-               acknowledgement.threads[entry.first].durable_offset > entry.second.frames->get_tail();
+        return entry.first >= acknowledgement.streams.size() ||
+               acknowledgement.streams[entry.first].durable_offset > entry.second.frames->get_tail();
       });
   if (has_other_history_) return;
 
   if (acknowledgement.receiver_token != acknowledgement_.receiver_token) restart_cursors();
   acknowledgement_ = acknowledgement;
   acknowledgement_time_ = loop_.get_time();
-  for (auto& [thread, cursor] : cursors_) {
-    if (cursor.attempt == 0 || cursor.attempt == acknowledgement.threads[thread].rejected_attempt)
-      start_attempt(thread, cursor);
-    ship_thread(thread);
+  for (auto& [stream, cursor] : cursors_) {
+    if (cursor.attempt == 0 || cursor.attempt == acknowledgement.streams[stream].rejected_attempt)
+      start_attempt(stream, cursor);
+    ship_stream(stream);
   }
   host_.process_acknowledgement(site_, acknowledgement);
 }
 
-RedoOffset Shipper::get_needed_offset(ThreadIndex thread) const {
-  return thread < acknowledgement_.threads.size() ? acknowledgement_.threads[thread].durable_offset
+RedoOffset Shipper::get_needed_offset(StreamIndex stream) const {
+  return stream < acknowledgement_.streams.size() ? acknowledgement_.streams[stream].durable_offset
                                                   : RedoOffset{};
 }
 
@@ -190,8 +190,8 @@ StandbyLinkStatus Shipper::get_status() const {
   status.silence = loop_.get_time() - acknowledgement_time_;
   status.is_protecting = acknowledgement_.protecting_term != 0 &&
                          acknowledgement_.protecting_term == host_.get_shipper_state(site_).protection_term;
-  for (ThreadIndex thread = 0; thread < acknowledgement_.threads.size(); ++thread) {
-    status.durable[thread] = acknowledgement_.threads[thread].durable_scn;
+  for (StreamIndex stream = 0; stream < acknowledgement_.streams.size(); ++stream) {
+    status.durable[stream] = acknowledgement_.streams[stream].durable_scn;
   }
   status.assistant = route_.get_assistant();
   status.needs_seed = has_other_history_ || std::ranges::any_of(cursors_, [](const auto& entry) {

@@ -20,25 +20,25 @@ class ShipperHost {
   [[nodiscard]] virtual RpcClient* find_peer_client(InstanceId instance) = 0;
 };
 
-// Ships the threads that one primary instance writes to one standby, from wherever its receiver reports that
+// Ships the streams that one primary instance writes to one standby, from wherever its receiver reports that
 // they end: from memory, or from storage after an outage or an adoption. It also relays for peers.
 class Shipper {
  public:
   Shipper(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
           const ShippingSettings& settings, ShipperHost& host);
 
-  // `frames` must stay valid until remove_thread.
-  void add_thread(ThreadIndex thread, const RecentFrames& frames);
-  void remove_thread(ThreadIndex thread) { cursors_.erase(thread); }
-  void ship_thread(ThreadIndex thread);
+  // `frames` must stay valid until remove_stream.
+  void add_stream(StreamIndex stream, const RecentFrames& frames);
+  void remove_stream(StreamIndex stream) { cursors_.erase(stream); }
+  void ship_stream(StreamIndex stream);
   // Call it every few milliseconds.
   void maintain_link(std::span<const PeerLinkDelay> peer_delays);
 
   void relay_frames(RelayFrames request);
   void process_relayed_acknowledgement(const RelayedAcknowledgement& relayed);
 
-  // The offset before which this standby needs no frame of `thread` from memory.
-  [[nodiscard]] RedoOffset get_needed_offset(ThreadIndex thread) const;
+  // The offset before which this standby needs no frame of `stream` from memory.
+  [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
   [[nodiscard]] std::optional<Duration> get_link_delay() const { return link_.get_delay_with_stalls(); }
   [[nodiscard]] const std::string& get_site() const { return site_; }
   [[nodiscard]] StandbyLinkStatus get_status() const;
@@ -56,10 +56,10 @@ class Shipper {
 
   void process_direct_acknowledgement(const Acknowledgement& acknowledgement);
   void process_acknowledgement(const Acknowledgement& acknowledgement);
-  void start_attempt(ThreadIndex thread, Cursor& cursor);
+  void start_attempt(StreamIndex stream, Cursor& cursor);
   void restart_cursors();
-  void read_frames(ThreadIndex thread, Cursor& cursor);
-  void send_frames(ThreadIndex thread, Cursor& cursor, SharedBytes frames);
+  void read_frames(StreamIndex stream, Cursor& cursor);
+  void send_frames(StreamIndex stream, Cursor& cursor, SharedBytes frames);
 
   EventLoop& loop_;
   InstanceId instance_;
@@ -69,7 +69,7 @@ class Shipper {
   StandbyLink link_;
   RouteSelector route_;
   RpcClient storage_;
-  std::map<ThreadIndex, Cursor> cursors_;
+  std::map<StreamIndex, Cursor> cursors_;
   Acknowledgement acknowledgement_;
   TimePoint acknowledgement_time_;
   TimePoint route_change_time_;  // A working route is kept until then.

@@ -90,9 +90,9 @@ void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
 }
 
 void StandbyLink::send_frames(const ShipFrames& message) {
-  // Each thread has a window, but repeated attempts could queue several windows on a stalled connection.
+  // Each stream has a window, but repeated attempts could queue several windows on a stalled connection.
   if (receiver_ != nullptr &&
-      receiver_->client->get_queued_size() <= settings_.window_size * kMaxThreadCount) {
+      receiver_->client->get_queued_size() <= settings_.window_size * kMaxStreamCount) {
     receiver_->client->send_notification(message);
   }
 }

@@ -153,7 +153,7 @@ class SnapshotReader::Implementation {
       }
     }
     for (const EpochCut& cut : configuration.cuts) {
-      if (cut.epoch >= point_->epoch && point_->scn > cut.kept.get_minimum(configuration.thread_count)) {
+      if (cut.epoch >= point_->epoch && point_->scn > cut.kept.get_minimum(configuration.stream_count)) {
         return reset_history(Epoch{cut.epoch.value + 1});
       }
     }
@@ -237,11 +237,11 @@ class SnapshotReader::Implementation {
     storage_client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
                                   [this, epoch = point_->epoch](const Result<StorageStatus>& status) {
                                     storage_client_.reset();
-                                    if (!status || status->threads.empty()) return retry_subscription();
+                                    if (!status || status->streams.empty()) return retry_subscription();
                                     start_watermark_ = {.scn = kMaxScn, .epoch = epoch};
-                                    for (const ThreadExtent& thread : status->threads) {
+                                    for (const StreamExtent& stream : status->streams) {
                                       start_watermark_->scn =
-                                          std::min(start_watermark_->scn, thread.tail.scn);
+                                          std::min(start_watermark_->scn, stream.tail.scn);
                                     }
                                     expose_commit_point();
                                   });

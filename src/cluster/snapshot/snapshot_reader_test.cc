@@ -135,7 +135,7 @@ TEST(SnapshotReaderTest, SnapshotSurvivesPromotion) {
 TEST(SnapshotReaderTest, CutBelowCommitPointResetsReader) {
   ReaderSite site(SiteRole::kPrimary);
   site.commit_and_wait({1});
-  const std::vector<ThreadPosition> ends = site.storage.tails;
+  const std::vector<StreamPosition> ends = site.storage.tails;
   site.protects_commits = false;
   const CommitPoint abandoned = site.commit_and_wait({1});
   ASSERT_TRUE(site.fetch_pages({{1}}, abandoned));
@@ -154,7 +154,7 @@ TEST(SnapshotReaderTest, ReplacedEarlierCutResetsReader) {
   site.commit_and_wait({1});
   site.change_epoch(SiteRole::kStandby, site.storage.tails);
   site.commit_and_wait({1});
-  site.view.record.configuration.cuts[0].kept = ScnVector::make_uniform({9}, TestSite::kThreadCount);
+  site.view.record.configuration.cuts[0].kept = ScnVector::make_uniform({9}, TestSite::kStreamCount);
   site.view.record.role = SiteRole::kClosed;
   site.distribute_view();
   EXPECT_FALSE(site.reader.get_commit_point());

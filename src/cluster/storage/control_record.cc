@@ -8,13 +8,13 @@ constexpr RedoOffset kMaxRedoOffset{uint64_t{1} << 62};
 
 }  // namespace
 
-ThreadIndex ControlRecord::get_thread_count() const {
-  return std::max<ThreadIndex>(site.configuration.thread_count, checkpoint.starts.size());
+StreamIndex ControlRecord::get_stream_count() const {
+  return std::max<StreamIndex>(site.configuration.stream_count, checkpoint.starts.size());
 }
 
 Checkpoint ControlRecord::get_checkpoint() const {
   Checkpoint result = checkpoint;
-  result.starts.resize(get_thread_count());
+  result.starts.resize(get_stream_count());
   return result;
 }
 
@@ -27,13 +27,13 @@ Result<> ControlRecord::check_revision(uint64_t revision, bool allows_closed_rol
                     revision, site.revision, static_cast<int>(site.role));
 }
 
-Result<> ControlRecord::check_positions(const std::vector<ThreadPosition>& positions) const {
-  const ThreadIndex thread_count = site.configuration.thread_count;
-  if (positions.size() > kMaxThreadCount || (thread_count != 0 && positions.size() != thread_count)) {
+Result<> ControlRecord::check_positions(const std::vector<StreamPosition>& positions) const {
+  const StreamIndex stream_count = site.configuration.stream_count;
+  if (positions.size() > kMaxStreamCount || (stream_count != 0 && positions.size() != stream_count)) {
     return make_error(ErrorCode::kInvalidArgument, "position_count={} does not match thread_count={}",
-                      positions.size(), thread_count);
+                      positions.size(), stream_count);
   }
-  for (const ThreadPosition& position : positions) {
+  for (const StreamPosition& position : positions) {
     if (position.offset.value % kFrameAlignment != 0 || position.offset > kMaxRedoOffset) {
       return make_error(ErrorCode::kInvalidArgument, "not a frame boundary: offset={}", position.offset);
     }
@@ -44,10 +44,10 @@ Result<> ControlRecord::check_positions(const std::vector<ThreadPosition>& posit
 Result<> ControlRecord::check_site_update(const SiteRecord& record, uint64_t max_size) const {
   const ClusterConfiguration& stored = site.configuration;
   const ClusterConfiguration& proposed = record.configuration;
-  if (record.role > SiteRole::kPrimary || proposed.thread_count > kMaxThreadCount ||
-      (record.role != SiteRole::kEmpty && proposed.thread_count == 0)) {
+  if (record.role > SiteRole::kPrimary || proposed.stream_count > kMaxStreamCount ||
+      (record.role != SiteRole::kEmpty && proposed.stream_count == 0)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid site record: role={} thread_count={}",
-                      static_cast<int>(record.role), proposed.thread_count);
+                      static_cast<int>(record.role), proposed.stream_count);
   }
   if (const size_t size = encode_value(record).size(); size > max_size) {
     return make_error(ErrorCode::kLimitExceeded, "site record size={} exceeds {}", size, max_size);
@@ -57,11 +57,11 @@ Result<> ControlRecord::check_site_update(const SiteRecord& record, uint64_t max
                       record.revision, site.revision);
   }
   if (stored.database_id != DatabaseId{} &&
-      (proposed.database_id != stored.database_id || proposed.thread_count != stored.thread_count)) {
+      (proposed.database_id != stored.database_id || proposed.stream_count != stored.stream_count)) {
     return make_error(ErrorCode::kConflict,
                       "another database: database_id={} stored_database_id={} thread_count={} "
                       "stored_thread_count={}",
-                      proposed.database_id, stored.database_id, proposed.thread_count, stored.thread_count);
+                      proposed.database_id, stored.database_id, proposed.stream_count, stored.stream_count);
   }
   if (proposed.version < stored.version || proposed.epoch < stored.epoch) {
     return make_error(ErrorCode::kConflict,
@@ -75,9 +75,9 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
   const std::optional<Envelope> envelope = co_await file_.load_record();
   if (envelope) {
     Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
-    if (!record || record->boundaries.size() != kMaxThreadCount || record->segment_size == 0 ||
+    if (!record || record->boundaries.size() != kMaxStreamCount || record->segment_size == 0 ||
         record->data_file_size < kPageSize ||
-        std::ranges::any_of(record->boundaries, &std::vector<ThreadPosition>::empty)) {
+        std::ranges::any_of(record->boundaries, &std::vector<StreamPosition>::empty)) {
       disk_.terminate_process("malformed control record");
     }
     co_return std::move(*record);
@@ -90,14 +90,14 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
   ControlRecord record;
   record.segment_size = settings_.segment_size;
   record.data_file_size = settings_.data_file_size;
-  record.boundaries.assign(kMaxThreadCount, std::vector<ThreadPosition>(1));
+  record.boundaries.assign(kMaxStreamCount, std::vector<StreamPosition>(1));
   co_return record;
 }
 
 Task<> ControlFile::write_record(ControlRecord& record) {
   Bytes body = encode_value(record);
-  // Boundaries between a thread's first and last only refine recycling, so they are dropped to make room.
-  for (std::vector<ThreadPosition>& boundaries : record.boundaries) {
+  // Boundaries between a stream's first and last only refine recycling, so they are dropped to make room.
+  for (std::vector<StreamPosition>& boundaries : record.boundaries) {
     if (body.size() <= file_.get_max_body_size() || boundaries.size() <= 2) continue;
     boundaries.erase(boundaries.begin() + 1, boundaries.end() - 1);
     body = encode_value(record);

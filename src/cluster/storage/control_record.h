@@ -8,8 +8,8 @@ namespace redoguard::storage {
 
 // A truncation or reset. It is in the control record while its files are erased, so recovery can repeat it.
 struct Erasure {
-  // Per thread, where it ends. Its files are erased from there, or entirely if that is also its start.
-  std::vector<std::optional<ThreadPosition>> ends;
+  // Per stream, where it ends. Its files are erased from there, or entirely if that is also its start.
+  std::vector<std::optional<StreamPosition>> ends;
   bool discards_pages = false;
 };
 
@@ -18,19 +18,19 @@ struct ControlRecord {
   uint64_t data_file_size = 0;
   SiteRecord site;
   Checkpoint checkpoint;
-  std::vector<std::vector<ThreadPosition>> boundaries;  // RedoThread::get_boundaries of all 8 threads.
+  std::vector<std::vector<StreamPosition>> boundaries;  // RedoStream::get_boundaries of all 8 streams.
   std::optional<Erasure> erasure;
 
-  [[nodiscard]] std::optional<ThreadPosition> find_erasure_end(ThreadIndex thread) const {
-    return erasure && thread < erasure->ends.size() ? erasure->ends[thread] : std::nullopt;
+  [[nodiscard]] std::optional<StreamPosition> find_erasure_end(StreamIndex stream) const {
+    return erasure && stream < erasure->ends.size() ? erasure->ends[stream] : std::nullopt;
   }
-  [[nodiscard]] ThreadIndex get_thread_count() const;
-  // `checkpoint` with one start per thread.
+  [[nodiscard]] StreamIndex get_stream_count() const;
+  // `checkpoint` with one start per stream.
   [[nodiscard]] Checkpoint get_checkpoint() const;
 
   // These validate the fields of a request against this record. `max_size` limits the encoded `record`.
   [[nodiscard]] Result<> check_revision(uint64_t revision, bool allows_closed_role) const;
-  [[nodiscard]] Result<> check_positions(const std::vector<ThreadPosition>& positions) const;
+  [[nodiscard]] Result<> check_positions(const std::vector<StreamPosition>& positions) const;
   [[nodiscard]] Result<> check_site_update(const SiteRecord& record, uint64_t max_size) const;
 };
 

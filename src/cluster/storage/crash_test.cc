@@ -19,10 +19,10 @@ class CrashWorkload {
   // Returns false if the workload has fewer changes than `change_count`.
   bool run_until_crash(uint64_t change_count) {
     schedule_crash(change_count);
-    return !(site_.start_storage() && set_role(SiteRole::kStandby) && open_thread() && append_frames(9) &&
+    return !(site_.start_storage() && set_role(SiteRole::kStandby) && open_stream() && append_frames(9) &&
              write_pages() && write_checkpoint() && append_frames(12) && write_pages() && rewrite_pages() &&
-             truncate_thread() && set_role(SiteRole::kStandby) && open_thread() && append_frames(3) &&
-             reset_threads() && set_role(SiteRole::kStandby) && open_thread() && append_frames(3) &&
+             truncate_stream() && set_role(SiteRole::kStandby) && open_stream() && append_frames(3) &&
+             reset_streams() && set_role(SiteRole::kStandby) && open_stream() && append_frames(3) &&
              write_pages());
   }
 
@@ -34,14 +34,14 @@ class CrashWorkload {
     site_.on_disk_request = nullptr;
     ASSERT_TRUE(site_.restart_storage()) << site_.process->get_termination_reason();
     check_state();
-    ASSERT_TRUE(set_role(SiteRole::kStandby) && open_thread() && append_frames(2) && write_pages());
+    ASSERT_TRUE(set_role(SiteRole::kStandby) && open_stream() && append_frames(2) && write_pages());
     ASSERT_TRUE(site_.restart_storage());
     check_state();
   }
 
  private:
   struct ExpectedState {
-    ThreadPosition tail;
+    StreamPosition tail;
     std::array<uint8_t, kPageCount> page_versions{};
     Scn checkpoint_scn;
     uint64_t revision = 0;
@@ -70,11 +70,11 @@ class CrashWorkload {
     return confirm_step(site_.set_role(role));
   }
 
-  bool open_thread() {
+  bool open_stream() {
     const auto membership = site_.join_site(1);
     if (!membership) return false;
     view_ = membership->view;
-    const auto tail = site_.send_request(OpenThread{0, view_.thread_writers[0].token});
+    const auto tail = site_.send_request(OpenStream{0, view_.stream_writers[0].token});
     EXPECT_EQ(tail.value_or(confirmed_.tail), confirmed_.tail);
     return tail.has_value();
   }
@@ -88,7 +88,7 @@ class CrashWorkload {
                           site_.scheduler.generate_random());
       }
       const SharedBytes frames(frames_.substr(previous_tail_.offset.value));
-      if (!confirm_step(site_.send_request(AppendFrames{0, view_.thread_writers[0].token, frames})))
+      if (!confirm_step(site_.send_request(AppendFrames{0, view_.stream_writers[0].token, frames})))
         return false;
     }
     return true;
@@ -139,16 +139,16 @@ class CrashWorkload {
     return true;
   }
 
-  bool truncate_thread() {
+  bool truncate_stream() {
     if (!set_role(SiteRole::kClosed)) return false;
     attempted_.tail = cut_end_;
-    return confirm_step(site_.send_request(TruncateThreads{confirmed_.revision, {cut_end_, {}}}));
+    return confirm_step(site_.send_request(TruncateStreams{confirmed_.revision, {cut_end_, {}}}));
   }
 
-  bool reset_threads() {
+  bool reset_streams() {
     if (!set_role(SiteRole::kEmpty)) return false;
     attempted_ = {.revision = confirmed_.revision};
-    return confirm_step(site_.send_request(ResetThreads{confirmed_.revision, {{}, {{}, {}}}, true}));
+    return confirm_step(site_.send_request(ResetStreams{confirmed_.revision, {{}, {{}, {}}}, true}));
   }
 
   static PageId get_page_id(uint64_t index) { return {index < 8 ? index : index * 200}; }
@@ -164,9 +164,9 @@ class CrashWorkload {
     };
     check_value(status->view.record.revision, confirmed_.revision, attempted_.revision);
     check_value(status->checkpoint.scn, confirmed_.checkpoint_scn, attempted_.checkpoint_scn);
-    if (status->threads.empty()) return;
+    if (status->streams.empty()) return;
 
-    const auto [start, tail] = status->threads[0];
+    const auto [start, tail] = status->streams[0];
     if (attempted_.tail.offset > confirmed_.tail.offset) {
       ASSERT_GE(tail.offset, confirmed_.tail.offset);
       ASSERT_LE(tail.offset, attempted_.tail.offset);
@@ -174,7 +174,7 @@ class CrashWorkload {
     }
     check_value(tail, confirmed_.tail, attempted_.tail);
     EXPECT_LE(start.offset, status->checkpoint.starts[0].offset);
-    const Result<Bytes> frames = site_.read_thread(0, start.offset);
+    const Result<Bytes> frames = site_.read_stream(0, start.offset);
     if (!site_.process->is_alive()) return;
     // A torn write may leave other bytes in the padding of a complete frame.
     ByteSpan expected_frames =
@@ -198,9 +198,9 @@ class CrashWorkload {
   TestSite site_;
   SiteView view_;
   Bytes frames_;
-  ThreadPosition previous_tail_;
-  ThreadPosition checkpoint_start_;
-  ThreadPosition cut_end_;
+  StreamPosition previous_tail_;
+  StreamPosition checkpoint_start_;
+  StreamPosition cut_end_;
   ExpectedState confirmed_;
   ExpectedState attempted_;
 };

@@ -34,9 +34,9 @@ MembershipResponse Membership::grant_lease(Member& member) {
 }
 
 Result<MembershipResponse> Membership::join_site(InstanceId instance, PeerId peer) {
-  if (instance.value < 1 || instance.value > kMaxThreadCount) {
+  if (instance.value < 1 || instance.value > kMaxStreamCount) {
     return make_error(ErrorCode::kInvalidArgument, "instance={} is outside 1 to {}", instance,
-                      kMaxThreadCount);
+                      kMaxStreamCount);
   }
   evict_members("it joined again", [&](InstanceId other, Member&) { return other == instance; });
   Member& member = members_[instance] = {generate_token(), peer};
@@ -87,7 +87,7 @@ bool Membership::evict_members(const char* reason,
     spdlog::info("member evicted because {}: instance={}", reason, instance);
     evicted_lease_deadline_ = std::max(evicted_lease_deadline_, member.lease_deadline);
     if (view_.applier.instance == instance) view_.applier = {};
-    for (Assignment& writer : view_.thread_writers) {
+    for (Assignment& writer : view_.stream_writers) {
       if (writer.instance == instance) writer = {};
     }
     entry = members_.erase(entry);
@@ -100,7 +100,7 @@ void Membership::set_record(SiteRecord record) {
   if (record.role != old_role || record.configuration.epoch != view_.record.configuration.epoch) {
     spdlog::info("site record changed: role={} epoch={}", static_cast<int>(record.role),
                  record.configuration.epoch);
-    view_.thread_writers.clear();
+    view_.stream_writers.clear();
   }
   if (record.role == SiteRole::kEmpty || (old_role == SiteRole::kPrimary && record.role != old_role)) {
     view_.verification = {};
@@ -113,7 +113,7 @@ Result<> Membership::set_verification(FencingToken token, const SiteVerification
   const bool is_authorized =
       view_.record.role == SiteRole::kPrimary
           ? std::ranges::find(view_.members, token, &Assignment::token) != view_.members.end()
-          : !view_.thread_writers.empty() && view_.thread_writers.front().token == token;
+          : !view_.stream_writers.empty() && view_.stream_writers.front().token == token;
   if (!is_authorized) {
     return make_error(ErrorCode::kFenced, "the token is neither a primary's member nor a standby's receiver");
   }
@@ -130,34 +130,34 @@ void Membership::set_disk_full(bool is_disk_full) {
   publish_view();
 }
 
-void Membership::assign_thread_writers() {
+void Membership::assign_stream_writers() {
   const SiteRole role = view_.record.role;
   const bool is_open_primary = role == SiteRole::kPrimary && view_.verification.protection_term != 0;
   if (members_.empty() || (role != SiteRole::kStandby && !is_open_primary))
-    return view_.thread_writers.clear();
+    return view_.stream_writers.clear();
 
-  view_.thread_writers.resize(view_.record.configuration.thread_count);
-  for (ThreadIndex thread = 0; thread < view_.thread_writers.size(); ++thread) {
-    const InstanceId instance = is_open_primary ? InstanceId{thread + 1} : view_.applier.instance;
-    if (members_.contains(instance) && view_.thread_writers[thread].instance != instance) {
-      view_.thread_writers[thread] = {instance, generate_token()};
+  view_.stream_writers.resize(view_.record.configuration.stream_count);
+  for (StreamIndex stream = 0; stream < view_.stream_writers.size(); ++stream) {
+    const InstanceId instance = is_open_primary ? InstanceId{stream + 1} : view_.applier.instance;
+    if (members_.contains(instance) && view_.stream_writers[stream].instance != instance) {
+      view_.stream_writers[stream] = {instance, generate_token()};
     }
   }
-  if (is_open_primary) adopt_threads();
+  if (is_open_primary) adopt_streams();
 }
 
-// An adopted thread moves only if its writer has at least two threads more than another member.
-void Membership::adopt_threads() {
-  const auto count_threads = [&](InstanceId instance) {
-    return std::ranges::count(view_.thread_writers, instance, &Assignment::instance);
+// An adopted stream moves only if its writer has at least two streams more than another member.
+void Membership::adopt_streams() {
+  const auto count_streams = [&](InstanceId instance) {
+    return std::ranges::count(view_.stream_writers, instance, &Assignment::instance);
   };
-  for (ThreadIndex thread = 0; thread < view_.thread_writers.size(); ++thread) {
-    if (members_.contains({thread + 1})) continue;
+  for (StreamIndex stream = 0; stream < view_.stream_writers.size(); ++stream) {
+    if (members_.contains({stream + 1})) continue;
     const InstanceId least_loaded = std::ranges::min_element(members_, {}, [&](const auto& entry) {
-                                      return count_threads(entry.first);
+                                      return count_streams(entry.first);
                                     })->first;
-    Assignment& writer = view_.thread_writers[thread];
-    if (writer.instance == InstanceId{} || count_threads(writer.instance) > count_threads(least_loaded) + 1) {
+    Assignment& writer = view_.stream_writers[stream];
+    if (writer.instance == InstanceId{} || count_streams(writer.instance) > count_streams(least_loaded) + 1) {
       writer = {least_loaded, generate_token()};
     }
   }
@@ -169,16 +169,16 @@ void Membership::publish_view(InstanceId excluded_instance) {
   } else if (view_.applier.instance == InstanceId{} && !members_.empty()) {
     view_.applier = {members_.rbegin()->first, generate_token()};
   }
-  assign_thread_writers();
+  assign_stream_writers();
 
   std::vector<Assignment> members;
   members.reserve(members_.size());
   for (const auto& [instance, member] : members_) members.push_back({instance, member.incarnation});
-  if (members != view_.members || view_.thread_writers != published_thread_writers_) {
+  if (members != view_.members || view_.stream_writers != published_stream_writers_) {
     view_.membership_id = generate_token().value;
   }
   view_.members = std::move(members);
-  published_thread_writers_ = view_.thread_writers;
+  published_stream_writers_ = view_.stream_writers;
   ++view_.sequence;
   on_change_();
 

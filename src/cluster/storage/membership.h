@@ -44,8 +44,8 @@ class Membership {
   [[nodiscard]] TimePoint compute_lease_deadline() const;
   [[nodiscard]] Duration get_evicted_lease_remaining() const;
   FencingToken generate_token();
-  void assign_thread_writers();
-  void adopt_threads();
+  void assign_stream_writers();
+  void adopt_streams();
   // `excluded_instance` gets the view in a response instead.
   void publish_view(InstanceId excluded_instance = {});
 
@@ -56,7 +56,7 @@ class Membership {
   std::map<InstanceId, Member> members_;
   TimePoint evicted_lease_deadline_;
   SiteView view_;
-  std::vector<Assignment> published_thread_writers_;
+  std::vector<Assignment> published_stream_writers_;
 };
 
 }  // namespace redoguard::storage

@@ -9,7 +9,7 @@ class MembershipTest : public testing::Test {
  protected:
   void SetUp() override {
     spdlog::set_level(spdlog::level::off);
-    site.thread_count = 4;
+    site.stream_count = 4;
     ASSERT_TRUE(site.start_storage());
   }
   FencingToken open_primary() {
@@ -21,7 +21,7 @@ class MembershipTest : public testing::Test {
   SiteView get_view() { return site.get_status().view; }
   std::vector<uint32_t> get_writer_instances() {
     std::vector<uint32_t> instances;
-    for (const Assignment& writer : get_view().thread_writers) instances.push_back(writer.instance.value);
+    for (const Assignment& writer : get_view().stream_writers) instances.push_back(writer.instance.value);
     return instances;
   }
   void renew_for(FencingToken incarnation, Duration duration) {
@@ -46,7 +46,7 @@ TEST_F(MembershipTest, AssignsNothingWhileEmptyAndNoWritersUntilVerified) {
   EXPECT_THAT(get_writer_instances(), ElementsAre(1, 1, 1, 1));
 }
 
-TEST_F(MembershipTest, SpreadsAdoptedThreadsAndKeepsOwnTokens) {
+TEST_F(MembershipTest, SpreadsAdoptedStreamsAndKeepsOwnTokens) {
   open_primary();
   const SiteView first_view = get_view();
   ASSERT_TRUE(site.join_site(2));
@@ -55,12 +55,12 @@ TEST_F(MembershipTest, SpreadsAdoptedThreadsAndKeepsOwnTokens) {
   EXPECT_THAT(get_writer_instances(), ElementsAre(1, 2, 3, 1));
   site.close_connection(2);
   EXPECT_THAT(get_writer_instances(), ElementsAre(1, 3, 3, 1));
-  EXPECT_EQ(get_view().thread_writers[0], first_view.thread_writers[0]);
+  EXPECT_EQ(get_view().stream_writers[0], first_view.stream_writers[0]);
   EXPECT_EQ(get_view().applier, first_view.applier);
   EXPECT_NE(get_view().membership_id, first_view.membership_id);
 }
 
-TEST_F(MembershipTest, MovesApplierAndStandbyThreadsToHighestMember) {
+TEST_F(MembershipTest, MovesApplierAndStandbyStreamsToHighestMember) {
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
   for (const uint32_t instance : {1, 3, 2}) ASSERT_TRUE(site.join_site(instance));
   std::optional<ViewChanged> notification;
@@ -100,9 +100,9 @@ TEST_F(MembershipTest, RestartCoversEarlierLeasesAndClearsVerification) {
 
 TEST_F(MembershipTest, PromotionKeepsVerificationAndDemotionClearsIt) {
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
-  const FencingToken token = site.join_site(1)->view.thread_writers[0].token;
+  const FencingToken token = site.join_site(1)->view.stream_writers[0].token;
   ASSERT_TRUE(site.send_request(SetSiteVerification{token, {3, {9}}}));
-  EXPECT_TRUE(site.set_role(SiteRole::kClosed, {2})->view.thread_writers.empty());
+  EXPECT_TRUE(site.set_role(SiteRole::kClosed, {2})->view.stream_writers.empty());
   EXPECT_EQ(site.set_role(SiteRole::kPrimary, {2})->view.verification.protection_term, 3);
   EXPECT_EQ(site.set_role(SiteRole::kClosed, {2})->view.verification.protection_term, 0);
 }

@@ -7,7 +7,7 @@ namespace {
 constexpr size_t kMinRetainedPayloadSize = 256 * kKibibyte;
 
 uint64_t get_memory_size(const HandoffSegment& segment) {
-  return sizeof(segment) + segment.starts.size() * sizeof(ThreadPosition) + segment.changes.size();
+  return sizeof(segment) + segment.starts.size() * sizeof(StreamPosition) + segment.changes.size();
 }
 
 }  // namespace

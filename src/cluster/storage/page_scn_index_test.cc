@@ -137,7 +137,7 @@ TEST_F(LostWriteTest, SeedDiscardsEarlierScns) {
   overwrite_log(9);
   write_pages({{2}}, 9);
   const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
-  ASSERT_TRUE(site.send_request(ResetThreads{revision, {{9}, {{}, {}}}, true}));
+  ASSERT_TRUE(site.send_request(ResetStreams{revision, {{9}, {{}, {}}}, true}));
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
   EXPECT_TRUE(is_valid({1}) && is_valid({2}));
   restart_and_open();

@@ -6,9 +6,9 @@
 
 namespace redoguard::storage {
 
-// The segment files of all threads. Segment n of a thread holds its bytes from n * segment_size, with no
-// header. A segment before its thread's start is a spare, which any thread reuses by renaming it: the stale
-// frames in it name another offset or thread, so they are never valid.
+// The segment files of all streams. Segment n of a stream holds its bytes from n * segment_size, with no
+// header. A segment before its stream's start is a spare, which any stream reuses by renaming it: the stale
+// frames in it name another offset or stream, so they are never valid.
 class SegmentStore {
  public:
   explicit SegmentStore(DiskClient& disk) : disk_(disk) {}
@@ -18,32 +18,32 @@ class SegmentStore {
   [[nodiscard]] uint64_t get_segment_end(RedoOffset offset) const {
     return round_up(offset.value + 1, segment_size_);
   }
-  // The end of the thread's last segment, or 0.
-  [[nodiscard]] RedoOffset get_files_end(ThreadIndex thread) const;
+  // The end of the stream's last segment, or 0.
+  [[nodiscard]] RedoOffset get_files_end(StreamIndex stream) const;
 
   // Reserves the space of the segment that holds `offset`. Returns false if the disk is full.
-  Task<bool> prepare_segment(ThreadIndex thread, RedoOffset offset);
+  Task<bool> prepare_segment(StreamIndex stream, RedoOffset offset);
   // The range lies in one prepared segment.
-  Future<bool> write_range(ThreadIndex thread, RedoOffset offset, SharedBytes data);
+  Future<bool> write_range(StreamIndex stream, RedoOffset offset, SharedBytes data);
   // Bytes of absent segments are zero.
-  Task<SharedBytes> read_range(ThreadIndex thread, RedoOffset offset, uint64_t size);
-  Task<> sync_range(ThreadIndex thread, RedoOffset start, RedoOffset end);
+  Task<SharedBytes> read_range(StreamIndex stream, RedoOffset offset, uint64_t size);
+  Task<> sync_range(StreamIndex stream, RedoOffset start, RedoOffset end);
 
   // Makes spares of the segments that end at or before `start`, which the control record must hold already.
-  void release_segments(ThreadIndex thread, RedoOffset start);
+  void release_segments(StreamIndex stream, RedoOffset start);
   // Removes one spare if all of them together exceed `max_spare_size`.
   Task<> remove_spare(uint64_t max_spare_size);
-  // Destroys every byte of the thread from `end` on.
-  Task<> erase_from(ThreadIndex thread, RedoOffset end);
-  // Removes the spares too, because the thread may write their offsets again with another history.
-  Task<> erase_thread(ThreadIndex thread);
+  // Destroys every byte of the stream from `end` on.
+  Task<> erase_from(StreamIndex stream, RedoOffset end);
+  // Removes the spares too, because the stream may write their offsets again with another history.
+  Task<> erase_stream(StreamIndex stream);
 
  private:
-  [[nodiscard]] std::string get_file_name(ThreadIndex thread, RedoOffset offset) const;
+  [[nodiscard]] std::string get_file_name(StreamIndex stream, RedoOffset offset) const;
 
   DiskClient& disk_;
   uint64_t segment_size_ = 0;
-  std::array<absl::btree_map<RedoOffset, DiskFile>, kMaxThreadCount> segments_;  // By first offset.
+  std::array<absl::btree_map<RedoOffset, DiskFile>, kMaxStreamCount> segments_;  // By first offset.
   std::vector<DiskFile> spares_;
 };
 

@@ -11,40 +11,40 @@ SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pa
       control_file_(disk, settings),
       segments_(disk),
       redo_context_{settings, disk.get_loop(), checksum_loop, disk, segments_, membership.get_view()},
-      retention_(settings, threads_),
+      retention_(settings, streams_),
       tail_recorder_(disk, control_.site.configuration.database_id, [this] {
-        std::vector<ThreadPosition> tails;
-        tails.reserve(threads_.size());
-        for (const RedoThread& thread : threads_) tails.push_back(thread.get_tail());
+        std::vector<StreamPosition> tails;
+        tails.reserve(streams_.size());
+        for (const RedoStream& stream : streams_) tails.push_back(stream.get_tail());
         return tails;
       }) {
-  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread)
-    threads_.emplace_back(redo_context_, thread);
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream)
+    streams_.emplace_back(redo_context_, stream);
 }
 
 Task<> SiteStore::recover_site() {
   const std::vector<DiskFile> files = co_await disk_.list_files();
   control_ = co_await control_file_.load_record(files);
   segments_.load_segments(files, control_.segment_size);
-  std::vector<ThreadPosition> tails = co_await tail_recorder_.load_tails();
+  std::vector<StreamPosition> tails = co_await tail_recorder_.load_tails();
   if (tails.empty() && control_.site.revision != 0) disk_.terminate_process("the tail record is missing");
-  tails.resize(kMaxThreadCount);
+  tails.resize(kMaxStreamCount);
   membership_.start_serving(control_.site);
   const Future<bool> page_recovery =
       pages_.recover_pages(control_.data_file_size, control_.site.configuration.database_id);
 
   const Checkpoint checkpoint = control_.get_checkpoint();
-  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-    const std::vector<ThreadPosition>& boundaries = control_.boundaries[thread];
-    if (control_.find_erasure_end(thread)) continue;
-    ThreadPosition known_tail =
-        std::ranges::max(tails[thread], boundaries.back(), {}, &ThreadPosition::offset);
-    if (thread < checkpoint.starts.size() && checkpoint.starts[thread].offset > known_tail.offset) {
-      known_tail = checkpoint.starts[thread];
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    const std::vector<StreamPosition>& boundaries = control_.boundaries[stream];
+    if (control_.find_erasure_end(stream)) continue;
+    StreamPosition known_tail =
+        std::ranges::max(tails[stream], boundaries.back(), {}, &StreamPosition::offset);
+    if (stream < checkpoint.starts.size() && checkpoint.starts[stream].offset > known_tail.offset) {
+      known_tail = checkpoint.starts[stream];
     }
-    threads_[thread].set_extent(boundaries, known_tail);
-    co_await threads_[thread].recover_tail(known_tail);
-    segments_.release_segments(thread, boundaries.front().offset);
+    streams_[stream].set_extent(boundaries, known_tail);
+    co_await streams_[stream].recover_tail(known_tail);
+    segments_.release_segments(stream, boundaries.front().offset);
   }
   co_await page_recovery;
   co_await finish_erasure();
@@ -57,8 +57,8 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
   if (record.checkpoint.scn != control_.checkpoint.scn || control_.site.role == SiteRole::kEmpty) {
     co_await pages_.flush_page_scns();
   }
-  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-    if (!record.find_erasure_end(thread)) record.boundaries[thread] = threads_[thread].get_boundaries();
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    if (!record.find_erasure_end(stream)) record.boundaries[stream] = streams_[stream].get_boundaries();
   }
   co_await control_file_.write_record(record);
   control_ = std::move(record);
@@ -70,20 +70,20 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
 Task<> SiteStore::finish_erasure() {
   ControlRecord record = control_;
   record.erasure.reset();
-  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-    const std::optional<ThreadPosition> end = control_.find_erasure_end(thread);
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    const std::optional<StreamPosition> end = control_.find_erasure_end(stream);
     if (!end) continue;
-    threads_[thread].set_extent(control_.boundaries[thread], *end);
-    retention_.set_released_offset(thread, {});
+    streams_[stream].set_extent(control_.boundaries[stream], *end);
+    retention_.set_released_offset(stream, {});
     redo_context_.damage.clear();
   }
-  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-    if (!control_.find_erasure_end(thread)) continue;
-    const RedoOffset end = threads_[thread].get_tail().offset;
-    if (end == threads_[thread].get_start().offset) {
-      co_await segments_.erase_thread(thread);
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    if (!control_.find_erasure_end(stream)) continue;
+    const RedoOffset end = streams_[stream].get_tail().offset;
+    if (end == streams_[stream].get_start().offset) {
+      co_await segments_.erase_stream(stream);
     } else {
-      co_await segments_.erase_from(thread, end);
+      co_await segments_.erase_from(stream, end);
     }
   }
   if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();
@@ -97,16 +97,16 @@ StorageStatus SiteStore::get_status() const {
       membership_.get_view(),    {},
       control_.get_checkpoint(), page_status.page_limit,
       free_disk_size_,           redo_context_.damage.empty() ? page_status.damage : redo_context_.damage};
-  for (ThreadIndex thread = 0; thread < control_.get_thread_count(); ++thread) {
-    status.threads.push_back({threads_[thread].get_start(), threads_[thread].get_tail()});
+  for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
+    status.streams.push_back({streams_[stream].get_start(), streams_[stream].get_tail()});
   }
   return status;
 }
 
-Result<RedoThread*> SiteStore::find_thread(ThreadIndex thread) {
-  if (thread < control_.get_thread_count()) return &threads_[thread];
-  return make_error(ErrorCode::kInvalidArgument, "thread={} exceeds thread_count={}", uint64_t{thread} + 1,
-                    control_.get_thread_count());
+Result<RedoStream*> SiteStore::find_stream(StreamIndex stream) {
+  if (stream < control_.get_stream_count()) return &streams_[stream];
+  return make_error(ErrorCode::kInvalidArgument, "thread={} exceeds thread_count={}", uint64_t{stream} + 1,
+                    control_.get_stream_count());
 }
 
 std::optional<FencingToken> SiteStore::get_page_token() const {
@@ -127,8 +127,8 @@ Result<> SiteStore::check_page_token(FencingToken token) const {
 }
 
 Task<> SiteStore::wait_for_appends() {
-  for (ThreadIndex thread = 0; thread < control_.get_thread_count(); ++thread) {
-    co_await threads_[thread].wait_for_appends();
+  for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
+    co_await streams_[stream].wait_for_appends();
   }
 }
 
@@ -154,60 +154,60 @@ Task<Result<StorageStatus>> SiteStore::execute_request(UpdateSiteRecord request)
   co_return get_status();
 }
 
-Task<Result<>> SiteStore::check_truncation(ThreadIndex thread, ThreadPosition end) {
+Task<Result<>> SiteStore::check_truncation(StreamIndex stream, StreamPosition end) {
   // The checkpoint may have skipped heartbeats after `end`, but no record.
   const Checkpoint checkpoint = control_.get_checkpoint();
-  const ThreadPosition start = checkpoint.starts[thread];
+  const StreamPosition start = checkpoint.starts[stream];
   if (end.offset < start.offset && end.scn < std::min(start.scn, checkpoint.scn)) {
     co_return make_error(ErrorCode::kConflict,
                          "the checkpoint is past the new end: thread={} end_scn={} checkpoint_scn={}",
-                         thread + 1, end.scn, checkpoint.scn);
+                         stream + 1, end.scn, checkpoint.scn);
   }
   // Recycled or damaged redo cannot be compared.
-  const Result<FrameRange> next = co_await threads_[thread].read_frames(end.offset, 1);
+  const Result<FrameRange> next = co_await streams_[stream].read_frames(end.offset, 1);
   if (next ? load_unaligned<FrameHeader>(next->frames.data()).previous_checksum != end.checksum
            : next.error().code == ErrorCode::kInvalidArgument) {
     co_return make_error(ErrorCode::kConflict, "the new end belongs to another history: thread={} offset={}",
-                         thread + 1, end.offset);
+                         stream + 1, end.offset);
   }
   co_return Result<>();
 }
 
-Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateThreads request) {
+Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateStreams request) {
   Result<> validity = control_.check_revision(request.record_revision, true);
   if (validity) validity = control_.check_positions(request.ends);
   if (!validity) co_return tl::unexpected(validity.error());
   ControlRecord record = control_;
   record.checkpoint = control_.get_checkpoint();
-  for (ThreadIndex thread = 0; thread < request.ends.size(); ++thread) {
-    const ThreadPosition end = request.ends[thread];
-    if (end.offset >= threads_[thread].get_tail().offset) continue;
-    validity = co_await check_truncation(thread, end);
+  for (StreamIndex stream = 0; stream < request.ends.size(); ++stream) {
+    const StreamPosition end = request.ends[stream];
+    if (end.offset >= streams_[stream].get_tail().offset) continue;
+    validity = co_await check_truncation(stream, end);
     if (!validity) co_return tl::unexpected(validity.error());
     if (!record.erasure) record.erasure.emplace().ends.resize(request.ends.size());
-    record.erasure->ends[thread] = end;
-    record.boundaries[thread] = threads_[thread].get_boundaries();
-    std::erase_if(record.boundaries[thread],
+    record.erasure->ends[stream] = end;
+    record.boundaries[stream] = streams_[stream].get_boundaries();
+    std::erase_if(record.boundaries[stream],
                   [&](const auto& boundary) { return boundary.offset >= end.offset; });
-    if (record.boundaries[thread].empty()) record.boundaries[thread].push_back(end);
-    if (record.checkpoint.starts[thread].offset > end.offset) record.checkpoint.starts[thread] = end;
+    if (record.boundaries[stream].empty()) record.boundaries[stream].push_back(end);
+    if (record.checkpoint.starts[stream].offset > end.offset) record.checkpoint.starts[stream] = end;
   }
   if (!record.erasure) co_return EmptyResponse{};
   co_await run_erasure(record);
   co_return EmptyResponse{};
 }
 
-Task<Result<EmptyResponse>> SiteStore::execute_request(ResetThreads request) {
+Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {
   Result<> validity = control_.check_revision(request.record_revision, false);
   if (validity) validity = control_.check_positions(request.checkpoint.starts);
   if (!validity) co_return tl::unexpected(validity.error());
   ControlRecord record = control_;
   record.checkpoint = request.checkpoint;
   record.erasure.emplace().discards_pages = request.discards_pages;
-  request.checkpoint.starts.resize(kMaxThreadCount);
+  request.checkpoint.starts.resize(kMaxStreamCount);
   record.erasure->ends.assign(request.checkpoint.starts.begin(), request.checkpoint.starts.end());
-  for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-    record.boundaries[thread].assign(1, request.checkpoint.starts[thread]);
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    record.boundaries[stream].assign(1, request.checkpoint.starts[stream]);
   }
   co_await run_erasure(record);
   co_return EmptyResponse{};
@@ -231,14 +231,14 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(WriteCheckpoint request) 
                          "the site is closed or in another epoch: epoch={} site_epoch={}", request.epoch,
                          site.configuration.epoch);
   }
-  for (ThreadIndex thread = 0; thread < request.checkpoint.starts.size(); ++thread) {
-    const RedoOffset offset = request.checkpoint.starts[thread].offset;
-    const RedoThread& redo = threads_[thread];
+  for (StreamIndex stream = 0; stream < request.checkpoint.starts.size(); ++stream) {
+    const RedoOffset offset = request.checkpoint.starts[stream].offset;
+    const RedoStream& redo = streams_[stream];
     if (offset < redo.get_start().offset || offset > redo.get_tail().offset) {
       co_return make_error(ErrorCode::kConflict,
                            "checkpoint outside the retained redo: thread={} offset={} start_offset={} "
                            "tail_offset={}",
-                           thread + 1, offset, redo.get_start().offset, redo.get_tail().offset);
+                           stream + 1, offset, redo.get_start().offset, redo.get_tail().offset);
     }
   }
   ControlRecord record = control_;
@@ -255,12 +255,12 @@ Task<Result<Checkpoint>> SiteStore::execute_request(ReadCheckpoint request) {
 }
 
 Result<EmptyResponse> SiteStore::release_redo(const std::vector<RedoOffset>& offsets) {
-  if (offsets.size() != control_.get_thread_count()) {
+  if (offsets.size() != control_.get_stream_count()) {
     return make_error(ErrorCode::kInvalidArgument, "offset_count={} does not match thread_count={}",
-                      offsets.size(), control_.get_thread_count());
+                      offsets.size(), control_.get_stream_count());
   }
-  for (ThreadIndex thread = 0; thread < offsets.size(); ++thread)
-    retention_.set_released_offset(thread, offsets[thread]);
+  for (StreamIndex stream = 0; stream < offsets.size(); ++stream)
+    retention_.set_released_offset(stream, offsets[stream]);
   return EmptyResponse{};
 }
 
@@ -272,12 +272,12 @@ Task<> SiteStore::reclaim_space() {
   membership_.set_disk_full(is_disk_full);
   if (retention_.advance_starts(control_, is_disk_full)) {
     co_await store_control_record(control_);
-    for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-      segments_.release_segments(thread, control_.boundaries[thread].front().offset);
+    for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+      segments_.release_segments(stream, control_.boundaries[stream].front().offset);
     }
   }
   // One segment per call, because a role change waits for this task.
-  co_await segments_.remove_spare(is_disk_full ? control_.get_thread_count() * control_.segment_size
+  co_await segments_.remove_spare(is_disk_full ? control_.get_stream_count() * control_.segment_size
                                                : settings_.max_spare_redo_size);
 }
 

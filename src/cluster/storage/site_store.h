@@ -16,8 +16,8 @@ class SiteStore {
   // Calls of the methods that return a task must not overlap.
   Task<> recover_site();
   Task<Result<StorageStatus>> execute_request(UpdateSiteRecord request);
-  Task<Result<EmptyResponse>> execute_request(TruncateThreads request);
-  Task<Result<EmptyResponse>> execute_request(ResetThreads request);
+  Task<Result<EmptyResponse>> execute_request(TruncateStreams request);
+  Task<Result<EmptyResponse>> execute_request(ResetStreams request);
   Task<Result<EmptyResponse>> execute_request(WriteCheckpoint request);
   Task<Result<Checkpoint>> execute_request(ReadCheckpoint request);
   // Measures the free space and recycles redo.
@@ -26,14 +26,14 @@ class SiteStore {
   Result<EmptyResponse> release_redo(const std::vector<RedoOffset>& offsets);
   // Passes the current token to the page loop.
   void update_page_writer();
-  [[nodiscard]] Result<RedoThread*> find_thread(ThreadIndex thread);
+  [[nodiscard]] Result<RedoStream*> find_stream(StreamIndex stream);
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] TailRecorder& get_tail_recorder() { return tail_recorder_; }
 
  private:
   [[nodiscard]] std::optional<FencingToken> get_page_token() const;
   [[nodiscard]] Result<> check_page_token(FencingToken token) const;
-  Task<Result<>> check_truncation(ThreadIndex thread, ThreadPosition end);
+  Task<Result<>> check_truncation(StreamIndex stream, StreamPosition end);
   Task<> store_control_record(ControlRecord record);
   Task<> wait_for_appends();
   Task<> run_erasure(ControlRecord record);
@@ -47,7 +47,7 @@ class SiteStore {
   ControlRecord control_;  // Durable.
   SegmentStore segments_;
   RedoContext redo_context_;
-  std::deque<RedoThread> threads_;
+  std::deque<RedoStream> streams_;
   RedoRetention retention_;
   TailRecorder tail_recorder_;
   uint64_t free_disk_size_ = 0;

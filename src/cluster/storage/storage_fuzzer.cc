@@ -47,11 +47,11 @@ void send_messages(FuzzedDataProvider& input) {
   for (int count = 0; count < 40 && input.remaining_bytes() != 0; ++count) {
     StorageStatus status = site.get_status();
     SiteView& view = status.view;
-    const FencingToken writer = view.thread_writers.empty() ? FencingToken{} : view.thread_writers[0].token;
+    const FencingToken writer = view.stream_writers.empty() ? FencingToken{} : view.stream_writers[0].token;
     const FencingToken page_writer =
         view.record.role == SiteRole::kEmpty ? FencingToken{view.record.revision} : view.applier.token;
-    ThreadPosition tail = status.threads[0].tail;
-    const Checkpoint checkpoint{tail.scn, {tail, status.threads[1].tail}};
+    StreamPosition tail = status.streams[0].tail;
+    const Checkpoint checkpoint{tail.scn, {tail, status.streams[1].tail}};
     const std::function<void()> actions[] = {
         [&] { send_request(JoinSite{{2}}); },
         [&] { send_request(RenewMembership{membership.incarnation}); },
@@ -64,7 +64,7 @@ void send_messages(FuzzedDataProvider& input) {
           send_request(UpdateSiteRecord{view.record});
         },
         [&] {
-          send_request(OpenThread{0, writer});
+          send_request(OpenStream{0, writer});
         },
         [&] {
           Bytes frames;
@@ -72,10 +72,10 @@ void send_messages(FuzzedDataProvider& input) {
           send_request(AppendFrames{0, writer, SharedBytes(frames)});
         },
         [&] {
-          send_request(ReadFrames{0, status.threads[0].start.offset, 4096});
+          send_request(ReadFrames{0, status.streams[0].start.offset, 4096});
         },
         [&] {
-          send_request(TruncateThreads{view.record.revision, status.checkpoint.starts});
+          send_request(TruncateStreams{view.record.revision, status.checkpoint.starts});
         },
         [&] {
           send_request(ReleaseRedo{{tail.offset, {}}});
@@ -91,7 +91,7 @@ void send_messages(FuzzedDataProvider& input) {
           send_request(WriteCheckpoint{page_writer, checkpoint});
         },
         [&] {
-          send_request(ResetThreads{view.record.revision, checkpoint, input.ConsumeBool()});
+          send_request(ResetStreams{view.record.revision, checkpoint, input.ConsumeBool()});
         },
     };
     actions[input.ConsumeIntegralInRange<size_t>(0, std::size(actions) - 1)]();
@@ -100,7 +100,7 @@ void send_messages(FuzzedDataProvider& input) {
   }
   REDOGUARD_CHECK(site.restart_storage(), "{}", site.process->get_termination_reason());
   const StorageStatus status = site.get_status();
-  REDOGUARD_CHECK(site.read_thread(0, status.threads[0].start.offset).has_value());
+  REDOGUARD_CHECK(site.read_stream(0, status.streams[0].start.offset).has_value());
 }
 
 }  // namespace

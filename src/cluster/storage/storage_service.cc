@@ -37,8 +37,8 @@ class StorageServer {
     register_membership_handlers();
     register_redo_handlers();
     register_control_handler<UpdateSiteRecord>();
-    register_control_handler<TruncateThreads>();
-    register_control_handler<ResetThreads>();
+    register_control_handler<TruncateStreams>();
+    register_control_handler<ResetStreams>();
     register_control_handler<ReadCheckpoint>();
     register_control_handler<WriteCheckpoint>();
     server_->handle_request<GetStorageStatus>(
@@ -77,21 +77,21 @@ class StorageServer {
   }
 
   void register_redo_handlers() {
-    register_thread_handler<OpenThread>(
-        [](RedoThread& thread, OpenThread request, PeerId peer, auto respond) {
-          thread.open_thread(request.token, peer, respond);
+    register_stream_handler<OpenStream>(
+        [](RedoStream& stream, OpenStream request, PeerId peer, auto respond) {
+          stream.open_stream(request.token, peer, respond);
         });
-    register_thread_handler<AppendFrames>(
-        [](RedoThread& thread, AppendFrames request, PeerId peer, auto respond) {
-          thread.append_frames(std::move(request), peer, respond);
+    register_stream_handler<AppendFrames>(
+        [](RedoStream& stream, AppendFrames request, PeerId peer, auto respond) {
+          stream.append_frames(std::move(request), peer, respond);
         });
-    register_thread_handler<ReadFrames>([this](RedoThread& thread, ReadFrames request, PeerId, auto respond) {
+    register_stream_handler<ReadFrames>([this](RedoStream& stream, ReadFrames request, PeerId, auto respond) {
       if (read_count_ >= kMaxQueuedRequestCount) {
         return respond(
             make_error(ErrorCode::kUnavailable, "too many redo reads: read_count={}", read_count_));
       }
       ++read_count_;
-      reads_.start_task(forward_result<FrameRange>(thread.read_frames(request.offset, request.max_size),
+      reads_.start_task(forward_result<FrameRange>(stream.read_frames(request.offset, request.max_size),
                                                    [this, respond](Result<FrameRange> range) {
                                                      --read_count_;
                                                      respond(range);
@@ -110,11 +110,11 @@ class StorageServer {
   }
 
   template <typename Request, typename Handler>
-  void register_thread_handler(Handler handler) {
+  void register_stream_handler(Handler handler) {
     server_->handle_request<Request>([this, handler](Request request, Responder<Request> responder) {
-      const Result<RedoThread*> thread = store_.find_thread(request.thread);
-      if (!thread) return server_->send_response(responder, tl::unexpected(thread.error()));
-      handler(**thread, std::move(request), responder.peer, make_callback(responder));
+      const Result<RedoStream*> stream = store_.find_stream(request.stream);
+      if (!stream) return server_->send_response(responder, tl::unexpected(stream.error()));
+      handler(**stream, std::move(request), responder.peer, make_callback(responder));
     });
   }
 
@@ -151,7 +151,7 @@ class StorageServer {
   }
 
   void run_periodic_checks() {
-    const bool has_writers = !membership_.get_view().thread_writers.empty();
+    const bool has_writers = !membership_.get_view().stream_writers.empty();
     timer_->start_after(has_writers ? std::min(settings_.tail_record_interval, settings_.maintenance_interval)
                                     : settings_.maintenance_interval);
     const bool is_hung = is_disk_hung();

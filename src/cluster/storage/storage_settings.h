@@ -33,7 +33,7 @@ struct StorageSettings {
   uint64_t reserved_disk_size = kGibibyte;
 
   uint64_t max_redo_write_size = 2 * kMebibyte;
-  uint32_t max_redo_write_count = 4;  // In flight per thread.
+  uint32_t max_redo_write_count = 4;  // In flight per stream.
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
   // The writes of a batch are spread over this time, unless there is a backlog.
@@ -51,7 +51,7 @@ struct StorageSettings {
   uint64_t page_scn_cache_size = 64 * kMebibyte;
   // Memory for the applier's handoff log; beyond it the oldest segments are dropped.
   uint64_t max_handoff_log_size = 512 * kMebibyte;
-  // Per thread and for pages: requests that arrive while this much is queued fail with kUnavailable.
+  // Per stream and for pages: requests that arrive while this much is queued fail with kUnavailable.
   uint64_t max_queued_write_size = 512 * kMebibyte;
 
   // Small files and buffers, for simulations and tests.

@@ -4,12 +4,12 @@
 
 namespace redoguard::storage {
 
-Task<std::vector<ThreadPosition>> TailRecorder::load_tails() {
+Task<std::vector<StreamPosition>> TailRecorder::load_tails() {
   const std::optional<Envelope> envelope = co_await file_.load_record();
-  if (!envelope) co_return std::vector<ThreadPosition>();
-  auto tails = decode_value<std::vector<ThreadPosition>>(envelope->body);
+  if (!envelope) co_return std::vector<StreamPosition>();
+  auto tails = decode_value<std::vector<StreamPosition>>(envelope->body);
   const DatabaseId stored_id = envelope->header.database_id;
-  if (!tails || tails->size() != kMaxThreadCount ||
+  if (!tails || tails->size() != kMaxStreamCount ||
       (stored_id != DatabaseId{} && stored_id != database_id_)) {
     disk_.terminate_process(
         fmt::format("invalid tail record: database_id={} stored_database_id={}", database_id_, stored_id));

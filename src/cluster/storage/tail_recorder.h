@@ -5,19 +5,19 @@
 
 namespace redoguard::storage {
 
-// Records how far each thread is durable. Recovery searches for the tails from there, so an invalid frame
-// before them is damage and not the end of the thread. The writes are also the probe for a hung disk.
+// Records how far each stream is durable. Recovery searches for the tails from there, so an invalid frame
+// before them is damage and not the end of the stream. The writes are also the probe for a hung disk.
 class TailRecorder {
  public:
   TailRecorder(DiskClient& disk, const DatabaseId& database_id,
-               std::function<std::vector<ThreadPosition>()> get_tails)
+               std::function<std::vector<StreamPosition>()> get_tails)
       : disk_(disk),
         file_(disk, "tails", kDiskBlockSize),
         database_id_(database_id),
         get_tails_(std::move(get_tails)) {}
 
   // Empty if there is no record.
-  Task<std::vector<ThreadPosition>> load_tails();
+  Task<std::vector<StreamPosition>> load_tails();
   // Replaces both copies, so that no tail from before a truncation survives.
   Future<bool> overwrite_tails();
   // Starts a write if none is pending, and the tails have moved or `max_age` has passed since the last one.
@@ -33,8 +33,8 @@ class TailRecorder {
   DiskClient& disk_;
   RecordFile file_;
   const DatabaseId& database_id_;
-  std::function<std::vector<ThreadPosition>()> get_tails_;
-  std::vector<ThreadPosition> recorded_tails_;
+  std::function<std::vector<StreamPosition>()> get_tails_;
+  std::vector<StreamPosition> recorded_tails_;
   TimePoint write_time_;
   SerialQueue writes_;
 };

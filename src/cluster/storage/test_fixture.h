@@ -12,7 +12,7 @@ std::optional<ErrorCode> get_error_code(const Result<T>& result) {
   return result ? std::nullopt : std::optional(result.error().code);
 }
 
-// A standby site whose only member writes both threads and the pages.
+// A standby site whose only member writes both streams and the pages.
 class StandbyTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -24,20 +24,20 @@ class StandbyTest : public testing::Test {
   }
   void join_and_open() {
     view = site.join_site(1).value().view;
-    for (ThreadIndex thread = 0; thread < 2; ++thread) {
-      tails[thread] = site.send_request(OpenThread{thread, view.thread_writers[thread].token}).value();
+    for (StreamIndex stream = 0; stream < 2; ++stream) {
+      tails[stream] = site.send_request(OpenStream{stream, view.stream_writers[stream].token}).value();
     }
   }
   void restart_and_open() {
     ASSERT_TRUE(site.restart_storage()) << site.process->get_termination_reason();
     join_and_open();
   }
-  Result<ThreadPosition> send_frames(const Bytes& frames, ThreadIndex thread = 0, int connection = 0) {
-    return site.send_request(AppendFrames{thread, view.thread_writers[thread].token, SharedBytes(frames)},
+  Result<StreamPosition> send_frames(const Bytes& frames, StreamIndex stream = 0, int connection = 0) {
+    return site.send_request(AppendFrames{stream, view.stream_writers[stream].token, SharedBytes(frames)},
                              connection);
   }
-  // Appends to thread 0, one request per frame, and returns the new tail.
-  ThreadPosition append_frames(size_t frame_count, size_t records_size = 6000) {
+  // Appends to stream 0, one request per frame, and returns the new tail.
+  StreamPosition append_frames(size_t frame_count, size_t records_size = 6000) {
     for (size_t index = 0; index < frame_count; ++index) {
       Bytes frame;
       append_test_frame(frame, 0, tails[0], records_size);
@@ -46,7 +46,7 @@ class StandbyTest : public testing::Test {
     }
     return tails[0];
   }
-  Result<EmptyResponse> write_checkpoint(const ThreadPosition& start) {
+  Result<EmptyResponse> write_checkpoint(const StreamPosition& start) {
     return site.send_request(WriteCheckpoint{view.applier.token, {start.scn, {start, {}}, start.scn}});
   }
   WritePages make_page_write(const std::vector<PageId>& page_ids, uint8_t version, bool may_tear = false) {
@@ -60,7 +60,7 @@ class StandbyTest : public testing::Test {
 
   TestSite site;
   SiteView view;
-  std::array<ThreadPosition, 2> tails;
+  std::array<StreamPosition, 2> tails;
   Bytes expected_frames;
 };
 

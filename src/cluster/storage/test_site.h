@@ -13,7 +13,7 @@ namespace redoguard::storage {
 inline constexpr DatabaseId kTestDatabaseId{77};
 
 // Appends to `frames` a frame with `records_size` pseudo-random bytes, and advances `position`.
-inline void append_test_frame(Bytes& frames, ThreadIndex thread, ThreadPosition& position,
+inline void append_test_frame(Bytes& frames, StreamIndex stream, StreamPosition& position,
                               size_t records_size, Epoch epoch = {1}, uint64_t seed = 0) {
   std::minstd_rand random(position.offset.value + seed + 1);
   Bytes frame(sizeof(FrameHeader) + records_size, '\0');
@@ -22,7 +22,7 @@ inline void append_test_frame(Bytes& frames, ThreadIndex thread, ThreadPosition&
                         {.database_id = kTestDatabaseId,
                          .epoch = epoch,
                          .last_scn = {position.scn.value + 1},
-                         .thread = thread},
+                         .stream = stream},
                         position);
   frames += frame;
 }
@@ -104,15 +104,15 @@ class TestSite : private Disk {
     return send_request(GetStorageStatus{}).and_then([&](StorageStatus status) {
       SiteRecord& record = status.view.record;
       record.role = role;
-      record.configuration = {record.configuration.version + 1, kTestDatabaseId, thread_count, epoch};
+      record.configuration = {record.configuration.version + 1, kTestDatabaseId, stream_count, epoch};
       return send_request(UpdateSiteRecord{record});
     });
   }
   // All frames from `start` to the tail.
-  Result<Bytes> read_thread(ThreadIndex thread, RedoOffset start = {}) {
+  Result<Bytes> read_stream(StreamIndex stream, RedoOffset start = {}) {
     Bytes frames;
     while (true) {
-      const auto range = send_request(ReadFrames{thread, {start.value + frames.size()}, 20000});
+      const auto range = send_request(ReadFrames{stream, {start.value + frames.size()}, 20000});
       if (!range) return tl::unexpected(range.error());
       if (range->frames.empty()) return frames;
       frames += range->frames.get_span();
@@ -123,7 +123,7 @@ class TestSite : private Disk {
   Scheduler& scheduler;
   SimulatedDisk disk;
   StorageSettings settings = StorageSettings::make_small();
-  ThreadIndex thread_count = 2;
+  StreamIndex stream_count = 2;
   SimulatedProcess* process = nullptr;
   std::function<void(const DiskRequest&)> on_disk_request;
   std::set<std::string> stalled_files;  // Requests for these never run.

@@ -11,11 +11,11 @@ ActiveWriter::ActiveWriter(Dependencies dependencies, const InstanceState& state
       loop_(shared_.loop),
       settings_(shared_.settings),
       clock_(shared_.clock),
-      own_thread_(get_own_thread(shared_.identity.instance)),
-      token_(state.view->thread_writers[own_thread_].token),
+      own_stream_(get_own_stream(shared_.identity.instance)),
+      token_(state.view->stream_writers[own_stream_].token),
       peers_(loop_, shared_.identity, settings_, clock_),
       protection_(state.view->record.configuration),
-      scheduler_(loop_, settings_, state.view->record.configuration.thread_count, shared_.executor, peers_,
+      scheduler_(loop_, settings_, state.view->record.configuration.stream_count, shared_.executor, peers_,
                  clock_, shared_.statistics),
       start_time_(loop_.get_time()),
       last_tick_time_(start_time_),
@@ -45,7 +45,7 @@ void ActiveWriter::update_state(const InstanceState& state) {
 }
 
 // Nobody knows which pages a departed member owned, so all ownership starts anew. The applier supplies the
-// pages once it has passed the clocks of all members and the tails of all threads.
+// pages once it has passed the clocks of all members and the tails of all streams.
 void ActiveWriter::change_membership() {
   const SiteView& view = *state_.view;
   spdlog::info("writer reconfiguring: epoch={} member_count={} applier={}", get_configuration().epoch,
@@ -65,52 +65,52 @@ void ActiveWriter::change_membership() {
         schedule_batch();
       },
       std::bind_front(&CommitScheduler::refuse_waiters, &scheduler_));
-  assign_threads();
-  ownership_->advance_durable_scn(get_own_thread_writer().get_appender().get_durable_tail().scn);
+  assign_streams();
+  ownership_->advance_durable_scn(get_own_stream_writer().get_appender().get_durable_tail().scn);
 }
 
-void ActiveWriter::assign_threads() {
-  for (ThreadIndex thread = 0; thread < state_.view->thread_writers.size(); ++thread) {
-    const Assignment& assignment = state_.view->thread_writers[thread];
-    if (const auto current = threads_.find(thread); current != threads_.end()) {
+void ActiveWriter::assign_streams() {
+  for (StreamIndex stream = 0; stream < state_.view->stream_writers.size(); ++stream) {
+    const Assignment& assignment = state_.view->stream_writers[stream];
+    if (const auto current = streams_.find(stream); current != streams_.end()) {
       if (current->second->get_appender().get_token() == assignment.token) continue;
-      for (const auto& shipper : shippers_) shipper->remove_thread(thread);
-      threads_.erase(current);
+      for (const auto& shipper : shippers_) shipper->remove_stream(stream);
+      streams_.erase(current);
     }
     if (assignment.instance != shared_.identity.instance) continue;
-    auto on_open = [this, thread] {
-      ThreadWriter& writer = *threads_.at(thread);
-      for (const auto& shipper : shippers_) shipper->add_thread(thread, writer.get_recent_frames());
-      if (thread == own_thread_)
+    auto on_open = [this, stream] {
+      StreamWriter& writer = *streams_.at(stream);
+      for (const auto& shipper : shippers_) shipper->add_stream(stream, writer.get_recent_frames());
+      if (stream == own_stream_)
         ownership_->advance_durable_scn(writer.get_appender().get_durable_tail().scn);
       schedule_batch();
     };
-    auto on_durable = [this, thread](const FrameBatch& batch) { process_durable_frames(thread, batch); };
-    threads_[thread] = std::make_unique<ThreadWriter>(loop_, shared_.identity.site, get_configuration(),
-                                                      thread, assignment.token, settings_, clock_,
-                                                      ThreadAppender::Callbacks{on_open, on_durable});
+    auto on_durable = [this, stream](const FrameBatch& batch) { process_durable_frames(stream, batch); };
+    streams_[stream] = std::make_unique<StreamWriter>(loop_, shared_.identity.site, get_configuration(),
+                                                      stream, assignment.token, settings_, clock_,
+                                                      StreamAppender::Callbacks{on_open, on_durable});
   }
 }
 
-void ActiveWriter::process_durable_frames(ThreadIndex thread, const FrameBatch& batch) {
-  if (thread == own_thread_) {
-    protection_.process_local_progress(own_thread_, batch.end.scn, clock_.get_scn());
+void ActiveWriter::process_durable_frames(StreamIndex stream, const FrameBatch& batch) {
+  if (stream == own_stream_) {
+    protection_.process_local_progress(own_stream_, batch.end.scn, clock_.get_scn());
     ownership_->advance_durable_scn(batch.end.scn);
   }
   RedoOffset needed_offset = batch.end.offset;
   for (const auto& shipper : shippers_) {
-    shipper->ship_thread(thread);
-    needed_offset = std::min(needed_offset, shipper->get_needed_offset(thread));
+    shipper->ship_stream(stream);
+    needed_offset = std::min(needed_offset, shipper->get_needed_offset(stream));
   }
-  feed_->offer_frames(thread, protection_.get_protected_scn(), batch.frames);
-  threads_.at(thread)->get_recent_frames().trim_batches(needed_offset,
+  feed_->offer_frames(stream, protection_.get_protected_scn(), batch.frames);
+  streams_.at(stream)->get_recent_frames().trim_batches(needed_offset,
                                                         shared_.shipping_settings.recent_frames_size);
   schedule_batch();
 }
 
 void ActiveWriter::open_if_ready() {
   PeerState& own_state = peers_.get_own_state();
-  if (!own_state.is_ready && std::ranges::all_of(threads_, [](const auto& entry) {
+  if (!own_state.is_ready && std::ranges::all_of(streams_, [](const auto& entry) {
         return entry.second->get_appender().is_open();
       })) {
     own_state.is_ready = true;
@@ -143,7 +143,7 @@ ActiveWriter::Admission ActiveWriter::get_admission(TimePoint now) const {
     return {"this instance has no valid lease", lease_overrun > settings_.outage_timeout};
   if (!is_open_) return {"the instances are reconfiguring"};
   if (!get_configuration().switchover_target.empty()) return {"a switchover is in progress"};
-  if (get_own_thread_writer().get_unflushed_size() > settings_.max_unflushed_size)
+  if (get_own_stream_writer().get_unflushed_size() > settings_.max_unflushed_size)
     return {"redo writes are slow"};
   if (std::max(progress.backlog_size, protection_.get_backlog_size()) > settings_.max_backlog_size) {
     return {"redo apply is too far behind"};
@@ -163,17 +163,17 @@ void ActiveWriter::process_batch() {
   if (state_.is_draining || !get_configuration().switchover_target.empty())
     scheduler_.return_forwarded_programs();
   if (get_admission(now).obstacle == nullptr &&
-      scheduler_.run_transactions(*ownership_, get_own_thread_writer())) {
+      scheduler_.run_transactions(*ownership_, get_own_stream_writer())) {
     schedule_batch();
   }
   ownership_->send_page_loads();
   if (!scheduler_.has_large_transaction()) ownership_->evict_pages(feed_->get_progress().published_scn);
 
-  const bool had_records = get_own_thread_writer().has_records();
+  const bool had_records = get_own_stream_writer().has_records();
   const Duration heartbeat_delay =
       feed_->get_progress().may_delay_offers ? settings_.lazy_heartbeat_delay : settings_.heartbeat_delay;
   TimePoint heartbeat_time = TimePoint::max();
-  for (const auto& [thread, writer] : threads_) {
+  for (const auto& [stream, writer] : streams_) {
     heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now, heartbeat_delay));
   }
   if (heartbeat_time != TimePoint::max() &&
@@ -182,7 +182,7 @@ void ActiveWriter::process_batch() {
     heartbeat_timer_->start_after(heartbeat_time - now);
   }
   // The peers confirm the frame's SCNs while it is being flushed and shipped.
-  if (had_records && !get_own_thread_writer().has_records() &&
+  if (had_records && !get_own_stream_writer().has_records() &&
       !is_mutation_enabled(Mutation::kPlainLamportClock)) {
     announced_scn_ = clock_.get_scn();
   }
@@ -193,11 +193,11 @@ void ActiveWriter::process_batch() {
 void ActiveWriter::release_replies() {
   if (!is_open_ || leave_client_) return shared_.read_gate.update_limits({}, {});
   protection_.process_local_progress(
-      own_thread_, get_own_thread_writer().get_appender().get_durable_tail().scn, clock_.get_scn());
+      own_stream_, get_own_stream_writer().get_appender().get_durable_tail().scn, clock_.get_scn());
   const ReplyWindow window{state_.evicted_lease_deadline,
                            std::min(state_.membership_deadline, state_.write_lease_deadline)};
   ScnVector revealable = protection_.get_protected_vector();
-  // A published SCN needs no confirmation: every thread's writer has already sealed a frame at or above it.
+  // A published SCN needs no confirmation: every stream's writer has already sealed a frame at or above it.
   shared_.read_gate.update_limits(revealable, window);
   if (!window.contains(loop_.get_time())) return;
   if (!is_mutation_enabled(Mutation::kPlainLamportClock)) {
@@ -244,7 +244,7 @@ void ActiveWriter::advance_idle_clock(TimePoint now) {
   if (std::exchange(idle_scn_, clock_.get_scn()) != clock_.get_scn()) idle_start_time_ = now;
   if (now - idle_start_time_ >= settings_.idle_scn_interval && get_admission(now).obstacle == nullptr &&
       peers_.get_forwarding_target() == shared_.identity.instance) {
-    announced_scn_ = clock_.issue_scn(own_thread_);
+    announced_scn_ = clock_.issue_scn(own_stream_);
   }
 }
 
@@ -297,8 +297,8 @@ WriterStatus ActiveWriter::get_status() const {
   status.is_idle =
       !scheduler_.has_unanswered_commits() && (obstacle != nullptr || !scheduler_.has_waiting_transactions());
   status.last_commit_scn = clock_.get_scn();
-  status.oldest_append_age = get_own_thread_writer().get_appender().get_oldest_pending_age();
-  status.pending_append_size = get_own_thread_writer().get_appender().get_pending_size();
+  status.oldest_append_age = get_own_stream_writer().get_appender().get_oldest_pending_age();
+  status.pending_append_size = get_own_stream_writer().get_appender().get_pending_size();
   for (const auto& shipper : shippers_) status.links.push_back(shipper->get_status());
   status.page_transfer_count += ownership_->get_transfer_count();
   status.cached_page_count = ownership_->get_page_count();

@@ -10,7 +10,7 @@
 
 namespace redoguard {
 
-// A writer for as long as it holds its own thread: one incarnation in one epoch of a primary site. Events
+// A writer for as long as it holds its own stream: one incarnation in one epoch of a primary site. Events
 // only record what happened and schedule a batch; process_batch then runs transactions, seals frames and
 // replies.
 class ActiveWriter final : private ShipperHost {
@@ -28,7 +28,7 @@ class ActiveWriter final : private ShipperHost {
 
   ActiveWriter(Dependencies dependencies, const InstanceState& state);
 
-  // `state` must still assign the own thread with get_token.
+  // `state` must still assign the own stream with get_token.
   void update_state(const InstanceState& state);
   [[nodiscard]] FencingToken get_token() const { return token_; }
   // Answers every transaction; call it before destruction.
@@ -47,8 +47,8 @@ class ActiveWriter final : private ShipperHost {
   };
 
   void change_membership();
-  void assign_threads();
-  void process_durable_frames(ThreadIndex thread, const FrameBatch& batch);
+  void assign_streams();
+  void process_durable_frames(StreamIndex stream, const FrameBatch& batch);
   void open_if_ready();
   void schedule_batch() { batch_timer_->start_after(0s); }
   void process_batch();
@@ -57,7 +57,7 @@ class ActiveWriter final : private ShipperHost {
   void release_replies();
   void leave_site();
   [[nodiscard]] Admission get_admission(TimePoint now) const;
-  [[nodiscard]] ThreadWriter& get_own_thread_writer() const { return *threads_.at(own_thread_); }
+  [[nodiscard]] StreamWriter& get_own_stream_writer() const { return *streams_.at(own_stream_); }
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {
     return state_.view->record.configuration;
   }
@@ -73,13 +73,13 @@ class ActiveWriter final : private ShipperHost {
   EventLoop& loop_;
   const WriterSettings& settings_;
   ScnClock& clock_;
-  ThreadIndex own_thread_;
+  StreamIndex own_stream_;
   FencingToken token_;
   InstanceState state_;
   PeerGroup peers_;
   ProtectionTracker protection_;
   CommitScheduler scheduler_;
-  std::map<ThreadIndex, std::unique_ptr<ThreadWriter>> threads_;
+  std::map<StreamIndex, std::unique_ptr<StreamWriter>> streams_;
   std::vector<std::unique_ptr<Shipper>> shippers_;
   std::optional<ApplierFeed> feed_;
   std::optional<PageOwnership> ownership_;

@@ -20,7 +20,7 @@ Duration get_size_allowance(uint64_t size) { return std::chrono::milliseconds(si
 
 }  // namespace
 
-CommitScheduler::CommitScheduler(EventLoop& loop, const WriterSettings& settings, ThreadIndex thread_count,
+CommitScheduler::CommitScheduler(EventLoop& loop, const WriterSettings& settings, StreamIndex stream_count,
                                  ProgramExecutor& executor, PeerGroup& peers, ScnClock& clock,
                                  WriterStatus& statistics)
     : loop_(loop),
@@ -29,7 +29,7 @@ CommitScheduler::CommitScheduler(EventLoop& loop, const WriterSettings& settings
       peers_(peers),
       clock_(clock),
       statistics_(statistics),
-      execution_(loop, get_own_thread(peers.get_instance()), thread_count),
+      execution_(loop, get_own_stream(peers.get_instance()), stream_count),
       contention_(settings, peers),
       // Random, so that a result for an earlier incarnation matches no program of this one.
       last_forward_id_(loop.generate_random() / 2) {}
@@ -108,10 +108,10 @@ void CommitScheduler::clear_needed_pages(WriterTransaction& transaction, PageOwn
   transaction.needed_pages.clear();
 }
 
-bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& thread) {
+bool CommitScheduler::run_transactions(PageOwnership& ownership, StreamWriter& stream) {
   batch_time_ = loop_.get_time();
   if (contention_.take_new_page_flag()) forward_waiting_programs(ownership);
-  bool has_ready_slice = advance_sliced_run(ownership, thread);
+  bool has_ready_slice = advance_sliced_run(ownership, stream);
   resume_programs();
   if (!ready_queue_.empty()) loop_.record_commit_activity();
   prefetch_batch(ownership);
@@ -121,7 +121,7 @@ bool CommitScheduler::run_transactions(PageOwnership& ownership, ThreadWriter& t
     if (unblocked_count_ > 0) --unblocked_count_;
     if (!transaction.is_finished) {
       if (!pin_needed_pages(transaction, ownership)) continue;
-      run_transaction(transaction, ownership, thread);
+      run_transaction(transaction, ownership, stream);
     }
     if (!transaction.is_finished && transaction.is_sliced) {
       enqueue_sliced_transaction(transaction, ownership);
@@ -163,7 +163,7 @@ void CommitScheduler::release_transaction(WriterTransaction& transaction, const 
 }
 
 void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwnership& ownership,
-                                      ThreadWriter& thread) {
+                                      StreamWriter& stream) {
   const ProgramPlacement placement = executor_.get_placement(transaction.program.get_span());
   if (placement.prefers_forwarding_target && may_forward(transaction)) return forward_program(transaction);
   transaction.is_sliced |= transaction.program.size() > settings_.max_unsliced_size;
@@ -187,7 +187,7 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
     }
     return;
   }
-  answer_program(transaction, execution_, should_commit, executor_.get_wait_id(), ownership, thread);
+  answer_program(transaction, execution_, should_commit, executor_.get_wait_id(), ownership, stream);
   contention_.record_use(execution_.get_used_pages(), transaction.origin, batch_time_);
   if (placement.contention_lifetime == 0s) return;
   for (const WriterPage* page : execution_.get_used_pages())
@@ -196,7 +196,7 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
 
 void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageAccess& execution,
                                      bool should_commit, uint64_t wait_id, PageOwnership& ownership,
-                                     ThreadWriter& thread) {
+                                     StreamWriter& stream) {
   transaction.is_finished = true;
   if (wait_id != 0) {
     execution.roll_back_changes();
@@ -211,7 +211,7 @@ void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageA
         {},
         fmt::format("the transaction needs {} bytes of redo; the limit is {}", record_size, kMaxRecordSize)};
   }
-  result.scn = end_run(execution, record_size > kMaxRecordSize ? 0 : record_size, ownership, thread);
+  result.scn = end_run(execution, record_size > kMaxRecordSize ? 0 : record_size, ownership, stream);
   if (result.scn != Scn{}) {
     ++statistics_.commit_count;
   } else {
@@ -222,7 +222,7 @@ void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageA
   if (result.scn == Scn{} ? is_mutation_enabled(Mutation::kRevealWithoutProtection)
                           : is_mutation_enabled(Mutation::kAcknowledgeOwnStreamOnly)) {
     dependencies = {};
-    dependencies[execution.get_thread()] = result.scn;
+    dependencies[execution.get_stream()] = result.scn;
   }
   const TimePoint deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(record_size);
   replies_.add_reply(
@@ -231,13 +231,13 @@ void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageA
 }
 
 Scn CommitScheduler::end_run(WriterPageAccess& execution, uint64_t record_size, PageOwnership& ownership,
-                             ThreadWriter& thread) {
+                             StreamWriter& stream) {
   if (record_size == 0) {
     execution.roll_back_changes();
     return {};
   }
-  const Scn scn = clock_.issue_scn(execution.get_thread());
-  execution.commit_changes(scn, thread);
+  const Scn scn = clock_.issue_scn(execution.get_stream());
+  execution.commit_changes(scn, stream);
   statistics_.redo_size += record_size;
   for (const auto& [page_id, sibling_id] : execution.get_splits()) {
     contention_.record_split(*ownership.find_page(page_id), *ownership.find_page(sibling_id), batch_time_);

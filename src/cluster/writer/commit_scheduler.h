@@ -9,7 +9,7 @@
 #include "cluster/writer/execution.h"
 #include "cluster/writer/reply_queue.h"
 #include "cluster/writer/sliced_execution.h"
-#include "cluster/writer/thread_writer.h"
+#include "cluster/writer/stream_writer.h"
 #include "cluster/writer/transaction.h"
 #include "common/protocol/status_messages.h"
 
@@ -25,7 +25,7 @@ namespace redoguard {
 // ends, and holds no pin meanwhile.
 class CommitScheduler {
  public:
-  CommitScheduler(EventLoop& loop, const WriterSettings& settings, ThreadIndex thread_count,
+  CommitScheduler(EventLoop& loop, const WriterSettings& settings, StreamIndex stream_count,
                   ProgramExecutor& executor, PeerGroup& peers, ScnClock& clock, WriterStatus& statistics);
 
   void submit_program(SharedBytes program, CommitCallback callback);
@@ -38,7 +38,7 @@ class CommitScheduler {
   void pin_for_waiters(WriterPage& page);
   void refuse_waiters(const WriterPage& page, const Error& damage);
   // Runs a bounded number of transactions. Returns true if more are ready.
-  bool run_transactions(PageOwnership& ownership, ThreadWriter& thread);
+  bool run_transactions(PageOwnership& ownership, StreamWriter& stream);
   void release_replies(const ScnVector& revealable);
 
   // Gives the programs that other instances forwarded, and that have not run, back to them.
@@ -89,20 +89,20 @@ class CommitScheduler {
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void clear_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   void prefetch_batch(PageOwnership& ownership);
-  void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, ThreadWriter& thread);
+  void run_transaction(WriterTransaction& transaction, PageOwnership& ownership, StreamWriter& stream);
   // After a complete run, whose output is in `output_`.
   void answer_program(WriterTransaction& transaction, WriterPageAccess& execution, bool should_commit,
-                      uint64_t wait_id, PageOwnership& ownership, ThreadWriter& thread);
+                      uint64_t wait_id, PageOwnership& ownership, StreamWriter& stream);
   // Commits and returns the SCN, or rolls back if `record_size` is 0.
   Scn end_run(WriterPageAccess& execution, uint64_t record_size, PageOwnership& ownership,
-              ThreadWriter& thread);
+              StreamWriter& stream);
   // Releases the pins of the last run. Then erases the transaction, or prepares its next run.
   void release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
                            PageOwnership& ownership);
   void enqueue_sliced_transaction(WriterTransaction& transaction, PageOwnership& ownership);
   // Returns true if it can continue without waiting for an event.
-  bool advance_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
-  void finish_sliced_run(PageOwnership& ownership, ThreadWriter& thread);
+  bool advance_sliced_run(PageOwnership& ownership, StreamWriter& stream);
+  void finish_sliced_run(PageOwnership& ownership, StreamWriter& stream);
   void record_sliced_progress(WriterTransaction& transaction);
   void extend_sliced_deadlines();
   void drop_finished_sliced_runs();

@@ -25,7 +25,7 @@ void CommitScheduler::enqueue_sliced_transaction(WriterTransaction& transaction,
                        &transaction);
 }
 
-bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter& thread) {
+bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, StreamWriter& stream) {
   if (sliced_queue_.empty()) return false;
   WriterTransaction& transaction = *sliced_queue_.front();
   if (transaction.is_finished) {
@@ -39,8 +39,8 @@ bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter&
     sliced_start_time_ = batch_time_;
     sliced_execution_ = std::make_unique<SlicedExecution>(
         SlicedExecution::Dependencies{loop_, settings_, ownership, executor_, execution_,
-                                      [this, &ownership, &thread] {
-                                        end_run(execution_, execution_.prepare_record(), ownership, thread);
+                                      [this, &ownership, &stream] {
+                                        end_run(execution_, execution_.prepare_record(), ownership, stream);
                                       }},
         transaction.program);
   }
@@ -55,14 +55,14 @@ bool CommitScheduler::advance_sliced_run(PageOwnership& ownership, ThreadWriter&
   }
   // The record is too large to be copied behind others, so it starts a frame.
   if (sliced_execution_->prepare_record() != 0 &&
-      (thread.has_records() || !sliced_execution_->are_pages_owned())) {
+      (stream.has_records() || !sliced_execution_->are_pages_owned())) {
     return false;
   }
-  finish_sliced_run(ownership, thread);
+  finish_sliced_run(ownership, stream);
   return true;
 }
 
-void CommitScheduler::finish_sliced_run(PageOwnership& ownership, ThreadWriter& thread) {
+void CommitScheduler::finish_sliced_run(PageOwnership& ownership, StreamWriter& stream) {
   WriterTransaction& transaction = *sliced_queue_.front();
   const std::unique_ptr<SlicedExecution> execution = std::move(sliced_execution_);
   SlicedExecution::Outcome& outcome = execution->get_outcome();
@@ -75,7 +75,7 @@ void CommitScheduler::finish_sliced_run(PageOwnership& ownership, ThreadWriter& 
     abandon_transaction(transaction, CommitResult{CommitOutcome::kDamaged, {}, std::move(*outcome.damage)});
   } else {
     output_ = std::move(outcome.output);
-    answer_program(transaction, *execution, outcome.should_commit, outcome.wait_id, ownership, thread);
+    answer_program(transaction, *execution, outcome.should_commit, outcome.wait_id, ownership, stream);
   }
   release_transaction(transaction, *execution, ownership);
 }

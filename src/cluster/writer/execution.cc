@@ -113,9 +113,9 @@ uint64_t Execution::prepare_record() {
   return record_size_;
 }
 
-void Execution::commit_changes(Scn scn, ThreadWriter& thread) {
+void Execution::commit_changes(Scn scn, StreamWriter& stream) {
   const ScnVector page_dependencies = add_own_dependency(scn);
-  Bytes& frame = thread.reserve_record(record_size_);
+  Bytes& frame = stream.reserve_record(record_size_);
   frame.append(get_object_bytes(RecordHeader{static_cast<uint32_t>(record_size_),
                                              static_cast<uint32_t>(annotation_.size()), scn, dependencies_}));
   for (WrittenPage& written : std::span(written_pages_).first(written_count_)) {

@@ -16,7 +16,7 @@ class Execution final : public WriterPageAccess {
   void start_run(PageOwnership& ownership, size_t max_work_count, bool waits_for_writer);
   void roll_back_changes() override;
   [[nodiscard]] uint64_t prepare_record() override;
-  void commit_changes(Scn scn, ThreadWriter& thread) override;
+  void commit_changes(Scn scn, StreamWriter& stream) override;
 
   // Two reasons for is_incomplete.
   [[nodiscard]] bool exceeds_work_limit() const { return work_count_ > max_work_count_; }

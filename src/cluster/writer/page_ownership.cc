@@ -224,7 +224,7 @@ void PageOwnership::report_damage(WriterPage& page, const Error& damage) {
 
 void PageOwnership::transfer_if_possible(WriterPage& page) {
   if (page.successor == InstanceId{} || page.state != State::kOwned || page.pin_count > 0) return;
-  if (page.dependencies[get_own_thread(peers_.get_instance())] > durable_scn_) {
+  if (page.dependencies[get_own_stream(peers_.get_instance())] > durable_scn_) {
     if (!std::exchange(page.is_awaiting_flush, true)) pages_awaiting_flush_.push_back(&page);
     return;
   }

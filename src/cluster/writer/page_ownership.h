@@ -42,7 +42,7 @@ class PageOwnership {
   // Sends the present version of an owned page to the other instances, as a hint, once it is durable.
   void publish_hint(PageId page_id);
 
-  // The own thread is durable up to `scn`.
+  // The own stream is durable up to `scn`.
   void advance_durable_scn(Scn scn);
   void send_page_loads();
   void evict_pages(Scn published_scn);

@@ -11,7 +11,7 @@ constexpr PageId kPageId{5};  // Its home is instance 1.
 
 SiteView make_view() {
   SiteView view;
-  view.members = view.thread_writers = {{{1}, {1}}, {{2}, {2}}};
+  view.members = view.stream_writers = {{{1}, {1}}, {{2}, {2}}};
   return view;
 }
 

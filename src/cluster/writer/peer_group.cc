@@ -8,7 +8,7 @@ PeerGroup::PeerGroup(EventLoop& loop, const InstanceIdentity& identity, const Wr
 
 void PeerGroup::change_membership(const SiteView& view) {
   membership_id_ = view.membership_id;
-  thread_writers_ = view.thread_writers;
+  stream_writers_ = view.stream_writers;
   own_state_.is_ready = false;
   failure_time_.reset();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
@@ -33,7 +33,7 @@ bool PeerGroup::accept_header(const PeerHeader& header) {
 
 void PeerGroup::process_state(const PeerState& state) {
   if (!accept_header(state.header)) return;
-  Peer& peer = peers_[get_own_thread(state.header.sender)];
+  Peer& peer = peers_[get_own_stream(state.header.sender)];
   // The peer discards states that arrive before it has seen this membership.
   const bool is_first_state = peer.state.header.membership_id != membership_id_;
   peer.is_state_due = peer.is_state_due || is_first_state || state.header.clock > peer.sent_clock;
@@ -61,16 +61,16 @@ void PeerGroup::send_state(Peer& peer) {
 }
 
 RpcClient* PeerGroup::find_client(InstanceId instance) {
-  const ThreadIndex index = get_own_thread(instance);
+  const StreamIndex index = get_own_stream(instance);
   return index < peers_.size() ? peers_[index].client.get() : nullptr;
 }
 
 FencingToken PeerGroup::get_incarnation(InstanceId instance) const {
-  return peers_[get_own_thread(instance)].member.token;
+  return peers_[get_own_stream(instance)].member.token;
 }
 
 InstanceId PeerGroup::get_page_home(PageId page_id) const {
-  return thread_writers_[get_home_thread(page_id, thread_writers_.size())].instance;
+  return stream_writers_[get_home_stream(page_id, stream_writers_.size())].instance;
 }
 
 bool PeerGroup::are_all_ready() const {

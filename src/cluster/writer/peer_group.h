@@ -73,8 +73,8 @@ class PeerGroup {
   const WriterSettings& settings_;
   ScnClock& clock_;
   uint64_t membership_id_ = 0;
-  std::vector<Assignment> thread_writers_;
-  std::array<Peer, kMaxThreadCount> peers_;
+  std::vector<Assignment> stream_writers_;
+  std::array<Peer, kMaxStreamCount> peers_;
   PeerState own_state_;
   std::optional<TimePoint> failure_time_;
 };

@@ -19,7 +19,7 @@ struct PeerHeader {
 struct PeerState {
   static constexpr uint16_t kType = 310;
   PeerHeader header;
-  bool is_ready = false;  // The sender's clock has passed the tails of its threads.
+  bool is_ready = false;  // The sender's clock has passed the tails of its streams.
   bool is_draining = false;
   std::vector<std::optional<Duration>> link_delays;  // Per standby, in configuration order.
 };

@@ -5,14 +5,14 @@
 
 namespace redoguard {
 
-// Knows, for one epoch, up to which SCN of each thread redo is protected as the configuration requires.
+// Knows, for one epoch, up to which SCN of each stream redo is protected as the configuration requires.
 class ProtectionTracker {
  public:
   // What the previous epoch's cut kept counts as protected, so a promoted site without a standby serves
   // reads.
   explicit ProtectionTracker(const ClusterConfiguration& configuration)
-      : thread_count_(configuration.thread_count),
-        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), thread_count_)) {}
+      : stream_count_(configuration.stream_count),
+        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), stream_count_)) {}
 
   void adopt_configuration(const ClusterConfiguration& configuration, Scn clock, TimePoint now) {
     if (std::exchange(term_, configuration.protection_term) == configuration.protection_term) return;
@@ -23,7 +23,7 @@ class ProtectionTracker {
     backlog_size_ = checkpoint_age_size_ = 0;
     should_pause_commits_ = false;
     // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
-    // threads.
+    // streams.
     for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
   }
 
@@ -34,16 +34,16 @@ class ProtectionTracker {
     backlog_size_ = acknowledgement.backlog_size;
     checkpoint_age_size_ = acknowledgement.checkpoint_age_size;
     should_pause_commits_ = acknowledgement.should_pause_commits;
-    for (ThreadIndex thread = 0; thread < acknowledgement.threads.size(); ++thread) {
-      protected_[thread] = std::max(protected_[thread], acknowledgement.threads[thread].durable_scn);
+    for (StreamIndex stream = 0; stream < acknowledgement.streams.size(); ++stream) {
+      protected_[stream] = std::max(protected_[stream], acknowledgement.streams[stream].durable_scn);
     }
   }
 
-  // Without a standby, local durability is enough. Changes of other threads are durable before they get here.
-  void process_local_progress(ThreadIndex own_thread, Scn durable_scn, Scn clock) {
+  // Without a standby, local durability is enough. Changes of other streams are durable before they get here.
+  void process_local_progress(StreamIndex own_stream, Scn durable_scn, Scn clock) {
     if (requires_standby_) return;
-    ScnVector durable = ScnVector::make_uniform(clock, thread_count_);
-    durable[own_thread] = durable_scn;
+    ScnVector durable = ScnVector::make_uniform(clock, stream_count_);
+    durable[own_stream] = durable_scn;
     protected_.merge_from(durable);
   }
 
@@ -61,14 +61,14 @@ class ProtectionTracker {
     return requires_standby_ ? now - acknowledgement_time_.value_or(term_start_time_) : Duration{};
   }
   [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
-  [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(thread_count_); }
+  [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(stream_count_); }
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] uint64_t get_backlog_size() const { return backlog_size_; }
   [[nodiscard]] uint64_t get_checkpoint_age_size() const { return checkpoint_age_size_; }
   [[nodiscard]] bool should_pause_commits() const { return should_pause_commits_; }
 
  private:
-  ThreadIndex thread_count_;
+  StreamIndex stream_count_;
   ScnVector protected_;
   uint64_t term_ = 0;
   bool requires_standby_ = true;

@@ -12,18 +12,18 @@ class ProtectionTrackerTest : public testing::Test {
   void acknowledge_redo(const std::string& site, uint64_t term, uint64_t first_scn, uint64_t second_scn) {
     Acknowledgement acknowledgement;
     acknowledgement.protecting_term = term;
-    acknowledgement.threads = {{{}, {first_scn}}, {{}, {second_scn}}};
+    acknowledgement.streams = {{{}, {first_scn}}, {{}, {second_scn}}};
     tracker_.process_acknowledgement(site, acknowledgement, {});
   }
   bool is_protected(uint64_t first_scn, uint64_t second_scn) {
     return ScnVector{{{{first_scn}, {second_scn}}}}.is_covered_by(tracker_.get_protected_vector());
   }
 
-  ClusterConfiguration configuration_{.thread_count = 2, .synchronous_site = "b", .protection_term = 1};
+  ClusterConfiguration configuration_{.stream_count = 2, .synchronous_site = "b", .protection_term = 1};
   ProtectionTracker tracker_{configuration_};
 };
 
-TEST_F(ProtectionTrackerTest, ALateThreadDelaysOnlyItsDependents) {
+TEST_F(ProtectionTrackerTest, ALateStreamDelaysOnlyItsDependents) {
   acknowledge_redo("b", 1, 80, 9);
   EXPECT_TRUE(is_protected(80, 9));
   EXPECT_FALSE(is_protected(80, 17));

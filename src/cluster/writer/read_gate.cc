@@ -74,7 +74,7 @@ void ReadGate::release_reads() {
 
 bool ReadGate::is_in_current_history(const CommitPoint& snapshot) const {
   return std::ranges::all_of(configuration_.cuts, [&](const EpochCut& cut) {
-    return cut.epoch < snapshot.epoch || snapshot.scn <= cut.kept.get_minimum(configuration_.thread_count);
+    return cut.epoch < snapshot.epoch || snapshot.scn <= cut.kept.get_minimum(configuration_.stream_count);
   });
 }
 

@@ -16,9 +16,9 @@ class ScnClock {
     if (scn > get_scn()) set_scn(scn);
   }
 
-  // The low bits hold the thread, which makes SCNs unique across instances.
-  Scn issue_scn(ThreadIndex thread) {
-    const Scn scn{(get_scn().value / kMaxThreadCount + 1) * kMaxThreadCount + thread};
+  // The low bits hold the stream, which makes SCNs unique across instances.
+  Scn issue_scn(StreamIndex stream) {
+    const Scn scn{(get_scn().value / kMaxStreamCount + 1) * kMaxStreamCount + stream};
     set_scn(scn);
     return scn;
   }

@@ -9,7 +9,7 @@ TEST(ScnClockTest, NewEpochCommitsAboveTheSnapshotsOfAPrimaryThatWasAheadOfTheCu
   ClusterConfiguration configuration;
   ScnClock old_primary;
   old_primary.start_epoch(configuration);
-  ThreadPosition shipped_tail;
+  StreamPosition shipped_tail;
   shipped_tail.scn = old_primary.issue_scn(0);
   for (int index = 0; index < 1'000'000; ++index) old_primary.issue_scn(1);
 

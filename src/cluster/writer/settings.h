@@ -11,15 +11,15 @@ struct WriterSettings {
 
   Duration tick_interval = 5ms;
   Duration gossip_interval = 50ms;
-  Duration heartbeat_interval = 50ms;  // The longest time between two frames of a thread.
-  // How long a thread without records stays behind the clock: while the site has readers, which wait for its
+  Duration heartbeat_interval = 50ms;  // The longest time between two frames of a stream.
+  // How long a stream without records stays behind the clock: while the site has readers, which wait for its
   // commit points, and otherwise. Each heartbeat is a durable write on every site.
   Duration heartbeat_delay = 1ms;
   Duration lazy_heartbeat_delay = 10ms;
   // An idle clock advances this often, because a checkpoint passes only the frames below its SCN.
   Duration idle_scn_interval = 100ms;
   // Records collect in the next frame while one is on its way to storage. A frame of `pipelined_frame_size`
-  // is worth a disk request of its own, so it leaves at once, up to `max_pending_frame_count` per thread.
+  // is worth a disk request of its own, so it leaves at once, up to `max_pending_frame_count` per stream.
   uint64_t pipelined_frame_size = 128 * kKibibyte;
   uint32_t max_pending_frame_count = 6;
 

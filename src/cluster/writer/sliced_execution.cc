@@ -17,8 +17,8 @@ constexpr size_t kFrameReserveSize = kMebibyte;
 }  // namespace
 
 SlicedExecution::SlicedExecution(Dependencies dependencies, SharedBytes program)
-    : WriterPageAccess(dependencies.loop, dependencies.short_execution.get_thread(),
-                       dependencies.short_execution.get_thread_count()),
+    : WriterPageAccess(dependencies.loop, dependencies.short_execution.get_stream(),
+                       dependencies.short_execution.get_stream_count()),
       shared_(std::move(dependencies)),
       program_(std::move(program)),
       generator_([this] { run_program(); }) {}
@@ -81,12 +81,12 @@ bool SlicedExecution::are_pages_owned() const {
                              [](const WriterPage* page) { return page->state == WriterPage::State::kOwned; });
 }
 
-void SlicedExecution::commit_changes(Scn scn, ThreadWriter& thread) {
+void SlicedExecution::commit_changes(Scn scn, StreamWriter& stream) {
   const ScnVector page_dependencies = add_own_dependency(scn);
   store_unaligned(frame_.data() + sizeof(FrameHeader),
                   RecordHeader{static_cast<uint32_t>(record_size_), static_cast<uint32_t>(annotation_size_),
                                scn, dependencies_});
-  thread.adopt_frame(std::move(frame_));
+  stream.adopt_frame(std::move(frame_));
   for (LockedPage& locked : locked_pages_) {
     if (!locked.is_written) continue;
     REDOGUARD_CHECK(locked.copy->header.scn < scn, "page_id={} scn={}", locked.page->page_id, scn);

@@ -46,8 +46,8 @@ class SlicedExecution final : public WriterPageAccess {
 
   // Both release the locks and pins. roll_back_changes is allowed at any time, and no slice may follow it.
   void roll_back_changes() override;
-  // Requires are_pages_owned, and a `thread` without records.
-  void commit_changes(Scn scn, ThreadWriter& thread) override;
+  // Requires are_pages_owned, and a `stream` without records.
+  void commit_changes(Scn scn, StreamWriter& stream) override;
   [[nodiscard]] uint64_t prepare_record() override { return record_size_; }
 
   const Page* read_page(PageId page_id) override;

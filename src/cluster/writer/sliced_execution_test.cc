@@ -45,7 +45,7 @@ class SlicedExecutionTest : public testing::TestWithParam<uint32_t> {
   SlicedExecutionTest() {
     settings_.max_unsliced_work_count = 300;
     settings_.slice_work_count = 64;
-    view_.members = view_.thread_writers = {{{1}, {1}}};
+    view_.members = view_.stream_writers = {{{1}, {1}}};
     peers_.change_membership(view_);
     for (uint64_t page_number = 0; page_number < kExtentPageCount; ++page_number)
       stored_pages_[{page_number}];
@@ -68,8 +68,8 @@ class SlicedExecutionTest : public testing::TestWithParam<uint32_t> {
   }
 
   void run_batch() {
-    scheduler_.run_transactions(*ownership_, thread_);
-    const Bytes frame = std::exchange(thread_.reserve_record(0), {});
+    scheduler_.run_transactions(*ownership_, stream_);
+    const Bytes frame = std::exchange(stream_.reserve_record(0), {});
     ByteSpan records = ByteSpan(frame).substr(sizeof(FrameHeader));
     ASSERT_TRUE(validate_records(records));
     while (!records.empty()) apply_record(take_record(records));
@@ -134,7 +134,7 @@ class SlicedExecutionTest : public testing::TestWithParam<uint32_t> {
   PeerGroup peers_{loop_, identity_, settings_, clock_};
   QueryExecutor executor_;
   std::optional<PageOwnership> ownership_;
-  ThreadWriter thread_{loop_, "a", {}, 0, {1}, settings_, clock_, {}};
+  StreamWriter stream_{loop_, "a", {}, 0, {1}, settings_, clock_, {}};
   CommitScheduler scheduler_{loop_, settings_, 1, executor_, peers_, clock_, statistics_};
   std::map<PageId, Page> stored_pages_;
   std::map<Scn, Commit> commits_;

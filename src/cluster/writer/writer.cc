@@ -38,11 +38,11 @@ void Writer::update_state(const InstanceState& state) {
 void Writer::apply_state(const InstanceState& state) {
   state_ = state;
   const std::optional<SiteView>& view = state_.view;
-  const ThreadIndex thread = get_own_thread(identity_.instance);
-  const bool holds_thread = view && view->record.role == SiteRole::kPrimary &&
-                            thread < view->thread_writers.size() &&
-                            view->thread_writers[thread].instance == identity_.instance;
-  if (active_ && (!holds_thread || active_->get_token() != view->thread_writers[thread].token)) {
+  const StreamIndex stream = get_own_stream(identity_.instance);
+  const bool holds_stream = view && view->record.role == SiteRole::kPrimary &&
+                            stream < view->stream_writers.size() &&
+                            view->stream_writers[stream].instance == identity_.instance;
+  if (active_ && (!holds_stream || active_->get_token() != view->stream_writers[stream].token)) {
     const CommitResult refusal = get_refusal();
     active_->stop_writer(refusal.outcome, refusal.output);
     active_.reset();
@@ -54,14 +54,14 @@ void Writer::apply_state(const InstanceState& state) {
   if (view) read_gate_.update_configuration(view->record.configuration);
   if (active_) {
     active_->update_state(state_);
-  } else if (holds_thread) {
+  } else if (holds_stream) {
     active_ = std::make_unique<ActiveWriter>(
         ActiveWriter::Dependencies{loop_, identity_, settings_, shipping_settings_, executor_, clock_,
                                    read_gate_, statistics_},
         state_);
   } else {
     // A standby applies only what may be revealed.
-    read_gate_.update_limits(ScnVector::make_uniform(kMaxScn, kMaxThreadCount),
+    read_gate_.update_limits(ScnVector::make_uniform(kMaxScn, kMaxStreamCount),
                              {{}, is_standby ? state_.membership_deadline : TimePoint{}});
   }
   is_standby_ = is_standby;

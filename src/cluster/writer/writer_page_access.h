@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/writer/page_ownership.h"
-#include "cluster/writer/thread_writer.h"
+#include "cluster/writer/stream_writer.h"
 #include "common/base/mutation.h"
 
 namespace redoguard {
@@ -15,14 +15,14 @@ class WriterPageAccess : public PageAccess {
     PageId sibling_id;
   };
 
-  WriterPageAccess(EventLoop& loop, ThreadIndex thread, ThreadIndex thread_count)
-      : loop_(loop), thread_(thread), thread_count_(thread_count) {}
+  WriterPageAccess(EventLoop& loop, StreamIndex stream, StreamIndex stream_count)
+      : loop_(loop), stream_(stream), stream_count_(stream_count) {}
 
   virtual void roll_back_changes() = 0;
   // Returns the size of the record, or 0 if nothing was written. Required before commit_changes.
   [[nodiscard]] virtual uint64_t prepare_record() = 0;
-  // Gives the record to `thread`, stamps the pages, and adds `scn` to the dependencies.
-  virtual void commit_changes(Scn scn, ThreadWriter& thread) = 0;
+  // Gives the record to `stream`, stamps the pages, and adds `scn` to the dependencies.
+  virtual void commit_changes(Scn scn, StreamWriter& stream) = 0;
 
   [[nodiscard]] const ScnVector& get_dependencies() const { return dependencies_; }
   [[nodiscard]] std::span<WriterPage* const> get_used_pages() const { return used_pages_; }
@@ -40,8 +40,8 @@ class WriterPageAccess : public PageAccess {
     if (splits_.size() < kMaxReportedPageCount) splits_.push_back({page_id, sibling_id});
   }
   [[nodiscard]] bool is_incomplete() const final { return !missing_pages_.empty(); }
-  [[nodiscard]] ThreadIndex get_thread() const final { return thread_; }
-  [[nodiscard]] ThreadIndex get_thread_count() const final { return thread_count_; }
+  [[nodiscard]] StreamIndex get_stream() const final { return stream_; }
+  [[nodiscard]] StreamIndex get_stream_count() const final { return stream_count_; }
   [[nodiscard]] uint64_t generate_random() final { return loop_.generate_random(); }
 
  protected:
@@ -53,10 +53,10 @@ class WriterPageAccess : public PageAccess {
   }
   // Adds `scn` to the dependencies and returns the vector of the written pages.
   ScnVector add_own_dependency(Scn scn) {
-    dependencies_[thread_] = scn;
+    dependencies_[stream_] = scn;
     if (!is_mutation_enabled(Mutation::kNonTransitiveVectors)) return dependencies_;
     ScnVector own_dependency;
-    own_dependency[thread_] = scn;
+    own_dependency[stream_] = scn;
     return own_dependency;
   }
 
@@ -70,8 +70,8 @@ class WriterPageAccess : public PageAccess {
  private:
   static constexpr size_t kMaxReportedPageCount = 16;
 
-  ThreadIndex thread_;
-  ThreadIndex thread_count_;
+  StreamIndex stream_;
+  StreamIndex stream_count_;
 };
 
 }  // namespace redoguard

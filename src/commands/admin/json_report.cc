@@ -22,12 +22,12 @@ Json make_json(const std::optional<T>& value) {
 }
 
 Json describe_site(const SiteReport& site, const SiteStatus* status) {
-  Json threads = Json::array();
-  for (const ThreadReport& thread : site.threads) {
-    threads.push_back({{"thread", threads.size() + 1},
-                       {"shipper", make_json(thread.shipper)},
-                       {"durable_scn", make_json(thread.durable_scn)},
-                       {"transport_lag_ms", make_json(thread.transport_lag)}});
+  Json streams = Json::array();
+  for (const StreamReport& stream : site.streams) {
+    streams.push_back({{"thread", streams.size() + 1},
+                       {"shipper", make_json(stream.shipper)},
+                       {"durable_scn", make_json(stream.durable_scn)},
+                       {"transport_lag_ms", make_json(stream.transport_lag)}});
   }
   Json json{{"role", site.role},
             {"failover_ready", site.is_failover_ready},
@@ -37,8 +37,8 @@ Json describe_site(const SiteReport& site, const SiteStatus* status) {
             {"watermark_scn", make_json(site.watermark_scn)},
             {"published_scn", make_json(site.published_scn)},
             {"apply_lag_ms", make_json(site.apply_lag)},
-            {"limiting_thread", site.limiting_thread ? Json(*site.limiting_thread + 1) : Json()},
-            {"threads", threads},
+            {"limiting_thread", site.limiting_stream ? Json(*site.limiting_stream + 1) : Json()},
+            {"threads", streams},
             {"instances", nullptr},
             {"retained_redo_bytes", nullptr},
             {"free_disk_bytes", nullptr}};
@@ -68,10 +68,10 @@ Json describe_epoch(const ClusterRecord& record, size_t index) {
   if (index > 0) {
     const EpochCut& cut = record.configuration.cuts[index - 1];
     json["cut"] = Json::array();
-    for (ThreadIndex thread = 0; thread < cut.ends.size(); ++thread) {
-      json["cut"].push_back({{"thread", thread + 1},
-                             {"end_offset", cut.ends[thread].offset.value},
-                             {"kept_scn", cut.kept[thread].value}});
+    for (StreamIndex stream = 0; stream < cut.ends.size(); ++stream) {
+      json["cut"].push_back({{"thread", stream + 1},
+                             {"end_offset", cut.ends[stream].offset.value},
+                             {"kept_scn", cut.kept[stream].value}});
     }
   }
   if (!promotion.is_lossless) {

@@ -5,8 +5,8 @@
 namespace redoguard {
 namespace {
 
-// Heartbeats and clock ticks make every standby's threads differ by less than this.
-constexpr Duration kNoticeableThreadSkew = 50ms;
+// Heartbeats and clock ticks make every standby's streams differ by less than this.
+constexpr Duration kNoticeableStreamSkew = 50ms;
 
 template <typename T>
 std::string format_figure(const std::optional<T>& value) {
@@ -21,8 +21,8 @@ std::string format_figure(const std::optional<T>& value) {
 bool is_standby(const SiteReport& site) { return site.role == "synchronous" || site.role == "asynchronous"; }
 
 std::optional<Duration> get_transport_lag(const SiteReport& site) {
-  if (site.threads.empty()) return std::nullopt;
-  return std::ranges::max(site.threads, {}, &ThreadReport::transport_lag).transport_lag;
+  if (site.streams.empty()) return std::nullopt;
+  return std::ranges::max(site.streams, {}, &StreamReport::transport_lag).transport_lag;
 }
 
 std::string describe_protection(const ClusterStatus& status) {
@@ -85,18 +85,18 @@ std::string format_site_notes(const SiteReport& site, const ClusterConfiguration
   for (size_t index = is_reason_implied ? 1 : 0; index < site.reasons.size(); ++index) {
     text += fmt::format("{}: {}\n", site.name, site.reasons[index]);
   }
-  if (!is_standby(site) || !site.limiting_thread) return text;
-  const ThreadReport& limiting = site.threads[*site.limiting_thread];
-  const auto lowest_lag = std::ranges::min(site.threads, {}, &ThreadReport::transport_lag).transport_lag;
-  if (limiting.transport_lag && lowest_lag && *limiting.transport_lag - *lowest_lag > kNoticeableThreadSkew) {
+  if (!is_standby(site) || !site.limiting_stream) return text;
+  const StreamReport& limiting = site.streams[*site.limiting_stream];
+  const auto lowest_lag = std::ranges::min(site.streams, {}, &StreamReport::transport_lag).transport_lag;
+  if (limiting.transport_lag && lowest_lag && *limiting.transport_lag - *lowest_lag > kNoticeableStreamSkew) {
     text += fmt::format("{}: thread {} holds back the merge: transport lag {}, shipper instance {}\n",
-                        site.name, *site.limiting_thread + 1, format_figure(limiting.transport_lag),
+                        site.name, *site.limiting_stream + 1, format_figure(limiting.transport_lag),
                         format_figure(limiting.shipper));
   }
-  for (ThreadIndex thread = 0; thread < site.threads.size(); ++thread) {
-    const std::optional<InstanceId>& shipper = site.threads[thread].shipper;
-    if (shipper && get_own_thread(*shipper) != thread) {
-      text += fmt::format("{}: thread {} is shipped by instance {}\n", site.name, thread + 1, *shipper);
+  for (StreamIndex stream = 0; stream < site.streams.size(); ++stream) {
+    const std::optional<InstanceId>& shipper = site.streams[stream].shipper;
+    if (shipper && get_own_stream(*shipper) != stream) {
+      text += fmt::format("{}: thread {} is shipped by instance {}\n", site.name, stream + 1, *shipper);
     }
   }
   return text;

@@ -97,7 +97,7 @@ void register_up_command(CLI::App& dev) {
       ->check(CLI::Range(1024, 65535))
       ->capture_default_str();
   command.add_option("--instances", layout.instance_count, "Instances of sites a and b; c has one")
-      ->check(CLI::Range(1U, kMaxThreadCount))
+      ->check(CLI::Range(1U, kMaxStreamCount))
       ->capture_default_str();
   command
       .add_option("--witnesses", layout.witness_count,

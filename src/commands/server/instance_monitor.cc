@@ -49,15 +49,15 @@ void InstanceMonitor::finish_request() {
 std::vector<sql::ReplicationRow> make_replication_rows(const ClusterStatus& status) {
   std::vector<sql::ReplicationRow> rows;
   for (const SiteReport& site : status.sites) {
-    uint32_t thread_number = 0;
-    for (const ThreadReport& thread : site.threads) {
+    uint32_t stream_number = 0;
+    for (const StreamReport& stream : site.streams) {
       rows.push_back({.site = site.name,
                       .role = site.role,
-                      .thread = ++thread_number,
-                      .shipper = thread.shipper ? std::optional(thread.shipper->value) : std::nullopt,
-                      .durable_scn = thread.durable_scn,
+                      .stream = ++stream_number,
+                      .shipper = stream.shipper ? std::optional(stream.shipper->value) : std::nullopt,
+                      .durable_scn = stream.durable_scn,
                       .published_scn = site.published_scn,
-                      .transport_lag = thread.transport_lag,
+                      .transport_lag = stream.transport_lag,
                       .apply_lag = site.apply_lag});
     }
   }

@@ -98,9 +98,9 @@ void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
                      labels);
   metrics.add_sample("site_published_scn", "SCN that reads see.", site.published_scn, labels);
   metrics.add_sample("site_apply_lag_seconds", "Age of the published commit point.", site.apply_lag, labels);
-  for (size_t index = 0; index < site.threads.size(); ++index) {
+  for (size_t index = 0; index < site.streams.size(); ++index) {
     metrics.add_sample("thread_transport_lag_seconds", "Age of a thread's last durable frame.",
-                       site.threads[index].transport_lag,
+                       site.streams[index].transport_lag,
                        {{"site", site.name}, {"thread", std::to_string(index + 1)}});
   }
 }

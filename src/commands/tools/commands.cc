@@ -11,7 +11,7 @@ namespace {
 
 struct DumpOptions {
   std::string site;
-  ThreadIndex thread_number = 0;
+  StreamIndex stream_number = 0;
   RedoSelection selection;
 };
 
@@ -27,7 +27,7 @@ Result<std::string> find_primary_site(BlockingClient& client, const Config& conf
 }
 
 Result<> run_dump(const Config& config, DumpOptions options) {
-  if (options.thread_number != 0) options.selection.thread = options.thread_number - 1;
+  if (options.stream_number != 0) options.selection.stream = options.stream_number - 1;
   return BlockingClient::create_client(config).and_then([&](const std::unique_ptr<BlockingClient>& client) {
     const Result<std::string> site =
         options.site.empty() ? find_primary_site(*client, config)
@@ -58,8 +58,8 @@ void register_tools_commands(CLI::App& application) {
                           [options](const Config& config) { return run_dump(config, *options); });
   RedoSelection& selection = options->selection;
   dump.add_option("--site", options->site, "The site to read (default: the primary)");
-  dump.add_option("--thread", options->thread_number, "Only this thread (default: all, merged)")
-      ->check(CLI::Range(ThreadIndex{1}, kMaxThreadCount));
+  dump.add_option("--thread", options->stream_number, "Only this thread (default: all, merged)")
+      ->check(CLI::Range(StreamIndex{1}, kMaxStreamCount));
   dump.add_option("--from-scn", selection.first_scn.value, "The first SCN")->check(CLI::NonNegativeNumber);
   dump.add_option("--to-scn", selection.last_scn.value, "The last SCN")->check(CLI::NonNegativeNumber);
   dump.add_option("--limit", selection.max_transaction_count, "The maximum number of transactions")

@@ -13,7 +13,7 @@ namespace {
 
 Result<StorageStatus> get_initialized_status(BlockingClient& client, const std::string& site) {
   Result<StorageStatus> status = client.send_request({site}, GetStorageStatus{}, kToolRequestTimeout);
-  if (status && status->view.record.configuration.thread_count == 0) {
+  if (status && status->view.record.configuration.stream_count == 0) {
     return make_error(ErrorCode::kUnavailable, "site={} holds no database", site);
   }
   return status;
@@ -24,14 +24,14 @@ Result<StorageStatus> get_initialized_status(BlockingClient& client, const std::
 Result<> read_transactions(BlockingClient& client, const std::string& site, const StorageStatus& status,
                            Scn scn, TransactionFormatter& formatter, const RecordVisitor& visitor) {
   const ClusterConfiguration& configuration = status.view.record.configuration;
-  formatter.load_catalog(configuration.thread_count, [&](PageId page_id) -> std::optional<Page> {
+  formatter.load_catalog(configuration.stream_count, [&](PageId page_id) -> std::optional<Page> {
     const auto images = client.send_request({site}, ReadPages{{page_id}}, kToolRequestTimeout);
     if (!images || !validate_page(images->pages.get_span(), configuration.database_id, page_id)) return {};
     return load_unaligned<Page>(images->pages.data());
   });
-  std::vector<ThreadExtent> ranges = status.threads;
-  for (ThreadIndex thread = 0; thread < ranges.size() && scn >= status.checkpoint.scn; ++thread) {
-    ranges[thread].start = status.checkpoint.starts[thread];
+  std::vector<StreamExtent> ranges = status.streams;
+  for (StreamIndex stream = 0; stream < ranges.size() && scn >= status.checkpoint.scn; ++stream) {
+    ranges[stream].start = status.checkpoint.starts[stream];
   }
   return read_merged_redo(client, site, configuration, ranges, visitor);
 }
@@ -61,15 +61,15 @@ Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSe
                    std::ostream& output) {
   const Result<StorageStatus> status = get_initialized_status(client, site);
   if (!status) return tl::unexpected(status.error());
-  if (selection.thread >= status->threads.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "thread={} exceeds thread_count={}", *selection.thread + 1,
-                      status->threads.size());
+  if (selection.stream >= status->streams.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "thread={} exceeds thread_count={}", *selection.stream + 1,
+                      status->streams.size());
   }
-  // Below the newest start, some thread's records are gone and the sequence would have gaps.
+  // Below the newest start, some stream's records are gone and the sequence would have gaps.
   Scn recycled_scn = status->view.record.configuration.get_history_start_scn();
-  for (ThreadIndex thread = 0; thread < status->threads.size(); ++thread) {
-    if (selection.thread.value_or(thread) != thread) continue;
-    recycled_scn = std::max(recycled_scn, status->threads[thread].start.scn);
+  for (StreamIndex stream = 0; stream < status->streams.size(); ++stream) {
+    if (selection.stream.value_or(stream) != stream) continue;
+    recycled_scn = std::max(recycled_scn, status->streams[stream].start.scn);
   }
   if (selection.first_scn != Scn{} && selection.first_scn <= recycled_scn) {
     return make_error(ErrorCode::kNotFound,
@@ -82,7 +82,7 @@ Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSe
   uint64_t transaction_count = 0;
   const auto print_record = [&](const MergedRecord& record) -> Result<bool> {
     if (record.scn > selection.last_scn || transaction_count == selection.max_transaction_count) return false;
-    if (record.scn <= skipped_scn || selection.thread.value_or(record.thread) != record.thread ||
+    if (record.scn <= skipped_scn || selection.stream.value_or(record.stream) != record.stream ||
         (record.is_void && !selection.includes_void)) {
       return formatter.skip_transaction(record).map([] { return true; });
     }
@@ -98,18 +98,18 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
                                         const std::filesystem::path& file) {
   const Result<StorageStatus> status = get_initialized_status(client, site);
   if (!status) return tl::unexpected(status.error());
-  if (cut.ends.size() != status->threads.size()) {
+  if (cut.ends.size() != status->streams.size()) {
     return make_error(ErrorCode::kInvalidArgument, "the cut has end_count={}, but thread_count={}",
-                      cut.ends.size(), status->threads.size());
+                      cut.ends.size(), status->streams.size());
   }
   // Every record up to this SCN is kept.
   Scn kept_scn = cut.kept.get_minimum(cut.ends.size());
-  for (const ThreadPosition& end : cut.ends) kept_scn = std::min(kept_scn, end.scn);
-  for (ThreadIndex thread = 0; thread < cut.ends.size(); ++thread) {
-    const Scn start_scn = status->threads[thread].start.scn;
-    if (start_scn > kept_scn && status->threads[thread].tail != cut.ends[thread]) {
+  for (const StreamPosition& end : cut.ends) kept_scn = std::min(kept_scn, end.scn);
+  for (StreamIndex stream = 0; stream < cut.ends.size(); ++stream) {
+    const Scn start_scn = status->streams[stream].start.scn;
+    if (start_scn > kept_scn && status->streams[stream].tail != cut.ends[stream]) {
       return make_error(ErrorCode::kNotFound, "dropped redo was recycled: thread={} start_scn={} kept_scn={}",
-                        thread + 1, start_scn, kept_scn);
+                        stream + 1, start_scn, kept_scn);
     }
   }
 
@@ -126,7 +126,7 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   DroppedTail tail;
   const auto export_record = [&](const MergedRecord& merged) -> Result<bool> {
     ByteSpan bytes = merged.bytes;
-    const bool is_outside_cut = merged.frame->offset >= cut.ends[merged.thread].offset ||
+    const bool is_outside_cut = merged.frame->offset >= cut.ends[merged.stream].offset ||
                                 !cut.is_record_kept(take_record(bytes).header);
     // What another cut voided was never committed.
     const bool is_dropped = is_outside_cut && (!merged.is_void || merged.frame->epoch == cut.epoch);

@@ -10,7 +10,7 @@
 namespace redoguard {
 
 struct RedoSelection {
-  std::optional<ThreadIndex> thread;  // Empty selects the merged order of all threads.
+  std::optional<StreamIndex> stream;  // Empty selects the merged order of all streams.
   Scn first_scn;
   Scn last_scn = kMaxScn;
   uint64_t max_transaction_count = std::numeric_limits<uint64_t>::max();

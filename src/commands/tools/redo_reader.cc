@@ -23,27 +23,27 @@ std::vector<SiteExtent> get_site_statuses(BlockingClient& client, const std::vec
 }
 
 Result<> read_merged_redo(BlockingClient& client, const std::string& site,
-                          const ClusterConfiguration& configuration, const std::vector<ThreadExtent>& ranges,
+                          const ClusterConfiguration& configuration, const std::vector<StreamExtent>& ranges,
                           const RecordVisitor& visitor) {
-  std::vector<ThreadPosition> starts;
+  std::vector<StreamPosition> starts;
   starts.reserve(ranges.size());
-  for (const ThreadExtent& range : ranges) starts.push_back(range.start);
+  for (const StreamExtent& range : ranges) starts.push_back(range.start);
   RedoMerger merger(configuration, starts, {});
-  // Each thread is read one range ahead, so that the merge overlaps the round trips.
+  // Each stream is read one range ahead, so that the merge overlaps the round trips.
   std::vector<std::future<Result<FrameRange>>> reads(ranges.size());
-  const auto start_read = [&](ThreadIndex thread, RedoOffset offset) {
-    if (offset >= ranges[thread].tail.offset) return;
-    reads[thread] = client.start_request({site}, ReadFrames{thread, offset, kReadSize}, kToolRequestTimeout);
+  const auto start_read = [&](StreamIndex stream, RedoOffset offset) {
+    if (offset >= ranges[stream].tail.offset) return;
+    reads[stream] = client.start_request({site}, ReadFrames{stream, offset, kReadSize}, kToolRequestTimeout);
   };
-  for (ThreadIndex thread = 0; thread < ranges.size(); ++thread) start_read(thread, starts[thread].offset);
+  for (StreamIndex stream = 0; stream < ranges.size(); ++stream) start_read(stream, starts[stream].offset);
   while (true) {
-    // Merging only the thread that holds back the watermark bounds the memory.
-    std::optional<ThreadIndex> next_thread;
-    for (ThreadIndex thread = 0; thread < ranges.size(); ++thread) {
-      if (merger.get_queue_end(thread).offset >= ranges[thread].tail.offset) {
-        merger.finish_thread(thread);
-      } else if (!next_thread || merger.get_queue_end(thread).scn < merger.get_queue_end(*next_thread).scn) {
-        next_thread = thread;
+    // Merging only the stream that holds back the watermark bounds the memory.
+    std::optional<StreamIndex> next_stream;
+    for (StreamIndex stream = 0; stream < ranges.size(); ++stream) {
+      if (merger.get_queue_end(stream).offset >= ranges[stream].tail.offset) {
+        merger.finish_stream(stream);
+      } else if (!next_stream || merger.get_queue_end(stream).scn < merger.get_queue_end(*next_stream).scn) {
+        next_stream = stream;
       }
     }
     while (const std::optional<MergedRecord> record = merger.take_next_record()) {
@@ -51,16 +51,16 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
       if (!continues) return tl::unexpected(continues.error());
       if (!*continues) return {};
     }
-    if (!next_thread) return {};
+    if (!next_stream) return {};
 
-    const Result<FrameRange> range = reads[*next_thread].get();
+    const Result<FrameRange> range = reads[*next_stream].get();
     if (!range) return tl::unexpected(range.error());
     if (range->frames.empty()) {
       return make_error(ErrorCode::kConflict, "the thread was truncated: site={} thread={}", site,
-                        *next_thread + 1);
+                        *next_stream + 1);
     }
-    start_read(*next_thread, {merger.get_queue_end(*next_thread).offset.value + range->frames.size()});
-    if (Result<> result = merger.add_frames(*next_thread, range->frames); !result) return result;
+    start_read(*next_stream, {merger.get_queue_end(*next_stream).offset.value + range->frames.size()});
+    if (Result<> result = merger.add_frames(*next_stream, range->frames); !result) return result;
   }
 }
 

@@ -23,7 +23,7 @@ using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
 // Visits in SCN order the records of `site` from each range's start to at least its tail.
 [[nodiscard]] Result<> read_merged_redo(BlockingClient& client, const std::string& site,
                                         const ClusterConfiguration& configuration,
-                                        const std::vector<ThreadExtent>& ranges,
+                                        const std::vector<StreamExtent>& ranges,
                                         const RecordVisitor& visitor);
 
 }  // namespace redoguard

@@ -22,7 +22,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr DatabaseId kDatabaseId{5};
-constexpr ThreadIndex kThreadCount = 2;
+constexpr StreamIndex kStreamCount = 2;
 constexpr uint64_t kPageCount = 10000;
 
 // A real storage service, and an applier that serves `digests` as of any SCN from `oldest_scn`.
@@ -88,7 +88,7 @@ class ToolsTest : public testing::Test {
     while (!send_request(site, GetStorageStatus{}) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(5ms);
     }
-    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kThreadCount, {1}}};
+    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kStreamCount, {1}}};
     EXPECT_TRUE(send_request(site, UpdateSiteRecord{record}));
     return send_request(site, JoinSite{{1}}).value().view;
   }
@@ -132,7 +132,7 @@ TEST_F(ToolsTest, NamesSkippedSites) {
   EXPECT_THAT(output.str(), HasSubstr("only available site, b"));
 }
 
-// SCN 1 creates a table on thread 1. SCN n from 2 to 5 inserts row n on thread n % 2 + 1.
+// SCN 1 creates a table on stream 1. SCN n from 2 to 5 inserts row n on stream n % 2 + 1.
 class RedoExportTest : public ToolsTest {
  protected:
   RedoExportTest() : view(start_site("a")) {
@@ -157,21 +157,21 @@ class RedoExportTest : public ToolsTest {
   }
 
   // Each record depends on the one before it.
-  void commit_transaction(ThreadIndex thread, const std::function<void(TreeStore&)>& program) {
-    Bytes record = pages.run_transaction(thread, [&] {
+  void commit_transaction(StreamIndex stream, const std::function<void(TreeStore&)>& program) {
+    Bytes record = pages.run_transaction(stream, [&] {
       TreeStore store(pages);
       program(store);
     });
     auto header = load_unaligned<RecordHeader>(record.data());
-    dependencies[thread] = header.scn;
+    dependencies[stream] = header.scn;
     header.dependencies = dependencies;
     store_unaligned(record.data(), header);
     Bytes frame = Bytes(sizeof(FrameHeader), '\0') + record;
-    const FencingToken token = view.thread_writers[thread].token;
+    const FencingToken token = view.stream_writers[stream].token;
     ends[header.scn.value] = seal_frame(
-        frame, {.database_id = kDatabaseId, .epoch = {1}, .last_scn = header.scn, .thread = thread},
-        send_request("a", OpenThread{thread, token}).value());
-    EXPECT_TRUE(send_request("a", AppendFrames{thread, token, SharedBytes(frame)}));
+        frame, {.database_id = kDatabaseId, .epoch = {1}, .last_scn = header.scn, .stream = stream},
+        send_request("a", OpenStream{stream, token}).value());
+    EXPECT_TRUE(send_request("a", AppendFrames{stream, token, SharedBytes(frame)}));
   }
   static std::vector<json> parse_lines(std::istream& input) {
     std::vector<json> transactions;
@@ -193,9 +193,9 @@ class RedoExportTest : public ToolsTest {
   const std::string message = "付款 \"" + std::string(9000, 'm');
   const std::filesystem::path file = config.credentials.directory / "tail.jsonl";
   SiteView view;
-  MemoryPages pages{{.thread_count = kThreadCount}};
+  MemoryPages pages{{.stream_count = kStreamCount}};
   ScnVector dependencies;
-  std::map<uint64_t, ThreadPosition> ends;  // By SCN.
+  std::map<uint64_t, StreamPosition> ends;  // By SCN.
 };
 
 TEST_F(RedoExportTest, DumpsMergedOrderWithTableKeyAndValues) {
@@ -208,11 +208,11 @@ TEST_F(RedoExportTest, DumpsMergedOrderWithTableKeyAndValues) {
                                                       {"values", {{"id", "3"}, {"message", message}}}}}));
 }
 
-TEST_F(RedoExportTest, SelectsThreadAndRange) {
-  EXPECT_THAT(get_scns(dump_transactions({.thread = 1})), ElementsAre(3, 5));
+TEST_F(RedoExportTest, SelectsStreamAndRange) {
+  EXPECT_THAT(get_scns(dump_transactions({.stream = 1})), ElementsAre(3, 5));
   EXPECT_THAT(get_scns(dump_transactions({.first_scn = {2}, .last_scn = {3}})), ElementsAre(2, 3));
   EXPECT_THAT(get_scns(dump_transactions({.max_transaction_count = 1})), ElementsAre(1));
-  EXPECT_FALSE(dump_redo(*client, "a", {.thread = 2}, output));
+  EXPECT_FALSE(dump_redo(*client, "a", {.stream = 2}, output));
 }
 
 TEST_F(RedoExportTest, ReadsTableDefinitionsFromDataFiles) {
@@ -226,7 +226,7 @@ TEST_F(RedoExportTest, ReadsTableDefinitionsFromDataFiles) {
 }
 
 TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
-  // Thread 1 ends before SCN 4, so SCN 5 lacks a dependency.
+  // Stream 1 ends before SCN 4, so SCN 5 lacks a dependency.
   const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
   const DroppedTail tail = export_dropped_tail(*client, "a", cut, file).value();
   EXPECT_EQ(tail.transaction_count, 2);

@@ -44,7 +44,7 @@ void TransactionFormatter::add_table(ByteSpan catalog_value) {
   }
 }
 
-void TransactionFormatter::load_catalog(ThreadIndex thread_count, const PageReader& read_page) try {
+void TransactionFormatter::load_catalog(StreamIndex stream_count, const PageReader& read_page) try {
   const auto fetch_pages = [&](std::span<const PageId> page_ids) {
     std::vector<SnapshotPagePointer> pages;
     for (const PageId page_id : page_ids) {
@@ -53,7 +53,7 @@ void TransactionFormatter::load_catalog(ThreadIndex thread_count, const PageRead
     }
     return pages;
   };
-  SnapshotPageAccess pages(fetch_pages, thread_count, 0);
+  SnapshotPageAccess pages(fetch_pages, stream_count, 0);
   TreeStore store(pages);
   for (TreeCursor cursor(store, kCatalogTree); cursor.advance_row();) {
     if (const std::optional<ByteSpan> value = cursor.read_value()) add_table(*value);
@@ -98,7 +98,7 @@ Result<> TransactionFormatter::write_transaction(const MergedRecord& record, std
   const absl::Time time = absl::FromUnixMicros(record.frame->time.time_since_epoch().count());
   Json transaction = {{"scn", record.scn.value},
                       {"epoch", record.frame->epoch.value},
-                      {"thread", record.thread + 1},
+                      {"thread", record.stream + 1},
                       {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone())},
                       {"void", record.is_void},
                       {"changes", Json::array()}};

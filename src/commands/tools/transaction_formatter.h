@@ -16,7 +16,7 @@ class TransactionFormatter {
   using PageReader = std::function<std::optional<Page>(PageId)>;
 
   // The pages need not belong to one snapshot; unreadable parts of the catalog are left out.
-  void load_catalog(ThreadIndex thread_count, const PageReader& read_page);
+  void load_catalog(StreamIndex stream_count, const PageReader& read_page);
   [[nodiscard]] Result<> skip_transaction(const MergedRecord& record);
   [[nodiscard]] Result<> write_transaction(const MergedRecord& record, std::ostream& output);
 

@@ -23,43 +23,43 @@ struct StrongInteger {
 };
 
 using Scn = StrongInteger<struct ScnTag>;                // System change number; 0 precedes every commit.
-using RedoOffset = StrongInteger<struct RedoOffsetTag>;  // Byte offset in one thread, across all epochs.
+using RedoOffset = StrongInteger<struct RedoOffsetTag>;  // Byte offset in one stream, across all epochs.
 using Epoch = StrongInteger<struct EpochTag>;            // The first epoch is 1.
 using PageId = StrongInteger<struct PageIdTag>;
 using DatabaseId = StrongInteger<struct DatabaseIdTag>;
 using InstanceId = StrongInteger<struct InstanceIdTag, uint32_t>;  // From 1 within a site; 0 is no instance.
 using FencingToken = StrongInteger<struct FencingTokenTag>;        // Random; 0 is no token.
 
-// Index of a redo thread, from 0. Instance n owns index n - 1; operators see it as thread n.
-using ThreadIndex = uint32_t;
+// Index of a redo stream, from 0. Instance n owns index n - 1; operators see it as thread n.
+using StreamIndex = uint32_t;
 
-inline constexpr ThreadIndex kMaxThreadCount = 8;
+inline constexpr StreamIndex kMaxStreamCount = 8;
 inline constexpr Scn kMaxScn{std::numeric_limits<uint64_t>::max()};
 
-[[nodiscard]] constexpr ThreadIndex get_own_thread(InstanceId instance) { return instance.value - 1; }
+[[nodiscard]] constexpr StreamIndex get_own_stream(InstanceId instance) { return instance.value - 1; }
 
-// One SCN per thread: a dependency vector or a durable vector. Entries past the thread count are 0.
+// One SCN per stream: a dependency vector or a durable vector. Entries past the stream count are 0.
 struct ScnVector {
-  std::array<Scn, kMaxThreadCount> scns{};
+  std::array<Scn, kMaxStreamCount> scns{};
 
-  [[nodiscard]] static ScnVector make_uniform(Scn scn, ThreadIndex thread_count) {
+  [[nodiscard]] static ScnVector make_uniform(Scn scn, StreamIndex stream_count) {
     ScnVector vector;
-    std::fill_n(vector.scns.begin(), thread_count, scn);
+    std::fill_n(vector.scns.begin(), stream_count, scn);
     return vector;
   }
-  Scn& operator[](ThreadIndex thread) { return scns[thread]; }
-  const Scn& operator[](ThreadIndex thread) const { return scns[thread]; }
+  Scn& operator[](StreamIndex stream) { return scns[stream]; }
+  const Scn& operator[](StreamIndex stream) const { return scns[stream]; }
   void merge_from(const ScnVector& other) {
-    for (ThreadIndex thread = 0; thread < kMaxThreadCount; ++thread) {
-      scns[thread].value = std::max(scns[thread].value, other[thread].value);
+    for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+      scns[stream].value = std::max(scns[stream].value, other[stream].value);
     }
   }
   [[nodiscard]] bool is_covered_by(const ScnVector& other) const {
     return std::equal(scns.begin(), scns.end(), other.scns.begin(), std::less_equal<>());
   }
   [[nodiscard]] Scn get_maximum() const { return *std::max_element(scns.begin(), scns.end()); }
-  [[nodiscard]] Scn get_minimum(ThreadIndex thread_count) const {
-    return *std::min_element(scns.begin(), scns.begin() + thread_count);
+  [[nodiscard]] Scn get_minimum(StreamIndex stream_count) const {
+    return *std::min_element(scns.begin(), scns.begin() + stream_count);
   }
   friend bool operator==(const ScnVector&, const ScnVector&) = default;
 };

@@ -15,7 +15,7 @@ struct OfferFrames {
   static constexpr uint16_t kType = 200;
   FencingToken applier_token;
   Epoch epoch;
-  ThreadIndex thread = 0;
+  StreamIndex stream = 0;
   // The synchronous standby holds all redo up to this SCN, or none is required. A primary writes no newer
   // page to a data file; a standby applies no newer record. The applier keeps the maximum within an epoch.
   Scn protected_scn;
@@ -39,7 +39,7 @@ struct ApplyProgress {
 };
 
 struct PageVersions {
-  // Per page, the vector of the record that made the version, or the page's SCN in every thread where the
+  // Per page, the vector of the record that made the version, or the page's SCN in every stream where the
   // applier no longer knows that.
   std::vector<ScnVector> dependencies;
   SharedBytes pages;

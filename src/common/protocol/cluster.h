@@ -28,7 +28,7 @@ enum class ProtectionMode : uint8_t { kMaximumProtection, kMaximumAvailability, 
 // How an epoch ended. Immutable once stored.
 struct EpochCut {
   Epoch epoch;                       // The epoch that ended.
-  std::vector<ThreadPosition> ends;  // Per thread, where the next epoch's frames begin.
+  std::vector<StreamPosition> ends;  // Per stream, where the next epoch's frames begin.
   ScnVector kept;  // A record of `epoch` is void unless `kept` covers its dependency vector.
 
   [[nodiscard]] bool is_record_kept(const RecordHeader& record) const {
@@ -37,7 +37,7 @@ struct EpochCut {
   // Every SCN of later epochs is higher.
   [[nodiscard]] Scn get_last_scn() const {
     Scn last_scn;
-    for (const ThreadPosition& end : ends) last_scn = std::max(last_scn, end.scn);
+    for (const StreamPosition& end : ends) last_scn = std::max(last_scn, end.scn);
     return last_scn;
   }
 };
@@ -45,7 +45,7 @@ struct EpochCut {
 struct ClusterConfiguration {
   uint64_t version = 0;  // Increases with every change.
   DatabaseId database_id;
-  ThreadIndex thread_count = 0;
+  StreamIndex stream_count = 0;
   Epoch epoch;
   std::string primary_site;
   std::string synchronous_site;  // Empty if there is none.

@@ -25,7 +25,7 @@ class PageAccess {
   virtual const Page* read_hint(PageId page_id) = 0;
   // Like read_page, and allows write_bytes. The returned page shows later writes; earlier pointers may not.
   virtual const Page* open_page_for_write(PageId page_id) = 0;
-  // Like open_page_for_write with an all-zero body. Immediate for an unused page of the own home thread.
+  // Like open_page_for_write with an all-zero body. Immediate for an unused page of the own home stream.
   virtual const Page* format_page(PageId page_id) = 0;
   // `offset` is relative to Page::body. `bytes` may overlap the page.
   virtual void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) = 0;
@@ -57,9 +57,9 @@ class PageAccess {
   // on. Returns false if that was not possible. `action` must not throw.
   virtual bool commit_separately(const std::function<void(PageAccess&)>& /*action*/) { return false; }
 
-  // The thread from whose extents the transaction allocates.
-  [[nodiscard]] virtual ThreadIndex get_thread() const = 0;
-  [[nodiscard]] virtual ThreadIndex get_thread_count() const = 0;
+  // The stream from whose extents the transaction allocates.
+  [[nodiscard]] virtual StreamIndex get_stream() const = 0;
+  [[nodiscard]] virtual StreamIndex get_stream_count() const = 0;
   [[nodiscard]] virtual uint64_t generate_random() = 0;
 };
 

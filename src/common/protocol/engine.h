@@ -47,7 +47,7 @@ class Engine {
     // Changes when the site stops being primary or its history is rewound; sessions of an older generation
     // close.
     uint64_t generation = 0;
-    ThreadIndex thread_count = 0;
+    StreamIndex stream_count = 0;
   };
 
   virtual ~Engine() = default;

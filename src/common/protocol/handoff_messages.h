@@ -12,7 +12,7 @@ struct HandoffSegment {
   Epoch epoch;
   Scn previous_scn;
   Scn scn;                             // At most the durable Checkpoint::page_scn_limit.
-  std::vector<ThreadPosition> starts;  // As in Checkpoint.
+  std::vector<StreamPosition> starts;  // As in Checkpoint.
   Scn written_scn;                     // The data files hold every change up to it. At most `scn`.
   uint32_t checksum = 0;               // CRC32C of `changes`.
   SharedBytes changes;                 // Per change its SCN and the page change; each page's in SCN order.

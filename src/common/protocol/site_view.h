@@ -7,8 +7,8 @@
 namespace redoguard {
 
 enum class SiteRole : uint8_t {
-  kEmpty,   // Not initialized, or a seed or rewind is incomplete. No applier and no thread writers.
-  kClosed,  // Changing roles, or deposed. The applier keeps its role; no thread has a writer.
+  kEmpty,   // Not initialized, or a seed or rewind is incomplete. No applier and no stream writers.
+  kClosed,  // Changing roles, or deposed. The applier keeps its role; no stream has a writer.
   kStandby,
   kPrimary,
 };
@@ -38,16 +38,16 @@ struct Assignment {
 
 struct SiteView {
   uint64_t sequence = 0;  // Increases with every change of the view while storage runs.
-  // Random; changes whenever `members` or `thread_writers` changes.
+  // Random; changes whenever `members` or `stream_writers` changes.
   uint64_t membership_id = 0;
   std::vector<Assignment> members;  // Ascending by instance; the token is the incarnation.
   // The instance that applies redo and writes data files; on a standby it is also the receiver. It changes
   // only when that member leaves or the role becomes kEmpty.
   Assignment applier;
   // Empty unless the role is kStandby, or kPrimary and verified. On a standby, all are the applier's
-  // instance. On a primary, a member writes its own thread and keeps that token while it is a member; other
-  // threads are adopted. All tokens change with the role or the epoch.
-  std::vector<Assignment> thread_writers;
+  // instance. On a primary, a member writes its own stream and keeps that token while it is a member; other
+  // streams are adopted. All tokens change with the role or the epoch.
+  std::vector<Assignment> stream_writers;
   SiteRecord record;
   SiteVerification verification;
   bool is_disk_full = false;      // Free space is below the reserve; a primary refuses commits.

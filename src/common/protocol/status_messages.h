@@ -42,13 +42,13 @@ struct GetWriterStatus {
   using Response = WriterStatus;
 };
 
-struct ReceivedThreadStatus {
-  ThreadPosition durable;
+struct ReceivedStreamStatus {
+  StreamPosition durable;
   InstanceId shipper;  // The primary instance whose connection delivered the last frame; 0 if none has.
 };
 
 struct ReceiverStatus {
-  std::vector<ReceivedThreadStatus> threads;
+  std::vector<ReceivedStreamStatus> streams;
   Scn watermark_scn;
   std::string failure;  // Why the last frames were refused; empty if they were accepted.
 };

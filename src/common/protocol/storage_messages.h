@@ -10,7 +10,7 @@ namespace redoguard {
 
 struct Checkpoint {
   Scn scn;                             // The data files hold every kept record up to this SCN.
-  std::vector<ThreadPosition> starts;  // Per thread, at or before the first record above `scn`.
+  std::vector<StreamPosition> starts;  // Per stream, at or before the first record above `scn`.
   // No page in the data files is newer. Made durable before such a page is written.
   Scn page_scn_limit;
 };
@@ -51,9 +51,9 @@ struct LeaveSite {
   FencingToken incarnation;
 };
 
-struct ThreadExtent {
-  ThreadPosition start;  // The oldest retained frame.
-  ThreadPosition tail;   // The end of the durable frames.
+struct StreamExtent {
+  StreamPosition start;  // The oldest retained frame.
+  StreamPosition tail;   // The end of the durable frames.
 };
 
 // The beginning of StorageStatus::damage for a page that is valid, but not the version written last.
@@ -61,7 +61,7 @@ inline constexpr std::string_view kLostPageWriteDamage = "the disk lost a page w
 
 struct StorageStatus {
   SiteView view;
-  std::vector<ThreadExtent> threads;
+  std::vector<StreamExtent> streams;
   Checkpoint checkpoint;
   PageId page_limit;  // No page at or above it was written.
   uint64_t free_disk_size = 0;
@@ -74,14 +74,14 @@ struct GetStorageStatus {
 };
 
 // Compare-and-swap on `record.revision`. Refuses an older configuration version and another database. If the
-// role or the epoch changes, the thread writers are fenced and their writes have ended before the response.
+// role or the epoch changes, the stream writers are fenced and their writes have ended before the response.
 struct UpdateSiteRecord {
   static constexpr uint16_t kType = 105;
   using Response = StorageStatus;
   SiteRecord record;
 };
 
-// `token` is the caller's incarnation on a primary, and its token of thread 0 on a standby.
+// `token` is the caller's incarnation on a primary, and its token of stream 0 on a standby.
 struct SetSiteVerification {
   static constexpr uint16_t kType = 106;
   using Response = EmptyResponse;
@@ -89,27 +89,27 @@ struct SetSiteVerification {
   SiteVerification verification;
 };
 
-// Returns the tail after every earlier append to the thread, by any writer, has ended. From then on, appends
+// Returns the tail after every earlier append to the stream, by any writer, has ended. From then on, appends
 // that arrive on other connections are refused.
-struct OpenThread {
+struct OpenStream {
   static constexpr uint16_t kType = 110;
-  using Response = ThreadPosition;
-  ThreadIndex thread = 0;
+  using Response = StreamPosition;
+  StreamIndex stream = 0;
   FencingToken token;
 };
 
 // `frames` must continue the previous append, which need not be durable yet. Returns the end of `frames`.
-// Responses for one thread come in order. After an error the writer opens the thread again.
+// Responses for one stream come in order. After an error the writer opens the stream again.
 struct AppendFrames {
   static constexpr uint16_t kType = 111;
-  using Response = ThreadPosition;
-  ThreadIndex thread = 0;
+  using Response = StreamPosition;
+  StreamIndex stream = 0;
   FencingToken token;
   SharedBytes frames;
 };
 
 struct FrameRange {
-  ThreadPosition tail;
+  StreamPosition tail;
   SharedBytes frames;  // Whole, durable frames with verified checksums. Empty only at or past the tail.
 };
 
@@ -118,18 +118,18 @@ struct FrameRange {
 struct ReadFrames {
   static constexpr uint16_t kType = 112;
   using Response = FrameRange;
-  ThreadIndex thread = 0;
+  StreamIndex stream = 0;
   RedoOffset offset;
   uint64_t max_size = 0;
 };
 
-// Cuts each thread that is longer back to `ends`. Only while the role is kClosed or kEmpty and the record has
+// Cuts each stream that is longer back to `ends`. Only while the role is kClosed or kEmpty and the record has
 // `record_revision`.
-struct TruncateThreads {
+struct TruncateStreams {
   static constexpr uint16_t kType = 113;
   using Response = EmptyResponse;
   uint64_t record_revision = 0;
-  std::vector<ThreadPosition> ends;
+  std::vector<StreamPosition> ends;
 };
 
 // Other sites no longer need redo before `offsets`. Storage recycles up to these and its own checkpoint, and
@@ -151,7 +151,7 @@ struct ReadPages {
   std::vector<PageId> page_ids;
   // An applier sends its token: storage may have restarted with an old disk while its lease still holds.
   std::optional<FencingToken> token;
-  bool omits_unused_pages = false;  // The extents of idle threads can be most of a data file.
+  bool omits_unused_pages = false;  // The extents of idle streams can be most of a data file.
 };
 
 // `token` is the applier's; while the role is kEmpty it is the record's revision.
@@ -188,8 +188,8 @@ struct WriteCheckpoint {
 };
 
 // For init, seed and rewind, while the role is kEmpty and the record has `record_revision`: discards all
-// redo, stores `checkpoint`, and continues each thread at `checkpoint.starts`.
-struct ResetThreads {
+// redo, stores `checkpoint`, and continues each stream at `checkpoint.starts`.
+struct ResetStreams {
   static constexpr uint16_t kType = 124;
   using Response = EmptyResponse;
   uint64_t record_revision = 0;

@@ -12,8 +12,8 @@ uint32_t compute_frame_checksum(ByteSpan frame, uint64_t records_size) {
 }
 
 // Returns nullptr if the first frame of `frames` is valid.
-const char* find_frame_defect(ByteSpan frames, DatabaseId database_id, ThreadIndex thread,
-                              const ThreadPosition& start) {
+const char* find_frame_defect(ByteSpan frames, DatabaseId database_id, StreamIndex stream,
+                              const StreamPosition& start) {
   if (frames.size() < sizeof(FrameHeader)) return "incomplete header";
   const auto header = load_unaligned<FrameHeader>(frames.data());
   if (header.records_size > frames.size() || header.get_frame_size() > frames.size())
@@ -21,7 +21,7 @@ const char* find_frame_defect(ByteSpan frames, DatabaseId database_id, ThreadInd
   if (header.checksum != compute_frame_checksum(frames, header.records_size)) return "checksum mismatch";
   if (header.format_version != kFrameFormatVersion) return "unsupported format version";
   if (header.database_id != database_id) return "frame of another database";
-  if (header.thread != thread || header.offset != start.offset) return "frame of another thread or offset";
+  if (header.stream != stream || header.offset != start.offset) return "frame of another thread or offset";
   if (header.previous_checksum != start.checksum) return "frame of another history";
   if (header.last_scn < start.scn) return "decreasing SCN";
   return nullptr;
@@ -29,7 +29,7 @@ const char* find_frame_defect(ByteSpan frames, DatabaseId database_id, ThreadInd
 
 }  // namespace
 
-ThreadPosition seal_frame(Bytes& frame, FrameHeader header, const ThreadPosition& start) {
+StreamPosition seal_frame(Bytes& frame, FrameHeader header, const StreamPosition& start) {
   REDOGUARD_CHECK(header.last_scn >= start.scn);
   header.format_version = kFrameFormatVersion;
   header.offset = start.offset;
@@ -42,12 +42,12 @@ ThreadPosition seal_frame(Bytes& frame, FrameHeader header, const ThreadPosition
   return header.get_end_position();
 }
 
-Result<ThreadPosition> validate_frames(ByteSpan frames, DatabaseId database_id, ThreadIndex thread,
-                                       const ThreadPosition& start) {
-  ThreadPosition position = start;
+Result<StreamPosition> validate_frames(ByteSpan frames, DatabaseId database_id, StreamIndex stream,
+                                       const StreamPosition& start) {
+  StreamPosition position = start;
   while (!frames.empty()) {
-    if (const char* defect = find_frame_defect(frames, database_id, thread, position)) {
-      return make_error(ErrorCode::kCorruption, "invalid redo: {}: thread={} offset={}", defect, thread + 1,
+    if (const char* defect = find_frame_defect(frames, database_id, stream, position)) {
+      return make_error(ErrorCode::kCorruption, "invalid redo: {}: thread={} offset={}", defect, stream + 1,
                         position.offset);
     }
     position = take_frame(frames).header.get_end_position();

@@ -1,6 +1,6 @@
 #pragma once
 
-// A thread is a sequence of frames, byte-identical on every site. A frame is FrameHeader, zero or more
+// A stream is a sequence of frames, byte-identical on every site. A frame is FrameHeader, zero or more
 // complete records, and zero padding up to kFrameAlignment, so that no write touches a block of an
 // acknowledged frame. A frame without records is a heartbeat.
 
@@ -13,14 +13,14 @@ inline constexpr uint32_t kFrameFormatVersion = 1;
 inline constexpr size_t kFrameAlignment = 4096;
 inline constexpr uint64_t kMaxRecordSize = 3 * kGibibyte;
 
-// A frame boundary in a thread. The default value is the start of the thread.
-struct ThreadPosition {
+// A frame boundary in a stream. The default value is the start of the stream.
+struct StreamPosition {
   RedoOffset offset;
   Scn scn;  // Every record before `offset` has at most this SCN, every later record a higher one.
   uint32_t checksum = 0;  // Of the frame that ends at `offset`.
   WallTime time{};        // Of the frame that ends at `offset`.
 
-  friend bool operator==(const ThreadPosition&, const ThreadPosition&) = default;
+  friend bool operator==(const StreamPosition&, const StreamPosition&) = default;
 };
 
 struct FrameHeader {
@@ -32,13 +32,13 @@ struct FrameHeader {
   Scn last_scn;
   WallTime time;  // The primary's clock when the frame was sealed.
   uint32_t previous_checksum;
-  ThreadIndex thread;
+  StreamIndex stream;
   uint64_t records_size;
 
   [[nodiscard]] uint64_t get_frame_size() const {
     return round_up(sizeof(FrameHeader) + records_size, kFrameAlignment);
   }
-  [[nodiscard]] ThreadPosition get_end_position() const {
+  [[nodiscard]] StreamPosition get_end_position() const {
     return {{offset.value + get_frame_size()}, last_scn, checksum, time};
   }
 };
@@ -50,14 +50,14 @@ struct Frame {
 };
 
 // `frame` holds sizeof(FrameHeader) reserved bytes and then the records. Completes `header` from them and
-// from `start`, stores it and appends the padding. The caller sets database_id, epoch, thread, last_scn and
+// from `start`, stores it and appends the padding. The caller sets database_id, epoch, stream, last_scn and
 // time.
-ThreadPosition seal_frame(Bytes& frame, FrameHeader header, const ThreadPosition& start);
+StreamPosition seal_frame(Bytes& frame, FrameHeader header, const StreamPosition& start);
 
 // Checks that `frames` is whole frames that continue `start` with valid checksums, and returns their end.
 // Does not parse the records.
-[[nodiscard]] Result<ThreadPosition> validate_frames(ByteSpan frames, DatabaseId database_id,
-                                                     ThreadIndex thread, const ThreadPosition& start);
+[[nodiscard]] Result<StreamPosition> validate_frames(ByteSpan frames, DatabaseId database_id,
+                                                     StreamIndex stream, const StreamPosition& start);
 
 // Requires that `frames` is not empty and passed validate_frames.
 [[nodiscard]] inline bool starts_with_heartbeat(ByteSpan frames) {

@@ -8,7 +8,7 @@ namespace redoguard {
 namespace {
 
 constexpr DatabaseId kDatabaseId{42};
-constexpr ThreadIndex kThread = 1;
+constexpr StreamIndex kStream = 1;
 
 Bytes make_record(Scn scn, Scn previous_scn, uint16_t offset, ByteSpan bytes) {
   Bytes ranges(get_object_bytes(ByteRangeHeader{offset, static_cast<uint16_t>(bytes.size())}));
@@ -21,11 +21,11 @@ Bytes make_record(Scn scn, Scn previous_scn, uint16_t offset, ByteSpan bytes) {
          change;
 }
 
-Bytes make_frame(const Bytes& records, Scn last_scn, ThreadPosition& position) {
+Bytes make_frame(const Bytes& records, Scn last_scn, StreamPosition& position) {
   Bytes frame = Bytes(sizeof(FrameHeader), '\0') + records;
   FrameHeader header{};
   header.database_id = kDatabaseId;
-  header.thread = kThread;
+  header.stream = kStream;
   header.last_scn = last_scn;
   position = seal_frame(frame, header, position);
   return frame;
@@ -43,33 +43,33 @@ TEST(ChecksumTest, MatchesTheStandardCheckValue) {
 }
 
 TEST(FrameTest, ValidatesAChainAndReturnsItsEnd) {
-  ThreadPosition end;
+  StreamPosition end;
   Bytes frames = make_frame(make_record({9}, {}, 0, "abc"), {9}, end);
   frames += make_frame({}, {20}, end);
-  EXPECT_EQ(validate_frames(frames, kDatabaseId, kThread, {}).value(), end);
+  EXPECT_EQ(validate_frames(frames, kDatabaseId, kStream, {}).value(), end);
   EXPECT_EQ(end.offset.value, 2 * kFrameAlignment);
 }
 
 TEST(FrameTest, RejectsEveryFlippedByte) {
-  ThreadPosition end;
+  StreamPosition end;
   const Bytes record = make_record({9}, {}, 0, "abc");
   const Bytes frame = make_frame(record, {9}, end);
   for (size_t index = 0; index < sizeof(FrameHeader) + record.size(); ++index) {
     Bytes damaged = frame;
     damaged[index] ^= 1;
-    EXPECT_FALSE(validate_frames(damaged, kDatabaseId, kThread, {})) << "index=" << index;
+    EXPECT_FALSE(validate_frames(damaged, kDatabaseId, kStream, {})) << "index=" << index;
   }
 }
 
-TEST(FrameTest, RejectsFramesOfAnotherHistoryDatabaseOrThread) {
-  ThreadPosition first_history;
-  ThreadPosition second_history;
+TEST(FrameTest, RejectsFramesOfAnotherHistoryDatabaseOrStream) {
+  StreamPosition first_history;
+  StreamPosition second_history;
   const Bytes first = make_frame(make_record({9}, {}, 0, "abc"), {9}, first_history);
   make_frame(make_record({9}, {}, 0, "xyz"), {9}, second_history);
-  EXPECT_FALSE(validate_frames(first + make_frame({}, {9}, second_history), kDatabaseId, kThread, {}));
-  EXPECT_FALSE(validate_frames(first, {43}, kThread, {}));
+  EXPECT_FALSE(validate_frames(first + make_frame({}, {9}, second_history), kDatabaseId, kStream, {}));
+  EXPECT_FALSE(validate_frames(first, {43}, kStream, {}));
   EXPECT_FALSE(validate_frames(first, kDatabaseId, 0, {}));
-  EXPECT_FALSE(validate_frames(first.substr(0, 100), kDatabaseId, kThread, {}));
+  EXPECT_FALSE(validate_frames(first.substr(0, 100), kDatabaseId, kStream, {}));
 }
 
 TEST(RecordTest, RejectsTruncatedRecordsAndRangesOutsideThePage) {

@@ -28,9 +28,9 @@ struct Page {
 };
 static_assert(sizeof(PageHeader) == 32 && sizeof(Page) == kPageSize);
 
-// The thread that allocates `page_id`, and whose writer holds its ownership directory entry.
-[[nodiscard]] constexpr ThreadIndex get_home_thread(PageId page_id, ThreadIndex thread_count) {
-  return static_cast<ThreadIndex>(page_id.value / kExtentPageCount % thread_count);
+// The stream that allocates `page_id`, and whose writer holds its ownership directory entry.
+[[nodiscard]] constexpr StreamIndex get_home_stream(PageId page_id, StreamIndex stream_count) {
+  return static_cast<StreamIndex>(page_id.value / kExtentPageCount % stream_count);
 }
 
 // Fills in the header for a write to a data file.

@@ -11,7 +11,7 @@ struct RecordHeader {
   uint32_t size;             // Including this header.
   uint32_t annotation_size;  // The annotation describes the changed rows and is not applied.
   Scn scn;
-  ScnVector dependencies;  // The entry of the record's own thread is `scn`.
+  ScnVector dependencies;  // The entry of the record's own stream is `scn`.
 };
 
 struct PageChangeHeader {

@@ -81,8 +81,8 @@ class ConfigParser {
       read_port(entry, "http_port", instance.host, instance.http_port);
       read_dedicated_cores(entry, list_instance_threads(), instance.dedicated_cores);
     });
-    if (site.instances.empty() || site.instances.size() > kMaxThreadCount) {
-      reader.reject_value("instances", fmt::format("expected 1 to {} instances", kMaxThreadCount));
+    if (site.instances.empty() || site.instances.size() > kMaxStreamCount) {
+      reader.reject_value("instances", fmt::format("expected 1 to {} instances", kMaxStreamCount));
     }
   }
 

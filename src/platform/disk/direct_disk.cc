@@ -14,8 +14,8 @@ namespace {
 
 // Enough for a batch of page writes, and the operations on names and sizes.
 constexpr size_t kBlockingThreadCount = 20;
-// Two for each redo thread, and one each for the tail record and the control record.
-constexpr size_t kDurableWriteThreadCount = 2 * kMaxThreadCount + 2;
+// Two for each redo stream, and one each for the tail record and the control record.
+constexpr size_t kDurableWriteThreadCount = 2 * kMaxStreamCount + 2;
 
 class DirectDisk final : public Disk {
  public:

@@ -16,7 +16,7 @@ namespace redoguard {
 namespace {
 
 constexpr DatabaseId kDatabaseId{1};
-constexpr ThreadIndex kThreadCount = 4;
+constexpr StreamIndex kStreamCount = 4;
 constexpr Duration kTimeout = 30s;
 constexpr Duration kCheckpointInterval = 200ms;
 constexpr uint64_t kRandomPageCount = 40000;
@@ -50,7 +50,7 @@ class BenchmarkSite {
         page_loop_(client_runtime_->create_loop("load-pages")),
         page_client_(page_loop_, {"a", {}, Service::kPageStorage}) {
     server_runtime_->start_threads();
-    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kThreadCount, {1}}};
+    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kStreamCount, {1}}};
     while (!control_->send_request({"a"}, UpdateSiteRecord{record}, kTimeout))
       std::this_thread::sleep_for(10ms);
     view_ = control_->send_request({"a"}, JoinSite{{1}}, kTimeout).value().view;
@@ -58,9 +58,9 @@ class BenchmarkSite {
 
   void start_load() {
     start_time_ = checkpoint_time_ = redo_loop_.get_time();
-    for (ThreadIndex thread = 0; thread < kThreadCount; ++thread) {
+    for (StreamIndex stream = 0; stream < kStreamCount; ++stream) {
       redo_clients_.emplace_back(redo_loop_, Address{"a"})
-          .send_request(OpenThread{thread, view_.thread_writers[thread].token}, kTimeout, check_response);
+          .send_request(OpenStream{stream, view_.stream_writers[stream].token}, kTimeout, check_response);
     }
     redo_timer_ = redo_loop_.create_timer([this] { append_frames(); });
     page_timer_ = page_loop_.create_timer([this] { write_pages(); });
@@ -86,19 +86,19 @@ class BenchmarkSite {
   [[nodiscard]] double get_seconds(TimePoint time) const { return (time - start_time_) / 1.0s; }
 
   void append_frames() {
-    const Duration spacing = options_.append_interval_us * 1000ns / kThreadCount;
+    const Duration spacing = options_.append_interval_us * 1000ns / kStreamCount;
     const size_t frame_size = round_up(options_.redo_rate * 1e6 * (spacing / 1.0s) + 1, kFrameAlignment);
     const TimePoint now = redo_loop_.get_time();
     for (; start_time_ + append_count_ * spacing <= now; ++append_count_) {
       const TimePoint scheduled_time = start_time_ + append_count_ * spacing;
-      const ThreadIndex thread = append_count_ % kThreadCount;
+      const StreamIndex stream = append_count_ % kStreamCount;
       Bytes frame(frame_size, 'r');
-      ends_[thread] =
-          seal_frame(frame, {.database_id = kDatabaseId, .epoch = {1}, .thread = thread}, ends_[thread]);
-      const AppendFrames request{thread, view_.thread_writers[thread].token, SharedBytes(std::move(frame))};
-      redo_clients_[thread].send_request(request, kTimeout, [=, this](const Result<ThreadPosition>& tail) {
+      ends_[stream] =
+          seal_frame(frame, {.database_id = kDatabaseId, .epoch = {1}, .stream = stream}, ends_[stream]);
+      const AppendFrames request{stream, view_.stream_writers[stream].token, SharedBytes(std::move(frame))};
+      redo_clients_[stream].send_request(request, kTimeout, [=, this](const Result<StreamPosition>& tail) {
         check_response(tail);
-        tails_[thread] = *tail;
+        tails_[stream] = *tail;
         if (get_seconds(redo_loop_.get_time()) < options_.warmup_seconds) return;
         latencies.push_back(redo_loop_.get_time() - scheduled_time);
         written_redo_size += frame_size;
@@ -108,7 +108,7 @@ class BenchmarkSite {
       checkpoint_time_ = now;
       RpcClient& client = redo_clients_.front();
       client.send_request(WriteCheckpoint{view_.applier.token, {{}, tails_}}, kTimeout, check_response);
-      client.send_request(ReleaseRedo{std::vector(kThreadCount, RedoOffset{kMaxScn.value})}, kTimeout,
+      client.send_request(ReleaseRedo{std::vector(kStreamCount, RedoOffset{kMaxScn.value})}, kTimeout,
                           check_response);
     }
     redo_timer_->start_after(start_time_ + append_count_ * spacing - now);
@@ -158,8 +158,8 @@ class BenchmarkSite {
   std::unique_ptr<Timer> page_timer_;
   TimePoint start_time_;
   TimePoint checkpoint_time_;
-  std::array<ThreadPosition, kThreadCount> ends_;
-  std::vector<ThreadPosition> tails_{kThreadCount};
+  std::array<StreamPosition, kStreamCount> ends_;
+  std::vector<StreamPosition> tails_{kStreamCount};
   int64_t append_count_ = 0;
   uint64_t new_page_count_ = 0;
   uint64_t random_page_count_ = 0;

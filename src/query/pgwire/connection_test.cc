@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 using ConnectionTest = ServerFixture;
 
-constexpr Engine::Access kStandbyAccess{.mode = AccessMode::kReadOnly, .thread_count = 4};
+constexpr Engine::Access kStandbyAccess{.mode = AccessMode::kReadOnly, .stream_count = 4};
 
 Bytes make_header(char type, uint32_t length) {
   Bytes header(1, type);
@@ -96,7 +96,7 @@ TEST_F(ConnectionTest, StandbyPastMaxLagGives55000) {
 
 TEST_F(ConnectionTest, NewGenerationClosesIdleSession) {
   WireClient client = connect_client();
-  engine_.set_behavior({.access = {.mode = AccessMode::kReadOnly, .generation = 1, .thread_count = 4}});
+  engine_.set_behavior({.access = {.mode = AccessMode::kReadOnly, .generation = 1, .stream_count = 4}});
   EXPECT_EQ(client.read_responses(), "E(57P01) EOF");
 }
 

@@ -51,8 +51,8 @@ class RecordingPageAccess final : public PageAccess {
   bool commit_separately(const std::function<void(PageAccess&)>& action) override {
     return pages_.commit_separately(action);
   }
-  [[nodiscard]] ThreadIndex get_thread() const override { return pages_.get_thread(); }
-  [[nodiscard]] ThreadIndex get_thread_count() const override { return pages_.get_thread_count(); }
+  [[nodiscard]] StreamIndex get_stream() const override { return pages_.get_stream(); }
+  [[nodiscard]] StreamIndex get_stream_count() const override { return pages_.get_stream_count(); }
   [[nodiscard]] uint64_t generate_random() override { return pages_.generate_random(); }
 
  private:

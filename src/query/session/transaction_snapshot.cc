@@ -29,7 +29,7 @@ SnapshotPageAccess& TransactionSnapshot::get_pages() {
 std::unique_ptr<SnapshotPageAccess> TransactionSnapshot::make_unchanged_pages() {
   return std::make_unique<SnapshotPageAccess>(
       [this](std::span<const PageId> page_ids) { return fetch_pages(page_ids); },
-      context_.identity.access.thread_count, context_.environment.random());
+      context_.identity.access.stream_count, context_.environment.random());
 }
 
 Scn TransactionSnapshot::pin_snapshot() {

@@ -16,7 +16,7 @@ namespace redoguard::sql {
 struct ReplicationRow {
   std::string site;
   std::string role;     // "primary", "synchronous" or "asynchronous".
-  uint32_t thread = 0;  // From 1.
+  uint32_t stream = 0;  // From 1.
   std::optional<uint32_t> shipper;
   std::optional<Scn> durable_scn;
   std::optional<Scn> published_scn;

@@ -36,7 +36,7 @@ class ExecutorTest : public testing::Test {
       for (const PageId page_id : page_ids) pages.push_back(database_.pages.get_committed_page(page_id));
       return pages;
     };
-    SnapshotPageAccess snapshot(fetch_pages, database_.pages.get_thread_count(), ++random_seed_);
+    SnapshotPageAccess snapshot(fetch_pages, database_.pages.get_stream_count(), ++random_seed_);
     ExecutionContext context;
     std::vector<std::string> rows;
     for (const ParsedStatement& parsed : database_.parser.parse_simple_query(query)) {
@@ -148,9 +148,9 @@ TEST_F(ExecutorTest, TransactionsWithEqualTimeKeepAllRowsOfTableWithoutKey) {
   database_.run_query("CREATE TABLE history (amount int)");
   const ParsedStatement insert =
       database_.parser.parse_simple_query("INSERT INTO history VALUES (1), (2)").at(0);
-  for (ThreadIndex thread = 0; thread < 2; ++thread) {
+  for (StreamIndex stream = 0; stream < 2; ++stream) {
     ExecutionContext context;
-    database_.pages.run_transaction(thread,
+    database_.pages.run_transaction(stream,
                                     [&] { database_.run_statement(insert, {}, database_.pages, context); });
   }
   EXPECT_THAT(database_.run_query("SELECT * FROM history"), ElementsAre("1", "2", "1", "2"));

@@ -47,7 +47,7 @@ class RowScanner {
       execution_.start_row();
       const std::array values{Value::make_bytes(row.site),
                               Value::make_bytes(row.role),
-                              Value::make_integer(row.thread),
+                              Value::make_integer(row.stream),
                               row.shipper ? Value::make_integer(*row.shipper) : Value(),
                               make_scn(row.durable_scn),
                               make_scn(row.published_scn),

@@ -39,8 +39,8 @@ class TestDatabase {
     const std::vector<ParsedStatement> statements = parser.parse_simple_query(query);
     std::vector<std::string> rows;
     transaction_time_ += 1s;
-    thread_ = (thread_ + 1) % pages.get_thread_count();
-    last_record = pages.run_transaction(thread_, [&] {
+    stream_ = (stream_ + 1) % pages.get_stream_count();
+    last_record = pages.run_transaction(stream_, [&] {
       ExecutionContext context{.transaction_time = transaction_time_};
       for (const ParsedStatement& parsed : statements) {
         try {
@@ -84,7 +84,7 @@ class TestDatabase {
 
  private:
   WallTime transaction_time_{std::chrono::sys_days(std::chrono::January / 1 / 2025)};
-  ThreadIndex thread_ = 0;
+  StreamIndex stream_ = 0;
 };
 
 }  // namespace redoguard::sql

@@ -4,8 +4,8 @@
 
 namespace redoguard {
 
-Bytes MemoryPages::run_transaction(ThreadIndex thread, const std::function<void()>& program) {
-  thread_ = thread;
+Bytes MemoryPages::run_transaction(StreamIndex stream, const std::function<void()>& program) {
+  stream_ = stream;
   acquired_pages_.clear();
   do {
     missing_pages_.clear();
@@ -32,14 +32,14 @@ const Page* MemoryPages::read_page(PageId page_id) {
     return found->second.page.get();
   }
   if (!acquire_page(page_id)) return nullptr;
-  if (auto hint = hints_[thread_].extract(page_id)) replaced_hints_.push_back(std::move(hint.mapped()));
+  if (auto hint = hints_[stream_].extract(page_id)) replaced_hints_.push_back(std::move(hint.mapped()));
   return &get_committed_page(page_id)->page;
 }
 
 const Page* MemoryPages::read_hint(PageId page_id) {
   if (!settings_.has_outdated_hints) return read_page(page_id);
-  if (!hints_[thread_].contains(page_id) && !acquire_page(page_id)) return nullptr;
-  return &hints_[thread_].try_emplace(page_id, get_committed_page(page_id)).first->second->page;
+  if (!hints_[stream_].contains(page_id) && !acquire_page(page_id)) return nullptr;
+  return &hints_[stream_].try_emplace(page_id, get_committed_page(page_id)).first->second->page;
 }
 
 const Page* MemoryPages::open_page_for_write(PageId page_id) {
@@ -100,7 +100,7 @@ bool MemoryPages::acquire_page(PageId page_id) {
 
 Bytes MemoryPages::commit_changes() {
   RecordHeader header{0, static_cast<uint32_t>(annotation_.size()), {++scn_.value}};
-  header.dependencies[thread_] = scn_;
+  header.dependencies[stream_] = scn_;
   Bytes record(sizeof(header), '\0');
   for (const auto& [page_id, changed] : changed_pages_) {
     auto version = std::make_shared<SnapshotPage>(*get_committed_page(page_id));

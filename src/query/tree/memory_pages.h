@@ -16,9 +16,9 @@ namespace redoguard {
 class MemoryPages final : public PageAccess {
  public:
   struct Settings {
-    ThreadIndex thread_count = 4;
+    StreamIndex stream_count = 4;
     bool has_outdated_hints =
-        false;  // Each thread keeps the first version that it saw, until it reads the page.
+        false;  // Each stream keeps the first version that it saw, until it reads the page.
     double missing_probability = 0;  // That a page is missing when a transaction first asks for it.
     uint64_t random_seed = 1;
     bool is_sliced = false;
@@ -26,8 +26,8 @@ class MemoryPages final : public PageAccess {
 
   explicit MemoryPages(const Settings& settings) : settings_(settings), random_(settings.random_seed) {}
 
-  // Runs `program` on `thread` until an execution is complete, commits it, and returns its record.
-  Bytes run_transaction(ThreadIndex thread, const std::function<void()>& program);
+  // Runs `program` on `stream` until an execution is complete, commits it, and returns its record.
+  Bytes run_transaction(StreamIndex stream, const std::function<void()>& program);
   [[nodiscard]] size_t get_execution_count() const { return execution_count_; }
   [[nodiscard]] size_t get_committed_page_count() const { return committed_pages_.size(); }
   [[nodiscard]] SnapshotPagePointer get_committed_page(PageId page_id) const;
@@ -44,8 +44,8 @@ class MemoryPages final : public PageAccess {
   [[nodiscard]] bool is_new_page(PageId page_id) const override;
   void defer_action(std::optional<PageId> page_id, DeferredAction action) override;
   bool commit_separately(const std::function<void(PageAccess&)>& action) override;
-  [[nodiscard]] ThreadIndex get_thread() const override { return thread_; }
-  [[nodiscard]] ThreadIndex get_thread_count() const override { return settings_.thread_count; }
+  [[nodiscard]] StreamIndex get_stream() const override { return stream_; }
+  [[nodiscard]] StreamIndex get_stream_count() const override { return settings_.stream_count; }
   [[nodiscard]] uint64_t generate_random() override { return random_(); }
 
  private:
@@ -63,9 +63,9 @@ class MemoryPages final : public PageAccess {
   Scn scn_;
   size_t execution_count_ = 0;
   absl::flat_hash_map<PageId, SnapshotPagePointer> committed_pages_;
-  std::array<absl::flat_hash_map<PageId, SnapshotPagePointer>, kMaxThreadCount> hints_;
+  std::array<absl::flat_hash_map<PageId, SnapshotPagePointer>, kMaxStreamCount> hints_;
 
-  ThreadIndex thread_ = 0;
+  StreamIndex stream_ = 0;
   absl::flat_hash_set<PageId> acquired_pages_;
   absl::flat_hash_set<PageId> missing_pages_;
   absl::btree_map<PageId, ChangedPage> changed_pages_;

@@ -69,11 +69,11 @@ class PageStack {
   size_t offset_;
 };
 
-// The allocation page of a thread.
+// The allocation page of a stream.
 constexpr size_t kExtentCountOffset = 16;
 constexpr size_t kFreeExtentsOffset = 24;
 
-// The allocation page of a tree in a thread.
+// The allocation page of a tree in a stream.
 constexpr size_t kNextPageOffset = 16;  // A multiple of kExtentPageCount: a new extent is needed.
 constexpr size_t kPackingPageOffset = 32;
 constexpr size_t kPackingSizeOffset = 40;
@@ -81,44 +81,44 @@ constexpr size_t kFreePagesOffset = 48;
 constexpr size_t kOwnedExtentsOffset = kFreePagesOffset + PageStack::kSize;
 static_assert(kOwnedExtentsOffset + PageStack::kSize <= kPageBodySize);
 
-// The spare extents of a thread are a ring on two pages: one has the entries and how many were added, the
+// The spare extents of a stream are a ring on two pages: one has the entries and how many were added, the
 // other how many were taken.
 constexpr size_t kSpareCountOffset = 16;
 constexpr size_t kSpareExtentsOffset = 24;
 constexpr size_t kMaxSpareExtentCount = (kPageBodySize - kSpareExtentsOffset) / sizeof(PageId);
 
-PageId get_added_spares_page(ThreadIndex thread) {
-  return {get_guard_page(thread).value + kExtentPageCount - 2};
+PageId get_added_spares_page(StreamIndex stream) {
+  return {get_guard_page(stream).value + kExtentPageCount - 2};
 }
 
-PageId get_taken_spares_page(ThreadIndex thread) {
-  return {get_guard_page(thread).value + kExtentPageCount - 1};
+PageId get_taken_spares_page(StreamIndex stream) {
+  return {get_guard_page(stream).value + kExtentPageCount - 1};
 }
 
-PageId get_thread_allocation_page(ThreadIndex thread) { return {get_guard_page(thread).value + 1}; }
+PageId get_stream_allocation_page(StreamIndex stream) { return {get_guard_page(stream).value + 1}; }
 
-PageId get_tree_allocation_page(const TreeId& tree, ThreadIndex thread) {
-  return {tree.root.value + 1 + thread};
+PageId get_tree_allocation_page(const TreeId& tree, StreamIndex stream) {
+  return {tree.root.value + 1 + stream};
 }
 
-// Returns the first page of an unused extent of the transaction's thread.
+// Returns the first page of an unused extent of the transaction's stream.
 std::optional<PageId> take_unused_extent(PageAccess& pages) {
-  const PageId state_id = get_thread_allocation_page(pages.get_thread());
+  const PageId state_id = get_stream_allocation_page(pages.get_stream());
   const Page* state = pages.open_page_for_write(state_id);
   if (state == nullptr) return std::nullopt;
   PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
   if (!free_extents.is_empty()) return free_extents.pop_page();
   const uint64_t extent_count = load_field<uint64_t>(*state, kExtentCountOffset) + 1;
   write_field(pages, state_id, kExtentCountOffset, extent_count);
-  return PageId{(extent_count * pages.get_thread_count() + pages.get_thread()) * kExtentPageCount};
+  return PageId{(extent_count * pages.get_stream_count() + pages.get_stream()) * kExtentPageCount};
 }
 
 // Returns the spare extent with the sequence number `index`, and adds it if it is the next one. Empty if the
 // ring is full.
 std::optional<PageId> provide_spare_extent(PageAccess& pages, uint64_t index) {
-  const PageId added_id = get_added_spares_page(pages.get_thread());
+  const PageId added_id = get_added_spares_page(pages.get_stream());
   const Page* added = pages.open_page_for_write(added_id);
-  const Page* taken = pages.read_page(get_taken_spares_page(pages.get_thread()));
+  const Page* taken = pages.read_page(get_taken_spares_page(pages.get_stream()));
   if (added == nullptr || taken == nullptr) return std::nullopt;
   const size_t offset = kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
   if (index < load_field<uint64_t>(*added, kSpareCountOffset)) return load_field<PageId>(*added, offset);
@@ -130,11 +130,11 @@ std::optional<PageId> provide_spare_extent(PageAccess& pages, uint64_t index) {
   return extent;
 }
 
-// A sliced transaction must not lock the allocation page of its thread, which all inserts need. So a separate
+// A sliced transaction must not lock the allocation page of its stream, which all inserts need. So a separate
 // transaction makes the extent a spare one, and if this one rolls back, the next sliced one takes it.
 std::optional<PageId> allocate_extent(PageAccess& pages) {
   if (!pages.is_sliced()) return take_unused_extent(pages);
-  const PageId taken_id = get_taken_spares_page(pages.get_thread());
+  const PageId taken_id = get_taken_spares_page(pages.get_stream());
   const Page* taken = pages.open_page_for_write(taken_id);
   if (taken == nullptr) return std::nullopt;
   const auto index = load_field<uint64_t>(*taken, kSpareCountOffset);
@@ -149,20 +149,20 @@ std::optional<PageId> allocate_extent(PageAccess& pages) {
 
 void release_extents(PageAccess& pages, const TreeId& tree) {
   // A push may overwrite the first page of an extent, so all lists are read first.
-  std::array<std::vector<PageId>, kMaxThreadCount> extents;
-  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
-    const PageId state_id = get_tree_allocation_page(tree, thread);
+  std::array<std::vector<PageId>, kMaxStreamCount> extents;
+  for (StreamIndex stream = 0; stream < pages.get_stream_count(); ++stream) {
+    const PageId state_id = get_tree_allocation_page(tree, stream);
     const Page* state =
         check_tree_page(pages, pages.read_page(state_id), state_id, PageType::kAllocation, tree);
     if (state != nullptr)
-      extents[thread] = PageStack(pages, state_id, *state, kOwnedExtentsOffset).list_pages();
+      extents[stream] = PageStack(pages, state_id, *state, kOwnedExtentsOffset).list_pages();
   }
-  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
-    const PageId state_id = get_thread_allocation_page(thread);
-    const Page* state = extents[thread].empty() ? nullptr : pages.open_page_for_write(state_id);
+  for (StreamIndex stream = 0; stream < pages.get_stream_count(); ++stream) {
+    const PageId state_id = get_stream_allocation_page(stream);
+    const Page* state = extents[stream].empty() ? nullptr : pages.open_page_for_write(state_id);
     if (state == nullptr) continue;
     PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
-    for (const PageId extent : extents[thread]) free_extents.push_page(extent);
+    for (const PageId extent : extents[stream]) free_extents.push_page(extent);
   }
 }
 
@@ -173,12 +173,12 @@ std::optional<TreeId> allocate_tree(PageAccess& pages) {
   if (!extent) return std::nullopt;
   const TreeId tree{*extent, pages.generate_random() | 1};
   bool is_complete = true;
-  for (ThreadIndex thread = 0; thread < pages.get_thread_count(); ++thread) {
-    const PageId state_id = get_tree_allocation_page(tree, thread);
+  for (StreamIndex stream = 0; stream < pages.get_stream_count(); ++stream) {
+    const PageId state_id = get_tree_allocation_page(tree, stream);
     const Page* state = format_tree_page(pages, state_id, PageType::kAllocation, tree);
     is_complete &= state != nullptr;
-    if (state == nullptr || thread != pages.get_thread()) continue;
-    write_field(pages, state_id, kNextPageOffset, get_tree_allocation_page(tree, pages.get_thread_count()));
+    if (state == nullptr || stream != pages.get_stream()) continue;
+    write_field(pages, state_id, kNextPageOffset, get_tree_allocation_page(tree, pages.get_stream_count()));
     PageStack(pages, state_id, *state, kOwnedExtentsOffset).push_page(*extent);
   }
   return is_complete ? std::optional(tree) : std::nullopt;
@@ -198,16 +198,16 @@ void free_node(PageAccess& pages, const TreeId& tree, PageId page_id) {
 
 void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
                         void (*release_page)(PageAccess&, PageAllocator&, PageId)) {
-  const ThreadIndex thread = get_home_thread(page_id, pages.get_thread_count());
-  pages.defer_action(get_tree_allocation_page(tree, thread), [=](PageAccess& current) {
-    if (auto allocator = PageAllocator::open_state(current, tree, thread))
+  const StreamIndex stream = get_home_stream(page_id, pages.get_stream_count());
+  pages.defer_action(get_tree_allocation_page(tree, stream), [=](PageAccess& current) {
+    if (auto allocator = PageAllocator::open_state(current, tree, stream))
       release_page(current, *allocator, page_id);
   });
 }
 
 std::optional<PageAllocator> PageAllocator::open_state(PageAccess& pages, const TreeId& tree,
-                                                       ThreadIndex thread) {
-  const PageId page_id = get_tree_allocation_page(tree, thread);
+                                                       StreamIndex stream) {
+  const PageId page_id = get_tree_allocation_page(tree, stream);
   const Page* page =
       check_tree_page(pages, pages.open_page_for_write(page_id), page_id, PageType::kAllocation, tree);
   if (page == nullptr) return std::nullopt;

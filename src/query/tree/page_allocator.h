@@ -1,6 +1,6 @@
 #pragma once
 
-// Extents per thread, and pages per (tree, thread). Every function does nothing if a page is missing.
+// Extents per stream, and pages per (tree, stream). Every function does nothing if a page is missing.
 
 #include <optional>
 
@@ -8,23 +8,23 @@
 
 namespace redoguard {
 
-[[nodiscard]] constexpr PageId get_guard_page(ThreadIndex thread) { return {thread * kExtentPageCount}; }
+[[nodiscard]] constexpr PageId get_guard_page(StreamIndex stream) { return {stream * kExtentPageCount}; }
 
 class PageAllocator;
 
 // Takes an extent for a new tree and formats its allocation pages. The caller formats the root.
 [[nodiscard]] std::optional<TreeId> allocate_tree(PageAccess& pages);
-// Returns every extent of `tree` to its home thread.
+// Returns every extent of `tree` to its home stream.
 void free_tree(PageAccess& pages, const TreeId& tree);
 
-// Returns a node that is open for writing to its home thread. Clears its type, so that an outdated hint
+// Returns a node that is open for writing to its home stream. Clears its type, so that an outdated hint
 // cannot lead to its old content.
 void free_node(PageAccess& pages, const TreeId& tree, PageId page_id);
 // Calls `release_page`, possibly at the end of the transaction, with the state that manages `page_id`.
 void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
                         void (*release_page)(PageAccess&, PageAllocator&, PageId));
 
-// The allocation state of one tree in one thread. It manages only pages whose home is that thread.
+// The allocation state of one tree in one stream. It manages only pages whose home is that stream.
 class PageAllocator {
  public:
   // The overflow page that takes the next value, and how many of its bytes are in use. Page 0 is none.
@@ -35,7 +35,7 @@ class PageAllocator {
 
   // Opens the allocation page for writing. Empty if it is missing.
   [[nodiscard]] static std::optional<PageAllocator> open_state(PageAccess& pages, const TreeId& tree,
-                                                               ThreadIndex thread);
+                                                               StreamIndex stream);
 
   // The caller formats the page.
   [[nodiscard]] std::optional<PageId> allocate_page();

@@ -13,7 +13,7 @@ namespace {
 TEST(SpareExtentTest, SlicedTransactionsNeitherLeakNorShareExtents) {
   struct RolledBack {};
   constexpr size_t kTreeCount = 1100;
-  MemoryPages pages({.thread_count = 1, .is_sliced = true});
+  MemoryPages pages({.stream_count = 1, .is_sliced = true});
   const auto allocate_and_roll_back = [&] {
     for (size_t index = 0; index < kTreeCount / 2; ++index) ASSERT_TRUE(allocate_tree(pages));
     throw RolledBack{};

@@ -187,7 +187,7 @@ class PathEditor {
   }
 
   std::optional<NodeEditor> allocate_node() {
-    auto allocator = PageAllocator::open_state(pages_, tree_, pages_.get_thread());
+    auto allocator = PageAllocator::open_state(pages_, tree_, pages_.get_stream());
     const std::optional<PageId> page_id = allocator ? allocator->allocate_page() : std::nullopt;
     const Page* page = page_id ? pages_.format_page(*page_id) : nullptr;
     if (page == nullptr) return std::nullopt;

@@ -4,8 +4,8 @@
 
 namespace redoguard {
 
-SnapshotPageAccess::SnapshotPageAccess(PageFetcher fetcher, ThreadIndex thread_count, uint64_t random_seed)
-    : fetcher_(std::move(fetcher)), thread_count_(thread_count), random_state_(random_seed) {}
+SnapshotPageAccess::SnapshotPageAccess(PageFetcher fetcher, StreamIndex stream_count, uint64_t random_seed)
+    : fetcher_(std::move(fetcher)), stream_count_(stream_count), random_state_(random_seed) {}
 
 const Page* SnapshotPageAccess::read_page(PageId page_id) {
   if (const Page* page = find_private_page(page_id)) return page;

@@ -17,7 +17,7 @@ class SnapshotPageAccess final : public PageAccess {
   static constexpr size_t kGenerationPageCount = 256;
 
   // `random_seed` must differ between transactions: it determines tree and catalog stamps.
-  SnapshotPageAccess(PageFetcher fetcher, ThreadIndex thread_count, uint64_t random_seed);
+  SnapshotPageAccess(PageFetcher fetcher, StreamIndex stream_count, uint64_t random_seed);
 
   // The merge of the vectors of all pages that were read; the argument of Engine::confirm_read.
   [[nodiscard]] const ScnVector& get_dependencies() const { return dependencies_; }
@@ -35,8 +35,8 @@ class SnapshotPageAccess final : public PageAccess {
   void prefetch_pages(std::span<const PageId> page_ids) override;
   bool release_pages() override;
   [[nodiscard]] bool is_incomplete() const override { return !missing_pages_.empty(); }
-  [[nodiscard]] ThreadIndex get_thread() const override { return 0; }
-  [[nodiscard]] ThreadIndex get_thread_count() const override { return thread_count_; }
+  [[nodiscard]] StreamIndex get_stream() const override { return 0; }
+  [[nodiscard]] StreamIndex get_stream_count() const override { return stream_count_; }
   [[nodiscard]] uint64_t generate_random() override;
 
  private:
@@ -46,7 +46,7 @@ class SnapshotPageAccess final : public PageAccess {
   void fetch_shared_pages(std::span<const PageId> page_ids);
 
   PageFetcher fetcher_;
-  ThreadIndex thread_count_;
+  StreamIndex stream_count_;
   uint64_t random_state_;
   ScnVector dependencies_;
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> private_pages_;

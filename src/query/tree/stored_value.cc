@@ -132,7 +132,7 @@ bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& o
     output.append(value);
     return true;
   }
-  auto allocator = PageAllocator::open_state(pages, tree, pages.get_thread());
+  auto allocator = PageAllocator::open_state(pages, tree, pages.get_stream());
   if (!allocator) return false;
   bool is_complete = true;
   for (Bytes references;; value = references) {

@@ -145,7 +145,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
 
   void run_operations(const std::vector<Operation>& operations) {
     std::vector<RowList> actual_results;
-    apply_annotation(pages_.run_transaction(draw_below(pages_.get_thread_count()), [&] {
+    apply_annotation(pages_.run_transaction(draw_below(pages_.get_stream_count()), [&] {
       store_.attach_pages(pages_);
       actual_results.clear();
       std::vector<RowAddress> rows;
@@ -162,7 +162,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
 
   void replace_tree() {
     const TreeId old_tree = tree_;
-    pages_.run_transaction(draw_below(pages_.get_thread_count()), [&] {
+    pages_.run_transaction(draw_below(pages_.get_stream_count()), [&] {
       store_.attach_pages(pages_);
       if (old_tree != kCatalogTree) store_.drop_tree(old_tree);
       tree_ = store_.create_tree();
@@ -174,7 +174,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
   }
 
   std::mt19937_64 random_{GetParam()};
-  MemoryPages pages_{{.thread_count = static_cast<ThreadIndex>(1 + GetParam() % 5),
+  MemoryPages pages_{{.stream_count = static_cast<StreamIndex>(1 + GetParam() % 5),
                       .has_outdated_hints = GetParam() % 3 != 0,
                       .missing_probability = GetParam() % 7 < 4 ? 0.3 : 0,
                       .random_seed = GetParam(),

@@ -78,16 +78,16 @@ void TreeStore::drop_tree(const TreeId& tree) {
 }
 
 std::optional<uint64_t> TreeStore::get_catalog_stamp() {
-  const Page* guard = pages_->read_page(get_guard_page(pages_->get_thread()));
+  const Page* guard = pages_->read_page(get_guard_page(pages_->get_stream()));
   if (guard == nullptr) return std::nullopt;
   return load_field<uint64_t>(*guard, kCatalogStampOffset);
 }
 
 void TreeStore::bump_catalog_stamp() {
   const uint64_t stamp = pages_->generate_random() | 1;
-  for (ThreadIndex thread = 0; thread < pages_->get_thread_count(); ++thread) {
-    if (pages_->open_page_for_write(get_guard_page(thread)) == nullptr) continue;
-    write_field(*pages_, get_guard_page(thread), kCatalogStampOffset, stamp);
+  for (StreamIndex stream = 0; stream < pages_->get_stream_count(); ++stream) {
+    if (pages_->open_page_for_write(get_guard_page(stream)) == nullptr) continue;
+    write_field(*pages_, get_guard_page(stream), kCatalogStampOffset, stamp);
   }
 }
 

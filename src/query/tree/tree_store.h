@@ -39,7 +39,7 @@ class TreeStore {
   // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
   // of a new database is 0. Empty if the guard page is missing.
   [[nodiscard]] std::optional<uint64_t> get_catalog_stamp();
-  // Every transaction that changes the catalog calls this. It stores a new random stamp for all threads.
+  // Every transaction that changes the catalog calls this. It stores a new random stamp for all streams.
   void bump_catalog_stamp();
 
  private:

@@ -15,7 +15,7 @@
 namespace redoguard {
 namespace {
 
-constexpr ThreadIndex kThreadCount = 4;
+constexpr StreamIndex kStreamCount = 4;
 
 Bytes make_key(uint64_t number) { return Bytes(get_object_bytes(__builtin_bswap64(number))); }
 
@@ -27,21 +27,21 @@ class TreeStoreTest : public testing::Test {
     run_transaction([&] { tree_ = store_.create_tree(); });
   }
 
-  Bytes run_transaction(const std::function<void()>& program, ThreadIndex thread = 0) {
-    return pages_.run_transaction(thread, [&] {
+  Bytes run_transaction(const std::function<void()>& program, StreamIndex stream = 0) {
+    return pages_.run_transaction(stream, [&] {
       store_.attach_pages(pages_);
       program();
     });
   }
 
-  Bytes insert_rows(uint64_t first, uint64_t count, size_t value_size, ThreadIndex thread = 0) {
+  Bytes insert_rows(uint64_t first, uint64_t count, size_t value_size, StreamIndex stream = 0) {
     return run_transaction(
         [&] {
           for (uint64_t number = first; number < first + count; ++number) {
             EXPECT_TRUE(store_.insert_row(tree_, make_key(number), Bytes(value_size, 'v')));
           }
         },
-        thread);
+        stream);
   }
 
   SnapshotPageAccess open_snapshot() {
@@ -55,7 +55,7 @@ class TreeStoreTest : public testing::Test {
       }
       return pages;
     };
-    return {fetch_pages, kThreadCount, 1};
+    return {fetch_pages, kStreamCount, 1};
   }
 
   size_t count_rows(PageAccess& pages, KeyRange range = {}) {
@@ -66,7 +66,7 @@ class TreeStoreTest : public testing::Test {
     return row_count;
   }
 
-  MemoryPages pages_{{.thread_count = kThreadCount}};
+  MemoryPages pages_{{.stream_count = kStreamCount}};
   TreeStore store_;
   TreeId tree_;
   std::function<bool(PageId, SnapshotPage&)> filter_page_ = [](PageId, SnapshotPage&) { return true; };
@@ -88,7 +88,7 @@ TEST_F(TreeStoreTest, InterleavedAscendingRangesFillTheirLeavesAndLogLittle) {
   for (uint64_t index = 0; index < kRowCount; ++index) {
     const uint64_t client = index % kClientCount;
     redo_size +=
-        get_changes_size(insert_rows(client << 40 | index / kClientCount, 1, 40, client % kThreadCount));
+        get_changes_size(insert_rows(client << 40 | index / kClientCount, 1, 40, client % kStreamCount));
   }
   EXPECT_LT(pages_.get_committed_page_count(), kRowCount * kRowSize / kPageBodySize * 115 / 100);
   EXPECT_LT(redo_size / kRowCount, 2 * kRowSize + 10);
@@ -149,7 +149,7 @@ TEST_F(TreeStoreTest, ScanPrefetchesBothPagesOfAValueThatSpansTwo) {
   EXPECT_LT(fetch_count_, kRowCount / 20);
 }
 
-TEST_F(TreeStoreTest, QueueReusesPagesThatAnotherThreadFrees) {
+TEST_F(TreeStoreTest, QueueReusesPagesThatAnotherStreamFrees) {
   constexpr uint64_t kBatchSize = 3000;
   size_t settled_page_count = 0;
   for (uint64_t batch = 0; batch < 40; ++batch) {
@@ -163,21 +163,21 @@ TEST_F(TreeStoreTest, QueueReusesPagesThatAnotherThreadFrees) {
   EXPECT_LE(pages_.get_committed_page_count(), settled_page_count + 5);
 }
 
-TEST_F(TreeStoreTest, DroppedExtentsReturnToTheirHomeThreads) {
+TEST_F(TreeStoreTest, DroppedExtentsReturnToTheirHomeStreams) {
   // More extents than one allocation page lists.
   constexpr size_t kPageCount = 1200 * kExtentPageCount;
-  const auto allocate_pages = [&](ThreadIndex thread) {
+  const auto allocate_pages = [&](StreamIndex stream) {
     std::set<uint64_t> page_numbers;
     run_transaction(
         [&] {
-          auto allocator = PageAllocator::open_state(pages_, tree_, thread);
+          auto allocator = PageAllocator::open_state(pages_, tree_, stream);
           for (size_t index = 0; index < kPageCount; ++index) {
             const PageId page_id = allocator->allocate_page().value();
-            ASSERT_EQ(get_home_thread(page_id, kThreadCount), thread);
+            ASSERT_EQ(get_home_stream(page_id, kStreamCount), stream);
             ASSERT_TRUE(page_numbers.insert(page_id.value).second);
           }
         },
-        thread);
+        stream);
     return *page_numbers.rbegin() / kExtentPageCount;
   };
   const uint64_t last_extent = allocate_pages(1);
@@ -189,11 +189,11 @@ TEST_F(TreeStoreTest, DroppedExtentsReturnToTheirHomeThreads) {
   }
 }
 
-TEST_F(TreeStoreTest, SchemaChangeReachesTheGuardOfEveryThread) {
+TEST_F(TreeStoreTest, SchemaChangeReachesTheGuardOfEveryStream) {
   run_transaction([&] { EXPECT_EQ(store_.get_catalog_stamp(), 0); });
   run_transaction([&] { store_.bump_catalog_stamp(); });
   std::set<uint64_t> stamps;
-  for (ThreadIndex index = 0; index < kThreadCount; ++index) {
+  for (StreamIndex index = 0; index < kStreamCount; ++index) {
     run_transaction([&] { stamps.insert(store_.get_catalog_stamp().value()); }, index);
   }
   ASSERT_EQ(stamps.size(), 1);

@@ -21,16 +21,16 @@ std::string_view get_request_name(uint16_t type) {
   switch (type) {
     case UpdateSiteRecord::kType:
       return "UpdateSiteRecord";
-    case OpenThread::kType:
-      return "OpenThread";
+    case OpenStream::kType:
+      return "OpenStream";
     case AppendFrames::kType:
       return "AppendFrames";
     case ReadFrames::kType:
       return "ReadFrames";
-    case TruncateThreads::kType:
-      return "TruncateThreads";
-    case ResetThreads::kType:
-      return "ResetThreads";
+    case TruncateStreams::kType:
+      return "TruncateStreams";
+    case ResetStreams::kType:
+      return "ResetStreams";
     case ReadPages::kType:
       return "ReadPages";
     case WritePages::kType:

@@ -136,7 +136,7 @@ void FaultInjector::end_fault(uint64_t fault_id) {
 void FaultInjector::observe_message(const Host& source, const Host& destination, const Message& message) {
   if (message.type == UpdateSiteRecord::kType || message.type == SetSiteVerification::kType)
     ++role_step_count_;
-  if (message.type == TruncateThreads::kType) workload_.start_burst(30ms);
+  if (message.type == TruncateStreams::kType) workload_.start_burst(30ms);
   if (message.type == AppendHandoffSegment::kType && !message.payload.empty())
     handoff_senders_[source.site] = source;
   if (message.type == ReadHandoffSegment::kType &&

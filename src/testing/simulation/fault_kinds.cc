@@ -10,9 +10,9 @@ void FaultInjector::crash_process() { stop_hosts({draw_process(draw_site())}); }
 
 void FaultInjector::crash_at_protocol_step() {
   const uint16_t type =
-      scheduler_.draw_element({UpdateSiteRecord::kType, UpdateSiteRecord::kType, TruncateThreads::kType,
-                               SetSiteVerification::kType, OpenThread::kType, WritePages::kType,
-                               WriteCheckpoint::kType, ReadCheckpoint::kType, ResetThreads::kType});
+      scheduler_.draw_element({UpdateSiteRecord::kType, UpdateSiteRecord::kType, TruncateStreams::kType,
+                               SetSiteVerification::kType, OpenStream::kType, WritePages::kType,
+                               WriteCheckpoint::kType, ReadCheckpoint::kType, ResetStreams::kType});
   crash_triggers_[type] = 1 + scheduler_.draw_below(3);
   if (scheduler_.draw_percent(60)) lose_primary();
 }
@@ -235,7 +235,7 @@ void FaultInjector::lose_primary() {
   }
 }
 
-// The synchronous standby misses the last redo of some threads, which the asynchronous one may have.
+// The synchronous standby misses the last redo of some streams, which the asynchronous one may have.
 void FaultInjector::lose_primary_with_unshipped_redo() {
   const ClusterConfiguration configuration = operator_.get_configuration();
   std::vector<Host> sources = cluster_.list_instances(configuration.primary_site);

@@ -468,7 +468,7 @@ TEST(RegressionTest, ForcedReturnToADeposedPrimaryInvalidatesSnapshotCaches) {
   });
 }
 
-TEST(RegressionTest, ReadOnAPromotedInstanceWhoseWriterThreadIsLate) {
+TEST(RegressionTest, ReadOnAPromotedInstanceWhoseWriterStreamIsLate) {
   check_scenario([](Scenario& scenario) {
     const Host host = scenario.cluster.list_instances("b").back();
     scenario.workload.start_burst(300ms);
@@ -496,7 +496,7 @@ TEST(RegressionTest, OutdatedStoreReadsDoNotProlongTheWaitForLeases) {
 }
 
 // With one window per round trip of 30 ms, two returning sites needed 45 s for the redo of 25 s.
-TEST(RegressionTest, SingleThreadCatchesUpFasterThanOneWindowPerRoundTrip) {
+TEST(RegressionTest, SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip) {
   static constexpr uint64_t kWindowSize = 256 * kKibibyte;
   static constexpr int kWindowCount = 16;
   check_scenario(

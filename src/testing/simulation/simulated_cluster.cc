@@ -37,7 +37,7 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
 
 ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
   const uint32_t instance_count =
-      scheduler.draw_percent(2) ? kMaxThreadCount : scheduler.draw_element({1U, 2U, 2U, 3U, 3U, 3U, 4U});
+      scheduler.draw_percent(2) ? kMaxStreamCount : scheduler.draw_element({1U, 2U, 2U, 3U, 3U, 3U, 4U});
   ClusterSettings settings{{{"a", instance_count},
                             {"b", scheduler.draw_element({instance_count, std::min(instance_count, 2U)})},
                             {"c", scheduler.draw_element({1U, 1U, std::min(instance_count, 2U)})}},

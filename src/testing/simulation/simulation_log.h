@@ -5,7 +5,7 @@
 
 namespace redoguard {
 
-// The default spdlog logger while it exists. It stamps lines with the simulated time and thread, and counts
+// The default spdlog logger while it exists. It stamps lines with the simulated time and stream, and counts
 // those of level info and above by their constant text, which shows which rare branches a run reached.
 class SimulationLog {
  public:

@@ -48,7 +48,7 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
 
   void run_query() {
     SnapshotPageAccess pages([this](std::span<const PageId> page_ids) { return find_pages(page_ids); },
-                             access_.thread_count, 0);
+                             access_.stream_count, 0);
     read_.result = execute_query(read_.query, pages);
     if (pages.is_incomplete()) return fetch_pages(pages.get_missing_pages());
     engine_.confirm_read(read_.snapshot, pages.get_dependencies(),

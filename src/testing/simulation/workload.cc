@@ -163,7 +163,7 @@ void Workload::start_read(Client& client) {
                [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); });
 }
 
-// Writers mostly keep to one instance, so that some of their transactions depend on no other thread.
+// Writers mostly keep to one instance, so that some of their transactions depend on no other stream.
 std::optional<Host> Workload::draw_host(uint64_t client_index, bool is_for_write) {
   const bool needs_primary = is_for_write ? scheduler_.draw_percent(97) : scheduler_.draw_percent(30);
   std::vector<Host> hosts;

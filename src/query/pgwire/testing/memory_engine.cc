@@ -80,7 +80,7 @@ CommitResult MemoryEngine::run_program(ByteSpan program) {
   Bytes output;
   Bytes record;
   try {
-    record = pages_.run_transaction(scn_.value % behavior_.access.thread_count, [&] {
+    record = pages_.run_transaction(scn_.value % behavior_.access.stream_count, [&] {
       output.clear();
       if (!executor_->execute_program(program, pages_, output) && !pages_.is_incomplete()) throw RolledBack{};
     });

@@ -13,7 +13,7 @@ namespace redoguard {
 class MemoryEngine final : public Engine, SnapshotSource {
  public:
   struct Behavior {
-    Access access{.mode = AccessMode::kReadWrite, .thread_count = 4};
+    Access access{.mode = AccessMode::kReadWrite, .stream_count = 4};
     // Any other outcome than kCommitted is reported without running the program.
     CommitOutcome commit_outcome = CommitOutcome::kCommitted;
     bool holds_commits = false;  // Programs wait until this is cleared.

@@ -6,7 +6,7 @@
 
 namespace redoguard::storage {
 
-// What all threads of a site share.
+// What all streams of a site share.
 struct RedoContext {
   const StorageSettings& settings;
   EventLoop& loop;
@@ -18,35 +18,35 @@ struct RedoContext {
   std::string damage;                  // The first damaged frame that was found.
 };
 
-// One redo thread: its writer, its append pipeline and its readable extent.
-class RedoThread {
+// One redo stream: its writer, its append pipeline and its readable extent.
+class RedoStream {
  public:
-  RedoThread(RedoContext& context, ThreadIndex thread);
+  RedoStream(RedoContext& context, StreamIndex stream);
 
-  // Finds the tail at or after `known_tail`, up to which the thread was durable, and erases what follows it.
-  Task<> recover_tail(ThreadPosition known_tail);
+  // Finds the tail at or after `known_tail`, up to which the stream was durable, and erases what follows it.
+  Task<> recover_tail(StreamPosition known_tail);
   // Requires that no append is in progress. `boundaries` is ascending and begins at the start.
-  void set_extent(std::vector<ThreadPosition> boundaries, const ThreadPosition& tail);
+  void set_extent(std::vector<StreamPosition> boundaries, const StreamPosition& tail);
 
   // Moves the start to the second boundary.
   void advance_start() { boundaries_.erase(boundaries_.begin()); }
 
-  [[nodiscard]] const ThreadPosition& get_start() const { return boundaries_.front(); }
-  [[nodiscard]] const ThreadPosition& get_tail() const { return tail_; }
+  [[nodiscard]] const StreamPosition& get_start() const { return boundaries_.front(); }
+  [[nodiscard]] const StreamPosition& get_tail() const { return tail_; }
   // The start, and then at most one frame boundary per segment.
-  [[nodiscard]] const std::vector<ThreadPosition>& get_boundaries() const { return boundaries_; }
+  [[nodiscard]] const std::vector<StreamPosition>& get_boundaries() const { return boundaries_; }
 
-  void open_thread(FencingToken token, PeerId peer, ResultCallback<ThreadPosition> callback);
-  void append_frames(AppendFrames request, PeerId peer, ResultCallback<ThreadPosition> callback);
-  // Completes when every earlier append has ended and the thread has no disk write in progress.
+  void open_stream(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
+  void append_frames(AppendFrames request, PeerId peer, ResultCallback<StreamPosition> callback);
+  // Completes when every earlier append has ended and the stream has no disk write in progress.
   Future<bool> wait_for_appends();
   Task<Result<FrameRange>> read_frames(RedoOffset offset, uint64_t max_size);
 
  private:
   struct PendingAppend {
     SharedBytes frames;
-    Result<ThreadPosition> end;  // A refused append waits in the queue too, so that responses stay in order.
-    ResultCallback<ThreadPosition> callback;
+    Result<StreamPosition> end;  // A refused append waits in the queue too, so that responses stay in order.
+    ResultCallback<StreamPosition> callback;
   };
   struct PendingWrite {
     RedoOffset end;
@@ -54,7 +54,7 @@ class RedoThread {
   };
   struct ValidFrames {
     SharedBytes frames;
-    ThreadPosition end;
+    StreamPosition end;
   };
   struct ReadAhead {
     RedoOffset offset;
@@ -64,15 +64,15 @@ class RedoThread {
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] bool is_writer(FencingToken token, PeerId peer) const;
-  Task<> run_open(FencingToken token, PeerId peer, ResultCallback<ThreadPosition> callback);
+  Task<> run_open(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
   Task<> run_append(AppendFrames request, PeerId peer, bool is_overloaded,
-                    ResultCallback<ThreadPosition> callback);
+                    ResultCallback<StreamPosition> callback);
   Task<> run_barrier(Future<bool> completion);
   Task<> prepare_segments();
   void start_writes();
   Task<> complete_writes();
   void finish_appends();
-  void set_tail(const ThreadPosition& tail);
+  void set_tail(const StreamPosition& tail);
 
   // The valid frames that begin at `offset` and end by `limit`; empty if the first one is invalid.
   Task<ValidFrames> read_valid_frames(RedoOffset offset, RedoOffset limit, uint64_t max_size);
@@ -80,21 +80,21 @@ class RedoThread {
   void start_read_ahead(RedoOffset offset, uint64_t max_size);
   Task<> run_read_ahead();
   // Follows the checksum chain from `start` until it breaks or reaches `target`.
-  Task<ThreadPosition> scan_frames(ThreadPosition start, RedoOffset target, RedoOffset limit);
+  Task<StreamPosition> scan_frames(StreamPosition start, RedoOffset target, RedoOffset limit);
   template <typename Function>
   auto run_checksum_function(size_t size, Function function);
 
   RedoContext& context_;
-  const ThreadIndex thread_;
-  std::vector<ThreadPosition> boundaries_{ThreadPosition{}};
+  const StreamIndex stream_;
+  std::vector<StreamPosition> boundaries_{StreamPosition{}};
   uint64_t truncation_count_ = 0;
   std::optional<ReadAhead> read_ahead_;
   std::unique_ptr<Timer> read_ahead_timer_;  // Releases an unused one, which holds at least a whole frame.
 
   // tail_ <= written_end_ <= the ends of writes_ <= accepted_end_ <= prepared_end_
-  ThreadPosition tail_;
+  StreamPosition tail_;
   RedoOffset written_end_;
-  ThreadPosition accepted_end_;
+  StreamPosition accepted_end_;
   RedoOffset prepared_end_;
   RedoOffset required_end_;  // Segments are prepared up to here.
   bool is_preparing_ = false;

@@ -16,10 +16,10 @@ size_t count_segments(const SimulatedDisk& disk) {
 TEST_F(RedoTest, KeepsFramesThatSpanSegmentsAcrossRestart) {
   append_frames(3);
   append_frames(1, 3 * kMebibyte);
-  const ThreadPosition tail = append_frames(20, 0);
+  const StreamPosition tail = append_frames(20, 0);
   restart_and_open();
   EXPECT_EQ(tails[0], tail);
-  EXPECT_EQ(site.read_thread(0).value(), expected_frames);
+  EXPECT_EQ(site.read_stream(0).value(), expected_frames);
 }
 
 TEST_F(RedoTest, GroupsPipelinedAppendsAndAnswersInOrder) {
@@ -33,7 +33,7 @@ TEST_F(RedoTest, GroupsPipelinedAppendsAndAnswersInOrder) {
     Bytes frame;
     append_test_frame(frame, 0, tails[0], 100);
     responses.push_back(
-        site.start_request(AppendFrames{0, view.thread_writers[0].token, SharedBytes(frame)}));
+        site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frame)}));
   }
   EXPECT_EQ(site.wait_for_response(responses.back()).value(), tails[0]);
   for (const auto& response : responses) EXPECT_TRUE(response->has_value() && response->value());
@@ -41,14 +41,14 @@ TEST_F(RedoTest, GroupsPipelinedAppendsAndAnswersInOrder) {
 }
 
 TEST_F(RedoTest, DurableWriteAfterALostOneIsNeitherAcknowledgedNorRecovered) {
-  const ThreadPosition tail = append_frames(1);
+  const StreamPosition tail = append_frames(1);
   std::array<Bytes, 2> frames;
   std::vector<TestSite::PendingResponse<AppendFrames>> responses;
   site.stalled_files.insert(kFirstSegment);
   for (Bytes& frame : frames) {
     append_test_frame(frame, 0, tails[0], 100);
     responses.push_back(
-        site.start_request(AppendFrames{0, view.thread_writers[0].token, SharedBytes(frame)}));
+        site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frame)}));
     site.scheduler.run_for(50ms);
     site.stalled_files.clear();
   }
@@ -59,16 +59,16 @@ TEST_F(RedoTest, DurableWriteAfterALostOneIsNeitherAcknowledgedNorRecovered) {
   restart_and_open();
   EXPECT_EQ(tails[0], tail);
   // The second frame would continue the checksum chain of the repeated first one.
-  const ThreadPosition repeated_tail = send_frames(frames[0]).value();
+  const StreamPosition repeated_tail = send_frames(frames[0]).value();
   restart_and_open();
   EXPECT_EQ(tails[0], repeated_tail);
 }
 
 TEST_F(RedoTest, RefusesInvalidFramesUntilReopened) {
-  const ThreadPosition tail = append_frames(1);
-  const auto make_frame = [](ThreadPosition start, ThreadIndex thread = 0, Epoch epoch = {1}) {
+  const StreamPosition tail = append_frames(1);
+  const auto make_frame = [](StreamPosition start, StreamIndex stream = 0, Epoch epoch = {1}) {
     Bytes frame;
-    append_test_frame(frame, thread, start, 500, epoch);
+    append_test_frame(frame, stream, start, 500, epoch);
     return frame;
   };
   Bytes flipped = make_frame(tail);
@@ -80,7 +80,7 @@ TEST_F(RedoTest, RefusesInvalidFramesUntilReopened) {
                              make_frame(tail, 0, {2})}) {
     EXPECT_FALSE(send_frames(frame));
     EXPECT_EQ(get_error_code(send_frames(make_frame(tail))), ErrorCode::kFenced);
-    EXPECT_EQ(site.send_request(OpenThread{0, view.thread_writers[0].token}).value(), tail);
+    EXPECT_EQ(site.send_request(OpenStream{0, view.stream_writers[0].token}).value(), tail);
   }
 }
 
@@ -92,52 +92,52 @@ TEST_F(RedoTest, FencesOtherConnectionsAndEvictedWriters) {
   EXPECT_EQ(get_error_code(send_frames(frame)), ErrorCode::kFenced);
   EXPECT_EQ(get_error_code(write_checkpoint({})), ErrorCode::kFenced);
   EXPECT_EQ(get_error_code(site.send_request(make_page_write({{1}}, 1))), ErrorCode::kFenced);
-  EXPECT_EQ(site.get_status().threads[0].tail, ThreadPosition{});
+  EXPECT_EQ(site.get_status().streams[0].tail, StreamPosition{});
 }
 
 TEST_F(RedoTest, RoleChangeReturnsFinalTails) {
   site.disk.set_extra_latency(20ms);
   Bytes frames;
   append_test_frame(frames, 0, tails[0], 200000);
-  const auto append = site.start_request(AppendFrames{0, view.thread_writers[0].token, SharedBytes(frames)});
+  const auto append = site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frames)});
   bool is_writing = false;
   site.on_disk_request = [&](const DiskRequest& request) {
     is_writing = is_writing || (request.file_name == kFirstSegment && !request.data.empty());
   };
   ASSERT_TRUE(site.scheduler.run_until([&] { return is_writing; }, 5s));
   ASSERT_FALSE(append->has_value());
-  const ThreadPosition closed_tail = site.set_role(SiteRole::kClosed, {2})->threads[0].tail;
+  const StreamPosition closed_tail = site.set_role(SiteRole::kClosed, {2})->streams[0].tail;
   EXPECT_EQ(site.wait_for_response(append).value(), closed_tail);
   site.scheduler.run_for(1s);
-  EXPECT_EQ(site.get_status().threads[0].tail, closed_tail);
+  EXPECT_EQ(site.get_status().streams[0].tail, closed_tail);
 }
 
-TEST_F(RedoTest, ReportsFlippedBitInsteadOfEndingThread) {
-  const ThreadPosition tail = append_frames(4);
+TEST_F(RedoTest, ReportsFlippedBitInsteadOfEndingStream) {
+  const StreamPosition tail = append_frames(4);
   site.scheduler.run_for(200ms);
   // Each is the last acknowledged frame: its checksum, offset, size and records.
   for (const uint64_t offset : {0, 25, 59, 5000}) {
     site.crash_storage();
     site.disk.flip_bit(kFirstSegment, 3 * 8192 + offset);
     ASSERT_TRUE(site.start_storage());
-    EXPECT_EQ(site.get_status().threads[0].tail, tail);
+    EXPECT_EQ(site.get_status().streams[0].tail, tail);
     EXPECT_EQ(site.send_request(ReadFrames{0, {}, kMebibyte})->frames.size(), 3 * 8192);
-    EXPECT_EQ(get_error_code(site.read_thread(0)), ErrorCode::kCorruption);
+    EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kCorruption);
     EXPECT_THAT(site.get_status().damage, HasSubstr("thread=1 offset=24576"));
     site.disk.flip_bit(kFirstSegment, 3 * 8192 + offset);
   }
 }
 
 TEST_F(RedoTest, ReportsMissingSegment) {
-  const ThreadPosition tail = append_frames(20);
+  const StreamPosition tail = append_frames(20);
   site.scheduler.run_for(200ms);
   site.crash_storage();
   SimulatedDisk::Image image = site.disk.copy_image();
   image.erase("redo-1-000000000001");
   site.disk.restore_image(image);
   ASSERT_TRUE(site.start_storage());
-  EXPECT_EQ(site.get_status().threads[0].tail, tail);
-  EXPECT_EQ(get_error_code(site.read_thread(0)), ErrorCode::kCorruption);
+  EXPECT_EQ(site.get_status().streams[0].tail, tail);
+  EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kCorruption);
 }
 
 TEST_F(RedoTest, OffsetInsideFrameIsNotDamage) {
@@ -161,31 +161,31 @@ TEST_F(RedoTest, FrameAfterTornFrameDoesNotComeBack) {
   ASSERT_TRUE(site.start_storage());
   join_and_open();
   EXPECT_EQ(tails[0].offset.value, 8192);
-  const ThreadPosition tail = append_frames(1);
+  const StreamPosition tail = append_frames(1);
   restart_and_open();
   EXPECT_EQ(tails[0], tail);
 }
 
 TEST_F(RedoTest, TruncatedFramesDoNotComeBack) {
-  const ThreadPosition end = append_frames(3);
+  const StreamPosition end = append_frames(3);
   append_frames(30);
   const uint64_t open_revision = site.get_status().view.record.revision;
-  EXPECT_EQ(get_error_code(site.send_request(TruncateThreads{open_revision, {end, {}}})),
+  EXPECT_EQ(get_error_code(site.send_request(TruncateStreams{open_revision, {end, {}}})),
             ErrorCode::kConflict);
   const uint64_t revision = site.set_role(SiteRole::kClosed)->view.record.revision;
-  const ThreadPosition foreign_end{end.offset, end.scn, end.checksum + 1};
-  EXPECT_EQ(get_error_code(site.send_request(TruncateThreads{revision, {foreign_end, {}}})),
+  const StreamPosition foreign_end{end.offset, end.scn, end.checksum + 1};
+  EXPECT_EQ(get_error_code(site.send_request(TruncateStreams{revision, {foreign_end, {}}})),
             ErrorCode::kConflict);
-  ASSERT_TRUE(site.send_request(TruncateThreads{revision, {end, end}}));
+  ASSERT_TRUE(site.send_request(TruncateStreams{revision, {end, end}}));
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
   restart_and_open();
   EXPECT_EQ(tails[0], end);
-  EXPECT_EQ(tails[1], ThreadPosition{});
+  EXPECT_EQ(tails[1], StreamPosition{});
 }
 
 TEST_F(RedoTest, ReadsAheadAndForgetsTruncatedFrames) {
   constexpr uint64_t kReadSize = 2 * kDiskBlockSize;
-  const ThreadPosition end = append_frames(1, 2 * kReadSize);
+  const StreamPosition end = append_frames(1, 2 * kReadSize);
   append_frames(30);
   size_t read_count = 0;
   site.on_disk_request = [&](const DiskRequest& request) {
@@ -196,9 +196,9 @@ TEST_F(RedoTest, ReadsAheadAndForgetsTruncatedFrames) {
   EXPECT_EQ(read_count, 1);
   site.on_disk_request = {};
   ASSERT_TRUE(
-      site.send_request(TruncateThreads{site.set_role(SiteRole::kClosed)->view.record.revision, {end, {}}}));
+      site.send_request(TruncateStreams{site.set_role(SiteRole::kClosed)->view.record.revision, {end, {}}}));
   view = site.set_role(SiteRole::kStandby)->view;
-  tails[0] = site.send_request(OpenThread{0, view.thread_writers[0].token}).value();
+  tails[0] = site.send_request(OpenStream{0, view.stream_writers[0].token}).value();
   expected_frames.clear();
   append_frames(1, 77);
   EXPECT_EQ(site.send_request(ReadFrames{0, end.offset, kReadSize})->frames.get_span(), expected_frames);
@@ -220,34 +220,34 @@ TEST_F(RedoTest, DoesNotReadAheadAtTheTail) {
 }
 
 TEST_F(RedoTest, RefusesTruncationBelowCheckpointedRecords) {
-  const ThreadPosition end = append_frames(1);
+  const StreamPosition end = append_frames(1);
   ASSERT_TRUE(write_checkpoint(append_frames(1)));
   const uint64_t revision = site.set_role(SiteRole::kClosed)->view.record.revision;
-  EXPECT_EQ(get_error_code(site.send_request(TruncateThreads{revision, {end, {}}})), ErrorCode::kConflict);
+  EXPECT_EQ(get_error_code(site.send_request(TruncateStreams{revision, {end, {}}})), ErrorCode::kConflict);
 }
 
 TEST_F(RedoTest, RecyclesOnlyCheckpointedAndReleasedRedo) {
-  const ThreadPosition released = append_frames(16);
-  const ThreadPosition checkpoint = append_frames(16);
+  const StreamPosition released = append_frames(16);
+  const StreamPosition checkpoint = append_frames(16);
   append_frames(16);
   const auto get_start = [&] {
     site.scheduler.run_for(200ms);
-    return site.get_status().threads[0].start;
+    return site.get_status().streams[0].start;
   };
   ASSERT_TRUE(write_checkpoint(checkpoint));
-  EXPECT_EQ(get_start(), ThreadPosition{});
+  EXPECT_EQ(get_start(), StreamPosition{});
   ASSERT_TRUE(site.send_request(ReleaseRedo{{released.offset, {}}}));
   EXPECT_EQ(get_start(), released);
   ASSERT_TRUE(site.send_request(ReleaseRedo{{tails[0].offset, {}}}));
   EXPECT_EQ(get_start(), checkpoint);
-  EXPECT_EQ(get_error_code(site.read_thread(0)), ErrorCode::kNotFound);
+  EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kNotFound);
 
   const size_t segment_count = count_segments(site.disk);
-  const ThreadPosition tail = append_frames(25);
+  const StreamPosition tail = append_frames(25);
   EXPECT_EQ(count_segments(site.disk), segment_count);
   restart_and_open();
   EXPECT_EQ(tails[0], tail);
-  EXPECT_EQ(site.read_thread(0, checkpoint.offset).value(), expected_frames.substr(checkpoint.offset.value));
+  EXPECT_EQ(site.read_stream(0, checkpoint.offset).value(), expected_frames.substr(checkpoint.offset.value));
 }
 
 TEST_F(RedoTest, RecyclesUnreleasedRedoAboveRetentionLimit) {
@@ -255,37 +255,37 @@ TEST_F(RedoTest, RecyclesUnreleasedRedoAboveRetentionLimit) {
   restart_and_open();
   ASSERT_TRUE(write_checkpoint(append_frames(80)));
   site.scheduler.run_for(200ms);
-  // Of 10 segments, the limit keeps 2, and one more for each of the 2 threads.
-  EXPECT_EQ(site.get_status().threads[0].start.offset.value, 6 * site.settings.segment_size);
+  // Of 10 segments, the limit keeps 2, and one more for each of the 2 streams.
+  EXPECT_EQ(site.get_status().streams[0].start.offset.value, 6 * site.settings.segment_size);
 }
 
 TEST_F(RedoTest, ResetDiscardsRedoAndPages) {
-  const ThreadPosition start = append_frames(3);
+  const StreamPosition start = append_frames(3);
   append_frames(20);
   ASSERT_TRUE(site.send_request(make_page_write({{4}}, 1)));
   const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
-  ASSERT_TRUE(site.send_request(ResetThreads{revision, {start.scn, {start, {}}}, true}));
+  ASSERT_TRUE(site.send_request(ResetStreams{revision, {start.scn, {start, {}}}, true}));
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
   restart_and_open();
   EXPECT_EQ(tails[0], start);
-  EXPECT_EQ(site.get_status().threads[0].start, start);
+  EXPECT_EQ(site.get_status().streams[0].start, start);
   EXPECT_EQ(read_page({4}), Bytes(kPageSize, '\0'));
 }
 
 TEST_F(RedoTest, InterruptedResetKeepsOldExtent) {
-  const ThreadPosition tail = append_frames(3);
+  const StreamPosition tail = append_frames(3);
   const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
   // The control write never lands, while tail records continue.
   site.stalled_files = {"control-0", "control-1"};
-  site.start_request(ResetThreads{revision, {{9}, {{{kMebibyte}, {9}}, {}}}});
+  site.start_request(ResetStreams{revision, {{9}, {{{kMebibyte}, {9}}, {}}}});
   site.scheduler.run_for(300ms);
   site.stalled_files.clear();
   ASSERT_TRUE(site.restart_storage());
-  EXPECT_EQ(site.get_status().threads[0].tail, tail);
+  EXPECT_EQ(site.get_status().streams[0].tail, tail);
 }
 
 TEST_F(RedoTest, FullDiskRefusesAppendsAndResumes) {
-  const ThreadPosition tail = append_frames(1);
+  const StreamPosition tail = append_frames(1);
   site.disk.set_capacity(site.disk.get_used_size());
   site.scheduler.run_for(200ms);
   EXPECT_TRUE(site.get_status().view.is_disk_full);
@@ -310,7 +310,7 @@ TEST_F(RedoTest, FailedWriteEndsProcessWithoutAcknowledgement) {
 }
 
 TEST_F(RedoTest, SurvivesDamageToOneControlCopyButNotBoth) {
-  const ThreadPosition start = append_frames(1);
+  const StreamPosition start = append_frames(1);
   ASSERT_TRUE(write_checkpoint(start));
   for (const char* name : {"control-0", "control-1", "tails-0", "tails-1"}) {
     site.crash_storage();

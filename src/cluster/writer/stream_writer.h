@@ -7,13 +7,13 @@
 
 namespace redoguard {
 
-// Groups the records of one thread into frames and appends them to storage. A thread without records, own or
+// Groups the records of one stream into frames and appends them to storage. A stream without records, own or
 // adopted, gets heartbeats that follow the clock.
-class ThreadWriter {
+class StreamWriter {
  public:
-  ThreadWriter(EventLoop& loop, const std::string& site, const ClusterConfiguration& configuration,
-               ThreadIndex thread, FencingToken token, const WriterSettings& settings, ScnClock& clock,
-               ThreadAppender::Callbacks callbacks);
+  StreamWriter(EventLoop& loop, const std::string& site, const ClusterConfiguration& configuration,
+               StreamIndex stream, FencingToken token, const WriterSettings& settings, ScnClock& clock,
+               StreamAppender::Callbacks callbacks);
 
   // The open frame, with room for one more record of `record_size` bytes.
   [[nodiscard]] Bytes& reserve_record(uint64_t record_size);
@@ -25,7 +25,7 @@ class ThreadWriter {
   // Returns when it needs to be called again, unless an append completes or the clock advances earlier.
   TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay);
 
-  [[nodiscard]] const ThreadAppender& get_appender() const { return appender_; }
+  [[nodiscard]] const StreamAppender& get_appender() const { return appender_; }
   // Requires an open appender.
   [[nodiscard]] RecentFrames& get_recent_frames() { return *recent_frames_; }
   [[nodiscard]] bool has_records() const { return !frame_.empty(); }
@@ -36,7 +36,7 @@ class ThreadWriter {
   const WriterSettings& settings_;
   ScnClock& clock_;
   FrameHeader header_{};
-  ThreadAppender appender_;
+  StreamAppender appender_;
   std::optional<RecentFrames> recent_frames_;
   Bytes frame_;  // Empty, or the reserved header and at least one record.
   size_t expected_frame_size_ = kFrameAlignment;

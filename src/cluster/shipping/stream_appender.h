@@ -8,32 +8,32 @@ namespace redoguard {
 
 struct FrameBatch {
   RedoOffset offset;
-  ThreadPosition end;
+  StreamPosition end;
   SharedBytes frames;
 };
 
-// Appends to one thread on the site's storage, for a writer or a receiver. After an error it opens the thread
+// Appends to one stream on the site's storage, for a writer or a receiver. After an error it opens the stream
 // again and repeats what is missing, until it is destroyed. The callbacks must not destroy it.
-class ThreadAppender {
+class StreamAppender {
  public:
   struct Callbacks {
     std::function<void()> on_open;  // Once, when the tail is known.
     std::function<void(const FrameBatch&)> on_durable;
   };
 
-  ThreadAppender(EventLoop& loop, const std::string& site, ThreadIndex thread, FencingToken token,
+  StreamAppender(EventLoop& loop, const std::string& site, StreamIndex stream, FencingToken token,
                  Callbacks callbacks);
 
   // Requires is_open. `frames` continues get_appended_tail and ends at `end`.
-  void append_frames(SharedBytes frames, const ThreadPosition& end);
+  void append_frames(SharedBytes frames, const StreamPosition& end);
   // Like append_frames, but waits up to `delay` for `batch_size` bytes, to save durable writes.
-  void append_frames_lazily(SharedBytes frames, const ThreadPosition& end, uint64_t batch_size,
+  void append_frames_lazily(SharedBytes frames, const StreamPosition& end, uint64_t batch_size,
                             Duration delay);
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] FencingToken get_token() const { return token_; }
-  [[nodiscard]] const ThreadPosition& get_durable_tail() const { return durable_tail_; }
-  [[nodiscard]] const ThreadPosition& get_appended_tail() const {
+  [[nodiscard]] const StreamPosition& get_durable_tail() const { return durable_tail_; }
+  [[nodiscard]] const StreamPosition& get_appended_tail() const {
     return pending_.empty() ? durable_tail_ : pending_.back().batch.end;
   }
   [[nodiscard]] size_t get_pending_count() const { return pending_.size(); }
@@ -50,14 +50,14 @@ class ThreadAppender {
     TimePoint start_time;
   };
 
-  void open_thread();
+  void open_stream();
   void send_appends();
   void complete_appends(RedoOffset durable_offset);
   void schedule_reopen(const Error& error);
 
   EventLoop& loop_;
   Address storage_address_;
-  ThreadIndex thread_;
+  StreamIndex stream_;
   FencingToken token_;
   Callbacks callbacks_;
   std::optional<RpcClient> storage_;
@@ -65,7 +65,7 @@ class ThreadAppender {
   std::unique_ptr<Timer> send_timer_;
   bool is_open_ = false;
   bool is_connected_ = false;
-  ThreadPosition durable_tail_;
+  StreamPosition durable_tail_;
   std::deque<PendingAppend> pending_;
   RedoOffset sent_offset_;
   std::string failure_;

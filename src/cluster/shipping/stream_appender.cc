@@ -1,4 +1,4 @@
-#include "cluster/shipping/thread_appender.h"
+#include "cluster/shipping/stream_appender.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,23 +14,23 @@ constexpr Duration kStorageTimeout = 120s;
 
 }  // namespace
 
-ThreadAppender::ThreadAppender(EventLoop& loop, const std::string& site, ThreadIndex thread,
+StreamAppender::StreamAppender(EventLoop& loop, const std::string& site, StreamIndex stream,
                                FencingToken token, Callbacks callbacks)
     : loop_(loop),
       storage_address_{site, {}, Service::kStorage},
-      thread_(thread),
+      stream_(stream),
       token_(token),
       callbacks_(std::move(callbacks)),
-      reopen_timer_(loop.create_timer([this] { open_thread(); })),
+      reopen_timer_(loop.create_timer([this] { open_stream(); })),
       send_timer_(loop.create_timer([this] { send_appends(); })) {
-  open_thread();
+  open_stream();
 }
 
-void ThreadAppender::append_frames(SharedBytes frames, const ThreadPosition& end) {
+void StreamAppender::append_frames(SharedBytes frames, const StreamPosition& end) {
   append_frames_lazily(std::move(frames), end, 0, 0s);
 }
 
-void ThreadAppender::append_frames_lazily(SharedBytes frames, const ThreadPosition& end, uint64_t batch_size,
+void StreamAppender::append_frames_lazily(SharedBytes frames, const StreamPosition& end, uint64_t batch_size,
                                           Duration delay) {
   REDOGUARD_CHECK(is_open_);
   pending_.push_back({{get_appended_tail().offset, end, std::move(frames)}, loop_.get_time()});
@@ -38,13 +38,13 @@ void ThreadAppender::append_frames_lazily(SharedBytes frames, const ThreadPositi
   if (!send_timer_->is_scheduled()) send_timer_->start_after(delay);
 }
 
-Duration ThreadAppender::get_oldest_pending_age() const {
+Duration StreamAppender::get_oldest_pending_age() const {
   return pending_.empty() ? Duration{} : loop_.get_time() - pending_.front().start_time;
 }
 
-void ThreadAppender::open_thread() {
+void StreamAppender::open_stream() {
   storage_.emplace(loop_, storage_address_);
-  storage_->send_request(OpenThread{thread_, token_}, kStorageTimeout, [this](Result<ThreadPosition> tail) {
+  storage_->send_request(OpenStream{stream_, token_}, kStorageTimeout, [this](Result<StreamPosition> tail) {
     if (!tail) return schedule_reopen(tail.error());
     if (!is_open_) {
       is_open_ = is_connected_ = true;
@@ -62,7 +62,7 @@ void ThreadAppender::open_thread() {
       durable_tail_ = *tail;
       callbacks_.on_durable(stored);
     }
-    REDOGUARD_CHECK(*tail == durable_tail_, "thread={} offset={} expected_offset={}", thread_ + 1,
+    REDOGUARD_CHECK(*tail == durable_tail_, "thread={} offset={} expected_offset={}", stream_ + 1,
                     tail->offset, durable_tail_.offset);
     is_connected_ = true;
     sent_offset_ = tail->offset;
@@ -71,7 +71,7 @@ void ThreadAppender::open_thread() {
 }
 
 // Joins small batches into one request, which storage turns into one write.
-void ThreadAppender::send_appends() {
+void StreamAppender::send_appends() {
   send_timer_->cancel_schedule();
   auto next = std::ranges::partition_point(
       pending_, [this](const PendingAppend& append) { return append.batch.offset < sent_offset_; });
@@ -88,15 +88,15 @@ void ThreadAppender::send_appends() {
       frames = SharedBytes(std::move(joined));
     }
     sent_offset_ = end_offset;
-    storage_->send_request(AppendFrames{thread_, token_, std::move(frames)}, kStorageTimeout,
-                           [this](Result<ThreadPosition> end) {
+    storage_->send_request(AppendFrames{stream_, token_, std::move(frames)}, kStorageTimeout,
+                           [this](Result<StreamPosition> end) {
                              if (!end) return schedule_reopen(end.error());
                              complete_appends(end->offset);
                            });
   }
 }
 
-void ThreadAppender::complete_appends(RedoOffset durable_offset) {
+void StreamAppender::complete_appends(RedoOffset durable_offset) {
   while (!pending_.empty() && pending_.front().batch.end.offset <= durable_offset) {
     const FrameBatch batch = std::move(pending_.front().batch);
     pending_.pop_front();
@@ -106,9 +106,9 @@ void ThreadAppender::complete_appends(RedoOffset durable_offset) {
   }
 }
 
-void ThreadAppender::schedule_reopen(const Error& error) {
+void StreamAppender::schedule_reopen(const Error& error) {
   if (failure_ != error.message)
-    spdlog::warn("redo append failed: thread={}: {}", thread_ + 1, error.message);
+    spdlog::warn("redo append failed: thread={}: {}", stream_ + 1, error.message);
   failure_ = error.message;
   is_connected_ = false;
   storage_.reset();

@@ -1,15 +1,15 @@
-#include "cluster/writer/thread_writer.h"
+#include "cluster/writer/stream_writer.h"
 
 namespace redoguard {
 
-ThreadWriter::ThreadWriter(EventLoop& loop, const std::string& site,
-                           const ClusterConfiguration& configuration, ThreadIndex thread, FencingToken token,
+StreamWriter::StreamWriter(EventLoop& loop, const std::string& site,
+                           const ClusterConfiguration& configuration, StreamIndex stream, FencingToken token,
                            const WriterSettings& settings, ScnClock& clock,
-                           ThreadAppender::Callbacks callbacks)
+                           StreamAppender::Callbacks callbacks)
     : loop_(loop),
       settings_(settings),
       clock_(clock),
-      appender_(loop, site, thread, token,
+      appender_(loop, site, stream, token,
                 {[this, on_open = std::move(callbacks.on_open)] {
                    clock_.advance_to(appender_.get_durable_tail().scn);
                    recent_frames_.emplace(appender_.get_durable_tail().offset);
@@ -21,10 +21,10 @@ ThreadWriter::ThreadWriter(EventLoop& loop, const std::string& site,
                  }}) {
   header_.database_id = configuration.database_id;
   header_.epoch = configuration.epoch;
-  header_.thread = thread;
+  header_.stream = stream;
 }
 
-Bytes& ThreadWriter::reserve_record(uint64_t record_size) {
+Bytes& StreamWriter::reserve_record(uint64_t record_size) {
   const size_t used_size = std::max(frame_.size(), sizeof(FrameHeader));
   const size_t needed_size = round_up(used_size + record_size, kFrameAlignment);
   if (needed_size > frame_.capacity()) frame_.reserve(std::max(needed_size, expected_frame_size_));
@@ -32,7 +32,7 @@ Bytes& ThreadWriter::reserve_record(uint64_t record_size) {
   return frame_;
 }
 
-TimePoint ThreadWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_delay) {
+TimePoint StreamWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_delay) {
   const size_t max_pending_count =
       frame_.size() >= settings_.pipelined_frame_size ? settings_.max_pending_frame_count : 1;
   if (!appender_.is_open() || appender_.get_pending_count() >= max_pending_count) return TimePoint::max();
@@ -45,7 +45,7 @@ TimePoint ThreadWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_dela
   }
   header_.last_scn = clock_.get_scn();
   header_.time = loop_.get_wall_time();
-  const ThreadPosition end = seal_frame(reserve_record(0), header_, appender_.get_appended_tail());
+  const StreamPosition end = seal_frame(reserve_record(0), header_, appender_.get_appended_tail());
   // Slightly more than the last frame, so that most frames are neither copied while growing nor mostly
   // unused.
   expected_frame_size_ = std::min<size_t>(frame_.size() + frame_.size() / 2, kMebibyte);
