@@ -1,0 +1,126 @@
+#pragma once
+
+// Fixture of scripted simulations. Each script runs with several seeds, and is followed by the checks of
+// every simulation. Set REDOGUARD_TRACE to print its events.
+
+#include <gtest/gtest.h>
+
+#include "cluster/control/messages.h"
+#include "testing/simulation/seed_runner.h"
+#include "testing/simulation/simulated_operator.h"
+#include "testing/simulation/workload.h"
+
+namespace redoguard {
+
+class Scenario : public ScenarioContext {
+ public:
+  explicit Scenario(const ScenarioContext& context) : ScenarioContext(context) {}
+
+  void run_for(Duration duration) { environment.get_scheduler().run_for(duration); }
+
+  void run_load(Duration duration) {
+    workload.start_burst(duration);
+    run_for(duration);
+  }
+
+  void stop_site(const std::string& site) {
+    for (const Host& host : cluster.list_processes(site)) cluster.stop_host(host);
+  }
+
+  void start_site(const std::string& site) {
+    for (const Host& host : cluster.list_processes(site)) cluster.start_host(host);
+  }
+
+  void set_one_way_cut(const std::string& source_site, const std::string& destination_site, bool is_cut) {
+    const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
+    for (const Host& source : cluster.list_hosts(source_site)) {
+      for (const Host& destination : cluster.list_hosts(destination_site)) {
+        (environment.get_network().*change_link)(source, destination);
+      }
+    }
+  }
+
+  // Both directions.
+  void set_cut(const std::string& first_site, const std::string& second_site, bool is_cut) {
+    set_one_way_cut(first_site, second_site, is_cut);
+    set_one_way_cut(second_site, first_site, is_cut);
+  }
+
+  // From the instances of site a to all other instances.
+  void set_shipping_cut(bool is_cut) {
+    const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
+    for (const Host& source : cluster.list_instances("a")) {
+      for (const Host& destination : cluster.list_instances()) {
+        if (destination.site != "a") (environment.get_network().*change_link)(source, destination);
+      }
+    }
+  }
+
+  void expect_primary(const std::string& site, bool accepts_commits) {
+    if (cluster_operator.get_configuration().primary_site == site &&
+        cluster_operator.get_status().accepts_commits == accepts_commits) {
+      return;
+    }
+    throw Violation("expected primary_site={} accepts_commits={}: {}", site, accepts_commits,
+                    cluster_operator.describe_status());
+  }
+
+  void run_until_primary(const std::string& site, Duration timeout = 10s) {
+    const auto is_primary = [&] { return workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite; };
+    if (!environment.get_scheduler().run_until(is_primary, timeout))
+      throw Violation("site {} was not promoted: timeout_ms={}", site, timeout / 1ms);
+  }
+
+  void expect_no_writable_instance(const std::string& site) {
+    for (const Host& host : cluster.list_instances(site)) {
+      if (workload.get_access_mode(host) == AccessMode::kReadWrite)
+        throw Violation("instance {} is writable", host.get_name());
+    }
+  }
+
+  // The result becomes true when an instance leaves its site.
+  std::shared_ptr<bool> observe_departures() {
+    auto has_left = std::make_shared<bool>();
+    environment.get_network().add_observer([has_left](const Host&, const Host&, const Message& message) {
+      *has_left |= message.type == LeaveSite::kType;
+    });
+    return has_left;
+  }
+
+  void run_switchovers(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string site = cluster_operator.get_configuration().primary_site == "a" ? "b" : "a";
+      const auto is_primary = [&] { return cluster_operator.get_configuration().primary_site == site; };
+      for (int attempt = 0; !is_primary(); ++attempt) {
+        if (attempt == 20) throw Violation("no switchover: {}", cluster_operator.describe_status());
+        cluster_operator.start_switchover(site);
+        workload.start_burst(10ms);
+        environment.get_scheduler().run_until(is_primary, 1s);
+      }
+    }
+  }
+
+  // Restarts site a with `image`.
+  void roll_back_primary(const SimulatedDisk::Image& image) {
+    stop_site("a");
+    cluster.get_disk("a").restore_image(image);
+    start_site("a");
+  }
+};
+
+inline void check_scenario(const std::function<void(Scenario&)>& script, SimulationOptions options = {}) {
+  const auto run_scenario = [&](const ScenarioContext& context) {
+    Scenario scenario(context);
+    scenario.run_load(50ms);
+    script(scenario);
+  };
+  const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
+  options.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone;
+  options.run_scenario = run_scenario;
+  run_seeds(options, 8, is_traced ? 1 : 2, [](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    return true;
+  });
+}
+
+}  // namespace redoguard
