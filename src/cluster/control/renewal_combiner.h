@@ -18,6 +18,10 @@ class RenewalCombiner final : public ConfigurationStore {
   // condition of another instance's renewal in the same batch fails.
   void execute_transaction(StoreTransaction transaction, Duration timeout,
                            std::function<void(Result<StoreResponse>)> callback) override;
+  void probe_members(Duration timeout,
+                     std::function<void(std::vector<StoreMemberStatus>)> callback) override {
+    store_.probe_members(timeout, std::move(callback));
+  }
 
  private:
   struct OwnRenewal {

@@ -42,6 +42,14 @@ struct StoreResponse {
   std::vector<StoredValue> values;  // One for each of `read_keys`.
 };
 
+struct StoreMemberStatus {
+  std::string name;  // Of a site or a witness.
+  bool is_reachable = false;
+  bool is_current_voter = false;  // It votes, and is or follows the leader of a majority.
+
+  friend bool operator==(const StoreMemberStatus&, const StoreMemberStatus&) = default;
+};
+
 // Transactions with writes are linearizable. One without may return an earlier state of all its keys, as etcd
 // 3.4.23 can after a pause. Used only on the loop that it was created for. Destroying it drops the pending
 // callbacks.
@@ -53,6 +61,10 @@ class ConfigurationStore {
   // be submitted more than once, and the response may be that of any one submission.
   virtual void execute_transaction(StoreTransaction transaction, Duration timeout,
                                    std::function<void(Result<StoreResponse>)> callback) = 0;
+  // Asks each configured member for its own state. `callback` gets one entry per member. It runs exactly
+  // once, within `timeout`, and never inside this call.
+  virtual void probe_members(Duration timeout,
+                             std::function<void(std::vector<StoreMemberStatus>)> callback) = 0;
   // A hint that the store should keep its leader at `site`, which is expected to survive the primary.
   // `on_finished` runs when the attempt has ended, possibly inside this call.
   virtual void prefer_leader_site(const std::string& /*site*/, const std::function<void()>& on_finished) {

@@ -67,6 +67,22 @@ class EtcdStore final : public ConfigurationStore {
       send_request(request_id, request.first_member);
   }
 
+  void probe_members(Duration timeout,
+                     std::function<void(std::vector<StoreMemberStatus>)> callback) override {
+    const uint64_t probe_id = ++last_request_id_;
+    Probe& probe =
+        probes_[probe_id] = {{}, members_.size(), std::move(callback), loop_.create_timer([this, probe_id] {
+                               finish_probe(probe_id);
+                             })};
+    probe.deadline_timer->start_after(timeout);
+    for (size_t member = 0; member < members_.size(); ++member) {
+      probe.statuses.push_back({members_[member].name});
+      post_request(
+          members_[member].url + "/v3/maintenance/status", "{}", timeout,
+          [=, this](const Result<std::string>& body) { handle_probe_response(probe_id, member, body); });
+    }
+  }
+
   void prefer_leader_site(const std::string& site, const std::function<void()>& on_finished) override {
     const auto member = std::ranges::find(members_, site, &Member::name);
     if (member == members_.end() || loop_.get_time() < leader_check_time_) return on_finished();
@@ -97,6 +113,12 @@ class EtcdStore final : public ConfigurationStore {
     std::unique_ptr<Timer> deadline_timer;
     size_t pending_count = 0;
     TimePoint start_time;
+  };
+  struct Probe {
+    std::vector<StoreMemberStatus> statuses;
+    size_t pending_count = 0;
+    std::function<void(std::vector<StoreMemberStatus>)> callback;
+    std::unique_ptr<Timer> deadline_timer;
   };
 
   // `callback` runs on the loop, unless the store has been destroyed.
@@ -156,6 +178,21 @@ class EtcdStore final : public ConfigurationStore {
     callback(std::move(response));
   }
 
+  void handle_probe_response(uint64_t probe_id, size_t member, const Result<std::string>& body) {
+    const auto entry = probes_.find(probe_id);
+    if (entry == probes_.end()) return;
+    Probe& probe = entry->second;
+    const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+    probe.statuses[member].is_reachable = status.has_value();
+    probe.statuses[member].is_current_voter = status && status->is_current_voter;
+    if (--probe.pending_count == 0) finish_probe(probe_id);
+  }
+
+  void finish_probe(uint64_t probe_id) {
+    Probe probe = std::move(probes_.extract(probe_id).mapped());
+    probe.callback(std::move(probe.statuses));
+  }
+
   // Only the leader accepts the request.
   void transfer_leadership(const std::string& site, const std::string& member_id,
                            const std::function<void()>& on_finished) {
@@ -179,6 +216,7 @@ class EtcdStore final : public ConfigurationStore {
   Duration mean_latency_{};  // Exponential average over the answers of the member that was asked first.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Request> requests_;
+  std::map<uint64_t, Probe> probes_;
   std::shared_ptr<bool> liveness_ = std::make_shared<bool>();
   HttpsClient client_;
 };

@@ -66,7 +66,10 @@ Result<StoreResponse> parse_transaction_response(std::string_view body,
 Result<EtcdMemberStatus> parse_member_status(std::string_view body) {
   try {
     const Json json = Json::parse(body);
-    return EtcdMemberStatus{json.at("header").at("member_id").get<std::string>(), json.value("leader", "")};
+    // `errors` lists the alarms, under which etcd refuses writes.
+    return EtcdMemberStatus{
+        json.at("header").at("member_id").get<std::string>(), json.value("leader", ""),
+        json.contains("leader") && !json.value("isLearner", false) && !json.contains("errors")};
   } catch (const Json::exception& exception) {
     return make_format_error(exception.what());
   }

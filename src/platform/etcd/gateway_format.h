@@ -15,6 +15,7 @@ namespace redoguard {
 struct EtcdMemberStatus {
   std::string member_id;
   std::string leader_id;  // Empty if there is no leader.
+  bool is_current_voter = false;
 };
 
 [[nodiscard]] Result<EtcdMemberStatus> parse_member_status(std::string_view body);

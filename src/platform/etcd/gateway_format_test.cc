@@ -50,6 +50,14 @@ TEST(GatewayFormatTest, MemberWithoutALeaderHasNoLeaderField) {
   ASSERT_TRUE(status);
   EXPECT_EQ(status->member_id, "12");
   EXPECT_EQ(status->leader_id, "");
+  EXPECT_FALSE(status->is_current_voter);
+}
+
+TEST(GatewayFormatTest, LearnerOrMemberWithAnAlarmIsNoCurrentVoter) {
+  const std::string prefix = R"({"header":{"member_id":"12"},"leader":"7")";
+  EXPECT_TRUE(parse_member_status(prefix + "}")->is_current_voter);
+  EXPECT_FALSE(parse_member_status(prefix + R"(,"isLearner":true})")->is_current_voter);
+  EXPECT_FALSE(parse_member_status(prefix + R"(,"errors":["alarm:NOSPACE"]})")->is_current_voter);
 }
 
 }  // namespace

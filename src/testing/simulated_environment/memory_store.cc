@@ -41,7 +41,22 @@ class MemoryStore::Client final : public ConfigurationStore {
                              [&store = store_, request] { store.process_request(request); });
   }
 
+  void probe_members(Duration timeout,
+                     std::function<void(std::vector<StoreMemberStatus>)> callback) override {
+    const uint64_t id = ++last_request_id_;
+    std::vector<StoreMemberStatus> statuses = store_.get_member_statuses(loop_.get_process().get_host());
+    const bool are_all_reachable = std::ranges::all_of(statuses, &StoreMemberStatus::is_reachable);
+    PendingProbe& probe =
+        probes_[id] = {std::bind_front(std::move(callback), std::move(statuses)),
+                       loop_.create_timer([this, id] { probes_.extract(id).mapped().callback(); })};
+    probe.timer->start_after(are_all_reachable ? std::min<Duration>(timeout, 30ms) : timeout);
+  }
+
  private:
+  struct PendingProbe {
+    std::function<void()> callback;
+    std::unique_ptr<Timer> timer;
+  };
   struct PendingRequest {
     std::function<void(Result<StoreResponse>)> callback;
     std::unique_ptr<Timer> timer;
@@ -52,6 +67,7 @@ class MemoryStore::Client final : public ConfigurationStore {
   SimulatedLoop& loop_;
   uint64_t last_request_id_ = 0;
   std::shared_ptr<PendingRequests> requests_ = std::make_shared<PendingRequests>();
+  std::map<uint64_t, PendingProbe> probes_;
 };
 
 MemoryStore::MemoryStore(Environment& environment, const std::vector<std::string>& sites)
@@ -70,15 +86,31 @@ bool MemoryStore::are_connected(const std::string& first_site, const std::string
          network_.get_link(first, second).cut_count == 0 && network_.get_link(second, first).cut_count == 0;
 }
 
+bool MemoryStore::reaches_majority(const std::string& site) {
+  const size_t connected_count = std::ranges::count_if(
+      down_counts_, [&](const auto& other) { return are_connected(site, other.first); });
+  return 2 * connected_count > down_counts_.size();
+}
+
+std::vector<StoreMemberStatus> MemoryStore::get_member_statuses(const Host& client) {
+  std::vector<StoreMemberStatus> statuses;
+  for (const auto& [site, down_count] : down_counts_) {
+    const Host host = get_member_host(site);
+    const bool is_reachable = down_count == 0 && network_.get_link(client, host).cut_count == 0 &&
+                              network_.get_link(host, client).cut_count == 0;
+    statuses.push_back({site, is_reachable,
+                        is_reachable && reaches_majority(site) && scheduler_.get_time() >= outage_end_time_});
+  }
+  return statuses;
+}
+
 std::optional<Host> MemoryStore::find_serving_member(const Host& client) {
   if (scheduler_.get_time() < outage_end_time_) return std::nullopt;
   std::optional<Host> nearest;
   for (const auto& member : down_counts_) {
     const Host host = get_member_host(member.first);
-    const size_t connected_count = std::ranges::count_if(
-        down_counts_, [&](const auto& other) { return are_connected(member.first, other.first); });
     const Link& link = network_.get_link(client, host);
-    if (2 * connected_count <= down_counts_.size() || link.cut_count != 0) continue;
+    if (!reaches_majority(member.first) || link.cut_count != 0) continue;
     if (!nearest || link.delay < network_.get_link(client, *nearest).delay) nearest = host;
   }
   return nearest;

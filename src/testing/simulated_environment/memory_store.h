@@ -31,6 +31,8 @@ class MemoryStore {
   using Values = std::map<std::string, StoredValue>;
 
   [[nodiscard]] bool are_connected(const std::string& first_site, const std::string& second_site);
+  [[nodiscard]] bool reaches_majority(const std::string& site);
+  [[nodiscard]] std::vector<StoreMemberStatus> get_member_statuses(const Host& client);
   [[nodiscard]] std::optional<Host> find_serving_member(const Host& client);
   void process_request(const std::shared_ptr<Request>& request);
   StoreResponse apply_transaction(const StoreTransaction& transaction);
