@@ -3,9 +3,6 @@
 namespace redoguard {
 namespace {
 
-// A late renewal delays replies; only a longer one turns new clients away.
-constexpr Duration kMembershipGracePeriod = 500ms;
-
 AccessMode get_access_mode(const InstanceState& state) {
   if (!state.view || state.is_draining || state.view->verification.protection_term == 0)
     return AccessMode::kUnavailable;
@@ -34,7 +31,7 @@ void Instance::distribute_state(const InstanceState& state) {
 
   const std::lock_guard lock(access_mutex_);
   access_.mode = get_access_mode(state);
-  access_deadline_ = state.membership_deadline + kMembershipGracePeriod;
+  access_deadline_ = state.membership_deadline + failure_timing::kMembershipGracePeriod;
   if (access_.mode == AccessMode::kReadWrite)
     access_deadline_ = std::min(access_deadline_, state.write_lease_deadline);
   if (!state.view) return;

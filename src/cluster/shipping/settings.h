@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/base/bytes.h"
-#include "common/base/time.h"
+#include "common/protocol/failure_timing.h"
 
 namespace redoguard {
 
@@ -17,9 +17,11 @@ struct ShippingSettings {
   // stalled thread, and each change of the route sends the unacknowledged frames again.
   Duration assistant_replacement_delay = 500ms;
   // Of the acknowledgements and ShipFrames messages that are sent when no redo flows.
-  Duration keepalive_interval = 20ms;
-  Duration idle_probe_interval = 50ms;  // While no frame waits for its acknowledgement.
-  Duration link_timeout = 3s;           // A connection that stays silent for this long is opened again.
+  Duration keepalive_interval = failure_timing::kShippingKeepaliveInterval;
+  Duration idle_probe_interval =
+      failure_timing::kStandbyProbeInterval;  // While no frame waits for its acknowledgement.
+  Duration link_timeout = failure_timing::kStandbyReconnectTimeout;  // A connection that stays silent for
+                                                                     // this long is opened again.
   // Unacknowledged bytes per stream and standby. Fewer than four streams share four windows, so that a
   // distant standby catches up as fast as with four.
   uint64_t window_size = 64 * kMebibyte;

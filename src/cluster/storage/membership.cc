@@ -19,8 +19,7 @@ void Membership::start_serving(SiteRecord record) {
 FencingToken Membership::generate_token() { return {std::max<uint64_t>(loop_.generate_random(), 1)}; }
 
 TimePoint Membership::compute_lease_deadline() const {
-  // The extra percent covers a member whose clock runs slower than ours.
-  return loop_.get_time() + settings_.lease_duration + settings_.lease_duration / 100;
+  return loop_.get_time() + failure_timing::add_clock_margin(settings_.lease_duration);
 }
 
 Duration Membership::get_evicted_lease_remaining() const {

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "common/base/bytes.h"
-#include "common/base/time.h"
+#include "common/protocol/failure_timing.h"
 
 namespace redoguard {
 
 // Sizes of files and writes are multiples of kPageSize.
 struct StorageSettings {
-  Duration lease_duration = 300ms;
+  Duration lease_duration = failure_timing::kMembershipLeaseDuration;
   // A member that sends nothing for this long, while storage itself runs, is evicted.
-  Duration eviction_timeout = 700ms;
+  Duration eviction_timeout = failure_timing::kEvictionTimeout;
   // Leases are not renewed while the probe is pending and no write has completed for this long.
-  Duration disk_hang_timeout = 700ms;
+  Duration disk_hang_timeout = failure_timing::kDiskHangTimeout;
   // Period of the checks for silent members and free space, and of the disk probe when idle.
-  Duration maintenance_interval = 50ms;
+  Duration maintenance_interval = failure_timing::kMembershipCheckInterval;
   // While redo is appended, the durable tails are recorded this often.
   Duration tail_record_interval = 10ms;
 

@@ -174,7 +174,8 @@ void ActiveWriter::process_batch() {
       feed_->get_progress().may_delay_offers ? settings_.lazy_heartbeat_delay : settings_.heartbeat_delay;
   TimePoint heartbeat_time = TimePoint::max();
   for (const auto& [stream, writer] : streams_) {
-    heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now, heartbeat_delay));
+    heartbeat_time = std::min(heartbeat_time,
+                              writer->seal_frame_if_due(now, heartbeat_delay, state_.write_lease_deadline));
   }
   if (heartbeat_time != TimePoint::max() &&
       (!heartbeat_timer_->is_scheduled() || heartbeat_time < heartbeat_time_)) {

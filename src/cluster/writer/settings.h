@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/base/bytes.h"
-#include "common/base/time.h"
+#include "common/protocol/failure_timing.h"
 
 namespace redoguard {
 
@@ -10,7 +10,7 @@ struct WriterSettings {
   uint64_t cache_size = 256 * kMebibyte;
 
   Duration tick_interval = 5ms;
-  Duration gossip_interval = 50ms;
+  Duration gossip_interval = failure_timing::kWriterGossipInterval;
   Duration heartbeat_interval = 50ms;  // The longest time between two frames of a stream.
   // How long a stream without records stays behind the clock: while the site has readers, which wait for its
   // commit points, and otherwise. Each heartbeat is a durable write on every site.
@@ -24,14 +24,14 @@ struct WriterSettings {
   uint32_t max_pending_frame_count = 6;
 
   // New commits wait while the synchronous standby has been silent for this long.
-  Duration standby_silence_limit = 100ms;
+  Duration standby_silence_limit = failure_timing::kStandbySilenceLimit;
   // After this long without the standby, a lease or disk space, new commits are refused and those in redo end
   // with an unknown outcome.
-  Duration outage_timeout = 1500ms;
+  Duration outage_timeout = failure_timing::kOutageTimeout;
   // The longest wait for pages or protection otherwise, plus 1 s for each 16 MiB of the transaction.
   Duration commit_timeout = 10s;
   // How long a broken connection to a peer may go unexplained by a membership change.
-  Duration peer_failure_timeout = 1s;
+  Duration peer_failure_timeout = failure_timing::kBrokenConnectionTimeout;
 
   // New commits wait while one of these is exceeded, locally or on the synchronous standby.
   uint64_t max_unflushed_size = 32 * kMebibyte;

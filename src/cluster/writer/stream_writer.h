@@ -23,7 +23,7 @@ class StreamWriter {
     frame_ = std::move(frame);
   }
   // Returns when it needs to be called again, unless an append completes or the clock advances earlier.
-  TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay);
+  TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay, TimePoint write_lease_deadline);
 
   [[nodiscard]] const StreamAppender& get_appender() const { return appender_; }
   // Requires an open appender.
