@@ -165,6 +165,9 @@ class SnapshotReader::Implementation {
     subscription_.reset();
     point_.reset();
     is_point_unprotected_ = false;
+    storage_client_.reset();
+    start_watermark_.reset();
+    has_passed_start_watermark_ = false;
     expose_commit_point();
     first_valid_epoch_ = first_valid_epoch;
     ++reset_count_;
@@ -228,11 +231,11 @@ class SnapshotReader::Implementation {
     expose_commit_point();
   }
 
-  // An earlier process of this instance may have served any SCN up to the site's watermark, and a new applier
-  // publishes from its checkpoint.
+  // Before a restart or a reset, this instance may have served any SCN up to the site's watermark, and a new
+  // applier publishes from its checkpoint. A primary needs this too: a read that began before the promotion
+  // waits without a minimum SCN.
   void read_start_watermark() {
-    if (is_primary_ || storage_client_ || (start_watermark_ && start_watermark_->epoch == point_->epoch))
-      return;
+    if (storage_client_ || (start_watermark_ && start_watermark_->epoch == point_->epoch)) return;
     storage_client_ = std::make_unique<RpcClient>(loop_, Address{identity_.site});
     storage_client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
                                   [this, epoch = point_->epoch](const Result<StorageStatus>& status) {
@@ -252,9 +255,8 @@ class SnapshotReader::Implementation {
         point_->scn >= start_watermark_->scn) {
       has_passed_start_watermark_ = true;
     }
-    // A read on a primary waits for the current SCN anyway.
-    const bool may_serve = is_primary_ || has_passed_start_watermark_;
-    register_.set_commit_point(may_serve && point_ && point_->scn >= minimum_scn_ ? point_ : std::nullopt);
+    const bool may_serve = has_passed_start_watermark_ && point_ && point_->scn >= minimum_scn_;
+    register_.set_commit_point(may_serve ? point_ : std::nullopt);
   }
 
   const InstanceIdentity identity_;

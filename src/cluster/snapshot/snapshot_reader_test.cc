@@ -132,6 +132,49 @@ TEST(SnapshotReaderTest, SnapshotSurvivesPromotion) {
   EXPECT_EQ(site.reader.get_reset_count(), 0);
 }
 
+// Checks that the first commit point of a new reader includes a backlog that a new applier has to recover.
+void check_first_read_after_restart(SiteRole initial_role, SiteRole final_role) {
+  ApplierSettings settings = TestSite::make_small_settings();
+  settings.checkpoint_redo_size = kGibibyte;
+  TestSite site(initial_role, settings);
+  site.protects_commits = false;
+  const Scn watermark = site.commit_random_records(2000, 8);
+  site.simulate_storage_crash();
+  SnapshotReader reader(site.environment.create_process(kReaderHost),
+                        {.site = "a", .instance = kReaderHost.instance}, {});
+  std::optional<Result<CommitPoint>> snapshot;
+  reader.wait_for_commit_point({}, TestSite::kTimeout, [&](auto point) { snapshot = std::move(point); });
+  site.on_view_changed = [&] { reader.update_state({site.view}); };
+  site.assign_applier({2});
+  if (final_role != initial_role) site.change_epoch(final_role, site.storage.tails);
+  site.protects_commits = true;
+  site.append_heartbeats();
+  ASSERT_TRUE(site.scheduler.run_until([&] { return snapshot.has_value(); }, 2 * TestSite::kTimeout));
+  EXPECT_EQ(snapshot->value().scn, watermark);
+}
+
+TEST(SnapshotReaderTest, FirstReadAfterRestartReachesWatermarkInEveryRole) {
+  for (const SiteRole initial_role : {SiteRole::kStandby, SiteRole::kPrimary}) {
+    for (const SiteRole final_role : {SiteRole::kStandby, SiteRole::kPrimary}) {
+      check_first_read_after_restart(initial_role, final_role);
+    }
+  }
+}
+
+TEST(SnapshotReaderTest, FirstReadAfterResetReachesWatermark) {
+  ReaderSite site(SiteRole::kPrimary);
+  site.protects_commits = false;
+  const Scn served_scn = site.wait_for_scn(site.commit_random_records(200, 8))->scn;
+  site.reader.update_state({});
+  site.scheduler.run_for(1ms);
+  std::optional<Result<CommitPoint>> snapshot;
+  site.reader.wait_for_commit_point({}, TestSite::kTimeout, [&](auto point) { snapshot = std::move(point); });
+  site.simulate_storage_crash();
+  site.assign_applier({2});
+  ASSERT_TRUE(site.scheduler.run_until([&] { return snapshot.has_value(); }, 2 * TestSite::kTimeout));
+  EXPECT_EQ(snapshot->value().scn, served_scn);
+}
+
 TEST(SnapshotReaderTest, CutBelowCommitPointResetsReader) {
   ReaderSite site(SiteRole::kPrimary);
   site.commit_and_wait({1});
