@@ -96,10 +96,18 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
 
 Task<> ControlFile::write_record(ControlRecord& record) {
   Bytes body = encode_value(record);
-  // Boundaries between a stream's first and last only refine recycling, so they are dropped to make room.
-  for (std::vector<StreamPosition>& boundaries : record.boundaries) {
-    if (body.size() <= file_.get_max_body_size() || boundaries.size() <= 2) continue;
-    boundaries.erase(boundaries.begin() + 1, boundaries.end() - 1);
+  // Boundaries between a stream's first and last only refine recycling, so every second one is dropped until
+  // the record fits.
+  const auto has_inner_boundary = [](const auto& boundaries) { return boundaries.size() > 2; };
+  while (body.size() > file_.get_max_body_size() &&
+         std::ranges::any_of(record.boundaries, has_inner_boundary)) {
+    for (std::vector<StreamPosition>& boundaries : record.boundaries) {
+      const size_t kept_count = boundaries.size() / 2 + 1;
+      for (size_t index = 1; index < kept_count; ++index) {
+        boundaries[index] = boundaries[std::min(2 * index, boundaries.size() - 1)];
+      }
+      boundaries.resize(kept_count);
+    }
     body = encode_value(record);
   }
   co_await file_.write_both_copies(record.site.configuration.database_id, body);

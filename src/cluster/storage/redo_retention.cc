@@ -2,16 +2,19 @@
 
 namespace redoguard::storage {
 
-bool RedoRetention::advance_starts(const ControlRecord& control, bool is_disk_full) {
-  // On a full disk a lagging site loses its redo before this site stays unable to commit.
-  // Each stream also holds up to one segment that nobody needs and that cannot be recycled yet.
-  const uint64_t max_retained_size =
-      is_disk_full ? settings_.min_retained_redo_size
-                   : settings_.max_retained_redo_size + control.get_stream_count() * control.segment_size;
+bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missing_size) {
+  // A closed site writes no redo, and may hold the only copy of commits that a promotion dropped.
+  if (control.site.role == SiteRole::kClosed) return false;
   uint64_t retained_size = 0;
   for (const RedoStream& stream : streams_) {
     retained_size += stream.get_tail().offset.value - stream.get_start().offset.value;
   }
+  // Each stream also holds up to one segment that nobody needs and that cannot be recycled yet.
+  const uint64_t configured_size = std::min(settings_.max_retained_redo_size, retained_size) +
+                                   control.get_stream_count() * control.segment_size;
+  // A lagging site loses its redo before this site becomes unable to commit.
+  const uint64_t max_retained_size =
+      std::min(configured_size, retained_size - std::min(retained_size, missing_size));
   for (bool has_advanced = false;; has_advanced = true) {
     // The oldest redo goes first, and released redo before any other.
     std::optional<std::tuple<bool, Scn, StreamIndex>> best;

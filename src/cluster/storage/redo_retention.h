@@ -14,8 +14,8 @@ class RedoRetention {
   // No other site needs the redo of `stream` before `offset`.
   void set_released_offset(StreamIndex stream, RedoOffset offset) { released_offsets_[stream] = offset; }
   // Returns whether the start of any stream moved. The caller stores the new starts before it recycles the
-  // segments before them.
-  bool advance_starts(const ControlRecord& control, bool is_disk_full);
+  // segments before them. `missing_size` is the disk space that the site must regain.
+  bool advance_starts(const ControlRecord& control, uint64_t missing_size);
 
  private:
   const StorageSettings& settings_;

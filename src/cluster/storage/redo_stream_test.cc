@@ -259,6 +259,41 @@ TEST_F(RedoTest, RecyclesUnreleasedRedoAboveRetentionLimit) {
   EXPECT_EQ(site.get_status().streams[0].start.offset.value, 6 * site.settings.segment_size);
 }
 
+TEST_F(RedoTest, RecyclesUnreleasedRedoBeforeDiskIsFull) {
+  site.disk.set_capacity(site.disk.get_used_size() + 4 * kMebibyte);
+  // Each round writes 64 KiB of redo and one new page, and no other site releases anything.
+  for (uint64_t round = 0; round < 100; ++round) {
+    ASSERT_TRUE(site.send_request(make_page_write({{round}}, 1)));
+    ASSERT_TRUE(write_checkpoint(append_frames(8)));
+    site.scheduler.run_for(50ms);
+    const StorageStatus status = site.get_status();
+    ASSERT_FALSE(status.view.is_disk_full) << "round=" << round;
+    ASSERT_TRUE(round > 20 || status.streams[0].start == StreamPosition{}) << "round=" << round;
+  }
+  EXPECT_GT(tails[0].offset.value - site.get_status().streams[0].start.offset.value, 768 * kKibibyte);
+}
+
+TEST_F(RedoTest, ClosedSiteRecyclesNothing) {
+  ASSERT_TRUE(write_checkpoint(append_frames(80)));
+  ASSERT_TRUE(site.set_role(SiteRole::kClosed));
+  ASSERT_TRUE(site.send_request(ReleaseRedo{{tails[0].offset, {}}}));
+  site.disk.set_capacity(site.disk.get_used_size());
+  site.scheduler.run_for(200ms);
+  EXPECT_EQ(site.get_status().streams[0].start, StreamPosition{});
+}
+
+TEST_F(RedoTest, RecyclesGraduallyAfterRestartWithMoreSegmentsThanControlRecordLists) {
+  site.settings.max_retained_redo_size = UINT64_MAX;
+  restart_and_open();
+  const StreamPosition tail = append_frames(2500, 62000);
+  ASSERT_TRUE(write_checkpoint(tail));
+  site.settings.max_retained_redo_size = tail.offset.value - kMebibyte;
+  restart_and_open();
+  const uint64_t start_offset = site.get_status().streams[0].start.offset.value;
+  EXPECT_GT(start_offset, 0);
+  EXPECT_LE(start_offset, kMebibyte);
+}
+
 TEST_F(RedoTest, ResetDiscardsRedoAndPages) {
   const StreamPosition start = append_frames(3);
   append_frames(20);

@@ -92,7 +92,7 @@ void SegmentStore::release_segments(StreamIndex stream, RedoOffset start) {
 }
 
 Task<> SegmentStore::remove_spare(uint64_t max_spare_size) {
-  if (spares_.size() * segment_size_ > max_spare_size) {
+  if (get_spare_size() > max_spare_size) {
     const DiskFile spare = std::move(spares_.back());
     spares_.pop_back();
     co_await disk_.remove_file(spare.name);

@@ -18,6 +18,7 @@ class SegmentStore {
   [[nodiscard]] uint64_t get_segment_end(RedoOffset offset) const {
     return round_up(offset.value + 1, segment_size_);
   }
+  [[nodiscard]] uint64_t get_spare_size() const { return spares_.size() * segment_size_; }
   // The end of the stream's last segment, or 0.
   [[nodiscard]] RedoOffset get_files_end(StreamIndex stream) const;
 

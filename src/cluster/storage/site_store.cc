@@ -268,17 +268,22 @@ Task<> SiteStore::reclaim_space() {
   free_disk_size_ = co_await disk_.get_free_size();
   // The margin keeps the flag from changing with every segment.
   const uint64_t margin = membership_.get_view().is_disk_full ? settings_.reserved_disk_size / 8 : 0;
-  const bool is_disk_full = free_disk_size_ < settings_.reserved_disk_size + margin;
-  membership_.set_disk_full(is_disk_full);
-  if (retention_.advance_starts(control_, is_disk_full)) {
+  membership_.set_disk_full(free_disk_size_ < settings_.reserved_disk_size + margin);
+  const uint64_t target_free_size = settings_.reserved_disk_size + settings_.disk_headroom_size;
+  const uint64_t available_size = free_disk_size_ + segments_.get_spare_size();
+  if (retention_.advance_starts(control_, target_free_size - std::min(target_free_size, available_size))) {
     co_await store_control_record(control_);
     for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
       segments_.release_segments(stream, control_.boundaries[stream].front().offset);
     }
   }
-  // One segment per call, because a role change waits for this task.
-  co_await segments_.remove_spare(is_disk_full ? control_.get_stream_count() * control_.segment_size
-                                               : settings_.max_spare_redo_size);
+  // Pages cannot use the space of spare segments.
+  const uint64_t max_spare_size = free_disk_size_ < target_free_size
+                                      ? control_.get_stream_count() * control_.segment_size
+                                      : settings_.max_spare_redo_size;
+  // Few segments per call, because a role change waits for this task.
+  const int max_removal_count = free_disk_size_ < target_free_size ? 4 : 1;
+  for (int count = 0; count < max_removal_count; ++count) co_await segments_.remove_spare(max_spare_size);
 }
 
 }  // namespace redoguard::storage

@@ -26,11 +26,14 @@ struct StorageSettings {
   // Redo is not recycled while the site retains less than this.
   uint64_t min_retained_redo_size = 256 * kMebibyte;
   // Above this, redo before the checkpoint is recycled even if another site still needs it.
-  uint64_t max_retained_redo_size = 16 * kGibibyte;
+  uint64_t max_retained_redo_size = UINT64_MAX;
   // Recycled segments are kept for reuse up to this size.
   uint64_t max_spare_redo_size = 4 * kGibibyte;
   // is_disk_full is set while the free space is below this.
   uint64_t reserved_disk_size = kGibibyte;
+  // Redo that only other sites need is recycled to keep this much free beyond reserved_disk_size. It covers
+  // the redo and pages that are written until the recycling takes effect.
+  uint64_t disk_headroom_size = kGibibyte;
 
   uint64_t max_redo_write_size = 2 * kMebibyte;
   uint32_t max_redo_write_count = 4;  // In flight per stream.
@@ -66,6 +69,7 @@ struct StorageSettings {
     settings.max_retained_redo_size = 64 * kMebibyte;
     settings.max_spare_redo_size = 512 * kKibibyte;
     settings.reserved_disk_size = kMebibyte;
+    settings.disk_headroom_size = kMebibyte;
     settings.max_redo_write_size = 32 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;
     settings.page_scn_log_size = 16 * kKibibyte;
