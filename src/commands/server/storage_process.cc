@@ -6,12 +6,17 @@
 #include "commands/server/component_settings.h"
 #include "commands/server/heap.h"
 #include "commands/server/signal_waiter.h"
+#include "platform/config/volume.h"
 #include "platform/disk/uring_disk.h"
 #include "platform/io/io_runtime.h"
 
 namespace redoguard {
 
 Result<> run_storage_process(const Config& config, const SiteConfig& site) {
+  // Before the signals are blocked, so that they end the wait.
+  const VolumeFiles volume{site.storage.data_directory,
+                           config.credentials.directory / (site.name + ".volume")};
+  wait_for_volume(volume);
   const SignalWaiter signals({SIGTERM, SIGINT});
   if (auto result = dedicate_cores(site.storage.dedicated_cores); !result) return result;
   constexpr uint32_t kThreadCount = 48;  // Most of them make blocking disk calls.
@@ -20,6 +25,10 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   if (!runtime) return tl::unexpected(runtime.error());
   const auto disk = open_uring_disk(site.storage.data_directory);
   if (!disk) return tl::unexpected(disk.error());
+  if (const Result<> result = record_volume(volume); !result) {
+    spdlog::warn("the next start waits for the volume only if /etc/fstab lists it: {}",
+                 result.error().message);
+  }
   const StorageService service(**runtime, **disk, make_storage_settings(config));
   (*runtime)->start_threads();
   spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,

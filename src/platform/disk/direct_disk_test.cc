@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <future>
 
@@ -88,6 +89,20 @@ TEST_P(DirectDiskTest, CompletesMoreRequestsThanRingEntries) {
   }
   for (auto& write : writes) ASSERT_TRUE(write.get());
   EXPECT_TRUE(read_range("file", 0, expected_bytes.size()) == expected_bytes);
+}
+
+TEST_P(DirectDiskTest, AllocatesHolesOfSparseFile) {
+  ASSERT_TRUE(execute_request({kResize, "file", 0, kMebibyte}));
+  ASSERT_TRUE(execute_request({kAllocate, "file", 0, kMebibyte}));
+  struct stat status {};
+  ASSERT_EQ(stat((directory / "file").c_str(), &status), 0);
+  EXPECT_GE(status.st_blocks * S_BLKSIZE, status.st_size);
+}
+
+TEST_P(DirectDiskTest, FailsAfterDirectoryIsReplaced) {
+  std::filesystem::rename(directory, directory.string() + ".hidden");
+  std::filesystem::create_directory(directory);
+  EXPECT_EQ(execute_request({kGetFreeSize}).error().code, ErrorCode::kIoError);
 }
 
 TEST_P(DirectDiskTest, LocksDirectoryUntilDestroyed) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -16,6 +17,17 @@ constexpr size_t kMaxOpenFileCount = 512;
 constexpr Duration kLockTimeout = 3s;
 constexpr Duration kLockRetryInterval = 5ms;
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
+
+// Returns an error number, or 0. Allocated bytes are left out, because XFS needs free space for the whole
+// range of the call.
+int allocate_space(int descriptor, off_t size) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return errno;
+  const off_t start = status.st_blocks * S_BLKSIZE >= status.st_size ? status.st_size : 0;
+  int error_number = start < size ? EINTR : 0;
+  while (error_number == EINTR) error_number = posix_fallocate(descriptor, start, size - start);
+  return error_number;
+}
 
 }  // namespace
 
@@ -85,6 +97,7 @@ Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char
     case kListFiles:
       return list_files();
     case kGetFreeSize: {
+      if (Result<> result = check_path(); !result) return tl::unexpected(result.error());
       struct statvfs statistics {};
       if (fstatvfs(descriptor_.get_value(), &statistics) != 0)
         return make_system_error("statvfs", ".", errno);
@@ -93,6 +106,19 @@ Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char
     default:
       return transfer_bytes(request, read_buffer);
   }
+}
+
+Result<> Directory::check_path() const {
+  struct stat opened {};
+  struct stat current {};
+  if (fstat(descriptor_.get_value(), &opened) != 0 || stat(path_.c_str(), &current) != 0) {
+    return make_system_error("stat", ".", errno);
+  }
+  if (opened.st_dev == current.st_dev && opened.st_ino == current.st_ino) return {};
+  return make_error(
+      ErrorCode::kIoError,
+      "directory={} was replaced after storage opened it, for example by a mount; start storage again",
+      path_.string());
 }
 
 Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char* read_buffer) {
@@ -132,8 +158,7 @@ Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
     if (Result<DiskResponse> result = sync_directory(); !result) return result;
   }
   if (request.operation == kAllocate) {
-    int error_number = EINTR;
-    while (error_number == EINTR) error_number = posix_fallocate(file.get_value(), 0, request.size);
+    const int error_number = allocate_space(file.get_value(), static_cast<off_t>(request.size));
     if (error_number != 0) return make_system_error("fallocate", name, error_number);
   } else if (ftruncate(file.get_value(), request.size) != 0) {
     return make_system_error("truncate", name, errno);

@@ -38,6 +38,8 @@ class Directory {
                                                         int error_number) const;
 
  private:
+  // Fails if path_ no longer names the open directory, whose files the next process would then not find.
+  Result<> check_path() const;
   Result<DiskResponse> transfer_bytes(const DiskRequest& request, char* read_buffer);
   Result<DiskResponse> change_size(const DiskRequest& request);
   Result<DiskResponse> change_name(const DiskRequest& request);
