@@ -18,7 +18,7 @@ struct CommitAttempt {
   CommitOutcome outcome = CommitOutcome::kUnknown;  // Also if no answer came.
   Epoch epoch;                                      // In which the site was last primary at end_time.
   Scn scn;
-  ProgramOutput output;
+  QueryResult output;
   const void* process = nullptr;  // Identifies the run of the host.
 };
 

@@ -1,5 +1,7 @@
 #include "testing/simulation/history_checker.h"
 
+#include <set>
+
 namespace redoguard {
 namespace {
 
@@ -57,6 +59,10 @@ class HistoryChecker {
     for (const auto& [id, row] : final_state_.payments) add_payment(*row);
     for (const CommitAttempt& attempt : history_.attempts) check_attempt(attempt);
     build_account_versions();
+    for (const CommitAttempt& attempt : history_.attempts) {
+      if (is_kept_commit(attempt)) row_writes_[attempt.program.payment.id].push_back(&attempt);
+    }
+    check_last_writers({.snapshot = {kMaxScn}, .result = final_state_});
     for (const CompletedRead& read : history_.reads) check_read(read);
     check_serial_order();
     check_real_time_order();
@@ -99,7 +105,11 @@ class HistoryChecker {
     if (!attempt.output.error.empty()) {
       throw Violation("inconsistent pages: {} {}", attempt.output.error, describe_attempt(attempt));
     }
-    if (attempt.program.kind != Program::Kind::kPay || has_survived(attempt.output.row)) return;
+    const Program& program = attempt.program;
+    if (program.kind != Program::Kind::kPay || attempt.outcome > CommitOutcome::kRolledBack ||
+        has_survived(attempt.output.payments.at(program.payment.id).value_or(PaymentRow{}))) {
+      return;
+    }
     if (is_kept_commit(attempt)) throw Violation("acknowledged commit lost: {}", describe_attempt(attempt));
     if (attempt.outcome == CommitOutcome::kRolledBack && !is_reported_lost(attempt.epoch, kMaxScn)) {
       throw Violation("duplicate key of a lost payment: {}", describe_attempt(attempt));
@@ -107,32 +117,69 @@ class HistoryChecker {
   }
 
   void build_account_versions() {
-    for (const auto& [account, row] : final_state_.accounts) versions_[account].resize(row.version + 1);
-    for (auto& [id, payment] : payments_) {
-      const PaymentRow& row = payment.row;
-      add_version(row.payment.source, {{-row.payment.amount, row.source_version, id}, &payment});
-      add_version(row.payment.destination, {{row.payment.amount, row.destination_version, id}, &payment});
-    }
-    for (auto& [account, versions] : versions_) {
+    size_t change_count = 0;
+    for (const auto& [account, row] : final_state_.accounts) {
+      std::vector<AccountVersion>& versions = versions_[account] = list_changes(account, row.version);
       for (size_t version = 1; version < versions.size(); ++version) {
-        if (versions[version].payment == nullptr) {
-          throw Violation("account change without a payment: account={} version={}", account, version);
-        }
         versions[version].row.balance += versions[version - 1].row.balance;
+        const CommitAttempt& attempt = history_.attempts[versions[version].payment->row.attempt_index];
+        if (attempt.outcome == CommitOutcome::kCommitted &&
+            attempt.output.accounts.at(account) != versions[version].row) {
+          throw Violation("payment returned another account row: account={} {}", account,
+                          describe_attempt(attempt));
+        }
       }
-      if (versions.back().row != final_state_.accounts.at(account)) {
+      if (versions.back().row != row)
         throw Violation("balance differs from the payments: account={}", account);
-      }
+      change_count += row.version;
+    }
+    if (change_count != 2 * payments_.size()) {
+      throw Violation("payment without its account change: payment_count={} change_count={}",
+                      payments_.size(), change_count);
     }
   }
 
-  void add_version(uint32_t account, const AccountVersion& version) {
-    std::vector<AccountVersion>& versions = versions_[account];
-    if (version.row.version >= versions.size() || versions[version.row.version].payment != nullptr) {
-      throw Violation("payment without its account change: payment={:x} account={} version={}",
-                      version.row.last_payment_id, account, version.row.version);
+  // Each balance in the result is the difference from the previous version.
+  std::vector<AccountVersion> list_changes(uint32_t account, uint64_t last_version) {
+    std::vector<AccountVersion> versions(last_version + 1);
+    std::set<PaymentId> payment_ids;
+    const AccountLog* log = &final_state_.account_logs.at(account);
+    for (uint64_t version = last_version; version > 0; --version) {
+      const CommitAttempt& attempt = history_.attempts.at(log->at(version % log->size()));
+      const Payment& payment = attempt.program.payment;
+      if (!has_survived({payment, attempt.program.attempt_index}) || !payment_ids.insert(payment.id).second ||
+          (account != payment.source && account != payment.destination)) {
+        throw Violation("account change without a payment: account={} version={} {}", account, version,
+                        describe_attempt(attempt));
+      }
+      versions[version] = {
+          {account == payment.source ? -payment.amount : payment.amount, version, payment.id},
+          &payments_.at(payment.id)};
+      // The log that this payment returned reaches further back.
+      if (attempt.outcome == CommitOutcome::kCommitted) log = &attempt.output.account_logs.at(account);
     }
-    versions[version.row.version] = version;
+    return versions;
+  }
+
+  // Each payment row shows the last insertion, change or deletion up to the snapshot.
+  void check_last_writers(const CompletedRead& read) {
+    for (const auto& [id, attempt_index] : read.result.last_writers) {
+      const CommitAttempt& writer = history_.attempts.at(attempt_index);
+      const bool is_unknown = writer.outcome == CommitOutcome::kUnknown;
+      if (writer.program.payment.id != id ||
+          (!is_unknown && (writer.outcome != CommitOutcome::kCommitted || writer.scn > read.snapshot.scn))) {
+        throw Violation("row version that was not committed: {} {}", describe_attempt(writer),
+                        describe_read(read));
+      }
+      for (const CommitAttempt* other : row_writes_[id]) {
+        const bool is_later =
+            is_unknown ? other->program.kind == Program::Kind::kDeletePayment : other->scn > writer.scn;
+        if (is_later && other->scn <= read.snapshot.scn) {
+          throw Violation("outdated row version: missing {} {}", describe_attempt(*other),
+                          describe_read(read));
+        }
+      }
+    }
   }
 
   void check_read(const CompletedRead& read) {
@@ -146,6 +193,7 @@ class HistoryChecker {
     }
     if (is_reported_lost(read.snapshot.epoch, read.snapshot.scn)) return;
 
+    check_last_writers(read);
     for (const auto& [account, row] : read.result.accounts) {
       const std::vector<AccountVersion>& versions = versions_[account];
       if (row.version >= versions.size() || versions[row.version].row != row) {
@@ -238,6 +286,7 @@ class HistoryChecker {
   const QueryResult& final_state_;
   std::map<PaymentId, OrderedPayment> payments_;
   std::map<uint32_t, std::vector<AccountVersion>> versions_;
+  std::map<PaymentId, std::vector<const CommitAttempt*>> row_writes_;         // Acknowledged and kept.
   std::vector<std::pair<Duration, const OrderedPayment*>> visible_payments_;  // With the time of the read.
 };
 

@@ -10,14 +10,13 @@ class HistoryCheckerTest : public testing::Test {
  protected:
   HistoryCheckerTest() {
     for (uint64_t index = 0; index < 3; ++index) {
-      const PaymentRow row{{index + 1, 0, 1, 1}, index, index + 1, index + 1};
-      history_.attempts.push_back({.program = {Program::Kind::kPay, row.payment, index},
+      history_.attempts.push_back({.program = {Program::Kind::kPay, {index + 1, 0, 1, 1}, index},
                                    .start_time = 1s * (index + 1),
                                    .end_time = 1s * (index + 1) + 1ms,
                                    .outcome = CommitOutcome::kCommitted,
                                    .epoch = {1},
                                    .scn = {10 * (index + 1)},
-                                   .output = {row}});
+                                   .output = make_state(index + 1)});
     }
     final_state_ = make_state(3);
   }
@@ -27,8 +26,10 @@ class HistoryCheckerTest : public testing::Test {
     QueryResult state{
         {{0, {-balance, payment_count, payment_count}}, {1, {balance, payment_count, payment_count}}}};
     for (uint64_t index = 0; index < payment_count; ++index) {
-      state.payments[index + 1] = history_.attempts[index].output.row;
+      state.payments[index + 1] = {{index + 1, 0, 1, 1}, index};
+      state.last_writers[index + 1] = index;
     }
+    state.account_logs[0] = state.account_logs[1] = {2, 0, 1};
     return state;
   }
 
@@ -75,6 +76,17 @@ TEST_F(HistoryCheckerTest, DetectsADuplicateKeyOfALostPayment) {
   history_.attempts[2].outcome = CommitOutcome::kRolledBack;
   final_state_ = make_state(2);
   expect_violation("duplicate key of a lost payment");
+}
+
+TEST_F(HistoryCheckerTest, DetectsALostOrRefusedChangeOfAMessage) {
+  CommitAttempt& change = history_.attempts.emplace_back(history_.attempts[2]);
+  change.program = {Program::Kind::kReplaceMessage, change.program.payment, 3};
+  change.scn = {40};
+  expect_violation("outdated row version");
+  final_state_.last_writers[3] = 3;
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  change.outcome = CommitOutcome::kUnavailable;
+  expect_violation("row version that was not committed");
 }
 
 TEST_F(HistoryCheckerTest, DetectsAWrongBalance) {

@@ -1,202 +1,246 @@
 #include "testing/simulation/payment_program.h"
 
-#include "common/base/serialization.h"
-#include "query/tree/tree_cursor.h"
+#include <fmt/format.h>
+
+#include <random>
+
+#include "common/base/check.h"
 
 namespace redoguard {
 namespace {
 
-// A few accounts share a leaf, so that some payments conflict and others are independent.
-constexpr size_t kAccountPaddingSize = 980;
-constexpr ByteSpan kSchemaKey = "schema";
-constexpr uint64_t kFirstBatchRow = 1000;
+using Kind = Program::Kind;
+
+// With a log of this size a few accounts share a leaf, so that some payments conflict and others do not.
+constexpr uint64_t kLogEntryCount = 310;
+constexpr size_t kLogEntrySize = 3;
 constexpr uint64_t kBatchRowCount = 60;
+constexpr size_t kMessagePeriod = 32 * kKibibyte;
 
-Bytes make_key(uint64_t number) { return Bytes(get_object_bytes(__builtin_bswap64(number))); }
+// The first column of each result names its format.
+const std::string kAccountColumns = "'account', id, balance, version, last_payment";
+const std::string kPaymentColumns = "id, source, destination, amount, attempt, last_writer";
+const std::string kSelectPayments =
+    "SELECT 'payment', " + kPaymentColumns + ", message_size, message FROM payments";
+const std::string kSelectDeletions = "SELECT 'payment', " + kPaymentColumns + " FROM deletions";
 
-uint64_t parse_key(ByteSpan key) { return __builtin_bswap64(load_unaligned<uint64_t>(key.data())); }
+char encode_digit(uint64_t number) { return static_cast<char>('0' + number % 64); }
 
-Bytes make_padding(uint64_t number, size_t size) { return Bytes(size, static_cast<char>(1 + number % 251)); }
-
-Bytes make_scratch_value(uint64_t number) { return make_padding(number, number * 1777 % 12'000); }
-
-template <typename Row>
-Bytes encode_row(const Row& row, uint64_t number, size_t padding_size) {
-  return encode_value(row) + make_padding(number, padding_size);
+// Compresses to about three quarters, also if it is longer than kMessagePeriod.
+std::string make_message(uint64_t seed, size_t size) {
+  static const std::string kRandomText = [] {
+    std::mt19937_64 random(kMessagePeriod);  // NOLINT(cert-msc32-c,cert-msc51-cpp): equal in every run.
+    std::string text(2 * kMessagePeriod, '\0');
+    std::ranges::generate(text, [&] { return encode_digit(random()); });
+    return text;
+  }();
+  std::string message = kRandomText.substr(seed * 7919 % kMessagePeriod, std::min(size, kMessagePeriod));
+  for (size_t index = 0; message.size() < size; ++index)
+    message += encode_digit(message[index] + message[index + 1]);
+  return message;
 }
 
-template <typename Row>
-Row decode_row(ByteSpan value, uint64_t number) {
-  Row row;
-  Decoder decoder(value);
-  decoder.read_value(row);
-  if (decoder.is_truncated() || !value.ends_with(make_padding(number, decoder.get_remaining_size()))) {
-    throw TreeError(ErrorCode::kCorruption, fmt::format("damaged row: key={} size={}", number, value.size()));
+std::string make_scratch_value(uint64_t number) { return make_message(number, number * 1777 % 12'000); }
+
+std::string encode_log_entry(uint64_t attempt_index) {
+  REDOGUARD_CHECK(attempt_index >> 18 == 0, "attempt_index={}", attempt_index);
+  return {encode_digit(attempt_index >> 12), encode_digit(attempt_index >> 6), encode_digit(attempt_index)};
+}
+
+// `text` starts with the entry of `version`, and continues with earlier ones.
+AccountLog parse_log(std::string_view text, uint64_t version) {
+  AccountLog log(kLogEntryCount);
+  for (size_t index = 0; index < std::min(text.size(), version * kLogEntrySize); ++index) {
+    uint32_t& entry = log[(version - index / kLogEntrySize) % kLogEntryCount];
+    entry = entry * 64 + (text[index] - '0');
   }
-  return row;
+  return log;
 }
 
-template <typename Row>
-std::optional<Row> find_row(TreeStore& store, const TreeId& tree, uint64_t number) {
-  const std::optional<ByteSpan> value = store.find_value(tree, make_key(number));
-  return value ? std::optional(decode_row<Row>(*value, number)) : std::nullopt;
-}
+const SqlStatement kCreateScratch{"CREATE TABLE scratch (id bigint PRIMARY KEY, content text)"};
 
-AccountRow read_account(TreeStore& store, const Schema& schema, uint32_t account) {
-  const auto row = find_row<AccountRow>(store, schema.accounts, account);
-  if (!row) throw TreeError(ErrorCode::kCorruption, fmt::format("absent account: account={}", account));
-  return *row;
-}
-
-// Like the SQL layer, this depends on the guard page only. The guard's stamp names a version of the schema.
-std::optional<Schema> find_schema(TreeStore& store, std::map<uint64_t, Schema>& cache) {
-  const uint64_t stamp = store.get_catalog_stamp().value_or(0);
-  if (stamp == 0) return std::nullopt;
-  if (const auto found = cache.find(stamp); found != cache.end()) return found->second;
-  const std::optional<ByteSpan> value = store.find_value(kCatalogTree, kSchemaKey);
-  if (!value) throw TreeError(ErrorCode::kCorruption, fmt::format("absent schema: catalog_stamp={}", stamp));
-  return cache[stamp] = decode_value<Schema>(*value).value();
-}
-
-void store_schema(TreeStore& store, const Schema& schema) {
-  store.put_row(kCatalogTree, kSchemaKey, encode_value(schema));
-  store.bump_catalog_stamp();
-}
-
-void create_schema(TreeStore& store, uint64_t account_count) {
-  const Schema schema{store.create_tree(), store.create_tree(), store.create_tree()};
+// May be repeated after an unknown outcome.
+std::vector<SqlStatement> make_schema_statements(uint64_t account_count) {
+  const std::string columns =
+      "id bigint PRIMARY KEY, source bigint, destination bigint, amount bigint, attempt bigint, last_writer "
+      "bigint";
+  std::vector<SqlStatement> statements{
+      {"CREATE TABLE IF NOT EXISTS accounts (id bigint PRIMARY KEY, balance bigint, version bigint, "
+       "last_payment bigint, log text)"},
+      {"CREATE TABLE IF NOT EXISTS payments (" + columns + ", message_size bigint, message text)"},
+      {"CREATE TABLE IF NOT EXISTS deletions (" + columns + ")"},
+      {"DROP TABLE IF EXISTS scratch"},
+      kCreateScratch};
   for (uint64_t account = 0; account < account_count; ++account) {
-    store.put_row(schema.accounts, make_key(account), encode_row(AccountRow{}, account, kAccountPaddingSize));
+    statements.push_back(
+        {"INSERT INTO accounts VALUES ($1, 0, 0, 0, repeat('0', $2::int)) ON CONFLICT DO NOTHING",
+         {account, kLogEntryCount * kLogEntrySize}});
   }
-  store_schema(store, schema);
+  return statements;
 }
 
-uint64_t change_balance(TreeStore& store, const Schema& schema, uint32_t account, int64_t amount,
-                        PaymentId id) {
-  const AccountRow old_row = find_row<AccountRow>(store, schema.accounts, account).value_or(AccountRow{});
-  const AccountRow row{old_row.balance + amount, old_row.version + 1, id};
-  store.put_row(schema.accounts, make_key(account), encode_row(row, account, kAccountPaddingSize));
-  return row.version;
+SqlStatement make_balance_change(const Program& program, uint32_t account, int64_t amount) {
+  return {
+      fmt::format("UPDATE accounts SET balance = balance + $2, version = version + 1, last_payment = $3, "
+                  "log = $4 || substr(log, 1, {}) WHERE id = $1 RETURNING {}, log",
+                  (kLogEntryCount - 1) * kLogEntrySize, kAccountColumns),
+      {account, static_cast<uint64_t>(amount), program.payment.id, encode_log_entry(program.attempt_index)}};
 }
 
-// Like a SQL payment, this changes the balances first, so a duplicate key rolls writes back.
-bool make_payment(TreeStore& store, const Schema& schema, const Program& program, PaymentRow& row) {
+// The balances change first, so a duplicate key rolls writes back.
+std::vector<SqlStatement> make_payment_statements(const Program& program) {
   const Payment& payment = program.payment;
-  row = {payment, program.attempt_index,
-         change_balance(store, schema, payment.source, -payment.amount, payment.id),
-         change_balance(store, schema, payment.destination, payment.amount, payment.id)};
-  if (store.insert_row(schema.payments, make_key(payment.id),
-                       encode_row(row, payment.id, payment.message_size))) {
-    return true;
-  }
-  row = find_row<PaymentRow>(store, schema.payments, payment.id).value_or(PaymentRow{});
-  return false;
+  return {make_balance_change(program, payment.source, -payment.amount),
+          make_balance_change(program, payment.destination, payment.amount),
+          {kSelectPayments + " WHERE id = $1", {payment.id}},
+          {"INSERT INTO payments VALUES ($1, $2, $3, $4, $5, $5, $6, $7)",
+           {payment.id, payment.source, payment.destination, static_cast<uint64_t>(payment.amount),
+            program.attempt_index, program.message_size,
+            make_message(program.attempt_index, program.message_size)}}};
 }
 
-void scan_tree(TreeStore& store, const TreeId& tree,
-               const std::function<void(uint64_t, ByteSpan)>& visit_row) {
-  for (TreeCursor cursor(store, tree); cursor.advance_row();) {
-    if (const std::optional<ByteSpan> value = cursor.read_value())
-      visit_row(parse_key(cursor.get_key()), *value);
+std::vector<SqlStatement> make_program_statements(const Program& program) {
+  const Payment& payment = program.payment;
+  const uint64_t scratch_end =
+      program.argument + (program.argument == Program::kScratchBatch ? kBatchRowCount : 1);
+  std::vector<SqlStatement> statements;
+  switch (program.kind) {
+    case Kind::kCreateSchema:
+      return make_schema_statements(program.argument);
+    case Kind::kReserveAccounts:
+      for (const uint32_t account : {payment.source, payment.destination})
+        statements.push_back(
+            {"SELECT " + kAccountColumns + " FROM accounts WHERE id = $1 FOR UPDATE", {account}});
+      break;
+    case Kind::kPay:
+      return make_payment_statements(program);
+    case Kind::kReplaceMessage:
+      return {{"UPDATE payments SET last_writer = $2, message_size = $3, message = $4 WHERE id = $1",
+               {payment.id, program.attempt_index, program.message_size,
+                make_message(program.attempt_index, program.message_size)}}};
+    case Kind::kDeletePayment:
+      // The division fails the transaction if a forced promotion has lost the row of attempt `argument`.
+      return {{"SELECT 'none', 1 / count(*) FROM payments WHERE id = $1 AND attempt = $2",
+               {payment.id, program.argument}},
+              {"DELETE FROM payments WHERE id = $1", {payment.id}},
+              {"INSERT INTO deletions VALUES ($1, $2, $3, $4, $5, $6)",
+               {payment.id, payment.source, payment.destination, static_cast<uint64_t>(payment.amount),
+                program.argument, program.attempt_index}}};
+    case Kind::kWriteScratch:
+      for (uint64_t number = program.argument; number < scratch_end; ++number) {
+        statements.push_back(
+            {"INSERT INTO scratch VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET content = $2",
+             {number, make_scratch_value(number)}});
+      }
+      break;
+    case Kind::kDeleteScratch:
+      return {{"DELETE FROM scratch WHERE id >= $1 AND id < $2", {program.argument, scratch_end}}};
+    case Kind::kReplaceScratch:
+      return {{"DROP TABLE scratch"}, kCreateScratch};
+    case Kind::kAudit:
+      statements.push_back({"SELECT 'none', sum(balance), sum(version) FROM accounts"});
+      if (program.argument == 0) break;
+      statements.push_back({"SELECT 'none', count(*) FROM payments WHERE length(message) = message_size"});
+      statements.push_back({"SELECT 'none', count(*) FROM deletions"});
+  }
+  return statements;
+}
+
+void add_payment_row(const SqlRow& row, QueryResult& result) {
+  const auto get_number = [&](size_t column) { return static_cast<uint32_t>(std::stoul(row[column])); };
+  const PaymentId id = std::stoull(row[1]);
+  const uint64_t last_writer = get_number(6);
+  result.payments[id] = {{id, get_number(2), get_number(3), get_number(4)}, get_number(5)};
+  if (result.last_writers.try_emplace(id, last_writer).first->second != last_writer) {
+    result.error = fmt::format("two versions of a row: payment={:x}", id);
+  }
+  if (row.size() > 7 && row[8] != make_message(last_writer, get_number(7))) {
+    result.error =
+        fmt::format("damaged message: payment={:x} size={} expected_size={}", id, row[8].size(), row[7]);
   }
 }
 
-void run_query(TreeStore& store, const Schema& schema, const Query& query, QueryResult& result) {
-  for (const PaymentId id : query.payment_ids)
-    result.payments[id] = find_row<PaymentRow>(store, schema.payments, id);
-  if (query.scans_accounts) {
-    scan_tree(store, schema.accounts, [&](uint64_t account, ByteSpan value) {
-      result.accounts[account] = decode_row<AccountRow>(value, account);
-    });
-  }
-  if (query.scans_payments) {
-    scan_tree(store, schema.payments,
-              [&](PaymentId id, ByteSpan value) { result.payments[id] = decode_row<PaymentRow>(value, id); });
-  }
-  if (query.scans_scratch) {
-    uint64_t batch_row_count = 0;
-    scan_tree(store, schema.scratch, [&](uint64_t number, ByteSpan value) {
-      batch_row_count += number >= kFirstBatchRow ? 1 : 0;
-      if (value == make_scratch_value(number)) return;
-      throw TreeError(ErrorCode::kCorruption, fmt::format("damaged scratch row: key={}", number));
-    });
-    if (batch_row_count % kBatchRowCount != 0) {
-      throw TreeError(ErrorCode::kCorruption,
-                      fmt::format("partial scratch batch: row_count={}", batch_row_count));
+QueryResult parse_rows(const SqlResult& sql_result) {
+  QueryResult result{.error = sql_result.error};
+  uint64_t batch_row_count = 0;
+  for (const std::vector<SqlRow>& rows : sql_result.statement_rows) {
+    for (const SqlRow& row : rows) {
+      const uint64_t key = std::stoull(row[1]);
+      if (row[0] == "payment") {
+        add_payment_row(row, result);
+      } else if (row[0] == "account") {
+        result.accounts[key] = {std::stoll(row[2]), std::stoull(row[3]), std::stoull(row[4])};
+        if (row.size() > 5) result.account_logs[key] = parse_log(row[5], result.accounts[key].version);
+      } else if (row[0] == "scratch") {
+        batch_row_count += key >= Program::kScratchBatch ? 1 : 0;
+        if (row[2] != make_scratch_value(key)) result.error = fmt::format("damaged scratch row: key={}", key);
+      }
     }
   }
-  for (const uint32_t account : query.accounts)
-    result.accounts[account] = read_account(store, schema, account);
+  if (batch_row_count % kBatchRowCount != 0) {
+    result.error = fmt::format("partial scratch batch: row_count={}", batch_row_count);
+  }
+  return result;
 }
 
-void audit_accounts(TreeStore& store, const Schema& schema, bool scans_payments) {
-  QueryResult result;
-  run_query(store, schema, {.scans_accounts = true, .scans_payments = scans_payments}, result);
-  int64_t total_balance = 0;
-  uint64_t change_count = 0;
-  for (const auto& [account, row] : result.accounts) {
-    total_balance += row.balance;
-    change_count += row.version;
-  }
-  if (total_balance == 0 && (!scans_payments || change_count == 2 * result.payments.size())) return;
-  throw TreeError(ErrorCode::kCorruption,
-                  fmt::format("failed audit: total_balance={} change_count={} payment_count={}",
-                              total_balance, change_count, result.payments.size()));
-}
-
-void toggle_scratch_row(TreeStore& store, const Schema& schema, uint64_t number) {
-  if (store.erase_row(schema.scratch, make_key(number))) return;
-  store.put_row(schema.scratch, make_key(number), make_scratch_value(number));
-}
-
-bool run_program(TreeStore& store, std::optional<Schema> schema, const Program& program, PaymentRow& row) {
-  if (program.kind == Program::Kind::kCreateSchema) {
-    if (!schema) create_schema(store, program.argument);
-    return true;
-  }
-  if (!schema) throw TreeError(ErrorCode::kCorruption, "the schema does not exist");
-  if (program.kind == Program::Kind::kPay) return make_payment(store, *schema, program, row);
-  if (program.kind == Program::Kind::kAudit) {
-    audit_accounts(store, *schema, program.argument != 0);
-  } else if (program.kind == Program::Kind::kReplaceScratch) {
-    store.drop_tree(schema->scratch);
-    schema->scratch = store.create_tree();
-    store_schema(store, *schema);
-  } else if (program.kind == Program::Kind::kChangeScratchBatch) {
-    for (uint64_t index = 0; index < kBatchRowCount; ++index)
-      toggle_scratch_row(store, *schema, kFirstBatchRow + index);
-  } else {
-    toggle_scratch_row(store, *schema, program.argument);
-  }
-  return true;
+std::string check_audit(const std::vector<std::vector<SqlRow>>& rows) {
+  const auto get_number = [&](size_t statement, size_t column) {
+    return std::stoll(rows[statement].at(0)[column]);
+  };
+  const int64_t change_count = get_number(0, 2);
+  const int64_t payment_count = rows.size() == 1 ? change_count / 2 : get_number(1, 1) + get_number(2, 1);
+  if (get_number(0, 1) == 0 && change_count == 2 * payment_count) return {};
+  return fmt::format("failed audit: total_balance={} change_count={} payment_count={}", get_number(0, 1),
+                     change_count, payment_count);
 }
 
 }  // namespace
 
-bool PaymentExecutor::execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) {
-  TreeStore store(pages);
-  ProgramOutput result;
-  bool is_committed = false;
-  try {
-    const std::optional<Schema> schema = find_schema(store, schemas_);
-    is_committed = !pages.is_incomplete() &&
-                   run_program(store, schema, decode_value<Program>(encoded_program).value(), result.row);
-  } catch (const TreeError& error) {
-    result.error = error.what();
-  }
-  output.append(encode_value(result));
-  return is_committed;
+SqlTransaction make_transaction(const Program& program) {
+  const bool is_preview = program.kind == Kind::kReserveAccounts;
+  const bool follows_preview = program.kind == Kind::kPay && program.argument != 0;
+  return {make_program_statements(program), 1 + (follows_preview ? program.argument : program.attempt_index),
+          is_preview, is_preview || follows_preview};
 }
 
-QueryResult execute_query(const Query& query, PageAccess& pages) {
-  TreeStore store(pages);
-  QueryResult result;
-  try {
-    std::map<uint64_t, Schema> cache;
-    if (const std::optional<Schema> schema = find_schema(store, cache))
-      run_query(store, *schema, query, result);
-  } catch (const TreeError& error) {
-    result.error = error.what();
+QueryResult parse_program_result(const Program& program, const SqlResult& sql_result) {
+  QueryResult result = parse_rows(sql_result);
+  if (program.kind == Kind::kAudit && result.error.empty()) {
+    result.error = check_audit(sql_result.statement_rows);
+  } else if (program.kind == Kind::kPay && result.error.empty()) {
+    if (!result.payments.try_emplace(program.payment.id, PaymentRow{program.payment, program.attempt_index})
+             .second)
+      result.error = "an INSERT accepted a duplicate key";
+  } else if ((program.kind == Kind::kPay && result.error.starts_with("23505") && !result.payments.empty()) ||
+             (program.kind == Kind::kDeletePayment && result.error.starts_with("22012"))) {
+    result.error.clear();
+  }
+  return result;
+}
+
+std::vector<SqlStatement> make_statements(const Query& query) {
+  std::vector<SqlStatement> statements;
+  for (const std::string& select : {kSelectPayments, kSelectDeletions}) {
+    for (const PaymentId id : query.payment_ids) statements.push_back({select + " WHERE id = $1", {id}});
+    if (query.scans_payments) statements.push_back({select});
+  }
+  if (query.scans_accounts) {
+    statements.push_back(
+        {"SELECT " + kAccountColumns + (query.scans_payments ? ", log" : "") + " FROM accounts"});
+  }
+  if (query.scans_scratch) statements.push_back({"SELECT 'scratch', id, content FROM scratch"});
+  for (const uint32_t account : query.accounts) {
+    statements.push_back({"SELECT " + kAccountColumns + " FROM accounts WHERE id = $1", {account}});
+  }
+  return statements;
+}
+
+QueryResult parse_query_result(const Query& query, const SqlResult& sql_result) {
+  QueryResult result = parse_rows(sql_result);
+  for (const PaymentId id : query.payment_ids) result.payments.try_emplace(id);
+  for (const uint32_t account : query.accounts) {
+    if (result.error.empty() && !result.accounts.contains(account))
+      result.error = fmt::format("absent account: account={}", account);
   }
   return result;
 }

@@ -1,13 +1,13 @@
 #pragma once
 
-// The simulated application: accounts, payments between them, and a scratch table that is filled, emptied and
-// replaced to exercise schema changes and page reuse.
+// The simulated application and its SQL: accounts, payments between them, and a scratch table that is filled,
+// emptied and replaced to exercise schema changes and page reuse.
 
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "query/tree/tree_store.h"
+#include "testing/simulation/sql_adapter.h"
 
 namespace redoguard {
 
@@ -18,17 +18,13 @@ struct Payment {
   uint32_t source = 0;
   uint32_t destination = 0;
   int64_t amount = 0;
-  uint32_t message_size = 0;
 
   friend bool operator==(const Payment&, const Payment&) = default;
 };
 
 struct PaymentRow {
   Payment payment;
-  uint64_t attempt_index = 0;  // The submission that wrote the row.
-  // The versions that the payment gave its accounts.
-  uint64_t source_version = 0;
-  uint64_t destination_version = 0;
+  uint64_t attempt_index = 0;  // The submission that inserted the row.
 
   friend bool operator==(const PaymentRow&, const PaymentRow&) = default;
 };
@@ -41,59 +37,56 @@ struct AccountRow {
   friend bool operator==(const AccountRow&, const AccountRow&) = default;
 };
 
+// A column of each account. The entry at index `version % size()` is the attempt that made that version. It
+// orders the payments whose clients got no answer.
+using AccountLog = std::vector<uint32_t>;
+
 struct Program {
-  // kAudit reads all accounts and, if `argument` is not 0, all payments, and checks them against each other.
-  // kChangeScratchBatch inserts or erases a fixed batch of rows; a query must see all of them or none.
   enum class Kind : uint8_t {
-    kCreateSchema,
-    kPay,
-    kChangeScratch,
+    kCreateSchema,     // `argument` is the number of accounts.
+    kReserveAccounts,  // The preview of `payment`.
+    kPay,              // `argument` is the attempt of its preview, or 0.
+    kReplaceMessage,
+    kDeletePayment,  // `argument` is the attempt that inserted it.
+    kWriteScratch,   // `argument` is the row, or kScratchBatch.
+    kDeleteScratch,
     kReplaceScratch,
-    kAudit,
-    kChangeScratchBatch
+    kAudit,  // Checks the sums of all accounts and, if `argument` is not 0, the number of payments.
   };
+  // Many rows, of which a query must see all or none.
+  static constexpr uint64_t kScratchBatch = 1000;
 
   Kind kind = Kind::kPay;
   Payment payment;
   uint64_t attempt_index = 0;
-  uint64_t argument =
-      0;  // The account count for kCreateSchema; the row to insert or erase for kChangeScratch.
-};
-
-struct ProgramOutput {
-  PaymentRow row;     // For kPay: the row written, or the existing one after a rollback for a duplicate key.
-  std::string error;  // The pages were inconsistent.
-};
-
-struct Schema {
-  TreeId accounts;
-  TreeId payments;
-  TreeId scratch;
-};
-
-class PaymentExecutor final : public ProgramExecutor {
- public:
-  bool execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) override;
-
- private:
-  std::map<uint64_t, Schema> schemas_;  // By catalog stamp.
+  uint64_t argument = 0;
+  uint32_t message_size = 0;  // The content follows from `attempt_index`.
 };
 
 struct Query {
   std::vector<uint32_t> accounts;
   std::vector<PaymentId> payment_ids;
   bool scans_accounts = false;
-  bool scans_payments = false;
+  bool scans_payments = false;  // With `scans_accounts`, it also reads their logs.
   bool scans_scratch = false;
 };
 
+// The rows that a query or a program returned.
 struct QueryResult {
   std::map<uint32_t, AccountRow> accounts;
+  // A deleted payment stays here: the deletion copies all columns but the message to another table.
   std::map<PaymentId, std::optional<PaymentRow>> payments;
+  // The attempt that last wrote the payment's message, or deleted the payment.
+  std::map<PaymentId, uint64_t> last_writers;
+  std::map<uint32_t, AccountLog> account_logs;
   std::string error;  // The pages were inconsistent.
 };
 
-// Meaningless if `pages` is incomplete afterwards. Empty if the schema does not exist.
-[[nodiscard]] QueryResult execute_query(const Query& query, PageAccess& pages);
+[[nodiscard]] SqlTransaction make_transaction(const Program& program);
+// For kPay, the rows that it wrote or, after a duplicate key, the existing payment.
+[[nodiscard]] QueryResult parse_program_result(const Program& program, const SqlResult& sql_result);
+
+[[nodiscard]] std::vector<SqlStatement> make_statements(const Query& query);
+[[nodiscard]] QueryResult parse_query_result(const Query& query, const SqlResult& sql_result);
 
 }  // namespace redoguard

@@ -185,7 +185,8 @@ void SimulatedCluster::create_process(Node& node) {
     return;
   }
   node.session_loop = &process.create_loop("session");
-  node.executor = std::make_unique<PaymentExecutor>();
+  node.executor = create_sql_executor();
+  node.reader = create_sql_reader();
   node.instance = std::make_unique<Instance>(
       process, InstanceIdentity{settings_.sites, node.host.site, node.host.instance}, settings_.instance,
       *node.executor, [this](EventLoop& loop) { return store_.create_client(loop); });

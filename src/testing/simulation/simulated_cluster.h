@@ -4,7 +4,7 @@
 #include "cluster/storage/storage_service.h"
 #include "testing/simulated_environment/memory_store.h"
 #include "testing/simulated_environment/simulated_disk.h"
-#include "testing/simulation/payment_program.h"
+#include "testing/simulation/sql_adapter.h"
 
 namespace redoguard {
 
@@ -25,7 +25,8 @@ class SimulatedCluster {
     Host host;
     SimulatedProcess* process = nullptr;
     EventLoop* session_loop = nullptr;
-    std::unique_ptr<PaymentExecutor> executor;
+    std::unique_ptr<ProgramExecutor> executor;
+    SqlReader reader;
     std::unique_ptr<Instance> instance;
     std::unique_ptr<StorageService> storage;
     int stop_count = 0;

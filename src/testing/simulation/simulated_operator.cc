@@ -85,7 +85,7 @@ bool SimulatedOperator::is_synchronous_standby_empty() const {
 
 bool SimulatedOperator::is_complete_since(Duration time) const {
   const ClusterConfiguration& configuration = record_.configuration;
-  if (command_ || status_time_ <= std::max(time, command_end_time_) || !status_.accepts_commits ||
+  if (command_ || status_time_ <= std::max(time, command_end_time_) || status_.accepts_commits != true ||
       status_.actual_protection != get_protection_mode_name(configuration.protection_mode)) {
     return false;
   }

@@ -7,9 +7,13 @@ namespace {
 
 class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
  public:
-  SnapshotQuery(Engine& engine, EventLoop& loop, Query query,
+  SnapshotQuery(Engine& engine, EventLoop& loop, SqlReader reader, Query query,
                 std::function<void(Result<CompletedRead>)> callback)
-      : engine_(engine), loop_(loop), access_(engine.get_access()), callback_(std::move(callback)) {
+      : engine_(engine),
+        loop_(loop),
+        reader_(std::move(reader)),
+        access_(engine.get_access()),
+        callback_(std::move(callback)) {
     read_.query = std::move(query);
     read_.is_on_primary = access_.mode == AccessMode::kReadWrite;
   }
@@ -49,8 +53,9 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
   void run_query() {
     SnapshotPageAccess pages([this](std::span<const PageId> page_ids) { return find_pages(page_ids); },
                              access_.stream_count, 0);
-    read_.result = execute_query(read_.query, pages);
+    const SqlResult result = reader_(make_statements(read_.query), pages);
     if (pages.is_incomplete()) return fetch_pages(pages.get_missing_pages());
+    read_.result = parse_query_result(read_.query, result);
     engine_.confirm_read(read_.snapshot, pages.get_dependencies(),
                          continue_with<void>([this](const Result<>&) {
                            if (engine_.get_access().generation == access_.generation) return callback_(read_);
@@ -69,6 +74,7 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
 
   Engine& engine_;
   EventLoop& loop_;
+  SqlReader reader_;
   Engine::Access access_;
   std::function<void(Result<CompletedRead>)> callback_;
   CompletedRead read_;
@@ -77,9 +83,10 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
 
 }  // namespace
 
-void start_snapshot_query(Engine& engine, EventLoop& loop, Query query,
+void start_snapshot_query(Engine& engine, EventLoop& loop, SqlReader reader, Query query,
                           std::function<void(Result<CompletedRead>)> callback) {
-  std::make_shared<SnapshotQuery>(engine, loop, std::move(query), std::move(callback))->open_snapshot();
+  std::make_shared<SnapshotQuery>(engine, loop, std::move(reader), std::move(query), std::move(callback))
+      ->open_snapshot();
 }
 
 }  // namespace redoguard

@@ -58,7 +58,7 @@ class Scenario : public ScenarioContext {
 
   void expect_primary(const std::string& site, bool accepts_commits) {
     if (cluster_operator.get_configuration().primary_site == site &&
-        cluster_operator.get_status().accepts_commits == accepts_commits) {
+        (cluster_operator.get_status().accepts_commits == true) == accepts_commits) {
       return;
     }
     throw Violation("expected primary_site={} accepts_commits={}: {}", site, accepts_commits,

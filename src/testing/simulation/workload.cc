@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/base/serialization.h"
 #include "testing/simulation/snapshot_query.h"
 
 namespace redoguard {
@@ -23,6 +22,8 @@ Workload::Workload(Scheduler& scheduler, SimulatedCluster& cluster, History& his
       hot_account_percent_(scheduler.draw_element({0, 5, 20, 60})),
       large_message_percent_(scheduler.draw_element({0, 0, 10, 80})),
       scratch_percent_(scheduler.draw_element({0, 3, 20})),
+      revision_percent_(scheduler.draw_element({0, 5, 30})),
+      preview_percent_(scheduler.draw_element({0, 0, 5, 30})),
       max_idle_time_(scheduler.draw_element({20ms, 100ms, 300ms, 300ms, 3000ms})) {
   for (size_t index = 0; index < clients_.size(); ++index) clients_[index].index = index;
 }
@@ -53,14 +54,22 @@ void Workload::submit_program(const Host& host, Program program,
     attempt.epoch = cluster_.get_appended_epoch(node.host.site);
     attempt.scn = result.scn;
     const bool has_output = result.outcome <= CommitOutcome::kRolledBack;
-    if (has_output) attempt.output = decode_value<ProgramOutput>(result.output).value();
+    if (has_output) {
+      const SqlResult sql_result = decode_sql_output(result.output);
+      if (sql_result.is_queued) {
+        attempt.outcome = CommitOutcome::kUnavailable;
+      } else {
+        attempt.output = parse_program_result(attempt.program, sql_result);
+      }
+    }
     spdlog::debug("commit answered: attempt={} payment={:x} outcome={} scn={} {}",
                   attempt.program.attempt_index, attempt.program.payment.id, static_cast<int>(result.outcome),
                   result.scn, has_output ? attempt.output.error : result.output);
     callback(attempt);
   };
   node.session_loop->post_task([&node, program, record_result] {
-    node.instance->submit_commit(SharedBytes(encode_value(program)), record_result);
+    node.instance->submit_commit(
+        build_sql_program(make_transaction(program), node.session_loop->get_wall_time()), record_result);
   });
 }
 
@@ -86,22 +95,34 @@ void Workload::submit_query(const Host& host, Query query,
       read->end_time = scheduler_.get_time();
       callback(&history_.reads.emplace_back(std::move(*read)));
     };
-    start_snapshot_query(*node.instance, *node.session_loop, query, record_result);
+    start_snapshot_query(*node.instance, *node.session_loop, node.reader, query, record_result);
   });
 }
 
 Program Workload::draw_payment(uint64_t client_index) {
   Payment payment{client_index << 32 | (payments_.size() + 1), draw_account(client_index), 0,
-                  static_cast<int64_t>(1 + scheduler_.draw_below(1000)), 700};
+                  static_cast<int64_t>(1 + scheduler_.draw_below(1000))};
   do {
     payment.destination = draw_account(client_index);
   } while (payment.destination == payment.source);
-  if (scheduler_.draw_percent(large_message_percent_)) {
-    payment.message_size =
-        scheduler_.draw_below(300) == 0 ? 800'000 : scheduler_.draw_element({1500, 4000, 4000, 20'000});
-  }
   payments_.push_back(payment);
-  return {Program::Kind::kPay, payment};
+  return {.payment = payment, .message_size = draw_message_size()};
+}
+
+uint32_t Workload::draw_message_size() {
+  if (!scheduler_.draw_percent(large_message_percent_)) return 10 + scheduler_.draw_below(1200);
+  if (scheduler_.draw_below(300) == 0) return 1'000'000;
+  return 1000 + scheduler_.draw_below(scheduler_.draw_element({1000, 8000, 8000, 19'000}));
+}
+
+Program Workload::draw_revision() {
+  const auto inserted =
+      revisable_payments_.begin() + static_cast<ptrdiff_t>(scheduler_.draw_below(revisable_payments_.size()));
+  const Program program{
+      scheduler_.draw_element({Program::Kind::kReplaceMessage, Program::Kind::kDeletePayment}),
+      inserted->payment, 0, inserted->attempt_index, draw_message_size()};
+  if (program.kind == Program::Kind::kDeletePayment) revisable_payments_.erase(inserted);
+  return program;
 }
 
 AccessMode Workload::get_access_mode(const Host& host) {
@@ -133,24 +154,39 @@ void Workload::run_step(Client& client) {
 void Workload::start_write(Client& client) {
   const std::optional<Host> host = draw_host(client.index, true);
   if (!host) return;
-  Program program;
+  using Kind = Program::Kind;
+  Program program{scheduler_.draw_element({Kind::kWriteScratch, Kind::kDeleteScratch})};
   if (scratch_percent_ != 0 && scheduler_.draw_percent(2)) {
-    program = {.kind = Program::Kind::kAudit, .argument = scheduler_.draw_percent(10) ? 1U : 0U};
+    program = {.kind = Kind::kAudit, .argument = scheduler_.draw_percent(10) ? 1U : 0U};
   } else if (scheduler_.draw_percent(scratch_percent_)) {
-    program.kind =
-        scheduler_.draw_percent(10) ? Program::Kind::kReplaceScratch : Program::Kind::kChangeScratch;
+    if (scheduler_.draw_percent(10)) program.kind = Kind::kReplaceScratch;
     program.argument = scheduler_.draw_below(20);
   } else if (scratch_percent_ != 0 && scheduler_.draw_percent(1)) {
-    program.kind = Program::Kind::kChangeScratchBatch;
+    program.argument = Program::kScratchBatch;
+  } else if (!revisable_payments_.empty() && scheduler_.draw_percent(revision_percent_)) {
+    program = draw_revision();
   } else if (client.unresolved_payment && scheduler_.draw_percent(60)) {
     program = *client.unresolved_payment;
+    retried_payments_.insert(program.payment.id);
   } else {
     client.unresolved_payment = program = draw_payment(client.index);
+    if (scheduler_.draw_percent(preview_percent_)) program.kind = Kind::kReserveAccounts;
   }
-  submit_program(*host, program, [this, &client, step = client.step](const CommitAttempt& attempt) {
-    if (attempt.outcome <= CommitOutcome::kRolledBack && client.unresolved_payment &&
-        client.unresolved_payment->payment == attempt.program.payment) {
-      client.unresolved_payment.reset();
+  submit_write(client, client.step, *host, program);
+}
+
+void Workload::submit_write(Client& client, uint64_t step, const Host& host, const Program& program) {
+  submit_program(host, program, [this, &client, step](const CommitAttempt& attempt) {
+    Program answered = attempt.program;
+    if (answered.kind == Program::Kind::kReserveAccounts && is_running_) {
+      answered.kind = Program::Kind::kPay;
+      answered.argument = answered.attempt_index;
+      return submit_write(client, step, attempt.host, answered);
+    }
+    if (answered.kind == Program::Kind::kPay && attempt.outcome <= CommitOutcome::kRolledBack) {
+      if (client.unresolved_payment && client.unresolved_payment->payment == answered.payment)
+        client.unresolved_payment.reset();
+      if (!retried_payments_.contains(answered.payment.id)) revisable_payments_.push_back(answered);
     }
     finish_step(client, step);
   });

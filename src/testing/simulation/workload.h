@@ -36,9 +36,13 @@ class Workload {
   void finish_step(Client& client, uint64_t step);
   void run_step(Client& client);
   void start_write(Client& client);
+  void submit_write(Client& client, uint64_t step, const Host& host, const Program& program);
   void start_read(Client& client);
   std::optional<Host> draw_host(uint64_t client_index, bool is_for_write);
   uint32_t draw_account(uint64_t client_index);
+  uint32_t draw_message_size();
+  // Replaces the message of a payment, or deletes it.
+  Program draw_revision();
   Query draw_query();
 
   Scheduler& scheduler_;
@@ -50,10 +54,15 @@ class Workload {
   uint64_t hot_account_percent_;
   uint64_t large_message_percent_;
   uint64_t scratch_percent_;
+  uint64_t revision_percent_;
+  uint64_t preview_percent_;
   Duration max_idle_time_;  // Between two operations of a client, outside bursts.
   bool is_running_ = false;
   Duration burst_end_time_{};
   std::vector<Payment> payments_;
+  std::set<PaymentId> retried_payments_;
+  // Acknowledged, and without a retry that could insert the payment again after its deletion.
+  std::vector<Program> revisable_payments_;
   // Per process and Engine::Access::generation, the highest snapshot of a completed read.
   std::map<std::pair<const SimulatedProcess*, uint64_t>, Scn> snapshot_floors_;
 };

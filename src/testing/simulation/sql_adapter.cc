@@ -1,0 +1,130 @@
+#include "testing/simulation/sql_adapter.h"
+
+#include "common/base/serialization.h"
+#include "query/pgwire/field_reader.h"
+#include "query/session/backend_messages.h"
+#include "query/session/errors.h"
+#include "query/session/program_builder.h"
+#include "query/session/program_executor.h"
+#include "query/sql/executor.h"
+#include "query/sql/value_codec.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kReservationDuration = 100ms;
+
+std::vector<sql::TypeId> list_parameter_types(const SqlStatement& statement) {
+  std::vector<sql::TypeId> types;
+  std::ranges::transform(statement.parameters, std::back_inserter(types), [](const auto& parameter) {
+    return std::holds_alternative<uint64_t>(parameter) ? sql::TypeId::kBigint : sql::TypeId::kText;
+  });
+  return types;
+}
+
+void append_parameters(const SqlStatement& statement, Bytes& block) {
+  for (const auto& parameter : statement.parameters) {
+    if (const uint64_t* number = std::get_if<uint64_t>(&parameter)) {
+      sql::append_parameter(sql::TypeId::kBigint, sql::WireFormat::kText,
+                            std::to_string(static_cast<int64_t>(*number)), {}, block);
+    } else {
+      sql::append_parameter(sql::TypeId::kText, sql::WireFormat::kText, std::get<std::string>(parameter), {},
+                            block);
+    }
+  }
+}
+
+std::vector<SqlRow> parse_data_rows(ByteSpan messages) {
+  std::vector<SqlRow> rows;
+  while (!messages.empty()) {
+    FieldReader fields(messages);
+    const auto type = static_cast<BackendMessage>(fields.read_byte());
+    messages.remove_prefix(1 + fields.read_uint32());
+    if (type != BackendMessage::kDataRow) continue;
+    for (std::string& value : rows.emplace_back(fields.read_uint16()))
+      value = fields.read_bytes(fields.read_uint32());
+  }
+  return rows;
+}
+
+class RowCollector final : public sql::RowSink {
+ public:
+  explicit RowCollector(const sql::Plan& plan) : plan_(plan) {}
+
+  void write_row(std::span<const sql::Value> values) override {
+    append_result_row(plan_, {}, {}, values, messages_);
+  }
+  [[nodiscard]] std::vector<SqlRow> get_rows() const { return parse_data_rows(messages_); }
+
+ private:
+  const sql::Plan& plan_;
+  Bytes messages_;
+};
+
+}  // namespace
+
+std::unique_ptr<ProgramExecutor> create_sql_executor() { return make_sql_program_executor(); }
+
+SharedBytes build_sql_program(const SqlTransaction& transaction, WallTime time) {
+  static sql::QueryParser parser;
+  ProgramBuilder builder(64 * kMebibyte);
+  for (const SqlStatement& statement : transaction.statements) {
+    builder.add_statement(
+        {.reserves_rows = transaction.is_preview,
+         .statement = parser.parse_prepared_statement(statement.text),
+         .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
+         .parameters = builder.append_parameters([&](Bytes& block) { append_parameters(statement, block); }),
+         .time_zone = "UTC"});
+  }
+  return builder.build_program(time, 0,
+                               {.kind = transaction.is_preview ? ProgramKind::kPreview : ProgramKind::kCommit,
+                                .has_reservations = transaction.has_reservations,
+                                .is_retry = transaction.has_reservations,
+                                .owner_id = transaction.owner_id,
+                                .priority = time,
+                                .duration = kReservationDuration});
+}
+
+SqlResult decode_sql_output(ByteSpan output) {
+  Decoder decoder(output);
+  OutputHeader header;
+  decoder.read_value(header);
+  SqlResult result{.is_queued = header.status == ProgramStatus::kQueued};
+  for (uint32_t index = 0; index < header.result_count; ++index) {
+    StatementResult statement;
+    decoder.read_value(statement);
+    result.statement_rows.push_back(parse_data_rows(statement.messages));
+  }
+  if (header.status == ProgramStatus::kStatementFailed) {
+    StatementFailure failure;
+    decoder.read_value(failure);
+    result.error = fmt::format("{} {}", failure.code, failure.message);
+  } else if (header.status != ProgramStatus::kCompleted && !result.is_queued) {
+    result.error = fmt::format("unexpected program status={}", static_cast<int>(header.status));
+  }
+  return result;
+}
+
+SqlReader create_sql_reader() {
+  return [plans = std::make_shared<sql::PlanCache>(), executor = std::make_shared<sql::Executor>()](
+             const std::vector<SqlStatement>& statements, PageAccess& pages) {
+    SqlResult result;
+    sql::ExecutionContext context;
+    for (const SqlStatement& statement : statements) {
+      const std::optional<sql::SqlError> error = capture_statement_error([&] {
+        const sql::PlanPointer plan = plans->get_plan(statement.text, list_parameter_types(statement), pages);
+        Bytes parameters;
+        append_parameters(statement, parameters);
+        RowCollector collector(*plan);
+        executor->execute_plan(*plan, parameters, pages, context, collector);
+        result.statement_rows.push_back(collector.get_rows());
+      });
+      if (!error || pages.is_incomplete()) continue;
+      result.error = fmt::format("{} {}", error->code, error->what());
+      break;
+    }
+    return result;
+  };
+}
+
+}  // namespace redoguard
