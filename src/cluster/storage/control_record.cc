@@ -63,7 +63,9 @@ Result<> ControlRecord::check_site_update(const SiteRecord& record, uint64_t max
                       "stored_thread_count={}",
                       proposed.database_id, stored.database_id, proposed.stream_count, stored.stream_count);
   }
-  if (proposed.version < stored.version || proposed.epoch < stored.epoch) {
+  // A site of a forked history, whose numbers may be the higher ones, rejoins through the empty role.
+  const bool may_change_history = site.role == SiteRole::kEmpty || record.role == SiteRole::kEmpty;
+  if (!may_change_history && (proposed.version < stored.version || proposed.epoch < stored.epoch)) {
     return make_error(ErrorCode::kConflict,
                       "older configuration: version={} stored_version={} epoch={} stored_epoch={}",
                       proposed.version, stored.version, proposed.epoch, stored.epoch);

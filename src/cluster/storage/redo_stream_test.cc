@@ -175,7 +175,7 @@ TEST_F(RedoTest, TruncatedFramesDoNotComeBack) {
   const uint64_t revision = site.set_role(SiteRole::kClosed)->view.record.revision;
   const StreamPosition foreign_end{end.offset, end.scn, end.checksum + 1};
   EXPECT_EQ(get_error_code(site.send_request(TruncateStreams{revision, {foreign_end, {}}})),
-            ErrorCode::kConflict);
+            ErrorCode::kCorruption);
   ASSERT_TRUE(site.send_request(TruncateStreams{revision, {end, end}}));
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
   restart_and_open();

@@ -167,8 +167,9 @@ Task<Result<>> SiteStore::check_truncation(StreamIndex stream, StreamPosition en
   const Result<FrameRange> next = co_await streams_[stream].read_frames(end.offset, 1);
   if (next ? load_unaligned<FrameHeader>(next->frames.data()).previous_checksum != end.checksum
            : next.error().code == ErrorCode::kInvalidArgument) {
-    co_return make_error(ErrorCode::kConflict, "the new end belongs to another history: thread={} offset={}",
-                         stream + 1, end.offset);
+    co_return make_error(ErrorCode::kCorruption,
+                         "the new end belongs to another history: thread={} offset={}", stream + 1,
+                         end.offset);
   }
   co_return Result<>();
 }
