@@ -1,5 +1,6 @@
-"""Copies and damages the data directories of stopped processes."""
+"""Copies, damages and fills data directories."""
 
+import random
 import shutil
 import subprocess
 from pathlib import Path
@@ -33,3 +34,13 @@ def flip_bit(directory: Path, file_pattern: str, marker: bytes) -> list[str]:
             file.write_bytes(content.replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
             changed_files.append(file.name)
     return changed_files
+
+
+def write_bulk_redo(cluster: Cluster, size_mib: int) -> None:
+    # Incompressible, so that each row writes 1 MiB of redo.
+    content = random.Random(16).randbytes(2**20)
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE bulk (bulk_id bigint PRIMARY KEY, content bytea)")
+        for _ in range(size_mib):
+            connection.execute("TRUNCATE bulk")
+            connection.execute("INSERT INTO bulk VALUES (1, %b)", [content])

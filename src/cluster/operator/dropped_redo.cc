@@ -16,22 +16,34 @@ Result<> add_changed_pages(ByteSpan records, Scn common_scn, absl::btree_set<Pag
   return {};
 }
 
+bool is_common(const EpochCut& limit, StreamIndex stream, const StreamPosition& position) {
+  return position.scn <= limit.kept.get_minimum(limit.ends.size()) &&
+         position.offset <= limit.ends[stream].offset;
+}
+
 }  // namespace
+
+Result<std::vector<StreamPosition>> find_common_starts(const std::string& site, const StorageStatus& storage,
+                                                       const EpochCut& limit) {
+  std::vector<StreamPosition> starts = storage.checkpoint.starts;
+  for (StreamIndex stream = 0; stream < storage.streams.size(); ++stream) {
+    if (!is_common(limit, stream, starts[stream])) starts[stream] = storage.streams[stream].start;
+    if (!is_common(limit, stream, starts[stream])) {
+      return make_error(ErrorCode::kNotFound, "site {} has recycled the redo after SCN {}", site,
+                        limit.kept.get_minimum(limit.ends.size()));
+    }
+  }
+  return starts;
+}
 
 Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
                                             const StorageStatus& storage, const EpochCut& limit) {
   const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
+  const Result<std::vector<StreamPosition>> starts = find_common_starts(site, storage, limit);
+  if (!starts) co_return tl::unexpected(starts.error());
   DroppedRedo dropped;
   for (StreamIndex stream = 0; stream < storage.streams.size(); ++stream) {
-    const auto is_common = [&](const StreamPosition& position) {
-      return position.scn <= common_scn && position.offset <= limit.ends[stream].offset;
-    };
-    StreamPosition start = storage.checkpoint.starts[stream];
-    if (!is_common(start)) start = storage.streams[stream].start;
-    if (!is_common(start)) {
-      co_return make_error(ErrorCode::kNotFound, "site {} has recycled the redo after SCN {}", site,
-                           common_scn);
-    }
+    StreamPosition start = (*starts)[stream];
     for (RedoOffset offset = start.offset; offset < storage.streams[stream].tail.offset;) {
       const ReadFrames request{stream, offset, kRedoReadSize};
       const Result<FrameRange> range =
@@ -42,7 +54,8 @@ Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std:
       offset.value += range->frames.size();
       for (ByteSpan frames = range->frames.get_span(); !frames.empty();) {
         const Frame frame = take_frame(frames);
-        if (is_common(frame.header.get_end_position())) start = frame.header.get_end_position();
+        if (is_common(limit, stream, frame.header.get_end_position()))
+          start = frame.header.get_end_position();
         const Result<> validity = add_changed_pages(frame.records, common_scn, dropped.page_ids);
         if (!validity) co_return tl::unexpected(validity.error());
       }

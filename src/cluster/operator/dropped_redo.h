@@ -12,6 +12,11 @@ struct DroppedRedo {
   std::vector<StreamPosition> starts;  // Per stream, the last frame boundary before it.
 };
 
+// Per stream, a retained position before that redo. Fails with kNotFound if there is none.
+[[nodiscard]] Result<std::vector<StreamPosition>> find_common_starts(const std::string& site,
+                                                                     const StorageStatus& storage,
+                                                                     const EpochCut& limit);
+
 // Fails with kNotFound if `site` has recycled some of that redo.
 Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
                                             const StorageStatus& storage, const EpochCut& limit);

@@ -29,6 +29,16 @@ tl::unexpected<Error> make_seed_refusal(const std::string& site, fmt::format_str
                     fmt::format(format, std::forward<Arguments>(arguments)...), site);
 }
 
+// A rewind finds the pages to copy in the site's own redo.
+Result<> check_rewind(const std::string& site, const SiteStatus& status, const EpochCut& limit) {
+  if (status.storage.checkpoint.page_scn_limit > status.get_watermark()) {
+    return make_seed_refusal(site, "site {} holds copied pages that are newer than its redo", site);
+  }
+  const auto starts = find_common_starts(site, status.storage, limit);
+  if (!starts) return make_seed_refusal(site, "{}", starts.error().message);
+  return {};
+}
+
 // A write that is refused because the site record has changed is retried from the new state.
 Result<> make_retryable(Result<> outcome) {
   if (!outcome &&
@@ -109,30 +119,69 @@ Task<Result<>> SiteCopier::update_target(Copy& copy, SiteRole role, const Cluste
   co_return Result<>();
 }
 
+Result<> SiteCopier::export_transactions(Copy& copy, const std::optional<EpochCut>& limit) {
+  if (!copy.options.export_transactions) return {};
+  return copy.options.export_transactions(limit, copy.record.configuration.epoch)
+      .map([&](const std::string& summary) {
+        copy.summary = summary + "\n";
+        context_.restart_timeout();
+      });
+}
+
+// Returns whether the seed replaces the target's database, and refuses a loss that the options do not permit.
+Task<Result<bool>> SiteCopier::check_replacement(Copy& copy) {
+  const SiteStatus& target = copy.target;
+  const bool has_gap = has_redo_gap(copy.source, target);
+  // An earlier attempt finished the seed, and only its last response was lost.
+  if (copy.has_begun_seed && target.is_in_epoch_of(copy.record) && !has_gap) co_return false;
+  // copy.source may be older than the target's status, and then lacks the redo that was shipped meanwhile.
+  Result<SiteStatus> source = co_await context_.clients.fetch_site_status(
+      copy.record.configuration.primary_site, context_.get_request_timeout());
+  if (!source) co_return tl::unexpected(source.error());
+  if (!source->is_open_primary_of(copy.record)) {
+    co_return make_error(ErrorCode::kUnavailable, "the primary changed before the copy");
+  }
+  copy.source = std::move(*source);
+  if (copy.options.discards_data) co_return true;
+  if (!is_contained_in(target, copy.source, copy.record)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "site {0} may hold transactions that the primary lacks; run `redoguard rejoin {0}`, "
+                         "or add --discard-data",
+                         copy.site);
+  }
+  if (target.has_page_that_primary_lost()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "site {} holds a commit that the primary's disk lost ({}); save it with "
+                         "`redoguard redo dump`, then add --discard-data",
+                         copy.site, target.storage.damage);
+  }
+  co_return has_gap || !target.storage.damage.empty();
+}
+
+Result<> SiteCopier::export_before_seed(Copy& copy) {
+  const SiteStatus& target = copy.target;
+  const std::optional<CopyProgress>& progress = target.control.copy;
+  const bool has_own_redo =
+      !target.is_empty() || (progress && progress->is_rewind && !progress->are_pages_copied);
+  if (!has_own_redo) return {};
+  // Without a limit it is unknown which transactions the primary lacks, so all are exported.
+  std::optional<EpochCut> limit;
+  if (!target.is_in_epoch_of(copy.record)) {
+    if (target.control.exported_epoch_id == copy.record.get_epoch_id()) return {};
+    if (const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target)) limit = plan->limit;
+  } else if (!target.has_page_that_primary_lost()) {
+    if (is_contained_in(target, copy.source, copy.record)) return {};
+    limit = {copy.record.configuration.epoch, copy.source.get_tails(), copy.source.get_durable_vector()};
+  }
+  return export_transactions(copy, limit);
+}
+
 Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
   const SiteStatus& target = copy.target;
-  if (!target.is_empty() && !copy.options.discards_data) {
-    // copy.source may be older than the target's status, and then lacks the redo that was shipped meanwhile.
-    const Result<SiteStatus> source = co_await context_.clients.fetch_site_status(
-        copy.record.configuration.primary_site, context_.get_request_timeout());
-    if (!source) co_return tl::unexpected(source.error());
-    if (!source->is_open_primary_of(copy.record)) {
-      co_return make_error(ErrorCode::kUnavailable, "the primary changed before the copy");
-    }
-    if (!is_contained_in(target, *source, copy.record)) {
-      co_return make_error(
-          ErrorCode::kConflict,
-          "site {0} may hold transactions that the primary lacks; run `redoguard rejoin {0}`, "
-          "or add --discard-data",
-          copy.site);
-    }
-    if (target.has_page_that_primary_lost()) {
-      co_return make_error(ErrorCode::kConflict,
-                           "site {} holds a commit that the primary's disk lost ({}); save it with "
-                           "`redoguard redo dump`, then add --discard-data",
-                           copy.site, target.storage.damage);
-    }
-    if (!has_redo_gap(copy.source, target) && target.storage.damage.empty()) {
+  if (!target.is_empty()) {
+    const Result<bool> is_replaced = co_await check_replacement(copy);
+    if (!is_replaced) co_return tl::unexpected(is_replaced.error());
+    if (!*is_replaced) {
       if (context_.settings.is_dry_run) copy.summary = fmt::format("site {} needs no seed", copy.site);
       co_return Result<>();
     }
@@ -141,16 +190,17 @@ Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
   const bool can_resume = stored && !stored->is_rewind && target.is_in_epoch_of(copy.record) &&
                           stored->source_start_id == copy.source.storage.view.storage_start_id &&
                           is_redo_retained(copy.source, stored->checkpoint.starts);
+  Result<> outcome = export_before_seed(copy);
+  if (!outcome) co_return outcome;
   if (context_.settings.is_dry_run) {
-    copy.summary = fmt::format("{} pages would be copied from site {} to site {}",
-                               can_resume ? stored->page_limit.value - stored->next_page_id.value
-                                          : copy.source.storage.page_limit.value,
-                               copy.record.configuration.primary_site, copy.site);
+    copy.summary += fmt::format("{} pages would be copied from site {} to site {}",
+                                can_resume ? stored->page_limit.value - stored->next_page_id.value
+                                           : copy.source.storage.page_limit.value,
+                                copy.record.configuration.primary_site, copy.site);
     co_return Result<>();
   }
-  Result<> outcome;
   if (!can_resume) outcome = co_await begin_seed(copy);
-  copy.options.discards_data = false;
+  copy.has_begun_seed = target.is_empty();
 
   while (outcome && !target.control.copy->are_pages_copied) {
     SiteControlState control = target.control;
@@ -213,10 +263,11 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
     co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
   }
   if (!is_redo_retained(*source, progress.checkpoint.starts)) {
-    co_return make_error(ErrorCode::kLimitExceeded,
-                         "the primary recycled redo that site {} needs during the copy; raise redo_retention "
-                         "or repeat the command under less load",
-                         copy.site);
+    co_return make_error(
+        ErrorCode::kLimitExceeded,
+        "the primary recycled redo that site {} needs during the copy; free disk space, raise redo_retention "
+        "or repeat the command under less load",
+        copy.site);
   }
   progress.checkpoint.page_scn_limit =
       std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
@@ -255,8 +306,13 @@ Task<Result<>> SiteCopier::attempt_rejoin(Copy& copy) {
   const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target);
   if (!plan) co_return tl::unexpected(plan.error());
   const bool needs_rewind = plan->needs_rewind || progress;
+  const bool needs_export =
+      (plan->needs_export || needs_rewind) && target.control.exported_epoch_id != copy.record.get_epoch_id();
   if (is_dry_run) {
-    copy.summary = fmt::format(
+    Result<> outcome = needs_export ? export_transactions(copy, plan->limit) : Result<>();
+    if (outcome && needs_rewind) outcome = check_rewind(copy.site, target, plan->limit);
+    if (!outcome) co_return outcome;
+    copy.summary += fmt::format(
         "site {} would export and drop what epoch {} did not keep after SCN {}, and copy {}", copy.site,
         copy.record.configuration.epoch, plan->limit.kept.get_minimum(plan->limit.ends.size()),
         needs_rewind ? "the pages that it changed" : "no pages");
@@ -269,15 +325,9 @@ Task<Result<>> SiteCopier::attempt_rejoin(Copy& copy) {
   Result<> outcome;
   if (target.get_role() == SiteRole::kPrimary || target.get_role() == SiteRole::kStandby) {
     outcome = co_await update_target(copy, SiteRole::kClosed, configuration, control);
-  } else if ((plan->needs_export || needs_rewind) &&
-             control.exported_epoch_id != copy.record.get_epoch_id()) {
-    if (copy.options.export_transactions) {
-      const Result<std::string> summary =
-          copy.options.export_transactions(plan->limit, copy.record.configuration.epoch);
-      if (!summary) co_return tl::unexpected(summary.error());
-      copy.summary = *summary + "\n";
-      context_.restart_timeout();
-    }
+  } else if (needs_export) {
+    outcome = export_transactions(copy, plan->limit);
+    if (!outcome) co_return outcome;
     control.exported_epoch_id = copy.record.get_epoch_id();
     outcome = co_await update_target(copy, target.get_role(), configuration, control);
   } else if (needs_rewind) {
@@ -292,16 +342,14 @@ Task<Result<>> SiteCopier::attempt_rejoin(Copy& copy) {
 
 // The site's redo stays intact until all pages are copied, so a repeated run finds the same pages.
 Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
+  // The first check precedes the change of role, so a refused site keeps a database that can be opened.
+  if (Result<> validity = check_rewind(copy.site, copy.target, limit); !validity) co_return validity;
   if (!copy.target.control.copy) {
     // The applier may write pages until the role changes, so the plan is made again afterwards.
     SiteControlState control = copy.target.control;
     control.copy.emplace().is_rewind = true;
     const ClusterConfiguration configuration = copy.target.get_configuration();
     co_return co_await update_target(copy, SiteRole::kEmpty, configuration, control);
-  }
-  if (copy.target.storage.checkpoint.page_scn_limit > copy.target.get_watermark()) {
-    co_return make_seed_refusal(copy.site, "site {} holds copied pages that are newer than its redo",
-                                copy.site);
   }
   const Result<DroppedRedo> dropped =
       co_await scan_dropped_redo(context_, copy.site, copy.target.storage, limit);

@@ -7,9 +7,11 @@ namespace redoguard {
 struct CopyOptions {
   // A seed may replace a database that holds transactions which the primary lacks.
   bool discards_data = false;
-  // Makes the site's transactions outside `limit` durable elsewhere and returns a summary. It may block the
-  // loop. Without it a rejoin exports nothing.
-  std::function<Result<std::string>(const EpochCut& limit, Epoch new_epoch)> export_transactions;
+  // Makes the site's transactions outside `limit`, or all without one, durable elsewhere and returns a
+  // summary. In a dry run it only checks that it could. It may block the loop. Without it nothing is
+  // exported.
+  std::function<Result<std::string>(const std::optional<EpochCut>& limit, Epoch new_epoch)>
+      export_transactions;
   std::function<void(uint64_t copied_page_count, uint64_t page_count)> on_progress;
 };
 
@@ -33,12 +35,16 @@ class SiteCopier {
     SiteStatus source;
     SiteStatus target;
     std::string summary;
+    bool has_begun_seed = false;  // The target was empty during this command.
   };
   using Attempt = Task<Result<>> (SiteCopier::*)(Copy&);
 
   Task<Result<std::string>> repeat_attempt(std::string site, CopyOptions options, Attempt attempt);
   Task<Result<>> fetch_sites(Copy& copy);
   Task<Result<>> attempt_seed(Copy& copy);
+  Task<Result<bool>> check_replacement(Copy& copy);
+  Result<> export_before_seed(Copy& copy);
+  Result<> export_transactions(Copy& copy, const std::optional<EpochCut>& limit);
   Task<Result<>> begin_seed(Copy& copy);
   Task<Result<>> attempt_rejoin(Copy& copy);
   Task<Result<>> rewind_pages(Copy& copy, const EpochCut& limit);

@@ -4,7 +4,7 @@
 
 #include "commands/admin/cluster_session.h"
 #include "commands/admin/reports.h"
-#include "commands/tools/redo_export.h"
+#include "commands/admin/transaction_export.h"
 #include "platform/config/command.h"
 
 namespace redoguard {
@@ -16,7 +16,8 @@ struct RoleArguments {
   OperatorSettings settings;
   std::string site;
   FailoverOptions failover;
-  CopyOptions copy;
+  bool discards_data = false;
+  bool skips_export = false;
   std::filesystem::path export_file;
 };
 
@@ -62,18 +63,23 @@ std::function<void(uint64_t, uint64_t)> make_progress_bar() {
   };
 }
 
-Result<std::string> export_transactions(const Config& config, const RoleArguments& arguments,
-                                        const EpochCut& limit, Epoch new_epoch) {
-  const std::filesystem::path file =
-      arguments.export_file.empty()
-          ? config.file.parent_path() / fmt::format("dropped-{}-epoch-{}.jsonl", arguments.site, new_epoch)
-          : arguments.export_file;
-  return BlockingClient::create_client(config)
-      .and_then([&](const auto& client) { return export_dropped_tail(*client, arguments.site, limit, file); })
-      .map([&](const DroppedTail& tail) {
-        if (tail.transaction_count == 0) return fmt::format("site {} drops no transaction", arguments.site);
-        return fmt::format("exported {} dropped transactions to {}", tail.transaction_count, file.string());
-      });
+void add_export_option(CLI::App& command, std::filesystem::path& file) {
+  command
+      .add_option(
+          "--export", file,
+          "The JSON Lines file for dropped transactions; default dropped-SITE-epoch-N.jsonl beside the "
+          "configuration file or, if that directory is read-only, in the user's home directory")
+      ->type_name("FILE");
+}
+
+CopyOptions make_copy_options(const Config& config, const RoleArguments& arguments) {
+  CopyOptions options{.discards_data = arguments.discards_data, .on_progress = make_progress_bar()};
+  if (!arguments.skips_export) {
+    options.export_transactions =
+        std::bind_front(export_transactions, std::cref(config),
+                        ExportOptions{arguments.site, arguments.export_file, arguments.settings.is_dry_run});
+  }
+  return options;
 }
 
 void add_failover_command(CLI::App& app) {
@@ -120,34 +126,31 @@ void add_protection_command(CLI::App& app) {
 void add_rejoin_command(CLI::App& app) {
   const auto arguments = std::make_shared<RoleArguments>();
   const auto action = [arguments](const Config& config, OperatorClient& client, auto callback) {
-    client.rejoin_site(
-        arguments->site,
-        {false, std::bind_front(export_transactions, std::cref(config), *arguments), make_progress_bar()},
-        callback);
+    client.rejoin_site(arguments->site, make_copy_options(config, *arguments), callback);
   };
   CLI::App& command =
       add_role_command(app, "rejoin", "Turn an old primary into a standby, exporting first what it must drop",
                        arguments, action);
   command.add_option("site", arguments->site, "The site to rejoin")->required();
-  command
-      .add_option(
-          "--export", arguments->export_file,
-          "The JSON Lines file for dropped transactions; default dropped-SITE-epoch-N.jsonl beside the "
-          "configuration file")
-      ->type_name("FILE");
+  add_export_option(command, arguments->export_file);
 }
 
 void add_seed_command(CLI::App& app) {
   const auto arguments = std::make_shared<RoleArguments>();
-  arguments->copy.on_progress = make_progress_bar();
   CLI::App& command =
       add_role_command(app, "seed", "Copy the database from the primary to a site, online", arguments,
-                       [arguments](const Config&, OperatorClient& client, auto callback) {
-                         client.seed_site(arguments->site, arguments->copy, callback);
+                       [arguments](const Config& config, OperatorClient& client, auto callback) {
+                         client.seed_site(arguments->site, make_copy_options(config, *arguments), callback);
                        });
   command.add_option("site", arguments->site, "The site to fill")->required();
-  command.add_flag("--discard-data,--accept-data-loss", arguments->copy.discards_data,
-                   "Replace the site's database even if it holds transactions that the primary lacks");
+  command.add_flag("--discard-data,--accept-data-loss", arguments->discards_data,
+                   "Replace the site's database even if it holds transactions that the primary lacks, after "
+                   "exporting them");
+  add_export_option(command, arguments->export_file);
+  command
+      .add_flag("--no-export", arguments->skips_export, "Destroy those transactions without exporting them")
+      ->needs("--discard-data")
+      ->excludes("--export");
 }
 
 struct ReportArguments {

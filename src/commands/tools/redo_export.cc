@@ -5,8 +5,10 @@
 
 #include <fstream>
 
+#include "cluster/control/cluster_record.h"
 #include "commands/tools/redo_reader.h"
 #include "commands/tools/transaction_formatter.h"
+#include "platform/config/files.h"
 
 namespace redoguard {
 namespace {
@@ -22,7 +24,8 @@ Result<StorageStatus> get_initialized_status(BlockingClient& client, const std::
 // Visits all records above `scn` that the site retains, and some earlier ones. The data files and the redo
 // after the checkpoint together hold every table definition, so `formatter` is given both.
 Result<> read_transactions(BlockingClient& client, const std::string& site, const StorageStatus& status,
-                           Scn scn, TransactionFormatter& formatter, const RecordVisitor& visitor) {
+                           Scn scn, TransactionFormatter& formatter, const RecordVisitor& visitor,
+                           const DamageVisitor& damage_visitor = {}) {
   const ClusterConfiguration& configuration = status.view.record.configuration;
   formatter.load_catalog(configuration.stream_count, [&](PageId page_id) -> std::optional<Page> {
     const auto images = client.send_request({site}, ReadPages{{page_id}}, kToolRequestTimeout);
@@ -33,7 +36,7 @@ Result<> read_transactions(BlockingClient& client, const std::string& site, cons
   for (StreamIndex stream = 0; stream < ranges.size() && scn >= status.checkpoint.scn; ++stream) {
     ranges[stream].start = status.checkpoint.starts[stream];
   }
-  return read_merged_redo(client, site, configuration, ranges, visitor);
+  return read_merged_redo(client, site, configuration, std::move(ranges), visitor, damage_visitor);
 }
 
 bool sync_path(const std::filesystem::path& path) {
@@ -55,7 +58,43 @@ bool may_replace_file(const std::filesystem::path& file, const std::filesystem::
          std::equal(Iterator(old_content), Iterator(), Iterator(new_content), Iterator());
 }
 
+tl::unexpected<Error> make_file_error(const std::filesystem::path& file) {
+  return make_error(ErrorCode::kIoError, "cannot write file={}: {}; name another file with --export",
+                    file.string(), std::system_category().message(errno));
+}
+
+// Beside `file`, and with mode 0600 because it holds row data.
+Result<std::string> create_temporary_file(const std::filesystem::path& file) {
+  std::string temporary_file = file.string() + ".XXXXXX";
+  const int descriptor = mkstemp(temporary_file.data());
+  if (descriptor < 0 || close(descriptor) != 0) return make_file_error(file);
+  return temporary_file;
+}
+
+// The SCN and time up to which `cut` keeps every record.
+StreamPosition get_kept_position(const EpochCut& cut) {
+  StreamPosition kept =
+      std::ranges::min(cut.ends, {}, [](const auto& end) { return std::pair(end.scn, end.time); });
+  kept.scn = std::min(kept.scn, cut.kept.get_minimum(cut.ends.size()));
+  return kept;
+}
+
 }  // namespace
+
+std::string DroppedTail::describe_missing_redo() const {
+  std::string text;
+  for (const MissingRedo& range : missing_redo) {
+    text += fmt::format("missing from the export: thread {} after SCN {} ({}) up to SCN {} ({}), {}\n",
+                        range.stream + 1, range.start.scn, format_wall_time(range.start.time), range.end.scn,
+                        format_wall_time(range.end.time), range.is_damaged ? "damaged" : "recycled");
+  }
+  return text;
+}
+
+Result<> check_export_file(const std::filesystem::path& file) {
+  return create_temporary_file(file).map(
+      [](const std::string& temporary_file) { unlink(temporary_file.c_str()); });
+}
 
 Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSelection& selection,
                    std::ostream& output) {
@@ -94,36 +133,31 @@ Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSe
   return result;
 }
 
-Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site, const EpochCut& cut,
+Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
+                                        const std::optional<EpochCut>& limit,
                                         const std::filesystem::path& file) {
   const Result<StorageStatus> status = get_initialized_status(client, site);
   if (!status) return tl::unexpected(status.error());
+  const EpochCut cut = limit.value_or(EpochCut{.ends = std::vector<StreamPosition>(status->streams.size())});
   if (cut.ends.size() != status->streams.size()) {
     return make_error(ErrorCode::kInvalidArgument, "the cut has end_count={}, but thread_count={}",
                       cut.ends.size(), status->streams.size());
   }
-  // Every record up to this SCN is kept.
-  Scn kept_scn = cut.kept.get_minimum(cut.ends.size());
-  for (const StreamPosition& end : cut.ends) kept_scn = std::min(kept_scn, end.scn);
+  const StreamPosition kept = get_kept_position(cut);
+  DroppedTail tail;
   for (StreamIndex stream = 0; stream < cut.ends.size(); ++stream) {
-    const Scn start_scn = status->streams[stream].start.scn;
-    if (start_scn > kept_scn && status->streams[stream].tail != cut.ends[stream]) {
-      return make_error(ErrorCode::kNotFound, "dropped redo was recycled: thread={} start_scn={} kept_scn={}",
-                        stream + 1, start_scn, kept_scn);
+    const StreamExtent& extent = status->streams[stream];
+    if (extent.start.scn > kept.scn && extent.tail != cut.ends[stream]) {
+      tail.missing_redo.push_back({stream, kept, extent.start});
     }
   }
 
-  std::string temporary_file = file.string() + ".XXXXXX";
-  const auto make_file_error = [&] {
-    return make_error(ErrorCode::kIoError, "cannot write file={}: {}", file.string(),
-                      std::system_category().message(errno));
-  };
-  const int descriptor = mkstemp(temporary_file.data());  // With mode 0600, because it holds row data.
-  if (descriptor < 0 || close(descriptor) != 0) return make_file_error();
+  const Result<std::string> created_file = create_temporary_file(file);
+  if (!created_file) return tl::unexpected(created_file.error());
+  const std::string& temporary_file = *created_file;
   std::ofstream output(temporary_file);
 
   TransactionFormatter formatter;
-  DroppedTail tail;
   const auto export_record = [&](const MergedRecord& merged) -> Result<bool> {
     ByteSpan bytes = merged.bytes;
     const bool is_outside_cut = merged.frame->offset >= cut.ends[merged.stream].offset ||
@@ -134,7 +168,12 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
     ++tail.transaction_count;
     return formatter.write_transaction(merged, output).map([&] { return output.good(); });
   };
-  Result<> result = read_transactions(client, site, *status, kept_scn, formatter, export_record);
+  const auto add_damage = [&](StreamIndex stream, const StreamPosition& position) {
+    const StreamPosition& start = position.scn > kept.scn ? position : kept;
+    const StreamPosition& end = status->streams[stream].tail;
+    if (end.scn > start.scn) tail.missing_redo.push_back({stream, start, end, true});
+  };
+  Result<> result = read_transactions(client, site, *status, kept.scn, formatter, export_record, add_damage);
   output.close();
   if (result && output && tail.transaction_count != 0 && !may_replace_file(file, temporary_file)) {
     result = make_error(ErrorCode::kConflict,
@@ -145,7 +184,10 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   if (result && tail.transaction_count != 0 &&
       (!output || !sync_path(temporary_file) || rename(temporary_file.c_str(), file.c_str()) != 0 ||
        !sync_path(std::filesystem::absolute(file).parent_path()))) {
-    result = make_file_error();
+    result = make_file_error(file);
+  }
+  if (result && !tail.missing_redo.empty()) {
+    result = write_private_file(file.string() + ".missing", tail.describe_missing_redo());
   }
   unlink(temporary_file.c_str());
   return result.map([&] { return tail; });

@@ -21,14 +21,30 @@ struct RedoSelection {
 [[nodiscard]] Result<> dump_redo(BlockingClient& client, const std::string& site,
                                  const RedoSelection& selection, std::ostream& output);
 
-struct DroppedTail {
-  uint64_t transaction_count = 0;
+// Redo of one stream that may have held dropped transactions and cannot be read.
+struct MissingRedo {
+  StreamIndex stream = 0;
+  StreamPosition start;  // Exclusive. Only the SCNs and times of the two positions are meaningful.
+  StreamPosition end;
+  bool is_damaged = false;  // Otherwise it was recycled.
 };
 
-// Writes to `file`, atomically and durably, the transactions of the closed `site` that `cut` voids or that
-// follow its ends. Writes nothing if there are none. Fails with kNotFound if some may have been recycled,
-// and with kConflict if `file` has other content.
+struct DroppedTail {
+  uint64_t transaction_count = 0;
+  std::vector<MissingRedo> missing_redo;
+
+  // One line for each range.
+  [[nodiscard]] std::string describe_missing_redo() const;
+};
+
+// Fails if export_dropped_tail could not create `file`.
+[[nodiscard]] Result<> check_export_file(const std::filesystem::path& file);
+
+// Writes to `file`, atomically and durably, the readable transactions of `site` that `limit` voids or that
+// follow its ends; without a limit, all. Writes nothing if there are none. Describes any missing redo in
+// `file`.missing. Fails with kConflict if `file` has other content.
 [[nodiscard]] Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
-                                                      const EpochCut& cut, const std::filesystem::path& file);
+                                                      const std::optional<EpochCut>& limit,
+                                                      const std::filesystem::path& file);
 
 }  // namespace redoguard

@@ -23,8 +23,8 @@ std::vector<SiteExtent> get_site_statuses(BlockingClient& client, const std::vec
 }
 
 Result<> read_merged_redo(BlockingClient& client, const std::string& site,
-                          const ClusterConfiguration& configuration, const std::vector<StreamExtent>& ranges,
-                          const RecordVisitor& visitor) {
+                          const ClusterConfiguration& configuration, std::vector<StreamExtent> ranges,
+                          const RecordVisitor& visitor, const DamageVisitor& damage_visitor) {
   std::vector<StreamPosition> starts;
   starts.reserve(ranges.size());
   for (const StreamExtent& range : ranges) starts.push_back(range.start);
@@ -54,6 +54,11 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
     if (!next_stream) return {};
 
     const Result<FrameRange> range = reads[*next_stream].get();
+    if (!range && range.error().code == ErrorCode::kCorruption && damage_visitor) {
+      ranges[*next_stream].tail = merger.get_queue_end(*next_stream);
+      damage_visitor(*next_stream, ranges[*next_stream].tail);
+      continue;
+    }
     if (!range) return tl::unexpected(range.error());
     if (range->frames.empty()) {
       return make_error(ErrorCode::kConflict, "the thread was truncated: site={} thread={}", site,

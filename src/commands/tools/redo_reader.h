@@ -19,11 +19,14 @@ struct SiteExtent {
 
 // Returns false to stop reading.
 using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
+// Receives the position of a damaged frame, at which the reading of that stream ends.
+using DamageVisitor = std::function<void(StreamIndex, const StreamPosition&)>;
 
-// Visits in SCN order the records of `site` from each range's start to at least its tail.
+// Visits in SCN order the records of `site` from each range's start to at least its tail. Without
+// `damage_visitor`, a damaged frame is an error.
 [[nodiscard]] Result<> read_merged_redo(BlockingClient& client, const std::string& site,
                                         const ClusterConfiguration& configuration,
-                                        const std::vector<StreamExtent>& ranges,
-                                        const RecordVisitor& visitor);
+                                        std::vector<StreamExtent> ranges, const RecordVisitor& visitor,
+                                        const DamageVisitor& damage_visitor = {});
 
 }  // namespace redoguard

@@ -246,6 +246,22 @@ TEST_F(RedoExportTest, RepeatsAnExportButNeverReplacesAnotherOne) {
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
 }
 
+TEST_F(RedoExportTest, ExportsEverythingWithoutLimit) {
+  EXPECT_EQ(export_dropped_tail(*client, "a", std::nullopt, file).value().transaction_count, 5);
+}
+
+TEST_F(RedoExportTest, ExportsReadableTransactionsAndNamesDamagedRange) {
+  std::fstream(config.credentials.directory.parent_path() / "a" / "redo-1-000000000000")
+          .seekp(static_cast<std::streamoff>(ends[2].offset.value))
+      << "damage";
+  const EpochCut cut{{1}, {ends[2], ends[3]}, {{Scn{2}, Scn{3}}}};
+  const DroppedTail tail = export_dropped_tail(*client, "a", cut, file).value();
+  std::ifstream input(file);
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(5));
+  EXPECT_THAT(tail.describe_missing_redo(),
+              testing::ContainsRegex("thread 1 after SCN 2 .* up to SCN 4 .* damaged"));
+}
+
 TEST_F(RedoExportTest, WritesNoFileWhenNothingIsDropped) {
   const EpochCut cut{{1}, {ends[4], ends[5]}, dependencies};
   EXPECT_EQ(export_dropped_tail(*client, "a", cut, file).value().transaction_count, 0);

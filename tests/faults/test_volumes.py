@@ -1,0 +1,124 @@
+"""Storage on a volume of its own. Mounting one needs privileges, without which these tests are skipped."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from faults.disk_images import save_image, write_bulk_redo
+from harness import wait_until
+
+FREQUENT_CHECKPOINTS = {"checkpoint_interval": "500ms"}
+
+
+class Volume:
+    """An XFS file system in a sparse file."""
+
+    def __init__(self, image_file):
+        self.image_file = image_file
+        self.mount_point = None
+        with image_file.open("wb") as file:
+            file.truncate(2600 * 2**20)
+        subprocess.run(["mkfs.xfs", "-q", image_file], check=True)
+
+    def mount_at(self, directory):
+        directory.mkdir(exist_ok=True)
+        subprocess.run(["mount", "-o", "loop", self.image_file, directory], check=True)
+        self.mount_point = directory
+
+    def remove_mount(self):
+        if self.mount_point:
+            subprocess.run(["umount", "--lazy", self.mount_point], check=True)
+        self.mount_point = None
+
+    def move_storage(self, cluster, process):
+        cluster.run_dev("down")
+        image = save_image(cluster, process)
+        shutil.rmtree(cluster.directory / process)
+        self.mount_at(cluster.directory / process)
+        shutil.copytree(image, self.mount_point, dirs_exist_ok=True)
+        cluster.run_dev("up")
+
+    def fill_space(self):
+        with (self.mount_point / "filler").open("wb") as file:
+            for size in (2**26, 2**20, 2**12):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+
+
+@pytest.fixture
+def volume(output_directory):
+    if os.geteuid() != 0 or not shutil.which("mkfs.xfs"):
+        pytest.skip("needs root and mkfs.xfs")
+    created_volume = Volume(output_directory / "volume.img")
+    try:
+        created_volume.mount_at(output_directory / "probe")
+    except subprocess.CalledProcessError:
+        pytest.skip("cannot mount XFS on a loop device")
+    created_volume.remove_mount()
+    yield created_volume
+    created_volume.remove_mount()
+    created_volume.image_file.unlink()
+
+
+def test_storage_never_stays_underneath_its_volume(start_scenario, volume):
+    scenario = start_scenario(instance_count=1)
+    directory = scenario.cluster.directory / "c.storage"
+    scenario.run_dev("destroy", "c.storage")
+    scenario.run_dev("start", "c.storage")
+    scenario.wait_for_status(lambda status: status["sites"]["c"]["needs_seed"], "needs_seed on c")
+    volume.mount_at(directory)
+    wait_until(lambda: scenario.cluster.list_processes()["c.storage"]["state"] == "stopped", "the exit")
+    scenario.wait_for_log("c.storage", "was replaced after storage opened it")
+    scenario.run_dev("start", "c.storage")
+    scenario.run_command("seed", "c")
+
+    scenario.run_dev("kill", "c.storage")
+    volume.remove_mount()
+    shutil.rmtree(directory)
+    scenario.run_dev("start", "c.storage")
+    scenario.wait_for_log("c.storage", "waiting for a volume")
+    assert scenario.run_command("seed", "c", "--timeout", "1s", check=False)[0] == 1
+    assert not directory.exists()
+    volume.mount_at(directory)
+    scenario.check_promises("a", "bc")
+
+
+def test_absent_standby_does_not_fill_primary_disk(start_scenario, volume):
+    scenario = start_scenario(
+        instance_count=1,
+        settings=FREQUENT_CHECKPOINTS,
+        prepare=lambda cluster: volume.move_storage(cluster, "a.storage"),
+    )
+    scenario.run_dev("kill", "c.1")
+    # More than the volume holds above its reserve. A refused commit raises an exception.
+    write_bulk_redo(scenario.cluster, 1700)
+    site_status = scenario.get_site_status("a")
+    assert 256 * 2**20 < site_status["retained_redo_bytes"] < 2**30
+    assert "free disk space is below" not in scenario.cluster.read_log("a.storage")
+    scenario.run_dev("start", "c.1")
+    scenario.run_command("seed", "c")
+    scenario.check_promises("a", "bc")
+
+
+def test_storage_restarts_and_recycles_on_full_xfs(start_scenario, volume):
+    scenario = start_scenario(
+        instance_count=1,
+        settings={"redo_retention": "128MiB", **FREQUENT_CHECKPOINTS},
+        prepare=lambda cluster: volume.move_storage(cluster, "b.storage"),
+    )
+    scenario.run_dev("kill", "c.1")
+    write_bulk_redo(scenario.cluster, 100)
+    scenario.run_dev("kill", "b.storage")
+    volume.fill_space()
+    assert shutil.disk_usage(volume.mount_point).free < 2**20
+    scenario.run_dev("start", "b.storage")
+    wait_until(
+        lambda: 0 < (scenario.get_site_status("b")["retained_redo_bytes"] or 0) < 80 * 2**20, "recycled redo"
+    )
+    (volume.mount_point / "filler").unlink()
+    scenario.run_dev("start", "c.1")
+    scenario.check_recovery()
