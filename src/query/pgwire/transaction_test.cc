@@ -258,5 +258,57 @@ TEST_F(TransactionTest, ConcurrentReadModifyWriteLosesNoUpdate) {
   EXPECT_EQ(read_balances(), "D(300) D(100) D(100)");
 }
 
+TEST_F(TransactionTest, ChangedOutcomeOfConditionalSchemaChangeGives40001) {
+  constexpr std::string_view kCreate = "CREATE TABLE notes (id int)";
+  constexpr std::string_view kDrop = "DROP TABLE IF EXISTS notes";
+  WireClient client = connect_client();
+  WireClient other_client = connect_client();
+  for (const char* statement :
+       {"DROP TABLE IF EXISTS notes", "DROP TABLE IF EXISTS missing, notes",
+        "CREATE TABLE IF NOT EXISTS notes (id int)", "ALTER TABLE IF EXISTS notes ADD PRIMARY KEY (id)"}) {
+    for (const bool exists_at_start : {false, true}) {
+      for (const bool exists_at_commit : {false, true}) {
+        SCOPED_TRACE(fmt::format("{}: {} {}", statement, exists_at_start, exists_at_commit));
+        other_client.run_query(kDrop);
+        if (exists_at_start) other_client.run_query(kCreate);
+        ASSERT_THAT(client.run_query(fmt::format("BEGIN; {}", statement)), EndsWith("Z(T)"));
+        other_client.run_query(kDrop);
+        if (exists_at_commit) other_client.run_query(kCreate);
+        EXPECT_EQ(client.run_query("COMMIT"),
+                  exists_at_start == exists_at_commit ? "C(COMMIT) Z(I)" : "E(40001) Z(I)");
+      }
+    }
+  }
+}
+
+TEST_F(TransactionTest, HiddenNoticeIsValidatedToo) {
+  WireClient client = connect_client("options='-c client_min_messages=error'");
+  ASSERT_EQ(client.run_query("BEGIN; DROP TABLE IF EXISTS notes"), "C(BEGIN) C(DROP TABLE) Z(T)");
+  connect_client().run_query("CREATE TABLE notes (id int)");
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
+TEST_F(TransactionTest, ChangedDescriptionOfUnexecutedStatementGives40001) {
+  WireClient client = connect_client();
+  client.run_query("CREATE TABLE notes (id int)");
+  for (const std::string_view column : {"id", "renamed"}) {
+    client.run_query("BEGIN; DELETE FROM accounts");
+    ASSERT_EQ(client.exchange_messages(make_parse("SELECT * FROM notes") + make_describe('S') + make_sync()),
+              "1 t T(id) Z(T)");
+    connect_client().run_query(fmt::format("DROP TABLE notes; CREATE TABLE notes ({} int)", column));
+    EXPECT_EQ(client.run_query("COMMIT"), column == "id" ? "C(COMMIT) Z(I)" : "E(40001) Z(I)");
+  }
+}
+
+TEST_F(TransactionTest, ExceededLimitAtCommitIsNoSerializationFailure) {
+  WireClient client = connect_client();
+  ASSERT_THAT(client.run_query("BEGIN; UPDATE accounts SET balance = length(repeat('x', balance::int))"),
+              EndsWith("Z(T)"));
+  connect_client().run_query("UPDATE accounts SET balance = 2000000000 WHERE id = 3");
+  EXPECT_EQ(client.run_query("DELETE FROM accounts; COMMIT"), "E(54000) Z(I)");
+  EXPECT_EQ(server_->get_statistics().serialization_failure_count, 0);
+  EXPECT_EQ(read_balances(), "D(100) D(100) D(2000000000)");
+}
+
 }  // namespace
 }  // namespace redoguard

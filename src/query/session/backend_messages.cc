@@ -60,6 +60,11 @@ void append_report(Severity severity, const sql::SqlError& error, Bytes& output)
   append_report_field('M', error.what(), output);
   append_report_field('D', error.detail, output);
   append_report_field('W', error.context, output);
+  if (!error.source.table.empty()) append_report_field('s', "public", output);
+  append_report_field('t', error.source.table, output);
+  append_report_field('c', error.source.column, output);
+  append_report_field('n', error.source.constraint, output);
+  append_report_field('R', error.source.routine, output);
   output.push_back('\0');
   end_message(length_offset, output);
 }

@@ -14,6 +14,7 @@
 #include "common/base/identifiers.h"
 #include "common/base/time.h"
 #include "query/sql/plan.h"
+#include "query/sql/sql_error.h"
 
 namespace redoguard {
 
@@ -45,7 +46,7 @@ struct ProgramHeader {
 };
 
 enum class StatementAction : uint8_t {
-  kDescribe,  // Only compare the signature: the statement was prepared from a cached plan.
+  kDescribe,  // Only compare the signature: the statement was prepared and not executed.
   kReport,    // The client has not seen the result; return it.
   kVerify,    // The client has seen the result; compare its digest.
 };
@@ -92,6 +93,7 @@ enum class ProgramStatus : uint8_t {
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
   kQueued,           // The program must wait for a reservation; submit it again.
   kMalformed,
+  kAborted,  // A statement could not be verified, because of an error that is no conflict.
 };
 
 // Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
@@ -109,6 +111,7 @@ struct StatementFailure {
   std::string message;
   std::string detail;
   std::string context;
+  sql::ErrorSource source;
 };
 
 struct StatementConflict {

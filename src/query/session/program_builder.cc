@@ -12,12 +12,26 @@ constexpr size_t kStatementOverhead = 768;
 constexpr size_t kColumnOverhead = 80;
 constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
 
+size_t estimate_size(const LoggedStatement& statement) {
+  return kStatementOverhead + statement.statement->text.size() + 2 * statement.parameter_types.size() +
+         (statement.plan ? statement.plan->columns.size() * kColumnOverhead : 0);
+}
+
 }  // namespace
 
+void ProgramBuilder::remove_last_description(const LoggedStatement& next_statement) {
+  if (statements_.empty()) return;
+  const LoggedStatement& last = statements_.back();
+  if (last.action != StatementAction::kDescribe || last.plan != next_statement.plan ||
+      last.parameter_types != next_statement.parameter_types) {
+    return;
+  }
+  statement_size_ -= estimate_size(last);
+  statements_.pop_back();
+}
+
 size_t ProgramBuilder::add_statement(LoggedStatement statement) {
-  statement_size_ += kStatementOverhead + statement.statement->text.size() +
-                     2 * statement.parameter_types.size() +
-                     (statement.plan ? statement.plan->columns.size() * kColumnOverhead : 0);
+  statement_size_ += estimate_size(statement);
   check_size();
   statements_.push_back(std::move(statement));
   return statements_.size() - 1;

@@ -47,6 +47,8 @@ class ProgramBuilder {
 
   // Returns the index of `statement`.
   size_t add_statement(LoggedStatement statement);
+  // Removes the last statement if it only checks the signature that `next_statement` checks too.
+  void remove_last_description(const LoggedStatement& next_statement);
   [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }
   [[nodiscard]] std::span<const LoggedStatement> get_statements() const { return statements_; }
   // An upper bound for the size of the program.

@@ -90,8 +90,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
     Encoder encoder(output);
     encoder.write_value(OutputHeader{outcome.status, has_results ? outcome.result_count : 0});
     output.append(results);
-    if (const std::optional<sql::SqlError>& error = outcome.error; has_failed && error) {
-      encoder.write_value(StatementFailure{error->code, error->what(), error->detail, error->context});
+    if (const std::optional<sql::SqlError>& error = outcome.error;
+        error && (has_failed || outcome.status == ProgramStatus::kAborted)) {
+      encoder.write_value(
+          StatementFailure{error->code, error->what(), error->detail, error->context, error->source});
     } else if (outcome.status == ProgramStatus::kConflict) {
       encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves()});
     }

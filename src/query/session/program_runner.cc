@@ -16,6 +16,13 @@ constexpr size_t kMaxRetainedResultSize = kMebibyte;
 constexpr uint32_t kMaxPreplannedStatementCount = 256;
 constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
 
+// Whether a concurrent change of rows or tables explains that a statement which had succeeded raises `error`.
+// A retry does not help against other errors, such as a damaged page or an exceeded limit.
+bool is_conflict(const sql::SqlError& error) {
+  static constexpr std::array<std::string_view, 5> kErrorClasses{"0A", "21", "22", "23", "42"};
+  return std::ranges::count(kErrorClasses, std::string_view(error.code).substr(0, 2)) > 0;
+}
+
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
  public:
@@ -28,7 +35,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
         messages_(messages) {}
 
   [[nodiscard]] Bytes finish_digest(uint64_t row_count) {
-    digest_.add_row(messages_);  // A RowDescription that no row has followed.
+    digest_.add_row(messages_);  // Notices, or a RowDescription that no row has followed.
     return digest_.compute_digest(row_count);
   }
 
@@ -48,7 +55,6 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
   void check_for_interrupt() override {}
   void report_notice(std::string_view code, std::string_view message) override {
-    if (statement_.action != StatementAction::kReport) return;
     append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), messages_);
   }
   bool is_in_recovery() override { return false; }
@@ -158,6 +164,8 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     } else if (!pages.is_incomplete()) {
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.
       if (statement.action == StatementAction::kVerify) outcome.status = ProgramStatus::kConflict;
+      if (outcome.status != ProgramStatus::kStatementFailed && outcome.error && !is_conflict(*outcome.error))
+        outcome.status = ProgramStatus::kAborted;
       break;
     }
   }

@@ -57,14 +57,17 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
     const sql::PlanPointer recent_plan = std::exchange(plan, plan_on_snapshot(*statement, parameter_types));
     if (plan != recent_plan) recent_plans.store_entry(statement->text, types, plan);
   }
+  LoggedStatement description{.action = StatementAction::kDescribe,
+                              .statement = statement,
+                              .parameter_types = Bytes(parameter_types),
+                              .plan = plan,
+                              .time_zone = context_.variables.get_values().time_zone.name};
   if (coordinator_.is_deferring()) {
-    coordinator_.defer_statement({.action = StatementAction::kDescribe,
-                                  .statement = statement,
-                                  .parameter_types = Bytes(parameter_types),
-                                  .plan = plan,
-                                  .time_zone = context_.variables.get_values().time_zone.name});
+    coordinator_.defer_statement(std::move(description));
   } else {
     transaction_.snapshot.confirm_reads();
+    if (plan->reads_table && transaction_.may_commit_writes())
+      transaction_.program.add_statement(std::move(description));
   }
   return plan;
 }
@@ -291,7 +294,9 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
     const ByteSpan resolved_types = get_type_bytes(prepared.parameter_types);
     sql::PlanPointer plan = plan_on_snapshot(*prepared.statement, resolved_types);
     if (has_row_description(*plan) && plan->columns != prepared.plan->columns) {
-      sql::throw_error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+      // pgJDBC and asyncpg prepare the statement again only if the error names this routine.
+      throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
+                          {.routine = "RevalidateCachedQuery"});
     }
     prepared.planning_types = resolved_types;
     prepared.plan = std::move(plan);

@@ -58,11 +58,6 @@ bool SessionContext::are_notices_enabled() const {
   return level != "warning" && level != "error";
 }
 
-void SessionContext::append_notice(std::string_view code, std::string_view message) {
-  if (!are_notices_enabled()) return;
-  append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), output);
-}
-
 void SessionContext::append_warning(std::string_view code, std::string_view message) {
   if (variables.get_text("client_min_messages") == "error") return;
   append_report(Severity::kWarning, sql::SqlError(code, std::string(message)), output);

@@ -83,7 +83,6 @@ class SessionContext {
   // All of `output` must be confirmed.
   void flush_output();
   [[nodiscard]] bool are_notices_enabled() const;
-  void append_notice(std::string_view code, std::string_view message);
   void append_warning(std::string_view code, std::string_view message);
 
   // Waits for a callback of the engine until the statement is cancelled.

@@ -130,7 +130,10 @@ void SnapshotExecution::finish_row(size_t row_offset) {
 
 void SnapshotExecution::log_result(bool is_suspended) {
   if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
-  if (!log_index_) log_index_ = transaction_.program.add_statement(request_);
+  if (!log_index_) {
+    transaction_.program.remove_last_description(request_);
+    log_index_ = transaction_.program.add_statement(request_);
+  }
   LoggedStatement& logged = transaction_.program.get_statement(*log_index_);
   logged.action = StatementAction::kVerify;
   logged.row_limit = is_suspended ? sent_row_count_ : 0;
@@ -185,7 +188,11 @@ void SnapshotExecution::check_for_interrupt() {
 }
 
 void SnapshotExecution::report_notice(std::string_view code, std::string_view message) {
-  context_.append_notice(code, message);
+  // The digest covers the notice even if client_min_messages hides it.
+  Bytes notice;
+  append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), notice);
+  digest_.add_row(notice);
+  if (context_.are_notices_enabled()) context_.output.append(notice);
 }
 
 SessionAnswers& SnapshotExecution::get_answers() {

@@ -25,10 +25,12 @@ bool is_previewable(const LoggedStatement& logged) {
          (logged.action != StatementAction::kReport || logged.row_limit == 0);
 }
 
-// Whether the error says that a statement was interrupted, and nothing about its result.
-bool is_interruption(const sql::SqlError& error) {
-  return error.code == sqlstate::kQueryCanceled || error.code == sqlstate::kCannotConnectNow ||
-         error.code == sqlstate::kSnapshotTooOld || error.code == sqlstate::kDataCorrupted;
+sql::SqlError read_failure(Decoder& decoder) {
+  StatementFailure failure;
+  decoder.read_value(failure);
+  sql::SqlError error(failure.code, failure.message, std::move(failure.detail), std::move(failure.source));
+  error.context = std::move(failure.context);
+  return error;
 }
 
 sql::SqlError make_serialization_failure() {
@@ -85,15 +87,9 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   ProgramBuilder& program = transaction.program;
   const bool has_result = statement.action == StatementAction::kReport;
   statement.reserves_rows = has_result && submitter_.should_reserve_rows(*statement.statement);
-  size_t index = program.get_statement_count() - 1;
-  if (has_deferred_statement_ && program.get_statement(index).action == StatementAction::kDescribe &&
-      program.get_statement(index).plan == statement.plan &&
-      program.get_statement(index).parameter_types == statement.parameter_types) {
-    // Executing a statement also checks its signature.
-    program.get_statement(index) = std::move(statement);
-  } else {
-    index = program.add_statement(std::move(statement));
-  }
+  // A rewind could not restore a replaced statement of an earlier round.
+  if (has_deferred_statement_) program.remove_last_description(statement);
+  const size_t index = program.add_statement(std::move(statement));
   has_deferred_statement_ = true;
   if (has_result) {
     gaps_.push_back({index, context_.output.size(), prepared_statements.get_change_count(),
@@ -193,7 +189,7 @@ void TransactionCoordinator::prepare_snapshot() {
       ProgramRunner(context_.environment.plans).run_statements(*program, pages, recorder);
   transaction.state.row_sequence = outcome.row_sequence;
   if (outcome.status == ProgramStatus::kCompleted) return;
-  if (outcome.error && is_interruption(*outcome.error)) throw std::move(*outcome.error);
+  if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);
   record_conflict({outcome.statement_index, recorder.get_read_leaves()});
   ++context_.environment.counters.serialization_failure_count;
   throw make_serialization_failure();
@@ -257,6 +253,8 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output, cons
   Decoder decoder(program_output);
   OutputHeader header;
   decoder.read_value(header);
+  if (header.status == ProgramStatus::kAborted)
+    fail_commit(counters.refused_commit_count, read_failure(decoder));
   const bool is_completed = header.status == ProgramStatus::kCompleted && header.result_count == gaps_.size();
   const bool has_failed =
       header.status == ProgramStatus::kStatementFailed && header.result_count < gaps_.size();
@@ -281,11 +279,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output, cons
     portals.undo_changes(gap.portal_change_count);
     roll_back_transaction(gap.block == TransactionBlock::kExplicit ? TransactionBlock::kFailed
                                                                    : TransactionBlock::kIdle);
-    StatementFailure failure;
-    decoder.read_value(failure);
-    sql::SqlError error(failure.code, failure.message, std::move(failure.detail));
-    error.context = std::move(failure.context);
-    throw std::move(error);
+    throw read_failure(decoder);
   }
   if (header.status == ProgramStatus::kNeedsSession && is_deferring()) {
     transaction.program.restore_parameters(program.get_span());

@@ -80,8 +80,10 @@ void copy_rows_under_key(Execution& execution, const Table& source, const Table&
   }
   insert_batch(execution, target, batch);
   if (null_column != nullptr) {
-    throw_error(sqlstate::kNotNullViolation, R"(column "{}" of relation "{}" contains null values)",
-                null_column->name, target.name);
+    throw SqlError(
+        sqlstate::kNotNullViolation,
+        fmt::format(R"(column "{}" of relation "{}" contains null values)", null_column->name, target.name),
+        {}, {.table = target.name, .column = null_column->name});
   }
 }
 

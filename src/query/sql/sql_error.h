@@ -54,15 +54,28 @@ inline constexpr std::string_view kTooManyColumns = "54011";
 inline constexpr std::string_view kDataCorrupted = "XX001";
 }  // namespace sqlstate
 
+// The fields by which a program identifies the cause of an error. Each may be empty.
+struct ErrorSource {
+  std::string table;
+  std::string column;
+  std::string constraint;
+  std::string routine;
+};
+
 // An error for the client; what() is the primary message. It may contain row data and must not be logged.
 class SqlError : public std::runtime_error {
  public:
-  SqlError(std::string_view error_code, const std::string& message, std::string error_detail = {})
-      : std::runtime_error(message), code(error_code), detail(std::move(error_detail)) {}
+  SqlError(std::string_view error_code, const std::string& message, std::string error_detail = {},
+           ErrorSource error_source = {})
+      : std::runtime_error(message),
+        code(error_code),
+        detail(std::move(error_detail)),
+        source(std::move(error_source)) {}
 
   std::string code;  // The SQLSTATE.
   std::string detail;
   std::string context;  // The "where" field, such as the line of COPY data.
+  ErrorSource source;
 };
 
 template <typename... Arguments>

@@ -69,17 +69,20 @@ class RowWriter {
   void encode_checked_value(const Value* row) {
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       if (!row[index].is_null() || !table_.columns[index].is_not_null) continue;
-      throw_error(sqlstate::kNotNullViolation,
-                  R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-                  table_.columns[index].name, table_.name);
+      throw SqlError(sqlstate::kNotNullViolation,
+                     fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                                 table_.columns[index].name, table_.name),
+                     {}, {.table = table_.name, .column = table_.columns[index].name});
     }
     for (const CheckConstraint& check : table_.checks) {
       if (!Evaluator{execution_.context, buffers_.row_arena, {}, {row, table_.columns.size()}}
                .evaluate_expression(check.condition)
                .is_false())
         continue;
-      throw_error(sqlstate::kCheckViolation, R"(new row for relation "{}" violates check constraint "{}")",
-                  table_.name, check.name);
+      throw SqlError(
+          sqlstate::kCheckViolation,
+          fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table_.name, check.name),
+          {}, {.table = table_.name, .constraint = check.name});
     }
     encode_row_value(table_, row, buffers_.new_value);
   }
@@ -165,7 +168,8 @@ SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone tim
   }
   return {sqlstate::kUniqueViolation,
           fmt::format("duplicate key value violates unique constraint \"{}\"", table.key_name),
-          fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", "))};
+          fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", ")),
+          {.table = table.name, .constraint = table.key_name}};
 }
 
 uint64_t execute_insert(Execution& execution, const InsertPlan& insert) {
