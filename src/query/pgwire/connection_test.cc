@@ -182,5 +182,25 @@ TEST_F(ConnectionTest, RefusesConnectionsPastTheLimit) {
   EXPECT_THAT(connect_client().get_login_error(), HasSubstr("too many connections"));
 }
 
+TEST_F(ConnectionTest, NormalizesEncodingNames) {
+  WireClient client = connect_client();
+  EXPECT_EQ(client.run_query("SET client_encoding = 'sql-ascii'"),
+            "C(SET) S(client_encoding,SQL_ASCII) Z(I)");
+  EXPECT_EQ(client.run_query("SET client_encoding = $$'utf-8'$$"), "C(SET) S(client_encoding,UTF8) Z(I)");
+  EXPECT_EQ(client.run_query("SET client_encoding = 'utf-16'"), "E(0A000) Z(I)");
+}
+
+TEST_F(ConnectionTest, AcceptsResetStatementsOfConnectionPools) {
+  WireClient client = connect_client();
+  EXPECT_EQ(client.run_query("SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *;"
+                             "SELECT pg_advisory_unlock_all(); DISCARD SEQUENCES; DISCARD TEMP"),
+            "C(SET) C(RESET) C(CLOSE CURSOR ALL) C(UNLISTEN) T(pg_advisory_unlock_all) D() C(SELECT 1) "
+            "C(DISCARD SEQUENCES) C(DISCARD TEMP) Z(I)");
+  EXPECT_EQ(client.run_query("SET SESSION AUTHORIZATION reader"), "E(55P02) Z(I)");
+  EXPECT_EQ(client.exchange_messages(make_parse("SELECT 1") + make_bind({}, "", "open") +
+                                     make_statement("CLOSE ALL") + make_execute("open") + make_sync()),
+            "1 2 1 2 C(CLOSE CURSOR ALL) E(34000) Z(I)");
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -118,10 +118,13 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
       coordinator.portals.remove_named_entries();
       context.variables.reset_all_variables();
       break;
+    case StatementKind::kCloseAll:
+      coordinator.portals.remove_named_entries();
+      break;
     case StatementKind::kVacuum:
       check_outside_block(statement, transaction.state);
       break;
-    case StatementKind::kAnalyze:
+    case StatementKind::kNoOperation:
       break;
     default:
       sql::throw_unsupported(statement.name);

@@ -108,10 +108,12 @@ std::string normalize_application_name(const Assignment& assignment) {
 }
 
 std::string normalize_encoding(const Assignment& assignment) {
-  static constexpr std::array<std::string_view, 3> kUtf8Names{"UTF8", "UTF-8", "UNICODE"};
-  if (find_choice(assignment.value, kUtf8Names) != nullptr) return "UTF8";
+  // As in PostgreSQL, only letters and digits count: asyncpg sends 'utf-8' with the quotes.
+  std::string name = absl::AsciiStrToLower(convert_view(assignment.value));
+  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
+  if (name == "utf8" || name == "unicode") return "UTF8";
   // SQL_ASCII asks for no conversion.
-  if (are_equal_ignoring_case(assignment.value, "SQL_ASCII")) return "SQL_ASCII";
+  if (name == "sqlascii") return "SQL_ASCII";
   assignment.throw_unsupported_value();
 }
 
@@ -227,6 +229,7 @@ std::string_view SessionVariables::get_display_name(std::string_view name) {
 void SessionVariables::set_variable(std::string_view name, std::optional<std::string_view> value,
                                     bool is_local) {
   const size_t index = find_variable_index(name);
+  if (!value && kDefinitions[index].name == "session_authorization") return;  // It never changes.
   const std::string_view text = value.value_or(initial_->texts[index]);
   current_ = assign_variable(*current_, index, text);
   if (!is_local) uncommitted_ = assign_variable(*uncommitted_, index, text);

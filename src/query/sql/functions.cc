@@ -23,6 +23,8 @@ Value call_version(const Call& /*call*/) {
   return Value::make_bytes("PostgreSQL 15.0 (RedoGuard " REDOGUARD_VERSION ")");
 }
 Value call_current_schema(const Call& /*call*/) { return Value::make_bytes("public"); }
+// Connection pools call it. No session has an advisory lock.
+Value call_advisory_unlock_all(const Call& /*call*/) { return Value::make_bytes(""); }
 Value call_character_length(const Call& call) { return make_size(count_characters(call.get_bytes(0))); }
 Value call_octet_length(const Call& call) { return make_size(call.get_bytes(0).size()); }
 Value call_lower(const Call& call) {
@@ -122,6 +124,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"transaction_timestamp", call_now, kTimestampTz},
     {"version", call_version, kText},
     {"current_schema", call_current_schema, kText},
+    {"pg_advisory_unlock_all", call_advisory_unlock_all, kText},
     {"length", call_character_length, kInteger, {kText}},
     {"length", call_octet_length, kInteger, {kBytea}},
     {"char_length", call_character_length, kInteger, {kText}},

@@ -60,6 +60,19 @@ Statement classify_set_statement(const PgQuery__VariableSetStmt& node) {
   return statement;
 }
 
+Statement classify_discard_statement(const PgQuery__DiscardStmt& node) {
+  switch (node.target) {
+    case PG_QUERY__DISCARD_MODE__DISCARD_PLANS:
+      return {.kind = kNoOperation, .command_tag = "DISCARD PLANS"};
+    case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
+      return {.kind = kNoOperation, .command_tag = "DISCARD SEQUENCES"};
+    case PG_QUERY__DISCARD_MODE__DISCARD_TEMP:
+      return {.kind = kNoOperation, .command_tag = "DISCARD TEMP"};
+    default:
+      return {.kind = kDiscardAll, .command_tag = "DISCARD ALL"};
+  }
+}
+
 Statement classify_statement(const Node& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
@@ -97,12 +110,15 @@ Statement classify_statement(const Node& node) {
           .kind = kDeallocate, .command_tag = name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", .name = name};
     }
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
-      if (node.discard_stmt->target != PG_QUERY__DISCARD_MODE__DISCARD_ALL)
-        throw_unsupported("DISCARD without ALL");
-      return {.kind = kDiscardAll, .command_tag = "DISCARD ALL"};
+      return classify_discard_statement(*node.discard_stmt);
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      if (*node.close_portal_stmt->portalname != '\0') throw_unsupported("CLOSE without ALL");
+      return {.kind = kCloseAll, .command_tag = "CLOSE CURSOR ALL"};
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      return {.kind = kNoOperation, .command_tag = "UNLISTEN"};
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
       if (node.vacuum_stmt->is_vacuumcmd != 0) return {.kind = kVacuum, .command_tag = "VACUUM"};
-      return {.kind = kAnalyze, .command_tag = "ANALYZE"};
+      return {.kind = kNoOperation, .command_tag = "ANALYZE"};
     default:
       throw_unsupported(describe_node(node));
   }

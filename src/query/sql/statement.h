@@ -39,7 +39,8 @@ enum class StatementKind : uint8_t {
   kDeallocate,
   kDiscardAll,
   kVacuum,
-  kAnalyze,
+  kCloseAll,
+  kNoOperation,  // ANALYZE, and statements that discard state which no session has.
   kUnsupported,  // Valid SQL outside the subset: answer with throw_unsupported(name).
 };
 
