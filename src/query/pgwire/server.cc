@@ -135,9 +135,11 @@ class ThreadedServer final : public PgwireServer {
   // Wakes the sessions of `scheduler` when they may have to close, and frees the stack pages that they no
   // longer use.
   void monitor_sessions(FiberScheduler& scheduler) {
-    std::pair<uint64_t, bool> previous_condition;
+    std::tuple<uint64_t, bool, uint64_t> previous_condition;
     while (true) {
-      const std::pair<uint64_t, bool> condition(state_.engine.get_access().generation, state_.is_draining);
+      state_.user_registry.reload_if_due();
+      const std::tuple condition(state_.engine.get_access().generation, state_.is_draining.load(),
+                                 state_.user_registry.get_revocation_count());
       if (std::exchange(previous_condition, condition) != condition) scheduler.wake_all_fibers();
       scheduler.trim_stacks();
       Fiber::get_current().wait_for_wake(TimePoint::clock::now() + kMonitorInterval);

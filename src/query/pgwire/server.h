@@ -15,7 +15,7 @@ struct PgwireSettings {
   uint32_t thread_count = 2;
   uint32_t max_connection_count = 10000;
   std::string database_name = "redoguard";
-  // Read at every login; see pgwire/users.h.
+  // See pgwire/users.h and UserRegistry.
   std::filesystem::path users_file;
   // PEM files. Without them only loopback clients can connect.
   std::filesystem::path tls_certificate_file;

@@ -8,6 +8,7 @@
 #include "query/pgwire/message_reader.h"
 #include "query/pgwire/scram.h"
 #include "query/pgwire/server.h"
+#include "query/pgwire/user_registry.h"
 
 namespace redoguard {
 
@@ -44,6 +45,7 @@ struct ServerState {
   const Bytes mock_salt_secret = generate_random_bytes(32);
   MemoryBudget input_budget{.limit = settings.large_input_memory_limit};
   MemoryBudget transaction_budget{.limit = settings.large_transaction_memory_limit};
+  UserRegistry user_registry{settings.users_file};
   CancelRegistry cancel_registry;
   std::atomic<bool> is_draining = false;
   std::atomic<uint64_t> connection_count = 0;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "query/pgwire/field_reader.h"
-#include "query/pgwire/users.h"
 #include "query/session/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/sql/value_codec.h"
@@ -175,21 +174,20 @@ class StartupExchange {
     return response.body;
   }
 
-  [[nodiscard]] std::optional<User> find_user() const {
-    const Result<std::vector<User>> users = load_users(server_.settings.users_file);
-    if (!users) {
-      spdlog::error("cannot authenticate clients: {}", users.error().message);
+  [[nodiscard]] std::optional<UserRegistry::Login> find_login() const {
+    auto login = server_.user_registry.find_login(client_.identity.user_name);
+    if (!login) {
+      spdlog::error("cannot authenticate clients: {}", login.error().message);
       sql::throw_error(sqlstate::kCannotConnectNow, "the instance cannot read its users file");
     }
-    const auto found = std::ranges::find(*users, client_.identity.user_name, &User::name);
-    return found == users->end() ? std::nullopt : std::optional(*found);
+    return std::move(*login);
   }
 
   void authenticate_user() {
     const std::string& user_name = client_.identity.user_name;
-    const std::optional<User> user = find_user();
-    ScramExchange exchange(user ? *ScramVerifier::parse_verifier(user->verifier)
-                                : ScramVerifier::make_mock_verifier(user_name, server_.mock_salt_secret),
+    const std::optional<UserRegistry::Login> login = find_login();
+    ScramExchange exchange(login ? *ScramVerifier::parse_verifier(login->user.verifier)
+                                 : ScramVerifier::make_mock_verifier(user_name, server_.mock_salt_secret),
                            absl::Base64Escape(generate_random_bytes(18)));
     FieldReader fields(
         exchange_sasl_messages(AuthenticationStep::kSasl, Bytes(kScramMechanism).append(2, '\0')));
@@ -199,15 +197,19 @@ class StartupExchange {
     const std::string challenge = exchange.process_first_message(fields.read_bytes(fields.read_uint32()));
     const std::optional<std::string> signature =
         exchange.process_final_message(exchange_sasl_messages(AuthenticationStep::kSaslContinue, challenge));
-    if (!user || !signature) {
+    if (!login || !signature) {
       ++server_.authentication_failure_count;
       // An unknown name may be a mistyped password.
-      spdlog::warn("password authentication failed: user={} host={}", user ? user_name : "(unknown)",
+      spdlog::warn("password authentication failed: user={} host={}", login ? user_name : "(unknown)",
                    address_.host);
       sql::throw_error(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")",
                        user_name);
     }
-    client_.identity.is_read_only_user = user->role == UserRole::kReadOnly;
+    client_.identity.is_read_only_user = login->user.role == UserRole::kReadOnly;
+    client_.identity.is_revoked = [&registry = server_.user_registry, flag = login->is_revoked] {
+      registry.reload_if_due();
+      return flag->load();
+    };
     append_authentication_step(AuthenticationStep::kSaslFinal, *signature);
     append_authentication_step(AuthenticationStep::kOk, {});
     send_output();

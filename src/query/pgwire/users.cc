@@ -9,9 +9,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "common/fiber/owned_descriptor.h"
 #include "query/pgwire/scram.h"
+#include "query/sql/text.h"
 
 namespace redoguard {
 namespace {
@@ -35,6 +37,7 @@ Result<> change_users(const fs::path& users_file, Change change) {
   Result<std::vector<User>> users = load_users(users_file);
   if (!users && users.error().code != ErrorCode::kNotFound) return tl::unexpected(users.error());
   if (!users) users.emplace();
+  const std::vector<User> previous_users = *users;
   if (Result<> changed = change(*users); !changed) return changed;
 
   std::string content;
@@ -55,6 +58,9 @@ Result<> change_users(const fs::path& users_file, Change change) {
     unlink(temporary_path.c_str());
     return error;
   }
+  if (!std::ranges::all_of(previous_users,
+                           [&](const User& user) { return has_role(*users, user.name, user.role); }))
+    std::this_thread::sleep_for(kUsersReloadInterval + (users->empty() ? kEmptyUsersFileDelay : 0s));
   return {};
 }
 
@@ -69,6 +75,11 @@ Result<UserRole> parse_user_role(std::string_view text) {
     if (text == format_user_role(role)) return role;
   }
   return make_error(ErrorCode::kInvalidArgument, "invalid role={}: expected read-only or read-write", text);
+}
+
+bool has_role(const std::vector<User>& users, std::string_view name, UserRole role) {
+  const auto user = std::ranges::find(users, name, &User::name);
+  return user != users.end() && user->role >= role;
 }
 
 std::string generate_password() { return absl::BytesToHexString(generate_random_bytes(16)); }
@@ -88,11 +99,12 @@ Result<std::vector<User>> load_users(const fs::path& users_file) {
   std::vector<User> users;
   std::string line;
   for (size_t line_number = 1; std::getline(file, line); ++line_number) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (line.starts_with(sql::kByteOrderMark)) line.erase(0, sql::kByteOrderMark.size());
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
     if (fields.empty()) continue;
     if (fields.size() != 3 || !parse_user_role(fields[1]) || !ScramVerifier::parse_verifier(fields[2])) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "line {} of users_file={} is not NAME read-only|read-write SCRAM_VERIFIER",
+                        "line {} of users_file={} is not NAME read-only|read-write SCRAM_VERIFIER in UTF-8",
                         line_number, users_file.string());
     }
     users.push_back({fields[0], *parse_user_role(fields[1]), fields[2]});

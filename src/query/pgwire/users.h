@@ -8,8 +8,15 @@
 #include <vector>
 
 #include "common/base/result.h"
+#include "common/base/time.h"
 
 namespace redoguard {
+
+// A server authorizes no statement by a copy of the file that is older than this.
+inline constexpr Duration kUsersReloadInterval = 50ms;
+// Copying over the file empties it for a moment, so a server keeps its users this long while the file is
+// empty.
+inline constexpr Duration kEmptyUsersFileDelay = 1s;
 
 enum class UserRole : uint8_t { kReadOnly, kReadWrite };
 
@@ -22,12 +29,15 @@ struct User {
 // "read-only" or "read-write".
 [[nodiscard]] std::string_view format_user_role(UserRole role);
 [[nodiscard]] Result<UserRole> parse_user_role(std::string_view text);
+// Whether the user `name` exists and has at least the rights of `role`.
+[[nodiscard]] bool has_role(const std::vector<User>& users, std::string_view name, UserRole role);
 
 // 32 random hexadecimal digits.
 [[nodiscard]] std::string generate_password();
 // Refuses a file that other operating-system users can access.
 [[nodiscard]] Result<std::vector<User>> load_users(const std::filesystem::path& users_file);
 // Adds or replaces a user, atomically and durably. Creates `users_file` if it does not exist.
+// Like remove_user, it returns only when the servers that read the file no longer grant a withdrawn right.
 [[nodiscard]] Result<> store_user(const std::filesystem::path& users_file, const std::string& name,
                                   UserRole role, const std::string& password);
 [[nodiscard]] Result<> remove_user(const std::filesystem::path& users_file, const std::string& name);

@@ -57,6 +57,7 @@ ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& bui
   const TimePoint start_time = TimePoint::clock::now();
   BusyPoller::record_commit_activity();
   for (TimePoint submission_time = start_time;; submission_time = TimePoint::clock::now()) {
+    context_.check_user();
     request.ignores_reservations = submission_time - start_time > kMaxCommitDelay;
     SharedBytes program =
         builder.build_program(transaction_time, context_.environment.settings.origin, request);

@@ -19,7 +19,15 @@ bool SessionContext::refresh_access() {
   return access.generation == identity.access.generation;
 }
 
+void SessionContext::check_user() const {
+  if (!identity.is_revoked()) return;
+  terminate_session(sqlstate::kAdminShutdown,
+                    R"(terminating connection because user "{}" was removed or made read-only)",
+                    identity.user_name);
+}
+
 void SessionContext::check_access() {
+  check_user();
   if (!refresh_access()) {
     terminate_session(sqlstate::kAdminShutdown,
                       "terminating connection because the role or history of this site has changed");
@@ -32,6 +40,7 @@ void SessionContext::start_statement_timer() {
 }
 
 TimePoint SessionContext::check_for_cancellation() {
+  check_user();
   if (client.take_cancel_request()) {
     sql::throw_error(sqlstate::kQueryCanceled, "canceling statement due to user request");
   }

@@ -58,6 +58,8 @@ struct SessionIdentity {
   std::string database_name;
   bool is_read_only_user = true;
   Engine::Access access;  // When the session was admitted.
+  // Whether the user has been removed or demoted since then.
+  std::function<bool()> is_revoked = [] { return false; };
 };
 
 // The state that all parts of one session use: variables, unsent output, and the reasons to stop waiting.
@@ -73,10 +75,13 @@ class SessionContext {
 
   // Updates `is_on_standby`, and returns false if the session belongs to an earlier generation.
   bool refresh_access();
-  // Like refresh_access, but throws SessionTerminated.
+  // Throws SessionTerminated if the user has been removed or demoted.
+  void check_user() const;
+  // Like check_user, and also throws if refresh_access fails.
   void check_access();
   void start_statement_timer();
-  // Throws 57014 after a CancelRequest or statement_timeout. Returns the statement's deadline.
+  // Throws 57014 after a CancelRequest or statement_timeout. Includes check_user. Returns the statement's
+  // deadline.
   TimePoint check_for_cancellation();
   // Like check_for_cancellation, and lets the other sessions of the thread run now and then.
   void yield_to_other_sessions();

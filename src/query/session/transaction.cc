@@ -32,6 +32,7 @@ void Transaction::check_not_failed(const sql::Statement* statement) const {
 }
 
 void Transaction::admit_statement(const sql::Statement& statement) {
+  context_.check_user();
   if (state.is_read_only && (statement.is_write || statement.locks_rows)) {
     const std::string_view command = statement.kind == sql::StatementKind::kInsert ? "INSERT"
                                      : statement.locks_rows                        ? "SELECT FOR UPDATE"
