@@ -5,6 +5,7 @@
 
 // boost::context::fiber switches stacks inside its constructor, where the sanitizers cannot be told about it.
 #include <boost/context/detail/fcontext.hpp>
+#include <fstream>
 #include <system_error>
 #include <utility>
 
@@ -38,6 +39,8 @@ namespace context = boost::context::detail;
 constexpr size_t kGuardSize = 64 * kKibibyte;
 // Covers ordinary statements, which must not take page faults after every trim.
 constexpr size_t kRetainedStackSize = 32 * kKibibyte;
+constexpr uint64_t kMappingsPerStack = 2;  // The guard is a mapping of its own.
+constexpr uint64_t kDefaultMaxMapCount = 65530;
 constexpr size_t kCacheLineSize = 64;
 constexpr size_t kMaxPrefetchSize = 16 * kKibibyte;
 
@@ -58,6 +61,12 @@ struct Coroutine::EntryPoint {
     coroutine.switch_to_caller();
   }
 };
+
+uint64_t Coroutine::read_stack_limit() {
+  uint64_t max_map_count = kDefaultMaxMapCount;
+  std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count;
+  return max_map_count * 3 / 4 / kMappingsPerStack;
+}
 
 Coroutine::Coroutine(std::function<void()> body) : body_(std::move(body)) {
   void* mapping = mmap(nullptr, kStackSize, PROT_READ | PROT_WRITE,

@@ -13,6 +13,10 @@ class Coroutine {
   // Address space only: a page is committed when it is first touched.
   static constexpr size_t kStackSize = 8 * kMebibyte;
 
+  // How many stacks the clients of a process may occupy. They take three quarters of vm.max_map_count, which
+  // leaves mappings for the heap, the threads and the process's own coroutines.
+  [[nodiscard]] static uint64_t read_stack_limit();
+
   // `body` must not throw. Throws std::system_error if the stack cannot be mapped.
   explicit Coroutine(std::function<void()> body);
   Coroutine(const Coroutine&) = delete;

@@ -61,7 +61,8 @@ TEST_F(ConnectionTest, RemoteClientWithoutTlsIsRefusedBeforeAuthentication) {
   WireClient client{OwnedDescriptor(descriptors[0])};
   client.send_bytes(make_startup_packet());
   ServerState server{settings_, engine_};
-  SessionEnvironment environment{engine_, settings_.session, server.transaction_budget};
+  SessionEnvironment environment{engine_, settings_.session, server.transaction_budget,
+                                 server.portal_stack_budget};
   FiberScheduler scheduler;
   scheduler.post_fiber([&] {
     serve_connection(server, environment, OwnedDescriptor(descriptors[1]),
@@ -200,6 +201,28 @@ TEST_F(ConnectionTest, AcceptsResetStatementsOfConnectionPools) {
   EXPECT_EQ(client.exchange_messages(make_parse("SELECT 1") + make_bind({}, "", "open") +
                                      make_statement("CLOSE ALL") + make_execute("open") + make_sync()),
             "1 2 1 2 C(CLOSE CURSOR ALL) E(34000) Z(I)");
+}
+
+TEST_F(ConnectionTest, SuspendedPortalsShareTheStacksThatConnectionsDoNotNeed) {
+  settings_.max_stack_count = settings_.max_connection_count + kMaxExcessConnectionCount + 100;
+  restart_server();
+  const auto open_portal = [](WireClient& client, int index) {
+    const std::string name = std::to_string(index);
+    return client.exchange_messages(make_parse("SELECT id FROM accounts") + make_bind({}, "", name) +
+                                    make_execute(name, 1) + make_sync());
+  };
+  WireClient client = connect_client();
+  client.run_query("BEGIN");
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(open_portal(client, index), "1 2 D(1) s Z(T)");
+  WireClient other_client = connect_client();
+  EXPECT_EQ(open_portal(other_client, 0), "1 2 E(53200) Z(I)");
+  client.run_query("COMMIT");
+  EXPECT_EQ(open_portal(other_client, 0), "1 2 D(1) s Z(I)");
+}
+
+TEST_F(ConnectionTest, RefusesConnectionLimitAboveStackLimit) {
+  settings_.max_stack_count = settings_.max_connection_count;
+  EXPECT_THAT(PgwireServer::start_server(settings_, engine_).error().message, HasSubstr("vm.max_map_count"));
 }
 
 }  // namespace

@@ -130,7 +130,8 @@ void run_phase(uint8_t selector, ByteSpan input, ServerState& server, SessionEnv
 void run_input(uint8_t selector, ByteSpan input) {
   MemoryEngine engine;
   ServerState server{{.users_file = create_users_file()}, engine};
-  SessionEnvironment environment{engine, server.settings.session, server.transaction_budget};
+  SessionEnvironment environment{engine, server.settings.session, server.transaction_budget,
+                                 server.portal_stack_budget};
   FiberScheduler scheduler;
   scheduler.post_fiber([&] {
     run_phase(selector, input, server, environment);

@@ -11,6 +11,7 @@
 #include "query/pgwire/client_connection.h"
 #include "query/pgwire/listener.h"
 #include "query/pgwire/users.h"
+#include "query/session/session.h"
 
 namespace redoguard {
 namespace {
@@ -18,12 +19,11 @@ namespace {
 // How soon an idle session is closed after a role change or the start of a drain.
 constexpr Duration kMonitorInterval = 20ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
-// Connections past max_connection_count that are accepted, to be told 53300 or to cancel a statement.
-constexpr uint64_t kMaxExcessConnectionCount = 256;
 
 struct SessionThread {
   explicit SessionThread(ServerState& server)
-      : environment{server.engine, server.settings.session, server.transaction_budget} {}
+      : environment{server.engine, server.settings.session, server.transaction_budget,
+                    server.portal_stack_budget} {}
 
   SessionEnvironment environment;
   std::atomic<uint64_t> connection_count = 0;
@@ -156,6 +156,15 @@ class ThreadedServer final : public PgwireServer {
 Result<std::unique_ptr<PgwireServer>> PgwireServer::start_server(PgwireSettings settings, Engine& engine) {
   if (settings.thread_count == 0)
     return make_error(ErrorCode::kInvalidArgument, "thread_count=0: expected at least 1");
+  if (const uint64_t stack_count =
+          settings.max_connection_count + kMaxExcessConnectionCount + Session::kMaxPortalCount;
+      stack_count > settings.max_stack_count) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "max_connections={} needs {} stacks, but vm.max_map_count allows {}: lower max_connections, "
+        "or raise vm.max_map_count to {}",
+        settings.max_connection_count, stack_count, settings.max_stack_count, 4 * stack_count);
+  }
   if (const auto users = load_users(settings.users_file); !users) return tl::unexpected(users.error());
   Result<TlsContext> tls_context;
   if (!settings.tls_certificate_file.empty() || !settings.tls_key_file.empty()) {

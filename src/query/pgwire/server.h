@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "common/fiber/coroutine.h"
 #include "common/protocol/engine.h"
 #include "query/session/session_settings.h"
 
@@ -14,6 +15,8 @@ struct PgwireSettings {
   uint16_t listen_port = 5432;  // 0 picks a free port.
   uint32_t thread_count = 2;
   uint32_t max_connection_count = 10000;
+  // One stack is reserved for each possible connection, and suspended portals share the others.
+  uint64_t max_stack_count = Coroutine::read_stack_limit();
   std::string database_name = "redoguard";
   // See pgwire/users.h and UserRegistry.
   std::filesystem::path users_file;

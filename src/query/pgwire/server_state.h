@@ -12,6 +12,9 @@
 
 namespace redoguard {
 
+// Connections past max_connection_count that are accepted, to be told 53300 or to cancel a statement.
+inline constexpr uint64_t kMaxExcessConnectionCount = 256;
+
 // The sessions that a CancelRequest can reach. Thread-safe.
 class CancelRegistry {
  public:
@@ -45,6 +48,9 @@ struct ServerState {
   const Bytes mock_salt_secret = generate_random_bytes(32);
   MemoryBudget input_budget{.limit = settings.large_input_memory_limit};
   MemoryBudget transaction_budget{.limit = settings.large_transaction_memory_limit};
+  MemoryBudget portal_stack_budget{
+      .limit = (settings.max_stack_count - settings.max_connection_count - kMaxExcessConnectionCount) *
+               Coroutine::kStackSize};
   UserRegistry user_registry{settings.users_file};
   CancelRegistry cancel_registry;
   std::atomic<bool> is_draining = false;

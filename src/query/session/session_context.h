@@ -30,6 +30,7 @@ struct SessionEnvironment {
   Engine& engine;
   const SessionSettings& settings;
   MemoryBudget& transaction_budget;
+  MemoryBudget& portal_stack_budget;  // In bytes of address space.
   CommitCounters counters;
   SnapshotOpener snapshot_opener{engine};
   SessionParser parser;

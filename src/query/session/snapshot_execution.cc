@@ -68,6 +68,12 @@ void SnapshotExecution::start_execution() {
   }
   const ByteSpan parameters = transaction_.program.get_parameters(request_.parameters);
   if (row_limit_ != 0 && plan_.reads_table && !transaction_.state.has_write) {
+    if (!stack_charge_.set_size(Coroutine::kStackSize)) {
+      sql::throw_error(
+          sqlstate::kOutOfMemory,
+          "the suspended portals of all connections exceed {}, the number that vm.max_map_count allows",
+          stack_charge_.get_limit() / Coroutine::kStackSize);
+    }
     // On its own pages the statement does not see what the transaction writes while it is suspended.
     generator_ = std::make_unique<Generator>([this, own_parameters = Bytes(parameters)] {
       result_row_count_ = execute_plan(own_parameters, *transaction_.snapshot.make_unchanged_pages());

@@ -63,6 +63,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   bool is_buffering_ = false;
   Bytes buffered_rows_;
   size_t buffered_row_offset_ = 0;
+  MemoryCharge stack_charge_{context_.environment.portal_stack_budget};
   std::unique_ptr<Generator> generator_;
 };
 
