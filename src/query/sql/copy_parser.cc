@@ -48,7 +48,9 @@ class LineReader {
 
   // The line is valid until the next append_data. nullopt if more data is needed or there is no further line.
   std::optional<std::string_view> read_line() {
+    if (!is_started_ && !skip_byte_order_mark()) return std::nullopt;
     while (offset_ < buffer_.size() && !has_end_marker_) {
+      if (stray_terminator_) return skip_trailing_terminators(*stray_terminator_);
       if (!options_.is_csv)
         offset_ = std::min(find_first_byte(buffer_, offset_, '\\', '\r', '\n'), buffer_.size() - 1);
       const char byte = buffer_[offset_];
@@ -60,7 +62,7 @@ class LineReader {
         break;
       }
       if (options_.is_csv) track_quotes(byte);
-      if ((byte == '\n' || byte == '\r') && !is_in_quotes_) return take_line(match_terminator().size());
+      if ((byte == '\n' || byte == '\r') && !is_in_quotes_) return end_line();
       offset_ = std::min(offset_ + (may_start_marker && !options_.is_csv ? 2 : 1), buffer_.size());
     }
     check_line_size();
@@ -70,6 +72,19 @@ class LineReader {
 
  private:
   [[nodiscard]] std::string_view get_unread_data() const { return std::string_view(buffer_).substr(offset_); }
+
+  // Returns false if more data is needed.
+  bool skip_byte_order_mark() {
+    if (buffer_.size() < kByteOrderMark.size() && !is_complete_) return false;
+    const std::string_view prefix = get_unread_data().substr(0, 2);
+    if (prefix == "\xFF\xFE" || prefix == "\xFE\xFF" || prefix.find('\0') != std::string_view::npos) {
+      throw_error(sqlstate::kCharacterNotInRepertoire,
+                  "the COPY data starts like UTF-16 or UTF-32; convert it to UTF-8");
+    }
+    if (buffer_.starts_with(kByteOrderMark)) line_start_ = offset_ = kByteOrderMark.size();
+    is_started_ = true;
+    return true;
+  }
 
   void check_line_size() const {
     if (offset_ - line_start_ <= kMaxLineSize) return;
@@ -89,13 +104,26 @@ class LineReader {
     is_escaped_ = is_escape && is_in_quotes_ && !is_escaped_;
   }
 
-  std::string_view match_terminator() {
+  std::optional<std::string_view> end_line() {
     const std::string_view data = get_unread_data();
     if (terminator_.empty()) terminator_ = data.starts_with("\r\n") ? "\r\n" : data[0] == '\r' ? "\r" : "\n";
-    if (data.starts_with(terminator_)) return terminator_;
+    if (data.starts_with(terminator_)) return take_line(terminator_.size());
+    if (offset_ > line_start_ || terminator_ == "\r") throw_terminator_error(data[0]);
+    stray_terminator_ = data[0];
+    return skip_trailing_terminators(data[0]);
+  }
+
+  // An empty line with another terminator than the first line is no row, so it is valid only at the end.
+  std::nullopt_t skip_trailing_terminators(char stray_terminator) {
+    if (buffer_.find_first_not_of("\r\n", offset_) != Bytes::npos) throw_terminator_error(stray_terminator);
+    line_start_ = offset_ = buffer_.size();
+    return std::nullopt;
+  }
+
+  [[noreturn]] void throw_terminator_error(char byte) const {
     throw_format_error(fmt::format("{} {} found in data; all lines must end like the first",
                                    options_.is_csv ? "unquoted" : "literal",
-                                   data[0] == '\r' ? "carriage return" : "newline"));
+                                   byte == '\r' ? "carriage return" : "newline"));
   }
 
   [[nodiscard]] bool is_at_end_marker() const {
@@ -116,10 +144,17 @@ class LineReader {
   size_t line_start_ = 0;
   size_t offset_ = 0;
   std::string_view terminator_;
+  std::optional<char> stray_terminator_;
+  bool is_started_ = false;
   bool is_in_quotes_ = false;
   bool is_escaped_ = false;
   bool is_complete_ = false;
   bool has_end_marker_ = false;
+};
+
+struct SkippedLine {
+  uint64_t number = 0;
+  std::string text;
 };
 
 struct Field {
@@ -212,7 +247,7 @@ class CopyParser::Implementation {
       for (; const std::optional<std::string_view> line = lines_.read_line(); ++line_number_) {
         validate_utf8(*line);
         if (line_number_ > 1 || options_.header == CopyHeader::kNone) {
-          append_row(split_line(*line), batch);
+          parse_row(*line, batch);
         } else if (options_.header == CopyHeader::kMatch) {
           check_header(split_line(*line));
         }
@@ -222,6 +257,42 @@ class CopyParser::Implementation {
       if (current_column_ != nullptr) error.context += ", column " + current_column_->name;
       throw;
     }
+  }
+
+  // A blank line that cannot be a row is an error only if a row follows it.
+  void parse_row(std::string_view line, Bytes& batch) {
+    if (line.find_first_not_of(' ') == std::string_view::npos && !can_be_row(line)) {
+      if (!skipped_line_) skipped_line_ = {line_number_, std::string(line)};
+      return;
+    }
+    if (const std::optional<SkippedLine> skipped = std::exchange(skipped_line_, std::nullopt)) {
+      const uint64_t line_number = std::exchange(line_number_, skipped->number);
+      append_row(split_line(skipped->text), batch);
+      line_number_ = line_number;
+    }
+    append_row(split_line(line), batch);
+  }
+
+  bool can_be_row(std::string_view line) try {
+    const std::span<const Field> fields = split_line(line);
+    const Table& table = *plan_->body->table;
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const ResultColumn& column = plan_->columns[index];
+      if (!is_null_field(index)) {
+        convert_field(column.type, fields[index].text);
+      } else if (table.columns[table.get_column_index(column.name)].is_not_null) {
+        return false;
+      }
+    }
+    return fields.size() == plan_->columns.size();
+  } catch (const SqlError&) {
+    return false;
+  }
+
+  [[nodiscard]] bool is_null_field(size_t index) const {
+    const Field& field = fields_[index];
+    return field.is_null ? !options_.force_not_null[index]
+                         : options_.force_null[index] && field.text == options_.null_text;
   }
 
   std::span<const Field> split_line(std::string_view line) {
@@ -250,12 +321,10 @@ class CopyParser::Implementation {
       const ResultColumn& column = plan_->columns[index];
       if (index == fields.size())
         throw_format_error(fmt::format("missing data for column \"{}\"", column.name));
-      const Field& field = fields[index];
-      const bool is_null = field.is_null ? !options_.force_not_null[index]
-                                         : options_.force_null[index] && field.text == options_.null_text;
       current_column_ = &column;
-      compress_and_append_value(column.type.id, is_null ? Value() : convert_field(column.type, field.text),
-                                batch);
+      compress_and_append_value(
+          column.type.id, is_null_field(index) ? Value() : convert_field(column.type, fields[index].text),
+          batch);
       current_column_ = nullptr;
     }
     ++row_count_;
@@ -276,6 +345,7 @@ class CopyParser::Implementation {
   std::vector<Field> fields_;
   Arena arena_;
   const ResultColumn* current_column_ = nullptr;
+  std::optional<SkippedLine> skipped_line_;  // The first one since the last row.
   uint64_t line_number_ = 1;
   uint64_t row_count_ = 0;
 };

@@ -2,13 +2,16 @@
 
 #include "query/sql/copy.h"
 #include "query/sql/plan_body.h"
+#include "query/sql/text.h"
 #include "query/sql/value_codec.h"
 
 namespace redoguard::sql {
 namespace {
 
+// These escape or quote a leading byte order mark, which COPY FROM would drop from the first field.
 void append_text_field(const CopyOptions& options, std::string_view text, Bytes& output) {
   constexpr std::string_view kControlLetters = "btnvfr";  // For the bytes from '\b' to '\r'.
+  if (text.starts_with(kByteOrderMark)) output.push_back('\\');
   for (const char byte : text) {
     const bool is_control = byte >= '\b' && byte <= '\r';
     if (is_control || byte == '\\' || byte == options.delimiter) output.push_back('\\');
@@ -20,7 +23,7 @@ void append_csv_field(const Plan& plan, std::string_view text, bool forces_quote
   const CopyOptions& options = plan.body->copy;
   const std::array special_bytes{options.delimiter, options.quote, '\n', '\r'};
   const bool is_end_marker = plan.columns.size() == 1 && text == "\\.";
-  if (!forces_quote && !is_end_marker && text != options.null_text &&
+  if (!forces_quote && !is_end_marker && !text.starts_with(kByteOrderMark) && text != options.null_text &&
       text.find_first_of(special_bytes.data(), 0, special_bytes.size()) == std::string_view::npos) {
     output.append(text);
     return;

@@ -9,6 +9,8 @@
 
 namespace redoguard::sql {
 
+inline constexpr std::string_view kByteOrderMark = "\uFEFF";
+
 [[nodiscard]] size_t count_characters(std::string_view text);
 // The first `count` characters, or all of `text`.
 [[nodiscard]] std::string_view get_character_prefix(std::string_view text, size_t count);
