@@ -2,9 +2,10 @@
 checks fail.
 """
 
+import psycopg
 import pytest
 
-from harness import run_redoguard
+from harness import REPOSITORY_DIRECTORY, run_redoguard
 from harness.bench import BenchRun
 from harness.postgres import run_postgres
 
@@ -57,6 +58,34 @@ def test_damage_fails_verification(postgres, output_directory, damage, counter):
     assert not report["passed"]
     assert run.process.returncode == 1
     assert (report | report["verification"])[counter] == 1
+
+
+@pytest.mark.parametrize("server_fixture", ["postgres", "shared_cluster"])
+def test_tables_of_an_application_are_kept(request, server_fixture):
+    server = request.getfixturevalue(server_fixture)
+    endpoint = server.endpoint if server_fixture == "postgres" else server.endpoints["a.1"]
+
+    def load_tables(*arguments):
+        command = ["bench", "--endpoints", endpoint.address, "--accounts", 10, "--load-only", *arguments]
+        return run_redoguard(*command, environment=server.environment, check=False)
+
+    with server.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS accounts, payments")
+        assert [load_tables("--reset").returncode for _ in range(2)] == [0, 0]
+        connection.execute("DROP TABLE accounts, payments")
+
+        connection.execute((REPOSITORY_DIRECTORY / "workloads" / "schema.sql").read_bytes())
+        connection.execute("INSERT INTO accounts VALUES (1, 5)")
+        result = load_tables("--reset")
+        assert result.returncode != 0
+        assert "table=accounts is not marked as created by bench" in result.stderr
+        assert connection.execute("SELECT * FROM accounts").fetchall() == [(1, 5)]
+
+        connection.execute("DROP TABLE accounts, payments; CREATE TABLE payments (reference text)")
+        assert "table=payments exists with other columns" in load_tables().stderr
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            connection.execute("SELECT * FROM accounts")
+        connection.execute("DROP TABLE payments")
 
 
 def test_load_follows_failover_and_resolves_unknown_outcomes(output_directory):

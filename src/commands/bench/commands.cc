@@ -198,8 +198,9 @@ void register_bench_commands(CLI::App& app) {
       ->type_name("FILE");
   add_load_options(command, settings);
   add_workload_options(command, settings);
-  command.add_flag("--reset", settings.resets_tables,
-                   "First drop accounts and the payment tables of this workload");
+  command.add_flag(
+      "--reset", settings.resets_tables,
+      "First drop accounts and the payment tables of this workload; bench must have created them");
   command.add_flag("--load-only", settings.loads_only, "Create the tables, load the accounts and exit");
   command.add_flag("--json", settings.prints_json, "Print the result, with a 100 ms time series, as JSON");
   command

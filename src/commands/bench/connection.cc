@@ -161,6 +161,7 @@ Result<QueryResult> PrimarySession::execute(const std::string& query, std::strin
     auto result = (connection_ ? QueryOutcome<>() : connect_to_primary()).and_then([&] {
       return execute_query(connection_.get(), query, kStatementTimeout, copy_data);
     });
+    last_sqlstate_ = result ? "" : result.error().sqlstate;
     if (result) return std::move(*result);
     const QueryError& error = result.error();
     if (!deadline) deadline = Clock::now() + settings_.recovery_timeout;

@@ -58,6 +58,8 @@ class PrimarySession {
   // Repeats `query`, reconnecting as needed, until it succeeds, fails with an error that is not transient, or
   // has failed for settings.recovery_timeout. It may therefore run more than once.
   [[nodiscard]] Result<QueryResult> execute(const std::string& query, std::string_view copy_data = {});
+  // Of the last call of execute; empty if it succeeded or got no answer.
+  [[nodiscard]] const std::string& get_last_sqlstate() const { return last_sqlstate_; }
 
  private:
   QueryOutcome<> connect_to_primary();
@@ -65,6 +67,7 @@ class PrimarySession {
   const BenchSettings& settings_;
   size_t endpoint_index_;
   Connection connection_;
+  std::string last_sqlstate_;
 };
 
 // Calls `task` with each index below `task_count`, on several sessions in parallel; stops at the first error.

@@ -41,16 +41,18 @@ std::string PaymentTables::format_table_name(uint32_t table_index) const {
   return table_count_ == 1 ? name : fmt::format("{}_rotating_{}", name, table_index);
 }
 
-std::string PaymentTables::format_create_statement(uint32_t table_index) const {
+TableDefinition PaymentTables::make_definition(uint32_t table_index) const {
   std::string_view key_definition = "payment_id bigint";
   if (kind_ == KeyKind::kUuid) key_definition = "payment_id uuid";
   if (kind_ == KeyKind::kText) key_definition = "payment_id text";
   if (kind_ == KeyKind::kComposite) key_definition = "sender_id bigint, sequence_number bigint";
-  return fmt::format(
-      "CREATE TABLE IF NOT EXISTS {} ({}, debtor_id bigint NOT NULL, creditor_id bigint NOT NULL, "
-      "amount bigint NOT NULL CHECK (amount > 0), created_at timestamptz NOT NULL DEFAULT now(), "
-      "message text NOT NULL, PRIMARY KEY ({}))",
-      format_table_name(table_index), key_definition, get_key_columns());
+  return {.name = format_table_name(table_index),
+          .columns = fmt::format("{}, debtor_id bigint NOT NULL, creditor_id bigint NOT NULL, "
+                                 "amount bigint NOT NULL CHECK (amount > 0), "
+                                 "created_at timestamptz NOT NULL DEFAULT now(), message text NOT NULL",
+                                 key_definition),
+          .key_columns = get_key_columns(),
+          .is_truncated = table_count_ > 1};
 }
 
 std::string_view PaymentTables::get_key_columns() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "commands/bench/settings.h"
+#include "commands/bench/table_creation.h"
 
 namespace redoguard::bench {
 
@@ -19,7 +20,7 @@ class PaymentTables {
   // With rotation there are three: one is being filled, one is complete, and one is about to be truncated.
   [[nodiscard]] uint32_t get_table_count() const { return table_count_; }
   [[nodiscard]] std::string format_table_name(uint32_t table_index) const;
-  [[nodiscard]] std::string format_create_statement(uint32_t table_index) const;
+  [[nodiscard]] TableDefinition make_definition(uint32_t table_index) const;
 
   [[nodiscard]] size_t get_key_column_count() const { return kind_ == KeyKind::kComposite ? 2 : 1; }
   [[nodiscard]] std::string_view get_key_columns() const;

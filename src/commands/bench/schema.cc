@@ -44,22 +44,16 @@ std::vector<AccountRange> split_accounts(uint32_t account_count) {
 
 Result<> prepare_tables(const BenchSettings& settings) {
   const PaymentTables tables(settings);
-  std::vector<std::string> statements;
-  if (settings.resets_tables) statements.emplace_back("DROP TABLE IF EXISTS accounts");
-  statements.emplace_back(
-      "CREATE TABLE IF NOT EXISTS accounts (account_id bigint PRIMARY KEY, balance bigint NOT NULL)");
-  statements.emplace_back(
-      "CREATE TABLE IF NOT EXISTS bench_runs (run_id bigint PRIMARY KEY, heartbeat_number bigint NOT NULL)");
+  std::vector<TableDefinition> definitions{
+      {"accounts", "account_id bigint, balance bigint NOT NULL", "account_id"},
+      {.name = "bench_runs",
+       .columns = "run_id bigint, heartbeat_number bigint NOT NULL",
+       .key_columns = "run_id",
+       .is_dropped_by_reset = false}};
   for (uint32_t table_index = 0; table_index < tables.get_table_count(); ++table_index) {
-    if (settings.resets_tables) {
-      statements.push_back("DROP TABLE IF EXISTS " + tables.format_table_name(table_index));
-    }
-    statements.push_back(tables.format_create_statement(table_index));
+    definitions.push_back(tables.make_definition(table_index));
   }
-  PrimarySession session(settings, 0);
-  for (const std::string& statement : statements) {
-    if (auto result = session.execute(statement); !result) return tl::unexpected(result.error());
-  }
+  if (auto result = create_tables(settings, definitions); !result) return result;
 
   const std::vector<AccountRange> ranges = split_accounts(settings.account_count);
   std::atomic<size_t> finished_count = 0;
