@@ -3,12 +3,15 @@ import resource
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Callable
 
 import psycopg
 import pytest
 
-from drivers.wire import WireClient, make_query
+from drivers.wire import WireClient, make_bind, make_execute, make_message, make_parse, make_query
 from harness import Cluster
+from harness.bench import BenchRun
 
 
 def test_4000_connections_are_served(shared_cluster: Cluster) -> None:
@@ -36,6 +39,31 @@ def test_clients_that_do_not_read_or_finish_block_nobody(shared_cluster: Cluster
             reader.socket.sendall(make_query(f"SELECT '{'x' * 10**6}' FROM limits_rows"))
             assert reader.input.read(1) == b"T"
         assert connection.execute("DELETE FROM limits_rows").rowcount == 2000
+
+
+def test_excess_portals_get_53200_and_payments_continue(
+    start_cluster: Callable[..., Cluster], output_directory: Path
+) -> None:
+    if int(Path("/proc/sys/vm/max_map_count").read_text()) > 100000:
+        pytest.skip("the portals that vm.max_map_count allows would need too much memory")
+    cluster = start_cluster(instance_count=1)
+    portals = b"".join(make_bind([], "", f"p{index}", 0) + make_execute(f"p{index}", 1) for index in range(100))
+    messages = make_parse("SELECT * FROM accounts") + portals + make_message(b"S")
+    arguments = ["--accounts", 20000, "--rate", 200, "--connections", 8, "--warmup", 0]
+    bench = BenchRun([cluster.endpoints["a.1"]], cluster.environment, output_directory, arguments)
+    with bench, contextlib.ExitStack() as stack:
+        is_exhausted = False
+        while not is_exhausted:
+            client = stack.enter_context(WireClient(cluster.connect()))
+            client.exchange_messages(make_query("BEGIN"))
+            last_response = client.exchange_messages(messages)[-2]
+            is_exhausted = last_response[0] != b"s"
+        assert last_response == (b"E", b"53200")
+        with cluster.connect() as connection:
+            # The writer runs a statement of this size on a stack of its own.
+            assert connection.execute("UPDATE accounts SET balance = balance").rowcount == 20000
+        bench.wait_for_progress()
+        assert bench.finish_run()["passed"]
 
 
 @pytest.mark.parametrize(

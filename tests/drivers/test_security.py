@@ -33,6 +33,22 @@ def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
         assert secret not in cluster.read_log("b.2")
 
 
+def test_removing_a_user_ends_its_sessions_on_every_instance(shared_cluster: Cluster) -> None:
+    shared_cluster.run_command("user", "add", "clerk", "--password-stdin", input_text="secret")
+    sessions = {
+        name: shared_cluster.connect(name, user="clerk", password="secret") for name in shared_cluster.endpoints
+    }
+    sessions["a.1"].execute("CREATE TABLE clerk_notes (id int)")
+    sessions["a.1"].execute("BEGIN; DROP TABLE clerk_notes")
+    shared_cluster.run_command("user", "remove", "clerk")
+    for session in sessions.values():
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("COMMIT")
+        assert session.closed
+    with shared_cluster.connect() as connection:
+        assert connection.execute("SELECT count(*) FROM clerk_notes").fetchone() == (0,)
+
+
 def test_tls_with_verified_certificate(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(instance_count=1, settings={"client_tls": True})
     authority_certificate = next(cluster.directory.rglob("ca.crt"))
