@@ -47,7 +47,7 @@ def test_excess_portals_get_53200_and_payments_continue(
     if int(Path("/proc/sys/vm/max_map_count").read_text()) > 100000:
         pytest.skip("the portals that vm.max_map_count allows would need too much memory")
     cluster = start_cluster(instance_count=1)
-    portals = b"".join(make_bind([], "", f"p{index}", 0) + make_execute(f"p{index}", 1) for index in range(100))
+    portals = b"".join(make_bind([], "", name, 0) + make_execute(name, 1) for name in map(str, range(100)))
     messages = make_parse("SELECT * FROM accounts") + portals + make_message(b"S")
     arguments = ["--accounts", 20000, "--rate", 200, "--connections", 8, "--warmup", 0]
     bench = BenchRun([cluster.endpoints["a.1"]], cluster.environment, output_directory, arguments)

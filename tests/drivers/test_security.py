@@ -36,7 +36,8 @@ def test_users_work_on_every_site_and_after_failover(cluster: Cluster) -> None:
 def test_removing_a_user_ends_its_sessions_on_every_instance(shared_cluster: Cluster) -> None:
     shared_cluster.run_command("user", "add", "clerk", "--password-stdin", input_text="secret")
     sessions = {
-        name: shared_cluster.connect(name, user="clerk", password="secret") for name in shared_cluster.endpoints
+        name: shared_cluster.connect(name, user="clerk", password="secret")
+        for name in shared_cluster.endpoints
     }
     sessions["a.1"].execute("CREATE TABLE clerk_notes (id int)")
     sessions["a.1"].execute("BEGIN; DROP TABLE clerk_notes")

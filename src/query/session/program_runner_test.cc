@@ -4,15 +4,18 @@
 
 #include "query/session/program_builder.h"
 #include "query/sql/test_database.h"
+#include "query/tree/tree_store.h"
 
 namespace redoguard {
 namespace {
 
-SharedBytes build_program(const std::vector<sql::ParsedStatement>& statements) {
+SharedBytes build_program(const std::vector<sql::ParsedStatement>& statements,
+                          StatementAction action = StatementAction::kReport) {
   ProgramBuilder builder(kMebibyte);
   for (const sql::ParsedStatement& parsed : statements) {
     builder.add_statement(
-        {.statement = parsed.statement,
+        {.action = action,
+         .statement = parsed.statement,
          .parameter_types = Bytes(get_type_bytes(parsed.statement->literal_types)),
          .parameters = builder.append_parameters([&](Bytes& block) { block += parsed.literals; }),
          .time_zone = "UTC"});
@@ -55,6 +58,27 @@ TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
       EXPECT_NE(plans.find_plan(parsed.statement->text, {}, database.pages), nullptr);
     }
   });
+}
+
+TEST(ProgramRunnerTest, DamagedDataIsNoConflict) {
+  sql::TestDatabase database;
+  database.run_query("CREATE TABLE t (a int)");
+  database.pages.run_transaction(0, [&] { TreeStore(database.pages).put_row(kCatalogTree, "t", "x"); });
+  for (const StatementAction action : {StatementAction::kVerify, StatementAction::kReport}) {
+    const SharedBytes encoded_program =
+        build_program(database.parser.parse_simple_query("TRUNCATE t"), action);
+    const DecodedProgram program = decode_program(encoded_program.get_span()).value();
+    sql::PlanCache plans;
+    const ReservationTable reservations;
+    ProgramRunner::Outcome outcome;
+    database.pages.run_transaction(0, [&] {
+      RecordingPageAccess recorder(database.pages, reservations, program.header.reservation);
+      outcome = ProgramRunner(plans).run_statements(program, database.pages, recorder);
+    });
+    EXPECT_EQ(outcome.status,
+              action == StatementAction::kVerify ? ProgramStatus::kAborted : ProgramStatus::kStatementFailed);
+    EXPECT_EQ(outcome.error.value().code, "XX001");
+  }
 }
 
 }  // namespace
