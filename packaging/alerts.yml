@@ -8,16 +8,25 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "No site accepts commits; `redoguard status` gives the reason."}
+      # An aggregate of no series is empty, not 0, so the other rules are silent in a total outage.
+      - alert: RedoGuardStateUnknown
+        expr: >
+          (group by (job) (up{job=~"redoguard.*"}) unless on (job) redoguard_cluster_accepts_commits)
+          or on () absent(redoguard_cluster_accepts_commits)
+        for: 20s
+        labels: {severity: critical}
+        annotations: {summary: "No instance answers, or none can tell whether commits are accepted."}
       - alert: RedoGuardUnprotected
         expr: max by (job) (redoguard_cluster_protection{actual="degraded"}) == 1
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "Commits are acknowledged without the synchronous standby."}
       - alert: RedoGuardCannotFailOver
-        expr: max by (job) (redoguard_site_failover_ready) == 0
+        expr: >
+          group by (job) (redoguard_cluster_etcd_majority) unless on (job) redoguard_site_failover_ready == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No standby can be promoted without data loss."}
+        annotations: {summary: "Commits may not resume after a loss of the primary; `redoguard status` gives the reason."}
       - alert: RedoGuardNoEtcdMajority
         expr: max by (job) (redoguard_cluster_etcd_majority) == 0
         for: 10s
@@ -46,6 +55,16 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Site {{ $labels.site }} is unreachable, or needs `rejoin` or `seed`."}
+      - alert: RedoGuardEtcdMemberDown
+        expr: max by (job, member) (redoguard_etcd_member_voting) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The etcd member {{ $labels.member }} is unreachable or cannot vote."}
+      - alert: RedoGuardConfigurationsDiffer
+        expr: max by (job) (redoguard_cluster_configuration_differences) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Processes differ in configuration or version; `redoguard status` lists them."}
       - alert: RedoGuardStandbyLags
         expr: min by (job, site) (redoguard_site_apply_lag_seconds) > 5
         for: 1m

@@ -16,6 +16,6 @@ def test_payments_survive_the_loss_of_primary_storage(start_cluster, output_dire
         bench.wait_for_progress(3)
         report = bench.finish_run()
     assert report["passed"] and report["payments_lost"] == 0
-    assert "identical on sites b, c" in cluster.run_command("verify").stdout
+    assert "identical on sites b, c" in cluster.run_command("verify", "--sites", "b,c").stdout
     with cluster.connect("b.1") as connection:
         assert bool(connection.pgconn.ssl_in_use) == uses_tls

@@ -59,6 +59,22 @@ def test_http_answers_while_descriptors_exceed_the_limit_of_select(shared_cluste
         assert "redoguard_instance_standby 1" in send_request(shared_cluster, "b.3", "/metrics")[1]
 
 
+def test_health_checks_do_not_wait_for_idle_connections(shared_cluster):
+    address = ("127.0.0.1", shared_cluster.list_processes()["a.1"]["http_port"])
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(socket.create_connection(address, 30)) for _ in range(100)]
+        for connection in connections[::2]:
+            connection.sendall(b"GET /primary HTTP/1.1\r\n")
+        assert send_request(shared_cluster, "a.1", "/primary", "OPTIONS")[0] == 200
+        # The answer did not have to wait for the timeout of the oldest connection, which is still open.
+        connections[0].sendall(b"\r\n")
+        assert connections[0].recv(1000).startswith(b"HTTP/1.1 200")
+        connections[1].sendall(b"malformed\r\n\r\n")
+        assert connections[1].recv(1000).startswith(b"HTTP/1.1 400")
+    assert send_request(shared_cluster, "a.1", "/health", "HEAD") == (200, "")
+    assert get_status_code(shared_cluster, "a.1", "/") == 404
+
+
 def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(shared_cluster):
     texts = [send_request(shared_cluster, f"a.{number}", "/metrics")[1] for number in range(1, 5)]
     for text in texts:

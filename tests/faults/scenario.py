@@ -93,8 +93,9 @@ class Scenario:
         return f"{site}.{status['sites'][site]['receiver']}"
 
     def wait_for_failover_readiness(self, site: str) -> None:
+        """Waits until `site` can be promoted without loss, even if it would then lack a standby."""
         self.wait_for_status(
-            lambda status: status["sites"][site]["failover_ready"], f"failover_ready on {site}"
+            lambda status: status["sites"][site]["holds_all_commits"], f"holds_all_commits on {site}"
         )
 
     def wait_for_primary(self) -> str:
@@ -252,8 +253,7 @@ class Scenario:
         )
         violations = check_combined_history(self.history, record, report, self.expectations)
         assert not violations, format_violations(violations)
-        _, output = self.run_command("verify")
-        assert not [site for site in primary + standbys if f"skipping site {site}" in output]
+        self.run_command("verify", "--sites", ",".join(primary + standbys))
 
 
 @contextlib.contextmanager

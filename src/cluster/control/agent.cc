@@ -1,6 +1,7 @@
 #include "cluster/control/agent.h"
 
 #include "cluster/control/drain_controller.h"
+#include "cluster/control/link_reporter.h"
 #include "cluster/control/messages.h"
 #include "cluster/control/renewal_combiner.h"
 #include "cluster/control/site_coordinator.h"
@@ -22,6 +23,7 @@ class Agent::Implementation {
         observer_(
             loop_, identity_, settings_, *store_, [this] { handle_record_change(); },
             [this] { coordinator_.schedule_step(); }),
+        link_reporter_(loop_, identity_, settings_, member_, observer_, *store_, server_),
         renewal_combiner_(loop_, identity_, settings_, member_, *store_, server_),
         lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_,
                       [this] { publish_state(); }),
@@ -77,6 +79,7 @@ class Agent::Implementation {
   RpcServer server_;
   SiteMember member_;
   ClusterObserver observer_;
+  LinkReporter link_reporter_;
   RenewalCombiner renewal_combiner_;
   LeaseHolder lease_holder_;
   DrainController drain_controller_;

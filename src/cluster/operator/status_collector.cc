@@ -61,13 +61,31 @@ void StatusCollector::request_from_instances(
   }
 }
 
+void StatusCollector::request_descriptions(const SiteTopology& site, std::vector<Future<bool>>& completions,
+                                           const std::shared_ptr<ProcessDescriptions>& processes) {
+  for (uint32_t instance = 0; instance <= site.instance_count; ++instance) {
+    const std::string name = site.name + "." + (instance == 0 ? "storage" : std::to_string(instance));
+    const auto on_result = [processes, name, completion = completions.emplace_back()](auto response) {
+      if (response) (*processes)[name] = std::move(*response);
+      completion.set_value(true);
+    };
+    clients_.get_client({site.name, {instance}, Service::kProcess})
+        .send_request(GetProcessDescription{}, timeout_, on_result);
+  }
+}
+
 Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {
   const auto answers = std::make_shared<AnswersPointer::element_type>();
+  const auto processes = std::make_shared<ProcessDescriptions>();
+  const auto member_probe = start_member_probe(*store_, timeout_);
   std::vector<Future<bool>> completions;
   for (const SiteTopology& site : sites_) {
     InstanceAnswers* own = &(*answers)[site.name];
     request_from_instances<GetAgentStatus>(site, Service::kAgent, completions, [own](auto id, auto status) {
       own->agents[id] = std::move(status);
+    });
+    request_from_instances<GetLinkReport>(site, Service::kAgent, completions, [own](auto id, auto report) {
+      own->links[id] = std::move(report);
     });
     request_from_instances<GetWriterStatus>(site, Service::kWriter, completions, [own](auto id, auto status) {
       own->writers[id] = std::move(status);
@@ -80,10 +98,14 @@ Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callba
                                                own->appliers[id] = std::move(status);
                                                own->applier_time = loop_.get_wall_time();
                                              });
+    request_descriptions(site, completions, processes);
   }
   ClusterState state = co_await fetch_timed_state(answers);
   for (const Future<bool>& completion : completions) co_await completion;
-  callback(summarize_cluster(sites_, std::move(state), *answers));
+  state.store_members = co_await member_probe;
+  ClusterStatus status = summarize_cluster(sites_, std::move(state), *answers);
+  status.processes = std::move(*processes);
+  callback(std::move(status));
 }
 
 }  // namespace redoguard

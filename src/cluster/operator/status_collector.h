@@ -3,9 +3,11 @@
 // The state of all sites, for `redoguard status`, metrics and the replication view. An unknown figure is
 // empty.
 
+#include "cluster/control/link_reporter.h"
 #include "cluster/control/messages.h"
 #include "cluster/control/requests.h"
 #include "common/protocol/applier_messages.h"
+#include "common/protocol/process_messages.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -14,7 +16,10 @@ struct ClusterState {
   std::optional<ClusterRecord> record;  // The newest in the store or on a reachable site.
   bool has_store_majority = false;
   SiteStatuses statuses;
+  std::vector<StoreMemberStatus> store_members;  // Empty after StatusCollector::fetch_state.
 };
+
+using ProcessDescriptions = std::map<std::string, ProcessDescription>;  // By process name.
 
 struct StreamReport {
   std::optional<InstanceId> shipper;  // On the primary, the stream's writer.
@@ -26,8 +31,10 @@ struct SiteReport {
   std::string name;
   // primary, synchronous, asynchronous, promoting, deposed, empty or unreachable.
   std::string role;
-  bool is_failover_ready = false;
-  std::vector<std::string> reasons;  // Why the site is not ready for a lossless failover, or not healthy.
+  bool holds_all_commits = false;  // Promoting the site loses nothing.
+  // If the primary site were lost now, this site would acknowledge commits within the takeover time.
+  std::optional<bool> is_failover_ready;
+  std::vector<std::string> reasons;  // Why the site is not ready for a failover, then its other problems.
   bool needs_seed = false;
   std::optional<InstanceId> receiver;
   std::optional<Scn> watermark_scn;
@@ -39,11 +46,13 @@ struct SiteReport {
 
 struct ClusterStatus {
   ClusterState state;
-  // The configured mode's name while it is met; otherwise blocked, degraded or unavailable.
+  // The configured mode's name while it is met; otherwise blocked, degraded or unavailable. Empty if unknown.
   std::string actual_protection;
-  bool accepts_commits = false;
-  std::string refusal;            // Why commits are refused or held; empty if they are accepted.
-  std::vector<SiteReport> sites;  // In the order of the topology.
+  std::optional<bool> accepts_commits;
+  std::string refusal;                        // Why `accepts_commits` is false or unknown.
+  std::vector<SiteReport> sites;              // In the order of the topology.
+  std::optional<bool> is_failover_automatic;  // The setting of the synchronous standby's coordinator.
+  ProcessDescriptions processes;
 };
 
 // What the instances of one site answered.
@@ -54,10 +63,19 @@ struct InstanceAnswers {
   std::map<InstanceId, ApplierStatus> appliers;
   WallTime storage_time{};  // When storage and the applier answered; lags are ages at these times.
   WallTime applier_time{};
+  std::map<InstanceId, LinkReport> links;
+
+  [[nodiscard]] const LinkReport* find_coordinator() const;
 };
 
+using ClusterAnswers = std::map<std::string, InstanceAnswers>;  // Has every configured site.
+
 [[nodiscard]] ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterState state,
-                                              const std::map<std::string, InstanceAnswers>& answers);
+                                              const ClusterAnswers& answers);
+// Requires a member that is not a current voter.
+[[nodiscard]] std::string describe_store_member(const StoreMemberStatus& member);
+// One sentence for the program version and for each setting in which `processes` differ.
+[[nodiscard]] std::vector<std::string> list_differences(const ProcessDescriptions& processes);
 
 // Asks all processes concurrently, so a result takes at most `timeout` whatever has failed. Used on one loop.
 // Destroying it drops the pending callbacks.
@@ -72,10 +90,12 @@ class StatusCollector {
   [[nodiscard]] ConfigurationStore& get_store() { return *store_; }
 
  private:
-  using AnswersPointer = std::shared_ptr<std::map<std::string, InstanceAnswers>>;
+  using AnswersPointer = std::shared_ptr<ClusterAnswers>;
 
   Task<ClusterState> fetch_timed_state(AnswersPointer answers);
   Task<> run_collection(std::function<void(ClusterStatus)> callback);
+  void request_descriptions(const SiteTopology& site, std::vector<Future<bool>>& completions,
+                            const std::shared_ptr<ProcessDescriptions>& processes);
   template <typename Request>
   void request_from_instances(const SiteTopology& site, Service service,
                               std::vector<Future<bool>>& completions,

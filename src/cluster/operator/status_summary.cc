@@ -1,4 +1,4 @@
-#include "cluster/operator/status_collector.h"
+#include "cluster/operator/status_readiness.h"
 
 namespace redoguard {
 namespace {
@@ -68,8 +68,7 @@ void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceA
   if (report.apply_lag) report.published_scn = applier->second.progress.published_scn;
 }
 
-SiteReport describe_site(const ClusterState& state, const std::string& site,
-                         const std::map<std::string, InstanceAnswers>& answers) {
+SiteReport describe_site(const ClusterState& state, const std::string& site, const ClusterAnswers& answers) {
   const SiteStatus* status = find_site_status(state.statuses, site);
   SiteReport report{site, status == nullptr ? "unreachable" : "empty"};
   if (!state.record) {
@@ -77,10 +76,7 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
     return report;
   }
   const ClusterRecord& record = *state.record;
-  const Result<> eligibility = check_eligibility(record, site, state.statuses);
-  report.is_failover_ready = eligibility && state.has_store_majority;
-  if (!eligibility) add_reason(report, eligibility.error().message);
-  if (eligibility && !state.has_store_majority) add_reason(report, "etcd has no majority");
+  report.holds_all_commits = check_eligibility(record, site, state.statuses) && state.has_store_majority;
   report.streams.resize(record.configuration.stream_count);
   if (status == nullptr) return report;
 
@@ -118,26 +114,32 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   return report;
 }
 
-void describe_protection(ClusterStatus& cluster, const std::map<std::string, InstanceAnswers>& answers) {
-  const ClusterRecord& record = *cluster.state.record;
-  const ClusterConfiguration& configuration = record.configuration;
-  const SiteStatus* primary = find_site_status(cluster.state.statuses, configuration.primary_site);
-  if (primary == nullptr || !primary->is_open_primary_of(record) || record.promotion) {
-    cluster.refusal = fmt::format("site {} is {}", configuration.primary_site,
-                                  primary == nullptr ? "unreachable" : "not open");
-    return;
+void refuse_commits(ClusterStatus& cluster, std::string refusal) {
+  cluster.actual_protection = "unavailable";
+  cluster.accepts_commits = false;
+  cluster.refusal = std::move(refusal);
+}
+
+// No instance with a write lease has answered, and neither has the primary's storage. Commits are known to
+// have stopped only if the standby that they wait for receives nothing.
+void describe_unreachable_primary(ClusterStatus& cluster, const ClusterAnswers& answers) {
+  const ClusterConfiguration& configuration = cluster.state.record->configuration;
+  cluster.refusal = fmt::format("site {} is unreachable from this machine", configuration.primary_site);
+  const auto standby = std::ranges::find(cluster.sites, configuration.synchronous_site, &SiteReport::name);
+  if (!configuration.requires_standby() || standby == cluster.sites.end()) return;
+  const LinkReport* coordinator = answers.at(standby->name).find_coordinator();
+  const auto is_silent = [](const StreamReport& stream) { return stream.transport_lag > kMaxLinkSilence; };
+  // Without the store, the record may be outdated and the primary may have another standby.
+  if (cluster.state.has_store_majority && coordinator != nullptr &&
+      !coordinator->reaches_site(configuration.primary_site) &&
+      std::ranges::all_of(standby->streams, is_silent)) {
+    refuse_commits(cluster, fmt::format("site {} is unreachable, also from site {}",
+                                        configuration.primary_site, standby->name));
   }
-  const InstanceAnswers& instances = answers.at(configuration.primary_site);
-  cluster.refusal = fmt::format("no instance of site {} holds the write lease", configuration.primary_site);
-  bool holds_lease = false;
-  for (const auto& [instance, writer] : instances.writers) {
-    const auto agent = instances.agents.find(instance);
-    if (agent == instances.agents.end() || !agent->second.holds_write_lease) continue;
-    holds_lease = true;
-    if (!cluster.accepts_commits) cluster.refusal = writer.refusal;
-    cluster.accepts_commits = cluster.refusal.empty();
-  }
-  if (!holds_lease) return;
+}
+
+void describe_leased_primary(ClusterStatus& cluster, const InstanceAnswers& instances, std::string refusal) {
+  const ClusterConfiguration& configuration = cluster.state.record->configuration;
   const bool is_protected = has_link(instances, configuration.synchronous_site, [](const auto& link) {
     return link.is_protecting && link.silence < kMaxLinkSilence;
   });
@@ -145,26 +147,100 @@ void describe_protection(ClusterStatus& cluster, const std::map<std::string, Ins
     cluster.actual_protection = "degraded";
   } else if (configuration.requires_standby() && !is_protected) {
     cluster.actual_protection = "blocked";
+    if (refusal.empty())
+      refusal = fmt::format("site {} acknowledges no redo", configuration.synchronous_site);
   } else {
     cluster.actual_protection = get_protection_mode_name(configuration.protection_mode);
+  }
+  cluster.accepts_commits = refusal.empty();
+  cluster.refusal = std::move(refusal);
+}
+
+// Prefers a writer that admits commits.
+const WriterStatus* find_leased_writer(const InstanceAnswers& instances) {
+  const WriterStatus* found = nullptr;
+  for (const auto& [instance, writer] : instances.writers) {
+    const auto agent = instances.agents.find(instance);
+    if (agent == instances.agents.end() || !agent->second.holds_write_lease) continue;
+    if (found == nullptr || writer.refusal.empty()) found = &writer;
+  }
+  return found;
+}
+
+void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const ClusterAnswers& answers) {
+  const ClusterRecord& record = *cluster.state.record;
+  const SiteStatus* primary = find_site_status(cluster.state.statuses, site.name);
+  if (record.promotion || (primary != nullptr && !primary->is_open_primary_of(record))) {
+    return refuse_commits(cluster, fmt::format("site {} is not open", site.name));
+  }
+  const InstanceAnswers& instances = answers.at(site.name);
+  if (const WriterStatus* writer = find_leased_writer(instances)) {
+    return describe_leased_primary(cluster, instances, writer->refusal);
+  }
+  for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
+    const auto agent = instances.agents.find(instance);
+    if (agent != instances.agents.end() && !agent->second.holds_write_lease) continue;
+    if (primary == nullptr) return describe_unreachable_primary(cluster, answers);
+    if (std::ranges::count(primary->storage.view.members, instance, &Assignment::instance) != 0) {
+      cluster.refusal = fmt::format("the writer of {}.{} does not answer", site.name, instance);
+      return;
+    }
+  }
+  refuse_commits(cluster, fmt::format("no instance of site {} holds the write lease", site.name));
+}
+
+void describe_readiness(ClusterStatus& cluster, SiteReport& report, const ClusterAnswers& answers) {
+  Readiness readiness = assess_readiness(cluster, report.name, answers);
+  report.is_failover_ready = readiness.is_ready;
+  for (const std::string& problem : std::exchange(report.reasons, std::move(readiness.reasons))) {
+    add_reason(report, problem);
+  }
+  const InstanceAnswers& instances = answers.at(report.name);
+  if (const Result<> progress = check_apply_progress(cluster, report, instances); !progress) {
+    add_reason(report, progress.error().message);
+  }
+  const LinkReport* coordinator = instances.find_coordinator();
+  if (coordinator != nullptr && report.name == cluster.state.record->configuration.synchronous_site) {
+    cluster.is_failover_automatic = coordinator->is_automatic_failover_enabled;
   }
 }
 
 }  // namespace
 
+const LinkReport* InstanceAnswers::find_coordinator() const {
+  const auto entry = std::ranges::find_if(links, [](const auto& link) { return link.second.is_coordinator; });
+  return entry == links.end() ? nullptr : &entry->second;
+}
+
+std::string describe_store_member(const StoreMemberStatus& member) {
+  return fmt::format("etcd member {} {}", member.name,
+                     member.is_reachable ? "cannot vote" : "is unreachable");
+}
+
 ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterState state,
-                                const std::map<std::string, InstanceAnswers>& answers) {
+                                const ClusterAnswers& answers) {
   for (auto& [site, status] : state.statuses) {
     const auto& appliers = answers.at(site).appliers;
     const auto applier = appliers.find(status.storage.view.applier.instance);
     if (applier != appliers.end()) status.add_apply_failure(applier->second.failure);
   }
-  ClusterStatus cluster{std::move(state), "unavailable", false, "there is no configuration record"};
+  ClusterStatus cluster{std::move(state)};
   for (const SiteTopology& site : sites) {
     cluster.sites.push_back(describe_site(cluster.state, site.name, answers));
   }
-  if (cluster.state.record && answers.contains(cluster.state.record->configuration.primary_site)) {
-    describe_protection(cluster, answers);
+  if (!cluster.state.record) {
+    cluster.refusal = "no configuration record is reachable from this machine";
+    if (cluster.state.statuses.size() == sites.size())
+      refuse_commits(cluster, "there is no configuration record");
+    return cluster;
+  }
+  for (SiteReport& report : cluster.sites) describe_readiness(cluster, report, answers);
+  const std::string& primary_site = cluster.state.record->configuration.primary_site;
+  if (const auto primary = std::ranges::find(sites, primary_site, &SiteTopology::name);
+      primary != sites.end()) {
+    describe_commits(cluster, *primary, answers);
+  } else {
+    cluster.refusal = fmt::format("site {} is not in the configuration file", primary_site);
   }
   return cluster;
 }

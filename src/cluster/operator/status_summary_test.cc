@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "cluster/control/test_roles.h"
 #include "cluster/operator/status_collector.h"
 
@@ -16,6 +18,170 @@ TEST_F(RoleRulesTest, StatusCallsOnlyASiteDeposedThatCannotFollowUnaided) {
   EXPECT_EQ(get_role_of_c(), "synchronous");
   statuses_["c"].storage.checkpoint.page_scn_limit = {11};
   EXPECT_EQ(get_role_of_c(), "deposed");
+}
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// A healthy cluster with one running instance per site.
+class StatusSummaryTest : public RoleRulesTest {
+ protected:
+  static constexpr uint64_t kCurrentScn = 10000;  // One SCN is one millisecond.
+  static constexpr InstanceId kInstance{1};
+
+  StatusSummaryTest() {
+    for (const SiteTopology& site : sites_) {
+      InstanceAnswers& answers = answers_[site.name];
+      answers.storage_time = answers.applier_time = make_position(kCurrentScn).time;
+      answers.agents[kInstance].holds_write_lease = site.name == "a";
+      answers.links[kInstance].is_coordinator = true;
+      statuses_[site.name].storage.view.applier.instance = kInstance;
+      set_tails(site.name, kCurrentScn, kCurrentScn);
+      set_published_scn(site.name, kCurrentScn);
+      members_.push_back({site.name, true, true});
+    }
+    answers_["a"].writers[kInstance].links = {{.site = "b", .is_protecting = true}};
+  }
+
+  void set_published_scn(const std::string& site, uint64_t scn) {
+    answers_[site].appliers[kInstance].progress = {.published_scn = {scn},
+                                                   .published_time = make_position(scn).time};
+  }
+  void hide_site(const std::string& site) {
+    statuses_.erase(site);
+    answers_[site] = {};
+  }
+  LinkReport& get_links(const std::string& site) { return answers_[site].links[kInstance]; }
+  ClusterStatus get_status() {
+    return summarize_cluster(
+        sites_,
+        {.record = record_, .has_store_majority = true, .statuses = statuses_, .store_members = members_},
+        answers_);
+  }
+  // Of site b.
+  std::string get_readiness() {
+    const SiteReport report = get_status().sites[1];
+    if (report.is_failover_ready == true) return "ready";
+    return (report.is_failover_ready.has_value() ? "not ready: " : "unknown: ") + report.reasons.front();
+  }
+  void expect_not_ready(const std::string& expected_reason) {
+    EXPECT_THAT(get_readiness(),
+                testing::AllOf(testing::StartsWith("not ready"), HasSubstr(expected_reason)));
+  }
+
+  ClusterAnswers answers_;
+  std::vector<StoreMemberStatus> members_;
+};
+
+TEST_F(StatusSummaryTest, HealthyClusterIsReadyAndAcceptsCommits) {
+  EXPECT_EQ(get_readiness(), "ready");
+  EXPECT_EQ(get_status().accepts_commits, true);
+  EXPECT_EQ(get_status().sites[2].is_failover_ready, false);
+}
+
+TEST_F(StatusSummaryTest, ReadinessNeedsStoreMajorityWithoutPrimarySite) {
+  members_[0] = {"a"};
+  EXPECT_EQ(get_readiness(), "ready");
+  members_[2] = {"c"};
+  EXPECT_THAT(get_readiness(), testing::StartsWith("unknown"));
+  get_links("b").unusable_store_members = {"c"};
+  expect_not_ready("etcd member c is unreachable");
+  EXPECT_TRUE(get_status().sites[1].holds_all_commits);
+  members_[2] = {"c", true, false};
+  expect_not_ready("etcd member c cannot vote");
+  members_[2] = {"c", true, true};
+  expect_not_ready("site b cannot reach etcd member c");
+  members_.insert(members_.end(), {{"w1", true, true}, {"w2", true, true}});
+  EXPECT_EQ(get_readiness(), "ready");
+  get_links("b").store_downtime = 5s;
+  expect_not_ready("site b cannot reach a majority of etcd");
+}
+
+TEST_F(StatusSummaryTest, OnlyMaximumProtectionNeedsReachableNextStandby) {
+  get_links("b").unreachable_sites = {"c"};
+  expect_not_ready("b.1 cannot reach site c");
+  record_.configuration.protection_mode = ProtectionMode::kMaximumAvailability;
+  EXPECT_EQ(get_readiness(), "ready");
+}
+
+TEST_F(StatusSummaryTest, ReadinessNeedsCurrentAndIntactNextStandby) {
+  statuses_["c"].storage.view.is_disk_full = true;
+  expect_not_ready("the disk of site c is full");
+  set_tails("c", kCurrentScn, kCurrentScn - 5800);
+  expect_not_ready("site c is 5800 ms behind");
+  statuses_["b"].storage.streams[1].start = make_position(kCurrentScn - 1);
+  expect_not_ready("seed");
+  statuses_["c"].storage.damage = "page_id=3";
+  expect_not_ready("site c is damaged");
+}
+
+TEST_F(StatusSummaryTest, ReadinessNeedsApplyOnBothStandbys) {
+  for (const std::string site : {"b", "c"}) {
+    set_published_scn(site, kCurrentScn - 3000);
+    expect_not_ready("apply on site " + site + " is 3000 ms behind");
+    answers_[site].appliers.clear();
+    expect_not_ready("the applier of site " + site);
+    set_published_scn(site, kCurrentScn - 500);
+    EXPECT_EQ(get_readiness(), "ready");
+  }
+}
+
+TEST_F(StatusSummaryTest, UnprotectedRedoIsNoApplyBacklog) {
+  set_tails("c", kCurrentScn + 5000, kCurrentScn + 5000);
+  EXPECT_EQ(get_readiness(), "ready");
+}
+
+TEST_F(StatusSummaryTest, SiteIsDownOnlyIfOtherSitesCannotReachIt) {
+  for (const std::string site : {"c", "b"}) {
+    hide_site(site);
+    EXPECT_THAT(get_readiness(), testing::StartsWith("unknown"));
+    for (auto& [source_site, answers] : answers_) {
+      for (auto& [instance, links] : answers.links) links.unreachable_sites.push_back(site);
+    }
+    expect_not_ready("site " + site);
+  }
+}
+
+TEST_F(StatusSummaryTest, CommitsAreUnknownIfNoSiteAnswers) {
+  for (const SiteTopology& site : sites_) hide_site(site.name);
+  EXPECT_EQ(get_status().accepts_commits, std::nullopt);
+  EXPECT_EQ(get_status().actual_protection, "");
+  EXPECT_THAT(get_readiness(), testing::StartsWith("unknown"));
+  EXPECT_EQ(summarize_cluster(sites_, {}, answers_).accepts_commits, std::nullopt);
+}
+
+TEST_F(StatusSummaryTest, UnreachablePrimaryRefusesCommitsOnlyIfItsStandbyReceivesNothing) {
+  hide_site("a");
+  get_links("b").unreachable_sites = {"a"};
+  EXPECT_EQ(get_status().accepts_commits, std::nullopt);
+  answers_["b"].storage_time += 2s;
+  EXPECT_EQ(get_status().accepts_commits, false);
+  record_.configuration.protection_mode = ProtectionMode::kMaximumPerformance;
+  EXPECT_EQ(get_status().accepts_commits, std::nullopt);
+}
+
+TEST_F(StatusSummaryTest, CommitsAreUnknownIfAPrimaryMemberDoesNotAnswer) {
+  answers_["a"].agents[kInstance].holds_write_lease = false;
+  EXPECT_EQ(get_status().accepts_commits, false);
+  answers_["a"] = {};
+  EXPECT_EQ(get_status().accepts_commits, std::nullopt);
+  statuses_["a"].storage.view.members.clear();
+  EXPECT_EQ(get_status().accepts_commits, false);
+}
+
+TEST_F(StatusSummaryTest, SilentSynchronousStandbyMeansNoCommits) {
+  answers_["a"].writers[kInstance].links[0].silence = 2s;
+  EXPECT_EQ(get_status().accepts_commits, false);
+  EXPECT_EQ(get_status().actual_protection, "blocked");
+}
+
+TEST(StatusDifferencesTest, GroupsProcessesByValue) {
+  const ProcessDescription previous{"0.3.0", {{"cache_size", "8"}}};
+  const ProcessDescription current{"0.4.0", {{"cache_size", "8"}, {"process b.3", "host:7"}}};
+  EXPECT_THAT(list_differences({{"a.1", previous}, {"a.2", previous}}), ElementsAre());
+  EXPECT_THAT(list_differences({{"a.1", previous}, {"a.2", previous}, {"b.3", current}}),
+              ElementsAre("the configuration of process b.3 differs: absent in a.1, a.2; host:7 in b.3",
+                          "the program version differs: 0.3.0 in a.1, a.2; 0.4.0 in b.3"));
 }
 
 }  // namespace

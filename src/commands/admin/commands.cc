@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "commands/admin/cluster_session.h"
+#include "commands/admin/process_description.h"
 #include "commands/admin/reports.h"
 #include "commands/admin/transaction_export.h"
 #include "platform/config/command.h"
@@ -168,8 +169,9 @@ CLI::App& add_report_command(CLI::App& app, const std::string& name, const std::
     ClusterSession<StatusCollector> session(std::move(*runtime), config);
     const bool redraws = arguments->is_watching && !arguments->is_json && isatty(STDOUT_FILENO) != 0;
     while (true) {
-      const auto status = session.wait_for_result<ClusterStatus>(
+      auto status = session.wait_for_result<ClusterStatus>(
           [](StatusCollector& collector, auto callback) { collector.collect_status(callback); });
+      status.processes["this command"] = describe_process(config);
       fmt::print("{}{}", redraws ? "\x1b[H\x1b[2J" : "",
                  (arguments->is_json ? format_json : format_text)(status));
       if (std::fflush(stdout) != 0) return make_error(ErrorCode::kIoError, "cannot write to standard output");

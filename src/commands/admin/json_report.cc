@@ -12,6 +12,7 @@ Json make_json(StrongInteger<Tag, Integer> integer) {
   return integer.value;
 }
 
+Json make_json(bool value) { return value; }
 Json make_json(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
 Json make_json(WallTime time) { return time == WallTime{} ? Json() : Json(format_wall_time(time)); }
 Json make_json(const std::string& text) { return text.empty() ? Json() : Json(text); }
@@ -30,7 +31,8 @@ Json describe_site(const SiteReport& site, const SiteStatus* status) {
                        {"transport_lag_ms", make_json(stream.transport_lag)}});
   }
   Json json{{"role", site.role},
-            {"failover_ready", site.is_failover_ready},
+            {"failover_ready", make_json(site.is_failover_ready)},
+            {"holds_all_commits", status == nullptr ? Json() : Json(site.holds_all_commits)},
             {"reasons", site.reasons},
             {"needs_seed", site.needs_seed},
             {"receiver", make_json(site.receiver)},
@@ -96,10 +98,19 @@ std::string format_status_json(const ClusterStatus& status) {
             {"synchronous_standby", make_json(configuration.synchronous_site)},
             {"protection",
              {{"configured", record ? Json(get_protection_mode_name(configuration.protection_mode)) : Json()},
-              {"actual", status.actual_protection}}},
-            {"accepts_commits", status.accepts_commits},
+              {"actual", make_json(status.actual_protection)}}},
+            {"accepts_commits", make_json(status.accepts_commits)},
             {"refusal", make_json(status.refusal)},
-            {"etcd_majority", status.state.has_store_majority}};
+            {"etcd_majority", status.state.has_store_majority},
+            {"etcd_members", Json::object()},
+            {"automatic_failover", make_json(status.is_failover_automatic)},
+            {"versions", Json::object()},
+            {"differences", list_differences(status.processes)}};
+  for (const StoreMemberStatus& member : status.state.store_members) {
+    json["etcd_members"][member.name] = {{"reachable", member.is_reachable},
+                                         {"voting", member.is_current_voter}};
+  }
+  for (const auto& [process, description] : status.processes) json["versions"][process] = description.version;
   for (const SiteReport& site : status.sites) {
     json["sites"][site.name] = describe_site(site, find_site_status(status.state.statuses, site.name));
   }

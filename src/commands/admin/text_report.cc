@@ -36,23 +36,40 @@ std::string describe_protection(const ClusterStatus& status) {
     return fmt::format("yes: {}; every acknowledged commit is on site {}", mode,
                        configuration.synchronous_site);
   }
-  return fmt::format("{}: {}; no commit is acknowledged without site {}", status.actual_protection, mode,
+  return fmt::format("{}: {}; no commit is acknowledged without site {}",
+                     status.actual_protection.empty() ? "unknown" : status.actual_protection, mode,
                      configuration.synchronous_site);
 }
 
+std::string describe_commits(const ClusterStatus& status) {
+  if (!status.accepts_commits.has_value()) return "state unknown: " + status.refusal;
+  return *status.accepts_commits ? "accepting commits" : "NOT accepting commits: " + status.refusal;
+}
+
 std::string describe_failover(const ClusterStatus& status) {
-  std::string reason = "there is no synchronous standby";
-  for (const SiteReport& site : status.sites) {
-    if (site.is_failover_ready) return fmt::format("ready: to site {}", site.name);
-    if (site.name == status.state.record->configuration.synchronous_site) reason = site.reasons.front();
+  const auto site =
+      std::ranges::find(status.sites, status.state.record->configuration.synchronous_site, &SiteReport::name);
+  if (site == status.sites.end()) return "not ready: there is no synchronous standby";
+  if (!site->is_failover_ready.has_value()) return "unknown: " + site->reasons.front();
+  if (!*site->is_failover_ready) return "not ready: " + site->reasons.front();
+  if (status.is_failover_automatic == true) return "ready: to site " + site->name;
+  return fmt::format(
+      "manual: automatic_failover is off; site {0} takes over after `redoguard failover --to {0}`",
+      site->name);
+}
+
+std::string format_store_notes(const ClusterState& state) {
+  std::string text = state.has_store_majority ? "" : "etcd has no reachable majority\n";
+  for (const StoreMemberStatus& member : state.store_members) {
+    if (!member.is_current_voter) text += describe_store_member(member) + "\n";
   }
-  return "not ready: " + reason;
+  return text;
 }
 
 std::string describe_loss(const ClusterStatus& status) {
   std::vector<std::string> parts;
   for (const SiteReport& site : status.sites) {
-    if (site.is_failover_ready) {
+    if (site.holds_all_commits) {
       parts.push_back(fmt::format("nothing with site {}", site.name));
     } else if (is_standby(site)) {
       parts.push_back(fmt::format("commits after SCN {} (the last {}) with site {}",
@@ -109,15 +126,15 @@ std::string format_status_text(const ClusterStatus& status) {
   const ClusterConfiguration& configuration = status.state.record->configuration;
   std::string text =
       fmt::format("Primary     site {}, epoch {}, {}\nProtected   {}\nFailover    {}\nWould lose  {}\n\n",
-                  configuration.primary_site, configuration.epoch,
-                  status.accepts_commits ? "accepting commits" : "NOT accepting commits: " + status.refusal,
+                  configuration.primary_site, configuration.epoch, describe_commits(status),
                   describe_protection(status), describe_failover(status), describe_loss(status));
   text += "SITE   ROLE          INSTANCES  RECEIVER     WATERMARK     PUBLISHED TRANSPORT LAG   APPLY LAG\n";
-  std::string notes = status.state.has_store_majority ? "" : "etcd has no reachable majority\n";
+  std::string notes = format_store_notes(status.state);
   for (const SiteReport& site : status.sites) {
     text += format_site_row(site, find_site_status(status.state.statuses, site.name));
     notes += format_site_notes(site, configuration);
   }
+  for (const std::string& difference : list_differences(status.processes)) notes += difference + "\n";
   return notes.empty() ? text : text + "\n" + notes;
 }
 

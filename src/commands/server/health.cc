@@ -4,8 +4,8 @@
 
 namespace redoguard {
 
-HealthResponse check_health(const InstanceHealth& health, std::optional<AccessMode> expected_mode,
-                            const std::optional<std::string>& max_lag) {
+HttpResponse check_health(const InstanceHealth& health, std::optional<AccessMode> expected_mode,
+                          const std::optional<std::string>& max_lag) {
   constexpr std::array kModeNames = {"unavailable", "standby", "primary"};
   bool is_healthy =
       health.mode != AccessMode::kUnavailable && health.mode == expected_mode.value_or(health.mode);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "commands/server/http_listener.h"
 #include "common/protocol/engine.h"
 
 namespace redoguard {
@@ -13,14 +14,8 @@ struct InstanceHealth {
   std::optional<Duration> commit_point_age;
 };
 
-struct HealthResponse {
-  int status = 0;  // HTTP.
-  std::string body;
-};
-
 // `expected_mode` is empty if any mode that serves clients will do. `max_lag` is a duration, if given.
-[[nodiscard]] HealthResponse check_health(const InstanceHealth& health,
-                                          std::optional<AccessMode> expected_mode,
-                                          const std::optional<std::string>& max_lag);
+[[nodiscard]] HttpResponse check_health(const InstanceHealth& health, std::optional<AccessMode> expected_mode,
+                                        const std::optional<std::string>& max_lag);
 
 }  // namespace redoguard

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "commands/admin/process_description.h"
 #include "commands/server/component_settings.h"
 #include "commands/server/heap.h"
 #include "commands/server/http_server.h"
@@ -42,6 +43,7 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   const std::unique_ptr<ProgramExecutor> executor = make_sql_program_executor();
   Instance instance(**runtime, identity, make_instance_settings(config), *executor, create_store);
   InstanceMonitor monitor(**runtime, identity, create_store);
+  const ProcessDescriber describer(**runtime, config);
 
   PgwireSettings pgwire_settings = make_pgwire_settings(config, **instance_config, process.instance);
   pgwire_settings.session.fetch_replication_rows = [&monitor](auto callback) {

@@ -91,8 +91,10 @@ void add_applier_metrics(MetricSet& metrics, const ApplierStatus& applier) {
 void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
   const Labels labels = {{"site", site.name}};
   metrics.add_sample("site_role", "1 for the role of a site.", 1, {{"site", site.name}, {"role", site.role}});
-  metrics.add_sample("site_failover_ready", "1 if promoting the site loses nothing.", site.is_failover_ready,
-                     labels);
+  metrics.add_sample("site_failover_ready", "1 if the site would commit soon after a loss of the primary.",
+                     site.is_failover_ready, labels);
+  metrics.add_sample("site_holds_all_commits", "1 if promoting the site is known to lose nothing.",
+                     site.holds_all_commits, labels);
   metrics.add_sample("site_needs_seed", "1 if the site must be seeded.", site.needs_seed, labels);
   metrics.add_sample("site_watermark_scn", "SCN up to which all threads are durable.", site.watermark_scn,
                      labels);
@@ -109,8 +111,17 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
   metrics.add_sample("cluster_accepts_commits", "1 if the primary accepts commits.", cluster.accepts_commits);
   metrics.add_sample("cluster_etcd_majority", "1 if a majority of etcd answers.",
                      cluster.state.has_store_majority);
-  metrics.add_sample("cluster_protection", "1 for the actual protection.", 1,
-                     {{"actual", cluster.actual_protection}});
+  for (const StoreMemberStatus& member : cluster.state.store_members) {
+    metrics.add_sample("etcd_member_voting", "1 if the etcd member answers and can vote.",
+                       member.is_current_voter, {{"member", member.name}});
+  }
+  metrics.add_sample("cluster_configuration_differences",
+                     "Settings, including the program version, in which processes differ.",
+                     list_differences(cluster.processes).size());
+  if (!cluster.actual_protection.empty()) {
+    metrics.add_sample("cluster_protection", "1 for the actual protection.", 1,
+                       {{"actual", cluster.actual_protection}});
+  }
   if (cluster.state.record)
     metrics.add_sample("cluster_epoch", "The current epoch.", cluster.state.record->configuration.epoch);
   for (const SiteReport& site : cluster.sites) add_site_metrics(metrics, site);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/storage/storage_service.h"
+#include "commands/admin/process_description.h"
 #include "commands/server/component_settings.h"
 #include "commands/server/heap.h"
 #include "commands/server/signal_waiter.h"
@@ -30,6 +31,7 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
                  result.error().message);
   }
   const StorageService service(**runtime, **disk, make_storage_settings(config));
+  const ProcessDescriber describer(**runtime, config);
   (*runtime)->start_threads();
   spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,
                site.storage.data_directory.string());

@@ -9,6 +9,11 @@
 namespace redoguard {
 namespace {
 
+struct VerifyOptions {
+  std::vector<std::string> sites;  // Empty selects all.
+  Duration timeout = 30s;
+};
+
 struct DumpOptions {
   std::string site;
   StreamIndex stream_number = 0;
@@ -26,6 +31,19 @@ Result<std::string> find_primary_site(BlockingClient& client, const Config& conf
   return make_error(ErrorCode::kUnavailable, "no storage service of an initialized site is reachable");
 }
 
+Result<> run_verify(const Config& config, const VerifyOptions& options) {
+  for (const std::string& name : options.sites) {
+    if (const auto site = config.find_site(name); !site) return tl::unexpected(site.error());
+  }
+  std::vector<SiteTopology> sites = config.get_topology();
+  std::erase_if(sites, [&](const SiteTopology& site) {
+    return !options.sites.empty() && std::ranges::count(options.sites, site.name) == 0;
+  });
+  return BlockingClient::create_client(config).and_then([&](const std::unique_ptr<BlockingClient>& client) {
+    return verify_pages(*client, sites, options.timeout, std::cout);
+  });
+}
+
 Result<> run_dump(const Config& config, DumpOptions options) {
   if (options.stream_number != 0) options.selection.stream = options.stream_number - 1;
   return BlockingClient::create_client(config).and_then([&](const std::unique_ptr<BlockingClient>& client) {
@@ -40,16 +58,14 @@ Result<> run_dump(const Config& config, DumpOptions options) {
 }  // namespace
 
 void register_tools_commands(CLI::App& application) {
-  const auto timeout = std::make_shared<Duration>(30s);
-  CLI::App& verify =
-      add_cluster_command(application, "verify", "Compare every page of all reachable sites, online",
-                          [timeout](const Config& config) {
-                            return BlockingClient::create_client(config).and_then(
-                                [&](const std::unique_ptr<BlockingClient>& client) {
-                                  return verify_pages(*client, config.get_topology(), *timeout, std::cout);
-                                });
-                          });
-  add_duration_option(verify, "--timeout", *timeout, "Fail if no page can be compared for this long");
+  const auto verify_options = std::make_shared<VerifyOptions>();
+  CLI::App& verify = add_cluster_command(
+      application, "verify", "Compare every page of all sites, online",
+      [verify_options](const Config& config) { return run_verify(config, *verify_options); });
+  verify.add_option("--sites", verify_options->sites, "Only these sites, separated by commas (default: all)")
+      ->delimiter(',');
+  add_duration_option(verify, "--timeout", verify_options->timeout,
+                      "Fail if no page can be compared for this long");
 
   CLI::App& redo = *application.add_subcommand("redo", "Inspect redo")->require_subcommand(1);
   const auto options = std::make_shared<DumpOptions>();

@@ -41,6 +41,7 @@ class PageVerifier {
         continue;
       }
       output_ << fmt::format("skipping site {}: {}\n", site, reason);
+      skipped_sites_.push_back(site);
     }
     if (sites_.empty()) return make_error(ErrorCode::kUnavailable, "no site can be verified");
     return {};
@@ -165,15 +166,18 @@ class PageVerifier {
                                  ? fmt::format("at SCN {}", scn_)
                                  : fmt::format("each at one SCN from {} to {}", first_scn_, scn_);
     output_ << fmt::format("{} pages are {} {}, {}\n", used_page_count_,
-                           sites_.size() > 1 ? "identical on sites" : "intact on the only available site,",
-                           names, scns);
-    return {};
+                           sites_.size() > 1 ? "identical on sites" : "intact on site", names, scns);
+    if (skipped_sites_.empty()) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "not every site was compared: skipped_sites={}; use --sites to compare only some",
+                      absl::StrJoin(skipped_sites_, ","));
   }
 
   BlockingClient& client_;
   const Duration timeout_;
   std::ostream& output_;
   std::vector<Address> sites_;  // Of their appliers.
+  std::vector<std::string> skipped_sites_;
   Scn first_scn_;
   Scn scn_;
   PageId next_page_id_;

@@ -124,12 +124,13 @@ TEST_F(ToolsTest, NamesDifferingAndDamagedPages) {
   EXPECT_THAT(output.str(), HasSubstr("page 9999 differs"));
 }
 
-TEST_F(ToolsTest, NamesSkippedSites) {
+TEST_F(ToolsTest, FailsAfterSkippingASite) {
   EXPECT_FALSE(run_verification());
   start_site("b");
-  EXPECT_TRUE(run_verification());
+  EXPECT_THAT(run_verification().error().message, HasSubstr("skipped_sites=a"));
   EXPECT_THAT(output.str(), HasSubstr("skipping site a"));
-  EXPECT_THAT(output.str(), HasSubstr("only available site, b"));
+  EXPECT_THAT(output.str(), HasSubstr("intact on site b"));
+  EXPECT_TRUE(verify_pages(*client, {{"b", 1}}, 30s, output));
 }
 
 // SCN 1 creates a table on stream 1. SCN n from 2 to 5 inserts row n on stream n % 2 + 1.

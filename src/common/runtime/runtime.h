@@ -20,7 +20,8 @@ enum class Service : uint8_t {
   kWriter = 3,
   kReceiver = 4,
   kApplier = 5,
-  kPageStorage = 6
+  kPageStorage = 6,
+  kProcess = 7
 };
 
 struct Address {

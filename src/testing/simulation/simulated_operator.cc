@@ -96,7 +96,7 @@ bool SimulatedOperator::is_complete_since(Duration time) const {
     return status != nullptr && status->is_in_epoch_of(record_) && status->is_verified() &&
            !report.needs_seed &&
            status->storage.view.members.size() == cluster_.list_instances(report.name).size() &&
-           (report.is_failover_ready || !must_be_ready);
+           (report.holds_all_commits || !must_be_ready);
   });
 }
 

@@ -1,0 +1,56 @@
+#include "cluster/control/link_reporter.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kProbeInterval = 500ms;
+
+}  // namespace
+
+LinkReporter::LinkReporter(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+                           const SiteMember& member, const ClusterObserver& observer,
+                           ConfigurationStore& store, RpcServer& server)
+    : identity_(identity),
+      settings_(settings),
+      member_(member),
+      observer_(observer),
+      store_(store),
+      alarm_(loop) {
+  server.handle_request<GetLinkReport>(
+      [this, &server](GetLinkReport, auto responder) { server.send_response(responder, make_report()); });
+  tasks_.start_task(probe_store_members());
+}
+
+LinkReport LinkReporter::make_report() const {
+  LinkReport report{.is_coordinator = member_.is_coordinator(),
+                    .is_automatic_failover_enabled = settings_.is_automatic_failover_enabled,
+                    .store_downtime = observer_.get_store_downtime()};
+  for (const auto& [site, peer] : observer_.get_peers()) {
+    if (!peer.is_reachable) report.unreachable_sites.push_back(site);
+  }
+  for (const StoreMemberStatus& member : store_members_) {
+    if (!member.is_current_voter) report.unusable_store_members.push_back(member.name);
+  }
+  return report;
+}
+
+Task<> LinkReporter::probe_store_members() {
+  while (true) {
+    co_await alarm_.wait_for(kProbeInterval);
+    const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+    if (!member_.is_coordinator() || !record || record->configuration.synchronous_site != identity_.site) {
+      store_members_.clear();
+      continue;
+    }
+    const auto probe = start_member_probe(store_, settings_.peer_timeout);
+    store_members_ = co_await probe;
+  }
+}
+
+Future<std::vector<StoreMemberStatus>> start_member_probe(ConfigurationStore& store, Duration timeout) {
+  Future<std::vector<StoreMemberStatus>> future;
+  store.probe_members(timeout, [future](auto members) { future.set_value(std::move(members)); });
+  return future;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,191 @@
+#include "cluster/operator/status_readiness.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/ranges.h>
+
+namespace redoguard {
+namespace {
+
+// The new primary acknowledges nothing until it and its standby have received and applied their backlogs.
+constexpr Duration kMaxTakeoverLag = 1s;
+// A coordinator polls the store several times per second.
+constexpr Duration kMaxStoreDowntime = 1500ms;
+
+WallTime get_oldest_tail_time(const SiteStatus& status) {
+  return std::ranges::min(status.get_tails(), {}, &StreamPosition::time).time;
+}
+
+// The storage of `site` has not answered. It is down only if the other sites cannot reach it either.
+void add_unreachable_site(Readiness& readiness, const std::string& site, const ClusterAnswers& answers) {
+  bool is_confirmed = false;
+  for (const auto& [source_site, source] : answers) {
+    const LinkReport* coordinator = source.find_coordinator();
+    if (source_site == site || coordinator == nullptr) continue;
+    is_confirmed = !coordinator->reaches_site(site);
+    if (!is_confirmed) break;
+  }
+  if (is_confirmed) return readiness.add_failure(fmt::format("the storage of site {} is unreachable", site));
+  readiness.add_uncertainty(fmt::format("the storage of site {} is unreachable from this machine", site));
+}
+
+// What both the new primary and its standby need.
+void assess_disk_and_apply(Readiness& readiness, const ClusterStatus& cluster, const SiteReport& site,
+                           const InstanceAnswers& answers) {
+  const SiteView& view = cluster.state.statuses.at(site.name).storage.view;
+  if (view.is_disk_full) readiness.add_failure(fmt::format("the disk of site {} is full", site.name));
+  if (const Result<> progress = check_apply_progress(cluster, site, answers); !progress) {
+    readiness.add_failure(progress.error().message);
+  } else if (!answers.agents.contains(view.applier.instance)) {
+    readiness.add_uncertainty(
+        fmt::format("instance {}.{}, which applies redo, does not answer", site.name, view.applier.instance));
+  } else if (!site.published_scn) {
+    readiness.add_failure(fmt::format("the applier of site {} reports no commit point", site.name));
+  }
+}
+
+void assess_store(Readiness& readiness, const ClusterState& state, const LinkReport* coordinator) {
+  const ClusterConfiguration& configuration = state.record->configuration;
+  const std::string& target = configuration.synchronous_site;
+  if (state.record->is_detached) return readiness.add_failure("etcd does not hold the configuration record");
+  if (coordinator != nullptr && coordinator->store_downtime > kMaxStoreDowntime) {
+    return readiness.add_failure(state.has_store_majority
+                                     ? fmt::format("site {} cannot reach a majority of etcd", target)
+                                     : "etcd has no majority");
+  }
+  if (!state.has_store_majority) readiness.add_uncertainty("etcd has no majority that this machine reaches");
+  size_t voter_count = 0;
+  size_t uncertain_count = 0;  // Possibly only this machine cannot reach them.
+  std::vector<std::string> failures;
+  for (const StoreMemberStatus& member : state.store_members) {
+    if (member.name == configuration.primary_site) continue;
+    const bool is_usable =
+        coordinator == nullptr || !absl::c_linear_search(coordinator->unusable_store_members, member.name);
+    if (member.is_current_voter && is_usable) {
+      ++voter_count;
+      continue;
+    }
+    if (!member.is_reachable && is_usable) ++uncertain_count;
+    failures.push_back(member.is_current_voter
+                           ? fmt::format("site {} cannot reach etcd member {}", target, member.name)
+                           : describe_store_member(member));
+  }
+  const size_t member_count = state.store_members.size();
+  if (2 * voter_count > member_count) return;
+  if (failures.empty()) failures.emplace_back("add a witness");
+  std::string reason =
+      fmt::format("without site {}, etcd has {} of {} members, which is no majority: {}",
+                  configuration.primary_site, voter_count, member_count, fmt::join(failures, "; "));
+  if (2 * (voter_count + uncertain_count) > member_count) return readiness.add_uncertainty(std::move(reason));
+  readiness.add_failure(std::move(reason));
+}
+
+Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteReport& candidate,
+                                   const ClusterAnswers& answers) {
+  const ClusterState& state = cluster.state;
+  const std::string& target = state.record->configuration.synchronous_site;
+  const SiteStatus& target_status = state.statuses.at(target);
+  const SiteStatus* status = find_site_status(state.statuses, candidate.name);
+  Readiness readiness;
+  for (const Assignment& member : target_status.storage.view.members) {
+    const auto& links = answers.at(target).links;
+    const auto link = links.find(member.instance);
+    if (link == links.end() || link->second.reaches_site(candidate.name)) continue;
+    readiness.add_failure(fmt::format("{}.{} cannot reach site {}", target, member.instance, candidate.name));
+  }
+  if (status == nullptr) {
+    add_unreachable_site(readiness, candidate.name, answers);
+  } else if (const Result<> usable =
+                 check_new_synchronous_standby(*state.record, candidate.name, state.statuses);
+             !usable) {
+    // The repair command after the semicolon belongs only among the candidate's own reasons.
+    readiness.add_failure(usable.error().message.substr(0, usable.error().message.find(';')));
+  } else if (candidate.needs_seed || has_redo_gap(target_status, *status)) {
+    readiness.add_failure(fmt::format("site {} would need a seed", candidate.name));
+  } else if (const Duration lag = get_transport_lag(target_status, *status); lag > kMaxTakeoverLag) {
+    readiness.add_failure(fmt::format("site {} is {} ms behind", candidate.name, lag / 1ms));
+  } else {
+    assess_disk_and_apply(readiness, cluster, candidate, answers.at(candidate.name));
+  }
+  return readiness;
+}
+
+// Under maximum protection the new primary acknowledges nothing without a synchronous standby of its own.
+void assess_next_standby(Readiness& readiness, const ClusterStatus& cluster, const ClusterAnswers& answers) {
+  const ClusterConfiguration& configuration = cluster.state.record->configuration;
+  if (configuration.protection_mode != ProtectionMode::kMaximumProtection) return;
+  std::vector<std::string> reasons;
+  bool is_uncertain = false;
+  for (const SiteReport& site : cluster.sites) {
+    if (site.name == configuration.primary_site || site.name == configuration.synchronous_site) continue;
+    const Readiness candidate = assess_standby_candidate(cluster, site, answers);
+    if (candidate.is_ready == true) return;
+    is_uncertain = is_uncertain || !candidate.is_ready.has_value();
+    reasons.push_back(candidate.reasons.front());
+  }
+  if (reasons.empty()) reasons.emplace_back("there is no third site");
+  std::string reason = fmt::format("site {} needs a synchronous standby after a failover, but {}",
+                                   configuration.synchronous_site, fmt::join(reasons, ", and "));
+  if (is_uncertain) return readiness.add_uncertainty(std::move(reason));
+  readiness.add_failure(std::move(reason));
+}
+
+}  // namespace
+
+void Readiness::add_failure(std::string reason) {
+  is_ready = false;
+  reasons.insert(reasons.begin() + static_cast<ptrdiff_t>(failure_count_++), std::move(reason));
+}
+
+void Readiness::add_uncertainty(std::string reason) {
+  if (failure_count_ == 0) is_ready.reset();
+  reasons.push_back(std::move(reason));
+}
+
+Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site,
+                           const ClusterAnswers& answers) {
+  const ClusterState& state = cluster.state;
+  const ClusterConfiguration& configuration = state.record->configuration;
+  Readiness readiness;
+  if (!state.statuses.contains(site) && site == configuration.synchronous_site &&
+      configuration.requires_standby()) {
+    add_unreachable_site(readiness, site, answers);
+    return readiness;
+  }
+  if (const Result<> eligibility = check_eligibility(*state.record, site, state.statuses); !eligibility) {
+    readiness.add_failure(eligibility.error().message);
+    return readiness;
+  }
+  const LinkReport* coordinator = answers.at(site).find_coordinator();
+  if (coordinator == nullptr) {
+    readiness.add_uncertainty(fmt::format("the instance that would promote site {} does not answer", site));
+  }
+  assess_disk_and_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name),
+                        answers.at(site));
+  assess_next_standby(readiness, cluster, answers);
+  assess_store(readiness, state, coordinator);
+  return readiness;
+}
+
+Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& site,
+                              const InstanceAnswers& answers) {
+  const ClusterConfiguration& configuration = cluster.state.record->configuration;
+  const SiteStatus* status = find_site_status(cluster.state.statuses, site.name);
+  if (status == nullptr || !site.apply_lag || status->get_role() == SiteRole::kClosed) return {};
+  WallTime applicable_time = get_oldest_tail_time(*status);
+  // A standby applies only redo that the synchronous standby holds.
+  if (configuration.requires_standby() && status->get_role() == SiteRole::kStandby) {
+    const SiteStatus* synchronous = find_site_status(cluster.state.statuses, configuration.synchronous_site);
+    applicable_time = synchronous == nullptr || synchronous->is_empty()
+                          ? WallTime{}
+                          : std::min(applicable_time, get_oldest_tail_time(*synchronous));
+  }
+  // Both times are of the primary's clock. Redo that arrived after the applier had answered is no backlog.
+  const ApplierStatus& applier = answers.appliers.at(status->storage.view.applier.instance);
+  const Duration lag = applicable_time - applier.progress.published_time -
+                       std::max<Duration>(answers.storage_time - answers.applier_time, 0ns);
+  if (lag <= kMaxTakeoverLag) return {};
+  return make_error(ErrorCode::kUnavailable, "apply on site {} is {} ms behind the redo on its disk",
+                    site.name, lag / 1ms);
+}
+
+}  // namespace redoguard

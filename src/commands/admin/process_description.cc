@@ -1,0 +1,52 @@
+#include "commands/admin/process_description.h"
+
+namespace redoguard {
+
+ProcessDescription describe_process(const Config& config) {
+  ProcessDescription description{REDOGUARD_VERSION};
+  const auto add_setting = [&](std::string name, const auto& value) {
+    description.settings.push_back({std::move(name), fmt::format("{}", value)});
+  };
+  for (const SiteConfig& site : config.sites) {
+    add_setting("process " + format_process_name({site.name}),
+                format_endpoint({site.storage.host, site.storage.port}));
+    for (uint32_t number = 0; const InstanceConfig& instance : site.instances) {
+      add_setting(
+          "process " + format_process_name({site.name, {++number}}),
+          fmt::format("{} postgres_port={} http_port={}", format_endpoint({instance.host, instance.port}),
+                      instance.postgres_port, instance.http_port));
+    }
+  }
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    add_setting(
+        "etcd member " + member.name,
+        fmt::format("{} peer={}", format_endpoint({member.host, member.client_port}), member.get_peer_url()));
+  }
+  for (const RouteConfig& route : config.routes) {
+    add_setting(fmt::format("route from {} to {}", route.from, route.to), route.host);
+  }
+  add_setting("database_name", config.database_name);
+  add_setting("automatic_failover", config.automatic_failover);
+  add_setting("assisted_shipping", config.assisted_shipping);
+  add_setting("cache_size", config.cache_size);
+  add_setting("redo_retention", config.redo_retention);
+  add_setting("checkpoint_interval", fmt::format("{}ms", config.checkpoint_interval / 1ms));
+  add_setting("session_threads", config.session_threads);
+  add_setting("apply_threads", config.apply_threads);
+  add_setting("network_threads", config.network_threads);
+  add_setting("max_connections", config.max_connections);
+  add_setting("client_tls", config.client_tls);
+  add_setting("tls_on_loopback", config.tls_on_loopback);
+  add_setting("log_level", config.log_level);
+  return description;
+}
+
+ProcessDescriber::ProcessDescriber(Runtime& runtime, const Config& config)
+    : server_(runtime.create_loop("describer"), Service::kProcess) {
+  server_.handle_request<GetProcessDescription>(
+      [this, description = describe_process(config)](GetProcessDescription, auto responder) {
+        server_.send_response(responder, description);
+      });
+}
+
+}  // namespace redoguard
