@@ -1,76 +1,124 @@
-import http.client
-import json
-import ssl
+"""When `redoguard etcd` lets a member vote. faults/test_etcd_members.py has the cases under load."""
 
 import pytest
 
-from harness import wait_until
+from faults.disk_images import restore_image, save_image
+from harness import run_redoguard, wait_until
+from harness.etcd import EtcdMember
+from harness.ports import reserve_ports
 
-MEMBER_LIST = "/v3/cluster/member/list"
-LINEARIZABLE_READ = "/v3/kv/range"
-
-
-def post_request(cluster, member, path, presents_certificate=True):
-    """The decoded response of the gateway of `member`, or None if its status is not 200."""
-    processes = json.loads(cluster.run_dev("list", "--json").stdout)
-    port = next(entry["client_port"] for entry in processes if entry["name"] == f"{member}.etcd")
-    credentials = cluster.directory / "credentials"
-    context = ssl.create_default_context(cafile=credentials / "ca.crt")
-    if presents_certificate:
-        context.load_cert_chain(credentials / "node.crt", credentials / "node.key")
-    connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=3, context=context)
-    connection.request("POST", path, json.dumps({"key": "Lw=="} if path == LINEARIZABLE_READ else {}))
-    response = connection.getresponse()
-    return json.load(response) if response.status == 200 else None
+WAITS_FOR_COMPARISON = "may be an old copy"
 
 
-def has_majority(cluster, member):
-    try:
-        return post_request(cluster, member, LINEARIZABLE_READ) is not None
-    except OSError:
-        return False
-
-
-def get_member_ids(cluster):
-    return {entry.get("name"): entry["ID"] for entry in post_request(cluster, "a", MEMBER_LIST)["members"]}
+def start_members(start_cluster, witness_count=0):
+    """Returns a cluster in which only the proxy and etcd run, and its members."""
+    cluster = start_cluster(instance_count=1, arguments=["--witnesses", witness_count])
+    names = []
+    for process in cluster.list_processes():
+        if process.endswith(".etcd"):
+            names.append(process.removesuffix(".etcd"))
+        elif process != "proxy":
+            cluster.run_dev("kill", process)
+    members = {name: EtcdMember(cluster, name) for name in names}
+    assert not any(member.has_marker() for member in members.values())
+    return cluster, members
 
 
 def test_a_client_without_the_certificate_is_refused(shared_cluster):
-    assert has_majority(shared_cluster, "a")
+    member = EtcdMember(shared_cluster, "a")
+    assert member.has_majority()
     with pytest.raises(OSError):
-        post_request(shared_cluster, "a", LINEARIZABLE_READ, presents_certificate=False)
+        member.post_request("/v3/cluster/member/list", {}, presents_certificate=False)
 
 
-@pytest.mark.parametrize("fault", ["kill", "destroy"])
-def test_a_restarted_member_rejoins_as_a_new_one(start_cluster, fault):
-    cluster = start_cluster(instance_count=1)
-    wait_until(lambda: has_majority(cluster, "c"))
-    old_ids = get_member_ids(cluster)
-    cluster.run_dev(fault, "c.etcd")
-    wait_until(lambda: has_majority(cluster, "a"))
-    cluster.run_dev("start", "c.etcd")
-    wait_until(lambda: has_majority(cluster, "c"))
-    new_ids = wait_until(lambda: "c" in (ids := get_member_ids(cluster)) and ids)
-    assert {name for name in new_ids if new_ids[name] != old_ids[name]} == {"c"}
+def test_an_unknown_etcd_version_is_refused(output_directory):
+    program = output_directory / "etcd"
+    program.write_text("#!/bin/sh\necho 'etcd Version: 3.7.0'\n")
+    program.chmod(0o700)
+    with reserve_ports() as base_port:
+        arguments = ["dev", "up", "--directory", output_directory / "cluster", "--base-port", base_port]
+        result = run_redoguard(*arguments, environment={"PATH": str(output_directory)}, check=False)
+    assert result.returncode == 1 and "supported versions of etcd are 3.4, 3.5" in result.stderr
+
+
+def test_a_restarted_member_is_replaced_only_if_its_data_is_old_or_lost(start_cluster):
+    cluster, members = start_members(start_cluster)
+
+    def list_replaced_members():
+        old_ids = members["a"].get_member_ids()
+        members["c"].start_process()
+        assert members["c"].has_marker()
+        return [name for name, id_ in members["c"].get_member_ids().items() if id_ != old_ids[name]]
+
+    members["c"].write_marker()
+    cluster.run_dev("kill", "c.etcd")
+    image = save_image(cluster, "c.etcd")
+    assert list_replaced_members() == []
+    members["c"].cut_power()
+    assert list_replaced_members() == []
+    members["c"].cut_power()
+    restore_image(cluster, "c.etcd", image)
+    assert list_replaced_members() == ["c"]
+    cluster.run_dev("destroy", "c.etcd")
+    assert list_replaced_members() == ["c"]
+    # A copy from before the first start still has the mark of --bootstrap.
+    cluster.run_dev("destroy", "c.etcd")
+    cluster.run_command("etcd", "--site", "c", "--bootstrap")
+    assert list_replaced_members() == ["c"]
+
+
+@pytest.mark.parametrize("witness_count, old_names", [(0, ["a", "b"]), (2, ["a", "b", "w1", "w2"])])
+def test_a_majority_of_old_copies_waits_for_the_current_member(start_cluster, witness_count, old_names):
+    cluster, members = start_members(start_cluster, witness_count)
+    images = {}
+    for name in old_names:
+        cluster.run_dev("pause", f"{name}.etcd")
+        images[name] = save_image(cluster, f"{name}.etcd")
+        cluster.run_dev("resume", f"{name}.etcd")
+    members["c"].write_marker()
+    cluster.run_dev("down")
+    cluster.run_dev("start", "proxy")
+    for name, image in images.items():
+        restore_image(cluster, f"{name}.etcd", image)
+        members[name].start_process()
+        members[name].wait_for_log(WAITS_FOR_COMPARISON)
+    members["c"].start_process()
+    assert all(member.has_marker() for member in members.values())
+
+
+def test_a_rebooted_member_starts_without_a_lost_one_only_after_the_statement(start_cluster):
+    cluster, members = start_members(start_cluster)
+    members["c"].write_marker()
+    cluster.run_dev("destroy", "a.etcd")
+    members["c"].cut_power()
+    members["c"].start_process()
+    members["c"].wait_for_log("--site c --members-off a`")
+    result = cluster.run_command("etcd", "--site", "c", "--members-off", "a,b", check=False)
+    assert result.returncode == 1 and "member b is not off" in result.stderr
+    assert not members["b"].has_majority()
+    cluster.run_command("etcd", "--site", "c", "--members-off", "a")
+    assert members["c"].has_marker()
+    result = cluster.run_command("etcd", "--site", "c", "--remove", check=False)
+    assert result.returncode == 1 and "would lose its majority" in result.stderr
 
 
 def test_an_empty_member_does_not_vote_without_a_majority_of_the_others(start_cluster):
-    cluster = start_cluster(instance_count=1)
+    cluster, members = start_members(start_cluster)
     cluster.run_dev("kill", "b.etcd")
     cluster.run_dev("destroy", "c.etcd")
-    cluster.run_dev("start", "c.etcd")
-    wait_until(lambda: "waits for a majority" in cluster.read_log("c.etcd"))
-    assert not has_majority(cluster, "a")
-    cluster.run_dev("start", "b.etcd")
-    wait_until(lambda: has_majority(cluster, "c"))
+    members["c"].start_process()
+    members["c"].wait_for_log("waits for a majority")
+    assert not members["a"].has_majority()
+    members["b"].start_process()
+    wait_until(members["c"].has_majority)
 
 
 def test_a_cut_isolates_only_the_member_of_that_site(start_cluster):
-    cluster = start_cluster(instance_count=1)
+    cluster, members = start_members(start_cluster)
     for site in ("a", "b"):
         cluster.run_dev("link", "c", site, "--cut")
-    assert not has_majority(cluster, "c")
-    wait_until(lambda: has_majority(cluster, "a"))
+    assert not members["c"].has_majority()
+    wait_until(members["a"].has_majority)
     cluster.run_dev("link", "c", "a", "--reset")
     cluster.run_dev("link", "c", "b", "--reset")
-    wait_until(lambda: has_majority(cluster, "c"))
+    wait_until(members["c"].has_majority)

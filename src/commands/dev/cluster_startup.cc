@@ -5,7 +5,8 @@
 
 #include "commands/admin/cluster_session.h"
 #include "commands/admin/initialize.h"
-#include "commands/server/etcd_member.h"
+#include "commands/etcd_launcher/etcd_member.h"
+#include "commands/etcd_launcher/etcd_process.h"
 #include "commands/server/site_credentials.h"
 
 namespace redoguard {

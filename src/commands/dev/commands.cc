@@ -279,7 +279,7 @@ void register_dev_commands(CLI::App& app) {
   register_link_command(dev);
   // Killing all at once leaves no time for a failover, and recovery needs no clean shutdown.
   add_dev_command(dev, "down", "Stop all processes and keep their data", [](const DevCluster& cluster) {
-    return DevCluster::kill_processes(cluster.list_processes());
+    return DevCluster::power_off_processes(cluster.list_processes());
   });
   register_proxy_command(dev);
 }

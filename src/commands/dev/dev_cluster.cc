@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "commands/dev/core_plan.h"
+#include "commands/etcd_launcher/etcd_member.h"
+#include "commands/etcd_launcher/exit_record.h"
 #include "common/protocol/storage_messages.h"
 #include "platform/io/blocking_client.h"
 
@@ -30,6 +32,8 @@ Result<> signal_processes(const ProcessList& processes, int signal_number, Proce
       return make_error(ErrorCode::kTimeout, "{} did not react to signal {} within {} s", entry->name,
                         signal_number, kSignalTimeout / 1s);
     }
+    if (!entry->etcd_member || expected_state != ProcessState::kStopped) continue;
+    if (auto result = wait_for_etcd_exit(*entry->etcd_member); !result) return result;
   }
   return {};
 }
@@ -91,6 +95,7 @@ DevCluster::DevCluster(ClusterDirectory directory, Config config)
     ClusterProcess& entry =
         add_process(member.name + ".etcd", {"etcd", "--site", member.name, "--config", file});
     entry.data_directory = member.data_directory;
+    entry.etcd_member = member;
     entry.ports = {{"client_port", member.client_port}, {"peer_port", member.peer_port}};
   }
   for (const SiteConfig& site : config_.sites) {
@@ -166,6 +171,14 @@ Result<> DevCluster::kill_processes(const ProcessList& processes) {
   return signal_processes(processes, SIGKILL, ProcessState::kStopped);
 }
 
+Result<> DevCluster::power_off_processes(const ProcessList& processes) {
+  return kill_processes(processes).map([&] {
+    for (const ClusterProcess* entry : processes) {
+      if (entry->etcd_member) remove_exit_record(*entry->etcd_member);
+    }
+  });
+}
+
 Result<> DevCluster::stop_processes(const ProcessList& processes) {
   return resume_processes(processes).and_then(
       [&] { return signal_processes(processes, SIGTERM, ProcessState::kStopped); });
@@ -180,7 +193,7 @@ Result<> DevCluster::resume_processes(const ProcessList& processes) {
 }
 
 Result<> DevCluster::destroy_processes(const ProcessList& processes) {
-  return kill_processes(processes).map([&] {
+  return power_off_processes(processes).map([&] {
     for (const ClusterProcess* entry : processes) {
       if (!entry->data_directory.empty()) std::filesystem::remove_all(entry->data_directory);
     }

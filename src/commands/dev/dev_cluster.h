@@ -16,6 +16,7 @@ struct ClusterProcess {
   BackgroundProcess process;
   std::filesystem::path data_directory;  // Empty if it has none.
   std::vector<std::pair<std::string, uint16_t>> ports;
+  std::optional<EtcdMemberConfig> etcd_member;
 };
 using ProcessList = std::vector<const ClusterProcess*>;
 
@@ -65,6 +66,8 @@ class DevCluster {
   // Each skips the processes that are already in the requested state, and returns once all are in it.
   [[nodiscard]] Result<> start_processes(const ProcessList& processes) const;
   [[nodiscard]] static Result<> kill_processes(const ProcessList& processes);
+  // Also discards what a machine keeps in memory across the restart of a process.
+  [[nodiscard]] static Result<> power_off_processes(const ProcessList& processes);
   [[nodiscard]] static Result<> stop_processes(const ProcessList& processes);
   [[nodiscard]] static Result<> pause_processes(const ProcessList& processes);
   [[nodiscard]] static Result<> resume_processes(const ProcessList& processes);

@@ -1,7 +1,6 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 redoguard_add_component(server
-  DEPENDS redoguard_admin redoguard_disk redoguard_etcd redoguard_instance redoguard_io redoguard_pgwire
-          redoguard_session redoguard_storage PkgConfig::httplib prometheus-cpp-core)
+  DEPENDS redoguard_admin redoguard_disk redoguard_etcd redoguard_etcd_launcher redoguard_instance redoguard_io
+          redoguard_pgwire redoguard_session redoguard_storage PkgConfig::httplib prometheus-cpp-core)
 if(NOT REDOGUARD_SANITIZERS)
   target_compile_definitions(redoguard_server PRIVATE REDOGUARD_MIMALLOC)
   target_link_libraries(redoguard_server PRIVATE mimalloc)

@@ -5,10 +5,11 @@
 #include <iostream>
 
 #include "commands/admin/initialize.h"
-#include "commands/server/etcd_member.h"
+#include "commands/etcd_launcher/etcd_member.h"
 #include "commands/server/instance_process.h"
 #include "commands/server/site_credentials.h"
 #include "commands/server/storage_process.h"
+#include "platform/config/host_check.h"
 #include "platform/io/credentials.h"
 #include "query/pgwire/users.h"
 
@@ -44,37 +45,61 @@ void register_init_command(CLI::App& app) {
   add_duration_option(command, "--timeout", options->timeout, "How long to wait for etcd and storage");
 }
 
+struct ProcessOptions {
+  ProcessName process;
+  bool is_bootstrap = false;
+  bool is_removal = false;
+  std::vector<std::string> members_off;
+};
+
+Result<> run_storage_command(const Config& config, const ProcessOptions& options) {
+  return config.find_site(options.process.site).and_then([&](const SiteConfig* site) {
+    return run_storage_process(config, *site);
+  });
+}
+
+Result<> run_instance_command(const Config& config, const ProcessOptions& options) {
+  return run_instance_process(config, options.process);
+}
+
+Result<> run_etcd_command(const Config& config, const ProcessOptions& options) {
+  return config.find_etcd_member(options.process.site).and_then([&](const EtcdMemberConfig* member) {
+    if (options.is_bootstrap) return allow_etcd_bootstrap(*member);
+    if (options.is_removal) return remove_etcd_member(config, *member);
+    if (!options.members_off.empty()) return declare_etcd_members_off(config, *member, options.members_off);
+    return run_etcd_member(config, *member);
+  });
+}
+
 void register_process_commands(CLI::App& app) {
-  auto process = std::make_shared<ProcessName>();
-  const auto add_process_command =
-      [&](const std::string& name, const std::string& description,
-          const std::function<Result<>(const Config&)>& run_process) -> CLI::App& {
-    CLI::App& command = add_cluster_command(app, name, description, [run_process](const Config& config) {
-      spdlog::set_level(spdlog::level::from_str(config.log_level));
-      return run_process(config);
-    });
-    command.add_option("--site", process->site, "The site's name in the configuration file")->required();
+  auto options = std::make_shared<ProcessOptions>();
+  const auto add_process_command = [&](const std::string& name, const std::string& description,
+                                       auto* run_command) -> CLI::App& {
+    CLI::App& command =
+        add_cluster_command(app, name, description, [options, run_command](const Config& config) {
+          spdlog::set_level(spdlog::level::from_str(config.log_level));
+          return check_host_names(config).and_then([&] { return run_command(config, *options); });
+        });
+    command.add_option("--site", options->process.site, "The site's name in the configuration file")
+        ->required();
     return command;
   };
-  add_process_command("storage", "Run a site's storage service in the foreground",
-                      [process](const Config& config) {
-                        return config.find_site(process->site).and_then([&](const SiteConfig* site) {
-                          return run_storage_process(config, *site);
-                        });
-                      });
-  add_process_command("instance", "Run an instance in the foreground",
-                      [process](const Config& config) { return run_instance_process(config, *process); })
-      .add_option("--id", process->instance.value, "The instance's position in its site, from 1")
+  add_process_command("storage", "Run a site's storage service in the foreground", run_storage_command);
+  add_process_command("instance", "Run an instance in the foreground", run_instance_command)
+      .add_option("--id", options->process.instance.value, "The instance's position in its site, from 1")
       ->required();
-  auto is_bootstrap = std::make_shared<bool>();
-  add_process_command(
-      "etcd", "Run the etcd member of a site or witness in the foreground",
-      [process, is_bootstrap](const Config& config) {
-        return config.find_etcd_member(process->site).and_then([&](const EtcdMemberConfig* member) {
-          return *is_bootstrap ? allow_etcd_bootstrap(*member) : run_etcd_member(config, *member);
-        });
-      })
-      .add_flag("--bootstrap", *is_bootstrap, "Only mark the member as part of a new cluster, and exit");
+  CLI::App& etcd = add_process_command("etcd", "Run the etcd member of a site or witness in the foreground",
+                                       run_etcd_command);
+  CLI::Option* bootstrap = etcd.add_flag("--bootstrap", options->is_bootstrap,
+                                         "Only mark the member as part of a new cluster, and exit");
+  CLI::Option* removal =
+      etcd.add_flag("--remove", options->is_removal, "Only remove the member from the cluster, and exit")
+          ->excludes(bootstrap);
+  etcd.add_option(
+          "--members-off", options->members_off,
+          "Only tell the waiting member that these members are lost and its own data is current, and exit")
+      ->delimiter(',')
+      ->excludes(bootstrap, removal);
 }
 
 Result<> add_user(const Config& config, const std::string& name, bool is_read_only, bool reads_password) {
@@ -120,6 +145,7 @@ void register_user_commands(CLI::App& app) {
 }
 
 Result<> print_config(const Config& config) {
+  if (auto result = check_host_names(config); !result) return result;
   for (const SiteConfig& site : config.sites) {
     fmt::print("{}.storage {} {}\n", site.name, format_endpoint({site.storage.host, site.storage.port}),
                site.storage.data_directory.string());

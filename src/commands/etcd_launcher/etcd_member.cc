@@ -1,0 +1,252 @@
+#include "commands/etcd_launcher/etcd_member.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <thread>
+
+#include "commands/etcd_launcher/etcd_process.h"
+#include "commands/etcd_launcher/exit_record.h"
+#include "commands/etcd_launcher/launcher_server.h"
+#include "commands/etcd_launcher/member_client.h"
+#include "platform/config/files.h"
+
+namespace redoguard {
+namespace {
+
+using Action = EtcdStartDecision::Action;
+using Arguments = std::vector<std::string>;
+
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kLockTimeout = 10s;
+constexpr int kAttemptsPerWarning = 50;
+constexpr const char* kBootstrapMarker = "bootstrap";
+
+// etcd listens only on IP addresses.
+Result<std::string> resolve_host(const std::string& host) {
+  asio::io_context context;
+  std::error_code error;
+  const auto results =
+      asio::ip::tcp::resolver(context).resolve(host, "", asio::ip::tcp::resolver::flags(), error);
+  if (error) return make_error(ErrorCode::kNotFound, "cannot resolve host {}: {}", host, error.message());
+  return results.begin()->endpoint().address().to_string();
+}
+
+// Returns the descriptor that holds the lock. It waits for a monitor process that is writing its exit record.
+Result<int> lock_data_directory(const EtcdMemberConfig& member) {
+  const int descriptor = ::open(member.data_directory.c_str(), O_RDONLY | O_DIRECTORY);
+  if (descriptor < 0) {
+    return make_error(ErrorCode::kIoError, "cannot open {}: {}", member.data_directory.string(),
+                      std::generic_category().message(errno));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(5ms)) {
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return descriptor;
+  }
+  ::close(descriptor);
+  return make_error(ErrorCode::kConflict, "another process uses {}", member.data_directory.string());
+}
+
+// Each attempt decides from the cluster's state alone, so a lost response or a restart needs no handling.
+class Launcher {
+ public:
+  Launcher(const Config& config, const EtcdMemberConfig& self, std::string address)
+      : config_(config),
+        self_(self),
+        address_(std::move(address)),
+        client_(config, self),
+        facts_{self.name, self.get_peer_url(), read_raft_log(self.data_directory)},
+        is_log_current_(facts_.log && matches_exit_record(self, *facts_.log)) {}
+
+  // Waits until the member may start. Returns the arguments that tell etcd how.
+  Result<Arguments> prepare_membership() {
+    const std::filesystem::path marker = self_.data_directory / kBootstrapMarker;
+    while (true) {
+      facts_.peers = client_.query_peers();
+      if (!facts_.log && std::filesystem::exists(marker) && is_bootstrap_expected(facts_)) {
+        set_arguments(list_configured_members(), "new");
+      } else if (is_log_current_ && is_log_known_to_all_peers(facts_)) {
+        start_from_data("its log matches the exit record");
+      } else if (auto result = consult_peers(); !result) {
+        return tl::unexpected(result.error());
+      }
+      if (!arguments_.empty()) break;
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+    std::filesystem::remove(marker);
+    return arguments_;
+  }
+
+ private:
+  Result<> consult_peers() {
+    if (!server_) {
+      server_.emplace(config_.credentials, facts_.log.value_or(RaftLogSummary{}).last_entry);
+      if (auto result = server_->start_listening({address_, self_.peer_port}); !result) return result;
+    }
+    server_->set_peers(facts_.peers);
+    facts_.members_off = server_->get_members_off();
+    std::vector<std::string> running_names;
+    for (const EtcdPeer& peer : facts_.peers) {
+      if (peer.state == EtcdPeer::State::kRunning) running_names.push_back(peer.name);
+    }
+    const Result<std::optional<EtcdLeader>> response = client_.find_leader(running_names);
+    if (!response) return apply_decision({Action::kWait, response.error().message}, {});
+    const std::optional<EtcdLeader>& leader = *response;
+    return leader ? apply_decision(decide_start_with_leader(facts_, *leader), *leader)
+                  : apply_decision(decide_start_without_leader(facts_), {});
+  }
+
+  // Fails only if another attempt cannot help.
+  Result<> apply_decision(const EtcdStartDecision& decision, const EtcdLeader& leader) {
+    Result<> change;
+    switch (decision.action) {
+      case Action::kWait:
+        log_wait_reason(decision.reason);
+        break;
+      case Action::kRefuse:
+        return make_error(ErrorCode::kConflict, "etcd member {} cannot start: {}", self_.name,
+                          decision.reason);
+      case Action::kStartFromData:
+        start_from_data(decision.reason);
+        break;
+      case Action::kRemoveEntry:
+        // Otherwise a replaced machine that boots with its old configuration file would remove its successor.
+        if (client_.get_membership(decision.entry.peer_url)) {
+          return make_error(ErrorCode::kConflict,
+                            "etcd member {} is running at {}; stop it before it moves to {}", self_.name,
+                            decision.entry.peer_url, facts_.peer_url);
+        }
+        spdlog::info("etcd member {} replaces member_id={:x}: {}", self_.name, decision.entry.id,
+                     decision.reason);
+        discard_data();
+        change = client_.remove_entry(leader, decision.entry.id);
+        break;
+      case Action::kAddLearner:
+        change = client_.add_learner(leader);
+        break;
+      case Action::kStartAsLearner:
+        spdlog::info("etcd member {} starts as a learner: {}", self_.name, decision.reason);
+        discard_data();
+        set_arguments(leader.membership, "existing");
+        break;
+    }
+    if (!change) log_wait_reason(change.error().message);
+    return {};
+  }
+
+  void start_from_data(std::string_view reason) {
+    spdlog::info("etcd member {} starts from its own data: {}", self_.name, reason);
+    set_arguments(list_configured_members(), "existing");
+  }
+
+  void discard_data() {
+    facts_.log.reset();
+    is_log_current_ = false;
+    server_.reset();  // It reports the end of the discarded log.
+    const std::filesystem::path state_directory = self_.data_directory / kEtcdStateDirectory;
+    if (!std::filesystem::exists(state_directory)) return;
+    const std::filesystem::path previous_directory = self_.data_directory / "previous";
+    std::filesystem::remove_all(previous_directory);
+    std::filesystem::rename(state_directory, previous_directory);
+  }
+
+  [[nodiscard]] EtcdMembership list_configured_members() const {
+    EtcdMembership membership;
+    for (const EtcdMemberConfig& member : config_.etcd_members)
+      membership.push_back({.peer_url = member.get_peer_url()});
+    return membership;
+  }
+
+  void set_arguments(const EtcdMembership& membership, const std::string& cluster_state) {
+    std::vector<std::string> entries;
+    for (const EtcdMembershipEntry& entry : membership) {
+      const auto member =
+          std::ranges::find(config_.etcd_members, entry.peer_url, &EtcdMemberConfig::get_peer_url);
+      const std::string name = member != config_.etcd_members.end() ? member->name : std::to_string(entry.id);
+      entries.push_back(name + "=" + entry.peer_url);
+    }
+    arguments_ = {fmt::format("--initial-cluster={}", fmt::join(entries, ",")),
+                  "--initial-cluster-state=" + cluster_state};
+  }
+
+  void log_wait_reason(const std::string& reason) {
+    if (std::exchange(wait_reason_, reason) != reason) wait_count_ = 0;
+    if (wait_count_++ % kAttemptsPerWarning == 0)
+      spdlog::warn("etcd member {} does not start yet: {}", self_.name, reason);
+  }
+
+  const Config& config_;
+  const EtcdMemberConfig& self_;
+  const std::string address_;
+  const EtcdMemberClient client_;
+  EtcdStartFacts facts_;
+  bool is_log_current_;
+  std::optional<EtcdLauncherServer> server_;
+  Arguments arguments_;  // Empty until the member may start.
+  std::string wait_reason_;
+  int wait_count_ = 0;
+};
+
+}  // namespace
+
+Result<> run_etcd_member(const Config& config, const EtcdMemberConfig& member) {
+  const auto address = resolve_host(member.host);
+  if (!address) return tl::unexpected(address.error());
+  if (auto key = read_private_file(config.credentials.key); !key) return tl::unexpected(key.error());
+  if (auto result = create_private_directory(member.data_directory); !result) return result;
+  // etcd inherits the lock, so a second launcher cannot remove a running member.
+  if (auto lock = lock_data_directory(member); !lock) return tl::unexpected(lock.error());
+  Result<Arguments> command = prepare_etcd_command(config, member, *address);
+  if (!command) return tl::unexpected(command.error());
+  const Result<Arguments> arguments = Launcher(config, member, *address).prepare_membership();
+  if (!arguments) return tl::unexpected(arguments.error());
+  std::ranges::copy(*arguments, std::back_inserter(*command));
+  return execute_etcd_command(config, member, std::move(*command));
+}
+
+Result<> allow_etcd_bootstrap(const EtcdMemberConfig& member) {
+  if (std::filesystem::exists(member.data_directory / kEtcdStateDirectory)) {
+    return make_error(ErrorCode::kConflict, "{} already holds an etcd member",
+                      member.data_directory.string());
+  }
+  return create_private_directory(member.data_directory).and_then([&] {
+    return write_private_file(member.data_directory / kBootstrapMarker, "");
+  });
+}
+
+Result<> declare_etcd_members_off(const Config& config, const EtcdMemberConfig& member,
+                                  const std::vector<std::string>& names) {
+  return EtcdMemberClient(config, member).send_members_off(names).map_error([&](const Error& error) {
+    return Error{error.code,
+                 fmt::format("etcd member {} is not waiting to start, or refuses the statement: {}",
+                             member.name, error.message)};
+  });
+}
+
+Result<> remove_etcd_member(const Config& config, const EtcdMemberConfig& member) {
+  const EtcdMemberClient client(config, member);
+  std::vector<std::string> names(config.etcd_members.size());
+  std::ranges::transform(config.etcd_members, names.begin(), &EtcdMemberConfig::name);
+  const Result<std::optional<EtcdLeader>> response = client.find_leader(names);
+  if (!response) return tl::unexpected(response.error());
+  const std::optional<EtcdLeader>& leader = *response;
+  if (!leader) return make_error(ErrorCode::kUnavailable, "etcd has no reachable leader");
+  const auto entry = std::ranges::find_if(leader->membership, [&](const EtcdMembershipEntry& other) {
+    return other.name == member.name || other.peer_url == member.get_peer_url();
+  });
+  if (entry == leader->membership.end()) return {};
+  return check_member_removal(*leader, entry->id).and_then([&] {
+    return client.remove_entry(*leader, entry->id);
+  });
+}
+
+Result<> wait_for_etcd_exit(const EtcdMemberConfig& member) {
+  if (!std::filesystem::exists(member.data_directory)) return {};
+  return lock_data_directory(member).map([](int descriptor) { ::close(descriptor); });
+}
+
+}  // namespace redoguard

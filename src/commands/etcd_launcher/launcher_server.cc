@@ -1,0 +1,76 @@
+#include "commands/etcd_launcher/launcher_server.h"
+
+#include <httplib.h>
+
+#include "commands/etcd_launcher/member_client.h"
+
+namespace redoguard {
+
+using Json = nlohmann::json;
+
+EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, RaftPosition last_entry)
+    : server_(std::make_unique<httplib::SSLServer>(credentials.certificate.c_str(), credentials.key.c_str(),
+                                                   credentials.authority_certificate.c_str())) {
+  // Running members also connect to this port, and an idle connection would occupy a thread.
+  server_->set_keep_alive_max_count(1);
+  server_->set_keep_alive_timeout(kEtcdMemberRequestTimeout / 1s);
+  server_->set_read_timeout(kEtcdMemberRequestTimeout);
+  server_->set_write_timeout(kEtcdMemberRequestTimeout);
+  server_->set_tcp_nodelay(true);
+  server_->set_socket_options([](int descriptor) {
+    const int is_enabled = 1;
+    ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  });
+  server_->Get(kLastEntryPath, [last_entry](const httplib::Request&, httplib::Response& response) {
+    response.set_content(Json{{"term", last_entry.term}, {"index", last_entry.index}}.dump(),
+                         "application/json");
+  });
+  server_->Post(kMembersOffPath, [this](const httplib::Request& request, httplib::Response& response) {
+    const Result<> result = accept_members_off(Json::parse(request.body));
+    response.status = result ? 200 : 409;
+    response.set_content(result ? "{}" : result.error().message, "text/plain");
+  });
+}
+
+EtcdLauncherServer::~EtcdLauncherServer() {
+  if (!listener_.valid()) return;
+  // stop() has no effect before the listener runs.
+  while (!server_->is_running() && listener_.wait_for(1ms) == std::future_status::timeout) {
+  }
+  server_->stop();
+  listener_.wait();
+}
+
+Result<> EtcdLauncherServer::start_listening(const Endpoint& endpoint) {
+  if (!server_->is_valid())
+    return make_error(ErrorCode::kInvalidArgument, "cannot load node.crt and node.key");
+  if (!server_->bind_to_port(endpoint.host, endpoint.port))
+    return make_error(ErrorCode::kIoError, "cannot listen on {}", format_endpoint(endpoint));
+  listener_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
+  return {};
+}
+
+void EtcdLauncherServer::set_peers(std::vector<EtcdPeer> peers) {
+  const std::lock_guard lock(mutex_);
+  peers_ = std::move(peers);
+}
+
+std::vector<std::string> EtcdLauncherServer::get_members_off() {
+  const std::lock_guard lock(mutex_);
+  return members_off_;
+}
+
+Result<> EtcdLauncherServer::accept_members_off(std::vector<std::string> names) {
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : names) {
+    const auto peer = std::ranges::find(peers_, name, &EtcdPeer::name);
+    if (peer == peers_.end())
+      return make_error(ErrorCode::kInvalidArgument, "{} is not another etcd member", name);
+    if (peer->state != EtcdPeer::State::kUnreachable)
+      return make_error(ErrorCode::kConflict, "etcd member {} is not off: it answers", name);
+  }
+  members_off_ = std::move(names);
+  return {};
+}
+
+}  // namespace redoguard

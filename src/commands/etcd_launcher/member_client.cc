@@ -1,0 +1,169 @@
+#include "commands/etcd_launcher/member_client.h"
+
+#include <absl/strings/escaping.h>
+#include <httplib.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+namespace redoguard {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* kProbeKey = "redoguard-launcher-probe";
+
+bool is_leader(const Json& raft_status) { return raft_status.at("raftState") == "StateLeader"; }
+
+EtcdMembershipEntry parse_entry(uint64_t id, const Json& entry) {
+  return {id, entry.value("name", ""), entry.at("peerURLs").at(0), entry.value("isLearner", false),
+          entry.contains("clientURLs")};
+}
+
+void ignore_response(const Json& /*response*/) {}
+
+}  // namespace
+
+Result<Json> EtcdMemberClient::send_request(const std::string& url, const std::string& path,
+                                            const Json& request) const {
+  httplib::Client client(url, config_.credentials.certificate, config_.credentials.key);
+  client.set_ca_cert_path(config_.credentials.authority_certificate.c_str());
+  client.enable_server_certificate_verification(true);
+  client.set_connection_timeout(kEtcdMemberRequestTimeout);
+  client.set_read_timeout(kEtcdMemberRequestTimeout);
+  client.set_write_timeout(kEtcdMemberRequestTimeout);
+  client.set_tcp_nodelay(true);
+  const httplib::Result response =
+      request.is_null() ? client.Get(path) : client.Post(path, request.dump(), "application/json");
+  if (!response)
+    return make_error(ErrorCode::kUnavailable, "{}{}: error={}", url, path,
+                      httplib::to_string(response.error()));
+  Json body = Json::parse(response->body, nullptr, false);
+  if (response->status == 200 && body.is_structured()) return body;
+  return make_error(ErrorCode::kConflict, "{}{}: status={} {}", url, path, response->status, response->body);
+}
+
+std::string EtcdMemberClient::get_client_url(const std::string& name) const {
+  return config_.get_etcd_client_url(*config_.find_etcd_member(name).value(), {self_.name});
+}
+
+Result<Json> EtcdMemberClient::get_raft_status(const std::string& name) const {
+  const Result<Json> variables = send_request(get_client_url(name), "/debug/vars");
+  if (!variables) return tl::unexpected(variables.error());
+  return variables->at("raft.status");
+}
+
+Result<EtcdMembership> EtcdMemberClient::get_membership(const std::string& peer_url) const {
+  return send_request(peer_url, "/members").map([](const Json& entries) {
+    EtcdMembership membership;
+    for (const Json& entry : entries) membership.push_back(parse_entry(entry.at("id"), entry));
+    return membership;
+  });
+}
+
+EtcdPeer EtcdMemberClient::query_peer(const EtcdMemberConfig& member) const {
+  EtcdPeer peer{member.name, member.get_peer_url()};
+  if (Result<EtcdMembership> membership = get_membership(peer.peer_url)) {
+    peer.state = EtcdPeer::State::kRunning;
+    peer.membership = std::move(*membership);
+  } else if (membership.error().code == ErrorCode::kUnavailable) {
+    return peer;
+  } else if (const Result<Json> entry = send_request(peer.peer_url, kLastEntryPath)) {
+    peer.state = EtcdPeer::State::kWaiting;
+    peer.last_entry = {entry->at("term"), entry->at("index")};
+  }
+  return peer;
+}
+
+std::vector<EtcdPeer> EtcdMemberClient::query_peers() const {
+  std::vector<std::future<EtcdPeer>> responses;
+  for (const EtcdMemberConfig& member : config_.etcd_members) {
+    if (member.name != self_.name)
+      responses.push_back(std::async(std::launch::async, [&] { return query_peer(member); }));
+  }
+  std::vector<EtcdPeer> peers(responses.size());
+  std::ranges::transform(responses, peers.begin(), [](auto& response) { return response.get(); });
+  return peers;
+}
+
+Result<EtcdLeader> EtcdMemberClient::confirm_leader(const std::string& name) const {
+  const std::string url = get_client_url(name);
+  // A member that joins before a new cluster has agreed on its version exits.
+  const Result<Json> version = send_request(url, "/version");
+  if (!version || version->value("etcdcluster", "") == "not_decided")
+    return make_error(ErrorCode::kUnavailable, "the cluster has not decided its version");
+  // A write, because etcd 3.4.23 can answer a read from an earlier state.
+  if (const auto write = send_request(url, "/v3/kv/put", {{"key", absl::Base64Escape(kProbeKey)}}); !write)
+    return tl::unexpected(write.error());
+  const Result<Json> list = send_request(url, "/v3/cluster/member/list", Json::object());
+  if (!list) return tl::unexpected(list.error());
+  const Result<Json> status = get_raft_status(name);
+  if (!status || !is_leader(*status))
+    return make_error(ErrorCode::kUnavailable, "member {} is no longer the leader", name);
+  EtcdLeader leader{name, status->at("term")};
+  for (const Json& entry : list->at("members"))
+    leader.membership.push_back(parse_entry(std::stoull(entry.at("ID").get<std::string>()), entry));
+  for (const auto& [id, progress] : status->at("progress").items())
+    leader.match_indexes[std::stoull(id, nullptr, 16)] = progress.at("match");
+  return leader;
+}
+
+Result<std::optional<EtcdLeader>> EtcdMemberClient::find_leader(const std::vector<std::string>& names) const {
+  std::map<std::string, std::future<Result<Json>>> responses;
+  for (const std::string& name : names) {
+    responses[name] = std::async(std::launch::async, [&] { return get_raft_status(name); });
+  }
+  std::map<std::string, Json> statuses;
+  for (auto& [name, response] : responses) {
+    if (Result<Json> status = response.get()) statuses[name] = std::move(*status);
+  }
+  const auto claim =
+      std::ranges::find_if(statuses, [](const auto& entry) { return is_leader(entry.second); });
+  if (claim == statuses.end()) return std::nullopt;
+  return confirm_leader(claim->first).map([&](EtcdLeader leader) {
+    for (const auto& [name, status] : statuses) {
+      if (name != claim->first && status.at("term") == leader.term &&
+          status.at("lead") == claim->second.at("id"))
+        leader.follower_names.push_back(name);
+    }
+    return std::optional(std::move(leader));
+  });
+}
+
+Result<> EtcdMemberClient::remove_entry(const EtcdLeader& leader, uint64_t member_id) const {
+  return send_request(get_client_url(leader.name), "/v3/cluster/member/remove",
+                      {{"ID", std::to_string(member_id)}})
+      .map(ignore_response);
+}
+
+Result<> EtcdMemberClient::add_learner(const EtcdLeader& leader) const {
+  return send_request(get_client_url(leader.name), "/v3/cluster/member/add",
+                      {{"peerURLs", Json::array({self_.get_peer_url()})}, {"isLearner", true}})
+      .map(ignore_response);
+}
+
+Result<> EtcdMemberClient::promote_learner() const {
+  // etcd answers only after it has applied an entry that it proposed after its start, so it has caught up.
+  const Result<Json> status =
+      send_request(get_client_url(self_.name), "/v3/maintenance/status", Json::object());
+  if (!status) return tl::unexpected(status.error());
+  if (!status->value("isLearner", false)) return {};
+  const Json request = {{"ID", status->at("header").at("member_id")}};
+  Result<> result;
+  for (const EtcdMemberConfig& member : config_.etcd_members) {
+    if (member.name == self_.name) continue;
+    result =
+        send_request(get_client_url(member.name), "/v3/cluster/member/promote", request).map(ignore_response);
+    if (!result) continue;
+    spdlog::info("etcd member {} has caught up and rejoins as a new member", self_.name);
+    break;
+  }
+  return result;
+}
+
+Result<> EtcdMemberClient::send_members_off(const std::vector<std::string>& names) const {
+  return send_request("https://" + format_endpoint({self_.host, self_.peer_port}), kMembersOffPath, names)
+      .map(ignore_response);
+}
+
+}  // namespace redoguard
