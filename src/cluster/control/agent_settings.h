@@ -23,6 +23,8 @@ struct AgentSettings {
   Duration store_poll_interval =
       failure_timing::kStorePollInterval;  // While a change is expected; otherwise polls are less frequent.
   Duration store_timeout = failure_timing::kStoreRequestTimeout;
+  // A store that has not answered for this long has no majority. Elections are shorter.
+  Duration store_outage_timeout = failure_timing::kStoreOutageTimeout;
 
   Duration peer_poll_interval = failure_timing::kSitePollInterval;
   Duration peer_timeout = failure_timing::kSiteRequestTimeout;  // Of one request to another site.

@@ -53,7 +53,8 @@ void ClusterObserver::offer_peer_records() {
   for (const auto& [site, peer] : peers_) {
     if (!peer.is_reachable || !peer.last_status->control.newest_record) continue;
     const ClusterRecord& record = *peer.last_status->control.newest_record;
-    const bool is_displaced = is_dormant_detached_site(*peer.last_status) &&
+    const bool is_displaced = site == record.get_next_primary() &&
+                              is_dormant_detached_site(*peer.last_status) &&
                               (!are_peers_current() || is_own_site_open_primary_ ||
                                has_other_open_primary(record, get_reachable_peers()));
     if (!is_displaced) offer_record(record);
@@ -72,14 +73,39 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
     newest_record_.reset();
   }
   const Result<SiteControlState> control = decode_control_state(site_record);
-  if (control && control->newest_record) offer_record(*control->newest_record);
+  if (control && control->newest_record) {
+    // Of two forks, an agent belongs to the one on its site's storage.
+    if (!newest_record_ || !includes_record(*newest_record_, *control->newest_record)) {
+      set_newest_record(*control->newest_record);
+    }
+  }
   if (snapshot_.record) offer_record(*snapshot_.record);
 }
 
 void ClusterObserver::offer_record(const ClusterRecord& record) {
+  if (record.configuration.database_id != own_database_id_ || !is_record_valid(record)) return;
+  if (!newest_record_ || compare_records(record, *newest_record_) == RecordOrder::kDescendant) {
+    set_newest_record(record);
+  }
+}
+
+std::vector<ClusterRecord> ClusterObserver::list_forks() const {
+  std::vector<ClusterRecord> forks;
+  const auto add_if_forked = [&](const std::optional<ClusterRecord>& record) {
+    if (record && newest_record_ && record->configuration.database_id == own_database_id_ &&
+        !includes_record(*newest_record_, *record)) {
+      forks.push_back(*record);
+    }
+  };
+  for (const auto& [site, peer] : peers_) {
+    if (peer.last_status) add_if_forked(peer.last_status->control.newest_record);
+  }
+  add_if_forked(snapshot_.record);
+  return forks;
+}
+
+void ClusterObserver::set_newest_record(const ClusterRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
-  if (configuration.database_id != own_database_id_ || !is_record_valid(record)) return;
-  if (newest_record_ && newest_record_->configuration.version >= configuration.version) return;
   spdlog::info("configuration: version={} epoch={} primary={} synchronous={} protection={}{}{}",
                configuration.version, configuration.epoch, configuration.primary_site,
                configuration.synchronous_site, get_protection_mode_name(configuration.protection_mode),
@@ -133,13 +159,14 @@ bool ClusterObserver::is_before_snapshot(const std::vector<StoredValue>& values)
 
 void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {
   const TimePoint now = loop_.get_time();
+  if (!is_store_continuous()) renewal_time_.reset();
   for (size_t index = 0; index < snapshot_.leases.size(); ++index) {
-    const StoredValue& stored = values[index + 1];
-    if (stored.revision == snapshot_.leases[index].revision) continue;
-    snapshot_.leases[index] = {stored.revision,
-                               decode_control_value<WriteLease>(stored.value).value_or(WriteLease{}), now};
+    accept_lease(snapshot_.leases[index], values[index + 1]);
   }
-  if (values[0].revision != snapshot_.record_revision) {
+  snapshot_time_ = now;
+  // A store that has lost writes reuses their revisions.
+  if (values[0].revision != snapshot_.record_revision || values[0].value != stored_record_value_) {
+    stored_record_value_ = values[0].value;
     snapshot_.record_revision = values[0].revision;
     snapshot_.record_change_time = now;
     snapshot_.record.reset();
@@ -151,6 +178,29 @@ void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {
   on_snapshot_();
 }
 
+void ClusterObserver::accept_lease(ObservedLease& observed, const StoredValue& stored) {
+  if (stored.revision == observed.revision) return;
+  const TimePoint now = loop_.get_time();
+  // A value that is undecodable, or that the store has rolled back, proves no release and counts as held.
+  const WriteLease lease = stored.revision > observed.revision
+                               ? decode_write_lease(stored.value).value_or(WriteLease{})
+                               : WriteLease{};
+  observed = {stored.revision, lease, now};
+  if (!lease.is_released && newest_record_ && lease.epoch_id == newest_record_->get_epoch_id() &&
+      snapshot_time_ && now - *snapshot_time_ < settings_.store_outage_timeout) {
+    // The renewal followed the previous snapshot.
+    renewal_time_ = snapshot_time_;
+  }
+}
+
+bool ClusterObserver::is_store_continuous() const {
+  return renewal_time_ && loop_.get_time() - *snapshot_time_ < settings_.store_outage_timeout;
+}
+
+bool ClusterObserver::has_recent_renewal() const {
+  return renewal_time_ && loop_.get_time() - *renewal_time_ < settings_.write_lease_duration;
+}
+
 Duration ClusterObserver::get_store_uptime() const {
   // A longer gap between answers means that this process was paused.
   const Duration max_gap = settings_.store_timeout + 4 * settings_.store_poll_interval;
@@ -159,11 +209,10 @@ Duration ClusterObserver::get_store_uptime() const {
 }
 
 Duration ClusterObserver::get_remaining_lease_time() const {
-  // The extra percent covers a holder whose clock runs slower than ours.
-  const Duration duration = settings_.write_lease_duration + settings_.write_lease_duration / 100;
+  const Duration duration = failure_timing::add_clock_margin(settings_.write_lease_duration);
   Duration remaining_time{};
   for (const ObservedLease& observed : snapshot_.leases) {
-    if (observed.lease.epoch_id != snapshot_.record->get_epoch_id() || observed.lease.is_released) continue;
+    if (observed.lease.is_released) continue;
     remaining_time = std::max(remaining_time, observed.change_time + duration - loop_.get_time());
   }
   return remaining_time;
@@ -172,7 +221,8 @@ Duration ClusterObserver::get_remaining_lease_time() const {
 SiteStatuses ClusterObserver::get_reachable_peers() const {
   SiteStatuses statuses;
   for (const auto& [site, peer] : peers_) {
-    if (peer.is_reachable) statuses.emplace(site, *peer.last_status);
+    if (peer.is_reachable)
+      statuses.emplace(site, *peer.last_status).first->second.round_trip = peer.round_trip;
   }
   return statuses;
 }

@@ -11,7 +11,7 @@ class ClusterObserver {
  public:
   struct ObservedLease {
     uint64_t revision = 0;
-    WriteLease lease;
+    WriteLease lease{.is_released = true};
     TimePoint change_time;  // When this revision was first seen; the holder's lease began earlier.
   };
 
@@ -41,6 +41,7 @@ class ClusterObserver {
   void observe_own_site(const SiteView& view);
   // A coordinator polls the other sites more often.
   void set_coordinator(bool is_coordinator);
+  // Takes `record` if it descends from the newest one.
   void offer_record(const ClusterRecord& record);
   // Also refreshes the snapshot. Returns whether the conditions held.
   Task<Result<bool>> execute_transaction(StoreTransaction transaction) {
@@ -51,10 +52,17 @@ class ClusterObserver {
 
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
+  // The records, in the store or last seen on another site, that the newest one does not include.
+  [[nodiscard]] std::vector<ClusterRecord> list_forks() const;
+  // This agent has seen the primary renew a lease, and has had the store without a long gap
+  // since. So the store has not accepted and then lost a record that this agent missed.
+  [[nodiscard]] bool is_store_continuous() const;
+  // An instance of the primary has renewed its lease within the last lease duration.
+  [[nodiscard]] bool has_recent_renewal() const;
   // For how long the store has answered every request, or has answered none.
   [[nodiscard]] Duration get_store_uptime() const;
   [[nodiscard]] Duration get_store_downtime() const { return loop_.get_time() - last_answer_time_; }
-  // How long an instance may still hold a write lease of the current epoch, if none is renewed.
+  // How long an instance may still hold a write lease, if none is renewed.
   [[nodiscard]] Duration get_remaining_lease_time() const;
 
   [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
@@ -67,8 +75,10 @@ class ClusterObserver {
  private:
   Task<> poll_peer(std::string site);
   void offer_peer_records();
+  void set_newest_record(const ClusterRecord& record);
   [[nodiscard]] bool is_before_snapshot(const std::vector<StoredValue>& values) const;
   void accept_snapshot(const std::vector<StoredValue>& values);
+  void accept_lease(ObservedLease& observed, const StoredValue& stored);
 
   EventLoop& loop_;
   const AgentSettings& settings_;
@@ -81,6 +91,9 @@ class ClusterObserver {
   bool is_own_site_open_primary_ = false;
   std::optional<ClusterRecord> newest_record_;
   StoreSnapshot snapshot_;
+  Bytes stored_record_value_;
+  std::optional<TimePoint> snapshot_time_;
+  std::optional<TimePoint> renewal_time_;  // Of the last renewal seen since the store became continuous.
   TimePoint last_answer_time_;
   std::optional<TimePoint> uptime_start_;
   std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.

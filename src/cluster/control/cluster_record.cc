@@ -7,14 +7,62 @@
 namespace redoguard {
 namespace {
 
-constexpr uint32_t kControlFormatVersion = 1;
+constexpr uint32_t kControlFormatVersion = 2;
 constexpr size_t kTrailerSize = 2 * sizeof(uint32_t);
 
-// A detached record must be newer than every version that the configuration store may have reached
-// unobserved, and differ from one that another site detached from the same record.
-uint64_t get_detached_version(uint64_t version, uint64_t promotion_id) {
-  constexpr uint64_t kGenerationSize = uint64_t{1} << 40;
-  return (version / kGenerationSize + 1) * kGenerationSize + promotion_id % (kGenerationSize / 2);
+struct ClusterRecordVersion1 {
+  ClusterConfiguration configuration;
+  bool is_initialized = false;
+  bool is_detached = false;
+  std::optional<Promotion> promotion;
+  std::vector<EpochRecord> history;
+};
+
+struct SiteControlStateVersion1 {
+  std::optional<ClusterRecordVersion1> newest_record;
+  std::vector<uint64_t> epoch_ids;
+  uint64_t verified_term = 0;
+  uint64_t exported_epoch_id = 0;
+  std::optional<CopyProgress> copy;
+};
+
+ClusterRecord migrate_value(const ClusterRecordVersion1& record) {
+  return {record.configuration, record.is_initialized, record.is_detached, record.promotion, record.history};
+}
+
+SiteControlState migrate_value(const SiteControlStateVersion1& state) {
+  return {state.newest_record ? std::optional(migrate_value(*state.newest_record)) : std::nullopt,
+          state.epoch_ids, state.verified_term, state.exported_epoch_id, state.copy};
+}
+
+WriteLease migrate_value(const WriteLease& lease) { return lease; }
+
+template <typename T, typename Version1>
+Result<T> decode_control_value(ByteSpan sealed) {
+  if (sealed.size() < kTrailerSize ||
+      compute_crc32c(sealed.substr(0, sealed.size() - sizeof(uint32_t))) !=
+          load_unaligned<uint32_t>(sealed.data() + sealed.size() - sizeof(uint32_t))) {
+    return make_error(ErrorCode::kCorruption, "control value has a wrong checksum: size={}", sealed.size());
+  }
+  const ByteSpan body = sealed.substr(0, sealed.size() - kTrailerSize);
+  const auto format_version = load_unaligned<uint32_t>(sealed.data() + body.size());
+  if (format_version == kControlFormatVersion) return decode_value<T>(body);
+  if (format_version == 1) {
+    return decode_value<Version1>(body).map([](const Version1& value) { return migrate_value(value); });
+  }
+  return make_error(ErrorCode::kCorruption, "control value has format_version={}; expected 1 to {}",
+                    format_version, kControlFormatVersion);
+}
+
+void update_replaced_standbys(const ClusterConfiguration& before, ClusterRecord& next) {
+  const ClusterConfiguration& after = next.configuration;
+  if (after.epoch != before.epoch) {
+    next.replaced_standbys.clear();
+  } else if (after.protection_term != before.protection_term && before.requires_standby()) {
+    std::erase_if(next.replaced_standbys,
+                  [&](const ReplacedStandby& standby) { return standby.site == before.synchronous_site; });
+    next.replaced_standbys.push_back({before.synchronous_site, after.protection_term});
+  }
 }
 
 }  // namespace
@@ -40,21 +88,6 @@ Bytes seal_control_value(Bytes body) {
   return body;
 }
 
-Result<ByteSpan> unseal_control_value(ByteSpan sealed) {
-  if (sealed.size() < kTrailerSize ||
-      compute_crc32c(sealed.substr(0, sealed.size() - sizeof(uint32_t))) !=
-          load_unaligned<uint32_t>(sealed.data() + sealed.size() - sizeof(uint32_t))) {
-    return make_error(ErrorCode::kCorruption, "control value has a wrong checksum: size={}", sealed.size());
-  }
-  const ByteSpan body = sealed.substr(0, sealed.size() - kTrailerSize);
-  const auto format_version = load_unaligned<uint32_t>(sealed.data() + body.size());
-  if (format_version != kControlFormatVersion) {
-    return make_error(ErrorCode::kCorruption, "control value has format_version={}; expected {}",
-                      format_version, kControlFormatVersion);
-  }
-  return body;
-}
-
 bool is_record_valid(const ClusterRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
   return configuration.stream_count >= 1 && configuration.stream_count <= kMaxStreamCount &&
@@ -67,7 +100,7 @@ bool is_record_valid(const ClusterRecord& record) {
 }
 
 Result<ClusterRecord> decode_cluster_record(ByteSpan sealed) {
-  Result<ClusterRecord> record = decode_control_value<ClusterRecord>(sealed);
+  Result<ClusterRecord> record = decode_control_value<ClusterRecord, ClusterRecordVersion1>(sealed);
   if (record && !is_record_valid(*record)) {
     return make_error(ErrorCode::kCorruption, "inconsistent configuration record: version={}",
                       record->configuration.version);
@@ -75,16 +108,26 @@ Result<ClusterRecord> decode_cluster_record(ByteSpan sealed) {
   return record;
 }
 
+Result<SiteControlState> decode_site_control_state(ByteSpan sealed) {
+  return decode_control_value<SiteControlState, SiteControlStateVersion1>(sealed);
+}
+
+Result<WriteLease> decode_write_lease(ByteSpan sealed) {
+  return decode_control_value<WriteLease, WriteLease>(sealed);
+}
+
 void advance_version(const ClusterRecord& previous, ClusterRecord& next) {
   const ClusterConfiguration& before = previous.configuration;
   ClusterConfiguration& after = next.configuration;
-  after.version = next.is_detached && next.promotion
-                      ? get_detached_version(before.version, next.promotion->id)
-                      : std::max(before.version, after.version) + 1;
+  after.version = std::max(before.version, after.version) + 1;
   if (after.epoch != before.epoch || after.synchronous_site != before.synchronous_site ||
       after.requires_standby() != before.requires_standby()) {
     after.protection_term = after.version;
   }
+  update_replaced_standbys(before, next);
+  if (next.lineage.empty()) next.lineage.push_back(previous.get_id());
+  if (next.lineage.size() >= kMaxLineageLength) next.lineage.erase(next.lineage.begin());
+  next.lineage.push_back({after.version, compute_crc32c(encode_value(next))});
 }
 
 ClusterRecord cancel_role_change(ClusterRecord record) {

@@ -40,7 +40,22 @@ struct EpochRecord {
   [[nodiscard]] std::string describe_loss() const;
 };
 
-// Records are ordered by configuration.version. Only stored records are passed between processes.
+struct RecordId {
+  uint64_t version = 0;
+  uint32_t checksum = 0;  // Of the record, because two forks can reach the same version.
+
+  friend bool operator==(const RecordId&, const RecordId&) = default;
+};
+
+inline constexpr size_t kMaxLineageLength = 64;
+
+// A site that was the synchronous standby earlier in the current epoch.
+struct ReplacedStandby {
+  std::string site;
+  uint64_t end_term = 0;  // The first protection term in which commits did not wait for it.
+};
+
+// record_order.h orders records. Only stored records are passed between processes.
 struct ClusterRecord {
   ClusterConfiguration configuration;
   bool is_initialized = false;
@@ -51,7 +66,19 @@ struct ClusterRecord {
   // can be cancelled or replaced at any step.
   std::optional<Promotion> promotion;
   std::vector<EpochRecord> history;  // The newest epochs, up to configuration.epoch.
+  // The newest ancestors, and this record last. Empty until the first change after `init` or an upgrade.
+  std::vector<RecordId> lineage;
+  std::vector<RecordId> superseded_ids;  // Of the newest forks that this history has ended.
+  std::vector<ReplacedStandby> replaced_standbys;
+  // A failover chose the synchronous standby, which has not caught up since. The primary may choose again.
+  bool is_standby_provisional = false;
 
+  [[nodiscard]] RecordId get_id() const {
+    return lineage.empty() ? RecordId{configuration.version} : lineage.back();
+  }
+  [[nodiscard]] bool is_in_lineage(RecordId id) const {
+    return id == get_id() || std::ranges::count(lineage, id) != 0;
+  }
   [[nodiscard]] Epoch get_first_epoch() const { return {configuration.epoch.value + 1 - history.size()}; }
   // Requires that `history` lists `epoch`.
   [[nodiscard]] const EpochRecord& get_epoch(Epoch epoch) const {
@@ -62,6 +89,10 @@ struct ClusterRecord {
   }
   [[nodiscard]] uint64_t get_epoch_id() const { return history.back().promotion.id; }
   [[nodiscard]] std::vector<uint64_t> get_epoch_ids() const;
+  // The primary once a pending promotion has finished.
+  [[nodiscard]] const std::string& get_next_primary() const {
+    return promotion ? promotion->target : configuration.primary_site;
+  }
   [[nodiscard]] bool is_restart_pending() const {
     return promotion && promotion->reason == PromotionReason::kRestart;
   }
@@ -98,23 +129,21 @@ inline constexpr const char* kRecordKey = "record";
 
 // Adds a format version and a checksum.
 [[nodiscard]] Bytes seal_control_value(Bytes body);
-[[nodiscard]] Result<ByteSpan> unseal_control_value(ByteSpan sealed);
 
 template <typename T>
 [[nodiscard]] Bytes encode_control_value(const T& value) {
   return seal_control_value(encode_value(value));
 }
 
-template <typename T>
-[[nodiscard]] Result<T> decode_control_value(ByteSpan sealed) {
-  return unseal_control_value(sealed).and_then([](ByteSpan body) { return decode_value<T>(body); });
-}
-
 // Checks the invariants that the other functions rely on.
 [[nodiscard]] bool is_record_valid(const ClusterRecord& record);
+// These accept every released format version.
 [[nodiscard]] Result<ClusterRecord> decode_cluster_record(ByteSpan sealed);
+[[nodiscard]] Result<SiteControlState> decode_site_control_state(ByteSpan sealed);
+[[nodiscard]] Result<WriteLease> decode_write_lease(ByteSpan sealed);
 
-// Gives `next`, a changed copy of `previous`, a version above both of theirs, and its protection term.
+// Gives `next`, a changed copy of `previous`, a version above both of theirs, its protection term, its
+// replaced standbys and its lineage.
 void advance_version(const ClusterRecord& previous, ClusterRecord& next);
 [[nodiscard]] ClusterRecord cancel_role_change(ClusterRecord record);
 // Reduces `cut` to what `limit` also keeps.

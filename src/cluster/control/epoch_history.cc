@@ -1,5 +1,6 @@
 #include "cluster/control/epoch_history.h"
 
+#include "cluster/control/standby_selection.h"
 #include "common/base/mutation.h"
 
 namespace redoguard {
@@ -7,22 +8,6 @@ namespace {
 
 Epoch get_first_epoch(const SiteStatus& status) {
   return {status.get_configuration().epoch.value + 1 - status.control.epoch_ids.size()};
-}
-
-// Returns 0 if the first epoch that both histories list differs, or if there is none.
-Epoch find_last_common_epoch(const ClusterRecord& record, const SiteStatus& status) {
-  const Epoch own_first_epoch = get_first_epoch(status);
-  const Epoch last_epoch = std::min(record.configuration.epoch, status.get_configuration().epoch);
-  Epoch common_epoch;
-  for (Epoch epoch = std::max(record.get_first_epoch(), own_first_epoch); epoch <= last_epoch;
-       ++epoch.value) {
-    if (record.get_epoch(epoch).promotion.id !=
-        status.control.epoch_ids[epoch.value - own_first_epoch.value]) {
-      break;
-    }
-    common_epoch = epoch;
-  }
-  return common_epoch;
 }
 
 tl::unexpected<Error> make_history_refusal(const ClusterRecord& record, const std::string& site) {
@@ -33,18 +18,32 @@ tl::unexpected<Error> make_history_refusal(const ClusterRecord& record, const st
       site, record.get_first_epoch());
 }
 
-std::string select_synchronous_site(const ClusterConfiguration& previous,
-                                    const std::vector<SiteTopology>& sites, const Promotion& promotion) {
-  if (promotion.target == previous.primary_site) return previous.synchronous_site;
-  if (promotion.reason == PromotionReason::kSwitchover) return previous.primary_site;
-  std::optional<std::tuple<bool, bool, bool, std::string>> best;
-  for (const SiteTopology& site : sites) {
-    const std::tuple rank(std::ranges::count(promotion.sites_off, site.name) != 0,
-                          site.name == previous.primary_site, site.name != previous.synchronous_site,
-                          site.name);
-    if (site.name != promotion.target && (!best || rank < *best)) best = rank;
+// The start SCN of the epoch that the pending promotion of `record` begins: a multiple of kEpochScnGap above
+// every SCN that the primaries of `record` can have issued.
+uint64_t select_start_scn(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                          const SiteStatus& target) {
+  // Covers a lost tail of 50 days at 120,000 commits/s.
+  constexpr uint64_t kForcedScnGap = uint64_t{1} << 42;
+  constexpr uint64_t kSiteRangeSize = uint64_t{1} << 46;
+  constexpr uint64_t kMinRangeCount = 4;
+
+  const Promotion& promotion = *record.promotion;
+  uint64_t known_scn =
+      std::max({record.configuration.version, record.configuration.get_start_scn().value,
+                target.get_configuration().version, target.get_durable_vector().get_maximum().value});
+  if (promotion.is_lossless || (!record.is_detached && !promotion.abandons_epochs)) {
+    return (known_scn / kEpochScnGap + 1) * kEpochScnGap +
+           (promotion.is_lossless ? kEpochScnGap : kForcedScnGap);
   }
-  return best ? std::get<std::string>(*best) : std::string();
+  // The target may have missed any number of epochs, and other sites may have been promoted from the same
+  // record. So it moves to a distant range that only this site uses.
+  for (const RecordId id : record.superseded_ids) known_scn = std::max(known_scn, id.version);
+  const uint64_t cycle_size = std::max<uint64_t>(sites.size(), kMinRangeCount) * kSiteRangeSize;
+  const uint64_t site_index = std::ranges::find(sites, promotion.target, &SiteTopology::name) - sites.begin();
+  // The offset separates two promotions of copies of one disk.
+  const uint64_t offset = promotion.id % (kSiteRangeSize / 4 / kEpochScnGap) * kEpochScnGap;
+  return ((known_scn + kSiteRangeSize / 2) / cycle_size + 1) * cycle_size + site_index * kSiteRangeSize +
+         offset;
 }
 
 // Makes the target's history that of `record`. The epochs that the target missed stay in the history for the
@@ -72,6 +71,21 @@ void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const Epoch
 }
 
 }  // namespace
+
+Epoch find_last_common_epoch(const ClusterRecord& record, const SiteStatus& status) {
+  const Epoch own_first_epoch = get_first_epoch(status);
+  const Epoch last_epoch = std::min(record.configuration.epoch, status.get_configuration().epoch);
+  Epoch common_epoch;
+  for (Epoch epoch = std::max(record.get_first_epoch(), own_first_epoch); epoch <= last_epoch;
+       ++epoch.value) {
+    if (record.get_epoch(epoch).promotion.id !=
+        status.control.epoch_ids[epoch.value - own_first_epoch.value]) {
+      break;
+    }
+    common_epoch = epoch;
+  }
+  return common_epoch;
+}
 
 ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
                           const SiteStatuses& statuses) {
@@ -108,11 +122,18 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
         std::max(record.configuration.get_protected_base_scn(),
                  standby.is_in_epoch_of(record) ? standby.get_watermark() : Scn{});
   }
-  configuration.synchronous_site = select_synchronous_site(record.configuration, sites, promotion);
+  configuration.version = select_start_scn(record, sites, target);
   configuration.primary_site = promotion.target;
   configuration.protection_mode = promotion.protection_mode;
   configuration.switchover_target.clear();
   next.history.push_back(std::move(epoch));
+  if (record.promotion->reason == PromotionReason::kSwitchover) {
+    configuration.synchronous_site = record.configuration.primary_site;
+    next.is_standby_provisional = false;
+  } else if (configuration.primary_site != record.configuration.primary_site) {
+    configuration.synchronous_site = select_synchronous_site(next, sites, statuses);
+    next.is_standby_provisional = true;
+  }
   return next;
 }
 
@@ -139,26 +160,29 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
                       "site {} holds another database: database_id={} expected_database_id={}", site,
                       own.database_id, record.configuration.database_id);
   }
-  if (common_epoch == record.configuration.epoch || own.epoch > record.configuration.epoch) {
-    return make_error(
-        ErrorCode::kConflict,
-        "site {0} was promoted separately to epoch {1} and cannot follow epoch {2}; save its redo with "
-        "`redoguard redo dump`, empty its data directory and run `redoguard seed {0}`",
-        site, own.epoch, record.configuration.epoch);
-  }
   if (common_epoch == Epoch{}) return make_history_refusal(record, site);
 
-  FollowPlan plan{*record.configuration.find_cut(common_epoch)};
   const bool has_diverged = common_epoch < own.epoch;
-  if (has_diverged) clamp_cut(plan.limit, *own.find_cut(common_epoch));
+  const EpochCut* cut = record.configuration.find_cut(common_epoch);
+  if (!has_diverged && cut == nullptr) {
+    return make_error(ErrorCode::kConflict, "site {} is in epoch {} already", site, own.epoch);
+  }
+  FollowPlan plan{has_diverged ? *own.find_cut(common_epoch) : *cut};
+  if (cut != nullptr) clamp_cut(plan.limit, *cut);
   // Its applier would need the cuts of dropped epochs to tell which records are void.
   if (std::min(status.storage.checkpoint.scn, plan.limit.kept.get_minimum(own.stream_count)) <
       record.configuration.get_history_start_scn()) {
     return make_history_refusal(record, site);
   }
+  plan.needs_rewind =
+      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.stream_count);
+  if (has_diverged) {
+    plan.restarts_applier = plan.needs_export = true;
+    return plan;
+  }
   const std::span missed_epochs = record.get_epochs_after(common_epoch);
   const Promotion& first_missed = missed_epochs.front().promotion;
-  if (!has_diverged && first_missed.target == site && missed_epochs.size() == 1) return plan;
+  if (first_missed.target == site && missed_epochs.size() == 1) return FollowPlan{plan.limit};
 
   // A site is ahead of a restart's cut only if the primary had an old disk that the comparison did not
   // reveal.
@@ -168,11 +192,14 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
                            });
   const bool drops_records = !status.get_durable_vector().is_covered_by(plan.limit.kept);
   // A standby applies only what the synchronous standby holds, so a lossless cut drops none of that.
-  plan.restarts_applier = has_diverged || (drops_records && (!is_lossless || own.primary_site == site));
-  plan.needs_export = plan.restarts_applier &&
-                      (has_diverged || !is_lossless || first_missed.reason != PromotionReason::kSwitchover);
-  plan.needs_rewind =
-      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.stream_count);
+  plan.restarts_applier = drops_records && (!is_lossless || own.primary_site == site);
+  // No client has heard of what a lossless cut drops, so commits do not wait for an operator to export it.
+  const bool is_needed_as_standby =
+      record.configuration.synchronous_site == site &&
+      record.configuration.protection_mode != ProtectionMode::kMaximumPerformance;
+  plan.needs_export =
+      plan.restarts_applier &&
+      (!is_lossless || (first_missed.reason != PromotionReason::kSwitchover && !is_needed_as_standby));
   return plan;
 }
 

@@ -13,6 +13,9 @@ namespace redoguard {
 // `record` and to apply the redo after its checkpoint.
 void trim_history(ClusterRecord& record, const SiteStatus& target, size_t max_epoch_count);
 
+// Returns 0 if the first epoch that both histories list differs, or if there is none.
+[[nodiscard]] Epoch find_last_common_epoch(const ClusterRecord& record, const SiteStatus& status);
+
 // What a site of an earlier epoch or another history must do before it adopts the current epoch.
 struct FollowPlan {
   EpochCut limit;                 // The redo that the site shares with the current history.

@@ -36,7 +36,8 @@ bool LeaseHolder::can_renew_lease() const {
   const std::optional<ClusterRecord>& stored = observer_.get_snapshot().record;
   return is_lease_needed() && stored && !stored->promotion &&
          stored->get_epoch_id() == observer_.get_newest_record()->get_epoch_id() &&
-         (holds_stored_lease() || observer_.are_peers_current());
+         includes_record(*observer_.get_newest_record(), *stored) &&
+         (holds_stored_lease() || (observer_.are_peers_current() && observer_.list_forks().empty()));
 }
 
 TimePoint LeaseHolder::get_deadline() const {

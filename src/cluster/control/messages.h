@@ -48,6 +48,17 @@ struct ChangeProtection {
   std::string synchronous_site;  // Empty keeps the current one.
 };
 
+struct KnownRecord {
+  RecordId id;  // Of the agent's newest record; 0 if it has none.
+  bool is_store_continuous = false;
+};
+
+// To any agent, from a coordinator that needs evidence that its record is current.
+struct GetKnownRecord {
+  static constexpr uint16_t kType = 507;
+  using Response = KnownRecord;
+};
+
 struct AgentStatus {
   bool holds_write_lease = false;
   std::string failure;  // Why the coordinator cannot bring the site into its role; empty if it can.

@@ -45,7 +45,7 @@ Task<StepResult> PrimarySupervisor::open_site(const RoleInputs& inputs) {
   const SiteStatus& status = inputs.get_own_status();
   const SiteMember& member = context_.member;
   if (member.get_last_view().storage_start_id != status.storage.view.storage_start_id ||
-      context_.observer.get_newest_record()->configuration.version != inputs.record.configuration.version) {
+      context_.observer.get_newest_record()->get_id() != inputs.record.get_id()) {
     co_return context_.settings.retry_interval;
   }
   spdlog::info("opening the primary: epoch={}", inputs.record.configuration.epoch);
@@ -69,31 +69,43 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_record_maintenance(const Ro
     opened_time_ = now;
     has_recomputed_cut_ = !record.history.back().opened_time;
   }
-  for (const auto& [site, status] : inputs.statuses) {
-    if (!is_dormant_detached_site(status)) continue;
-    const ClusterConfiguration& other = status.control.newest_record->configuration;
-    if (other.database_id != record.configuration.database_id ||
-        other.version <= record.configuration.version) {
-      continue;
-    }
-    spdlog::warn("superseding the record of a separately promoted site: site={}", site);
-    next = record;
-    next->configuration.version = other.version;
-    return next;
-  }
   if (record.is_detached && context_.is_stored(record) && context_.lease_holder.holds_stored_lease()) {
     spdlog::info("etcd holds the configuration record again");
     next = record;
     next->is_detached = false;
-  } else if (!record.history.back().opened_time &&
-             now - opened_time_ >= context_.settings.write_lease_duration / 2) {
+  } else if (!record.history.back().opened_time) {
     // The delay keeps this write from failing the first lease acquisitions of the other instances.
-    next = record;
+    if (now - opened_time_ < context_.settings.write_lease_duration / 2) return next;
+    next = plan_standby_change(inputs).value_or(record);
     next->history.back().opened_time = opened_wall_time_;
   } else if (is_mutation_enabled(Mutation::kRecomputeCut) && !record.configuration.cuts.empty() &&
              !std::exchange(has_recomputed_cut_, true)) {
     next = record;
     next->configuration.cuts.back().kept = inputs.get_own_status().get_durable_vector();
+  } else {
+    next = plan_standby_change(inputs);
+  }
+  return next;
+}
+
+std::optional<ClusterRecord> PrimarySupervisor::plan_standby_change(const RoleInputs& inputs) const {
+  const ClusterRecord& record = inputs.record;
+  const ClusterConfiguration& configuration = record.configuration;
+  std::optional<ClusterRecord> next;
+  if (!record.is_standby_provisional ||
+      configuration.protection_mode == ProtectionMode::kMaximumPerformance) {
+    return next;
+  }
+  const SiteStatus* standby = find_site_status(inputs.statuses, configuration.synchronous_site);
+  if (standby != nullptr &&
+      standby->storage.view.verification.protection_term == configuration.protection_term) {
+    next = record;
+    next->is_standby_provisional = false;
+  } else if (const auto site = find_better_standby(record, context_.identity.sites, inputs.statuses)) {
+    spdlog::warn("site {} replaces site {}, which has not caught up, as the synchronous standby", *site,
+                 configuration.synchronous_site);
+    next = record;
+    next->configuration.synchronous_site = *site;
   }
   return next;
 }

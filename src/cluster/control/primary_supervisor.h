@@ -17,6 +17,8 @@ class PrimarySupervisor {
   Task<StepResult> open_site(const RoleInputs& inputs);
   // Returns the change of the record that is due, if any.
   [[nodiscard]] std::optional<ClusterRecord> plan_record_maintenance(const RoleInputs& inputs);
+  // Confirms a provisional synchronous standby that has caught up, or replaces one that cannot.
+  [[nodiscard]] std::optional<ClusterRecord> plan_standby_change(const RoleInputs& inputs) const;
   // Whether maximum availability should start or stop waiting for the synchronous standby.
   Task<bool> is_degradation_change_due(const ClusterConfiguration& configuration);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/messages.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -14,21 +15,58 @@ constexpr uint64_t kNoHolderId = 0;
 
 }  // namespace
 
+bool PromotionDriver::is_promoted(const RoleInputs& inputs, const FailoverOptions& options) const {
+  const ClusterRecord& record = inputs.record;
+  const Promotion& promotion = record.promotion ? *record.promotion : record.history.back().promotion;
+  if (promotion.target != inputs.site ||
+      promotion.storage_start_id != inputs.get_own_status().storage.view.storage_start_id ||
+      (record.is_restart_pending() && options.accepts_data_loss) ||
+      (!inputs.forks.empty() && !context_.is_serving(inputs))) {
+    return false;
+  }
+  if (options.sites_off.empty()) return true;
+  // A promotion that lost the store or another site halfway can only be finished without it.
+  return record.is_detached ? !record.promotion || promotion.sites_off == options.sites_off
+                            : context_.has_store_majority();
+}
+
+Task<Result<>> PromotionDriver::confirm_record(const RoleInputs& inputs) {
+  const std::vector<SiteTopology>& sites = context_.identity.sites;
+  RecordConfirmations confirmations{.is_store_continuous = context_.observer.is_store_continuous()};
+  if (check_record_current(inputs.record, sites, inputs.statuses, confirmations)) co_return Result<>();
+
+  // The timeout is short because operator requests wait for this step.
+  std::vector<std::pair<std::string, Future<Result<KnownRecord>>>> requests;
+  for (const SiteTopology& site : sites) {
+    confirmations.sites.push_back(site.name);
+    for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
+      requests.emplace_back(
+          site.name, context_.clients.send_request(site.name, {instance}, Service::kAgent, GetKnownRecord{},
+                                                   context_.settings.peer_timeout / 4));
+    }
+  }
+  for (const auto& request : requests) {
+    const Result<KnownRecord> known = co_await request.second;
+    if (known && inputs.record.is_in_lineage(known->id)) {
+      confirmations.is_store_continuous |= known->is_store_continuous;
+    } else {
+      std::erase(confirmations.sites, request.first);
+    }
+  }
+  co_return check_record_current(inputs.record, sites, inputs.statuses, confirmations);
+}
+
+tl::unexpected<Error> PromotionDriver::add_promotion_advice(const RoleInputs& inputs,
+                                                            const Error& error) const {
+  return make_error(error.code, "{}; {}", error.message,
+                    describe_forced_promotion(inputs.record, inputs.site, context_.identity.sites,
+                                              inputs.statuses, context_.has_store_majority()));
+}
+
 Task<StepResult> PromotionDriver::start_manual_failover(const RoleInputs& inputs,
                                                         const FailoverOptions& options) {
   const ClusterRecord& record = inputs.record;
-  const SiteStatus& status = inputs.get_own_status();
-  const bool is_opening =
-      record.history.back().promotion.storage_start_id == status.storage.view.storage_start_id;
-  const bool is_promoted = record.promotion ? record.promotion->target == inputs.site &&
-                                                  !(record.is_restart_pending() && options.accepts_data_loss)
-                                            : record.configuration.primary_site == inputs.site &&
-                                                  (status.is_verified() || is_opening);
-  // A promotion that lost the store halfway can only be finished without it.
-  const bool has_store_majority =
-      context_.observer.get_store_downtime() < 3 * context_.settings.write_lease_duration;
-  if (is_promoted && (has_store_majority || record.is_detached || options.sites_off.empty()))
-    co_return Duration::zero();
+  if (is_promoted(inputs, options)) co_return Duration::zero();
   // An answer from before the operator switched a site off must not contradict the operator.
   const TimePoint now = context_.loop.get_time();
   if (!last_request_time_ || now - *last_request_time_ > context_.settings.peer_timeout)
@@ -39,8 +77,19 @@ Task<StepResult> PromotionDriver::start_manual_failover(const RoleInputs& inputs
     co_return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
   }
   Result<ClusterRecord> next =
-      plan_failover(record, inputs.site, inputs.statuses, options, has_store_majority);
+      plan_failover(record, inputs.site, inputs.statuses, options, context_.has_store_majority());
   if (!next) co_return tl::unexpected(next.error());
+  Result<> evidence;
+  if (next->promotion->is_lossless) evidence = co_await confirm_record(inputs);
+  for (const ClusterRecord& fork : inputs.forks) {
+    if (const auto primary = find_running_primary(fork, inputs.statuses); primary && primary != inputs.site) {
+      co_return make_error(ErrorCode::kConflict, "site {} is the open primary of a forked history", *primary);
+    }
+    evidence = make_error(ErrorCode::kConflict, "{}", describe_unresolved_fork(record, fork));
+    supersede_fork(*next, fork);
+  }
+  if (!evidence && !options.accepts_data_loss) co_return add_promotion_advice(inputs, evidence.error());
+  if (!evidence) next->promotion->is_lossless = false;
   next->promotion->id = context_.loop.generate_random();
   next->promotion->requested_time = context_.loop.get_wall_time();
   auto task = context_.commit_record(inputs, std::move(*next));
@@ -62,7 +111,7 @@ Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs) {
   const Result<> readiness = check_switchover(inputs.record, inputs.site, statuses);
   if (!readiness) co_return tl::unexpected(readiness.error());
   // Opens the connections to the primary's writers while they still commit.
-  std::ignore = co_await fetch_idle_primary(inputs);
+  std::ignore = co_await fetch_final_scn(inputs);
   ClusterRecord next = inputs.record;
   next.configuration.switchover_target = inputs.site;
   auto task = context_.commit_record(inputs, std::move(next));
@@ -89,10 +138,11 @@ Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
   if (!context_.observer.are_peers_polled_since(context_.member.get_join_time())) {
     co_return context_.settings.retry_interval;
   }
-  SiteStatuses statuses = context_.observer.get_reachable_peers();
-  statuses.emplace(inputs.site, inputs.get_own_status());
-  const Result<> comparison = check_primary_verification(inputs.record, statuses);
-  if (!comparison) co_return tl::unexpected(comparison.error());
+  const Result<> disk = check_primary_disk(inputs.record, inputs.statuses);
+  if (!disk) co_return tl::unexpected(disk.error());
+  Result<> evidence = check_primary_verification(inputs.record, inputs.statuses);
+  if (evidence) evidence = co_await confirm_record(inputs);
+  if (!evidence) co_return add_promotion_advice(inputs, evidence.error());
   spdlog::info("starting a new epoch after a storage restart");
   auto task = context_.commit_record(inputs, plan_lossless_promotion(inputs, PromotionReason::kRestart));
   co_return co_await task;
@@ -110,11 +160,11 @@ Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& 
     Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
     if (!status || status->is_empty() || status->is_foreign_to(record)) continue;
     const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
-    const uint64_t version = status->control.newest_record->configuration.version;
-    if (version > record.configuration.version && !is_dormant_detached_site(*status)) {
-      co_return make_error(ErrorCode::kUnavailable, "site {} has a newer configuration record", site);
+    if (!includes_record(record, *status->control.newest_record)) {
+      co_return make_error(ErrorCode::kUnavailable, "site {} has a newer or forked configuration record",
+                           site);
     }
-    if (version < record.configuration.version || is_open) {
+    if (status->control.newest_record->get_id() != record.get_id() || is_open) {
       SiteControlState control = status->control;
       control.newest_record = record;
       status = co_await context_.clients.update_site_record(site, *status,
@@ -140,7 +190,7 @@ StoreTransaction PromotionDriver::plan_expired_lease_release(const ClusterRecord
   const std::vector<ClusterObserver::ObservedLease>& leases = context_.observer.get_snapshot().leases;
   for (uint32_t index = 0; index < leases.size(); ++index) {
     const WriteLease& lease = leases[index].lease;
-    if (lease.epoch_id != record.get_epoch_id() || lease.is_released) continue;
+    if (lease.is_released) continue;
     const std::string key = get_lease_key({index + 1});
     // Only this revision is known to have expired.
     release.conditions.push_back({key, leases[index].revision});
@@ -173,6 +223,13 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   const Duration remaining_time = context_.observer.get_remaining_lease_time();
   if (remaining_time > Duration::zero()) co_return std::min(remaining_time, context_.get_idle_delay());
   if (!has_primary_failed(inputs, eligible_time)) co_return context_.get_idle_delay();
+  // The eligibility of a restarted site rests on the tails of the others, which must not be outdated.
+  if (!inputs.get_own_status().is_verified() && !context_.observer.are_peers_polled_since(eligible_time)) {
+    co_return context_.get_idle_delay();
+  }
+  const Result<> evidence = co_await confirm_record(inputs);
+  if (!evidence) co_return add_promotion_advice(inputs, evidence.error());
+  if (context_.observer.get_remaining_lease_time() > Duration::zero()) co_return Duration::zero();
 
   spdlog::warn("starting an automatic failover: site {} has no write lease",
                inputs.record.configuration.primary_site);
@@ -219,8 +276,9 @@ bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eli
   return !is_primary_running || now - activity_time >= kLivePrimaryLeaseCount * lease_duration;
 }
 
-// Returns the primary's storage status from a time after which it starts and acknowledges no further commit.
-Task<Result<SiteStatus>> PromotionDriver::fetch_idle_primary(const RoleInputs& inputs) {
+// Returns the highest SCN that the primary has issued, once it starts no further commit. The durable tails
+// are not enough: a commit that timed out with its append pending can still become durable and be read.
+Task<Result<Scn>> PromotionDriver::fetch_final_scn(const RoleInputs& inputs) {
   const ClusterConfiguration& configuration = inputs.record.configuration;
   const Duration timeout = context_.settings.peer_timeout;
   const auto busy = make_error(ErrorCode::kUnavailable, "the primary is still committing");
@@ -235,25 +293,31 @@ Task<Result<SiteStatus>> PromotionDriver::fetch_idle_primary(const RoleInputs& i
     requests.push_back(context_.clients.send_request(configuration.primary_site, member.instance,
                                                      Service::kWriter, GetWriterStatus{}, timeout));
   }
+  Scn final_scn;
   for (const auto& request : requests) {
     const Result<WriterStatus> writer = co_await request;
-    if (!writer || writer->configuration_version != configuration.version || !writer->is_idle) co_return busy;
+    // A writer opens only after the pending appends of evicted members have ended.
+    if (!writer || writer->configuration_version != configuration.version || !writer->is_open ||
+        !writer->is_idle) {
+      co_return busy;
+    }
+    final_scn = std::max(final_scn, writer->last_commit_scn);
   }
   const Result<SiteStatus> after =
       co_await context_.clients.fetch_site_status(configuration.primary_site, timeout);
   if (!after || after->storage.view.membership_id != before->storage.view.membership_id) co_return busy;
-  co_return after;
+  co_return std::max(final_scn, after->get_durable_vector().get_maximum());
 }
 
 Task<StepResult> PromotionDriver::continue_switchover(const RoleInputs& inputs) {
   const Duration poll_interval = context_.settings.retry_interval / 4;
-  const Result<SiteStatus> primary = co_await fetch_idle_primary(inputs);
-  if (!primary) co_return poll_interval;
+  const Result<Scn> final_scn = co_await fetch_final_scn(inputs);
+  if (!final_scn) co_return poll_interval;
   const Result<SiteStatus> own =
       co_await context_.clients.fetch_site_status(inputs.site, context_.settings.storage_timeout);
   if (!own) co_return tl::unexpected(own.error());
   // Later frames of the primary are heartbeats.
-  if (own->get_watermark() < primary->get_durable_vector().get_maximum() ||
+  if (own->get_watermark() < *final_scn ||
       own->storage.view.storage_start_id != inputs.get_own_status().storage.view.storage_start_id) {
     co_return poll_interval;
   }
@@ -281,9 +345,12 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     statuses = co_await fence_other_sites(inputs);
     if (!statuses) co_return tl::unexpected(statuses.error());
     validity = check_primary_verification(record, *statuses);
-  } else if (record.promotion->is_lossless &&
-             record.promotion->storage_start_id != status.storage.view.storage_start_id) {
-    validity = make_error(ErrorCode::kConflict, "the storage of site {} restarted", inputs.site);
+    const RoleInputs fenced_inputs{record, inputs.site, *statuses};
+    if (validity) validity = co_await confirm_record(fenced_inputs);
+  } else if (record.promotion->storage_start_id != status.storage.view.storage_start_id) {
+    // The disk may be old, and another site may have been promoted since the operator's statement.
+    validity = add_promotion_advice(
+        inputs, {ErrorCode::kConflict, fmt::format("the storage of site {} restarted", inputs.site)});
   } else if (!record.promotion->abandons_epochs || !is_deposed(record, inputs.site, *statuses)) {
     validity = check_promotable(record, inputs.site, *statuses);
   }
@@ -294,6 +361,11 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     spdlog::warn("cancelling the promotion: {}", validity.error().message);
     auto task = context_.commit_record(inputs, cancel_role_change(record));
     co_return co_await task;
+  }
+  if (record.is_detached && !record.is_restart_pending()) {
+    // A running site that missed this promotion would later count as evidence that there was none.
+    statuses = co_await fence_other_sites(inputs);
+    if (!statuses) co_return tl::unexpected(statuses.error());
   }
   ClusterRecord next = begin_epoch(record, context_.identity.sites, *statuses);
   trim_history(next, status, context_.settings.max_epoch_count);

@@ -22,13 +22,21 @@ class PromotionDriver {
   Task<StepResult> continue_promotion(const RoleInputs& inputs);
 
  private:
+  // Whether the promotion that `options` asks for is in progress or complete.
+  [[nodiscard]] bool is_promoted(const RoleInputs& inputs, const FailoverOptions& options) const;
+  // Evaluates check_record_current, and asks the other agents if that needs their answers.
+  Task<Result<>> confirm_record(const RoleInputs& inputs);
+  // Adds the command that opens this site without the evidence that `error` misses.
+  [[nodiscard]] tl::unexpected<Error> add_promotion_advice(const RoleInputs& inputs,
+                                                           const Error& error) const;
   // Has no writes unless a pending restart waits for leases that have all expired.
   [[nodiscard]] StoreTransaction plan_expired_lease_release(const ClusterRecord& record) const;
   [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
   [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
-  // Returns the statuses of this site and of the reachable others, whose tails are then final.
+  // Stores the record on the reachable other sites. Returns their statuses, with final tails, and this
+  // site's.
   Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
-  Task<Result<SiteStatus>> fetch_idle_primary(const RoleInputs& inputs);
+  Task<Result<Scn>> fetch_final_scn(const RoleInputs& inputs);
 
   RoleContext& context_;
   std::optional<TimePoint> eligible_time_;

@@ -7,7 +7,12 @@ namespace redoguard {
 bool RoleContext::is_stored(const ClusterRecord& record) const {
   const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;
   return stored && stored->configuration.database_id == record.configuration.database_id &&
-         stored->configuration.version == record.configuration.version;
+         compare_records(*stored, record) == RecordOrder::kSame;
+}
+
+bool RoleContext::is_serving(const RoleInputs& inputs) const {
+  return inputs.get_own_status().is_open_primary_of(inputs.record) &&
+         (loop.get_time() < lease_holder.get_deadline() || observer.has_recent_renewal());
 }
 
 Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRecord next,
@@ -32,11 +37,13 @@ Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRec
 
 Task<Result<>> RoleContext::store_record(const RoleInputs& inputs, const ClusterRecord& next,
                                          bool requires_unchanged_leases) {
-  if (!is_stored(inputs.record)) {
+  const ClusterObserver::StoreSnapshot& snapshot = observer.get_snapshot();
+  const bool ends_forks = next.superseded_ids != inputs.record.superseded_ids &&
+                          (!snapshot.record || includes_record(next, *snapshot.record));
+  if (!is_stored(inputs.record) && !ends_forks) {
     co_return make_error(ErrorCode::kUnavailable, "etcd has not confirmed configuration version {}",
                          inputs.record.configuration.version);
   }
-  const ClusterObserver::StoreSnapshot& snapshot = observer.get_snapshot();
   const Bytes encoded_record = encode_control_value(next);
   StoreTransaction transaction{{{kRecordKey, snapshot.record_revision}}, {{kRecordKey, encoded_record}}};
   for (uint32_t index = 0; requires_unchanged_leases && index < snapshot.leases.size(); ++index) {
@@ -55,7 +62,7 @@ Task<Result<>> RoleContext::store_record(const RoleInputs& inputs, const Cluster
 Task<Result<>> RoleContext::store_detached_record(const RoleInputs& inputs, const ClusterRecord& next) {
   const SiteStatus& status = inputs.get_own_status();
   SiteControlState control = status.control;
-  if (control.newest_record && control.newest_record->configuration.version >= next.configuration.version) {
+  if (control.newest_record && compare_records(next, *control.newest_record) != RecordOrder::kDescendant) {
     co_return make_error(ErrorCode::kUnavailable, "the configuration record has changed");
   }
   control.newest_record = next;

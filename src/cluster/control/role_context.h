@@ -9,7 +9,8 @@ namespace redoguard {
 struct RoleInputs {
   ClusterRecord record;
   std::string site;
-  SiteStatuses statuses;  // Includes `site`.
+  SiteStatuses statuses;             // Includes `site`.
+  std::vector<ClusterRecord> forks;  // The known records that `record` does not include.
 
   [[nodiscard]] const SiteStatus& get_own_status() const { return statuses.at(site); }
 };
@@ -28,8 +29,13 @@ struct RoleContext {
   RpcPool clients{loop};
 
   [[nodiscard]] Duration get_idle_delay() const { return settings.peer_poll_interval; }
-  // The store's snapshot has the version of `record`, so its leases can be judged against it.
+  // The store's snapshot holds `record`, so its leases can be judged against it.
   [[nodiscard]] bool is_stored(const ClusterRecord& record) const;
+  [[nodiscard]] bool has_store_majority() const {
+    return observer.get_store_downtime() < settings.store_outage_timeout;
+  }
+  // This site is the open primary, and one of its instances holds the write lease.
+  [[nodiscard]] bool is_serving(const RoleInputs& inputs) const;
   // Replaces inputs.record with `next` in the store, or in the site record if either is detached, and tells
   // the other agents. With `requires_unchanged_leases` it fails if a lease was renewed since the snapshot.
   Task<StepResult> commit_record(const RoleInputs& inputs, ClusterRecord next,

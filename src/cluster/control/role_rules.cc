@@ -1,5 +1,7 @@
 #include "cluster/control/role_rules.h"
 
+#include <fmt/ranges.h>
+
 namespace redoguard {
 namespace {
 
@@ -8,11 +10,6 @@ constexpr Duration kMaxRoleChangeLag = 1s;
 template <typename... Arguments>
 tl::unexpected<Error> make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return make_error(ErrorCode::kConflict, format, std::forward<Arguments>(arguments)...);
-}
-
-Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
-  if (status.storage.damage.empty()) return {};
-  return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
 }
 
 bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
@@ -41,25 +38,95 @@ bool has_passed_barrier(const ClusterConfiguration& configuration, const std::st
           status.control.verified_term == configuration.protection_term);
 }
 
-Result<> check_sites_off(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses,
-                         const FailoverOptions& options) {
-  const std::string& primary = record.configuration.primary_site;
-  const std::string& standby = record.configuration.synchronous_site;
-  const std::string cause =
-      record.is_detached ? "the last promotion was made without etcd" : "etcd has no majority";
-  for (const std::string& other : {primary, standby}) {
-    const bool must_be_off = other == primary || !statuses.contains(other);
-    if (!other.empty() && other != site && must_be_off && !is_listed(options.sites_off, other)) {
-      return make_refusal("{}, so site {} may still accept writes; switch it off and name it in --sites-off",
-                          cause, other);
+// Fails if a reachable site holds redo of the current epoch, or has applied a commit, that `site` lacks.
+Result<> check_disk_current(const ClusterRecord& record, const std::string& site,
+                            const SiteStatuses& statuses) {
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus& candidate = statuses.at(site);
+  if (!configuration.cuts.empty()) {
+    if (const auto stream = find_missing_stream(candidate, configuration.cuts.back().ends)) {
+      return make_refusal("site {} has an old disk: thread {} ends before the start of epoch {}", site,
+                          *stream + 1, configuration.epoch);
     }
   }
-  if (options.sites_off.empty()) return make_refusal("{}; name the missing sites in --sites-off", cause);
-  if (!options.accepts_data_loss) {
-    return make_refusal("{}, so site {} cannot prove that it holds every commit; add --accept-data-loss",
-                        cause, site);
+  for (const auto& [other, status] : statuses) {
+    if (!status.is_in_epoch_of(record)) continue;
+    // An unfinished seed or rewind may still have the redo of another history.
+    if (status.is_empty()) continue;
+    if (const auto stream = find_missing_stream(candidate, status.get_tails())) {
+      return make_refusal("site {} has an old disk: site {} holds more of thread {}", site, other,
+                          *stream + 1);
+    }
+    // The pages of a seeded site can be newer than its redo.
+    if (status.storage.checkpoint.page_scn_limit > candidate.get_durable_vector().get_maximum() &&
+        status.storage.checkpoint.page_scn_limit > candidate.storage.checkpoint.page_scn_limit) {
+      return make_refusal("site {} has an old disk: site {} has applied SCN {}", site, other,
+                          status.storage.checkpoint.page_scn_limit);
+    }
   }
   return {};
+}
+
+// A promotion without the store needs every site to be off or informed, so storage that has run since the
+// current epoch verified it rules one out.
+bool has_verified_site(const ClusterRecord& record, const SiteStatuses& statuses) {
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    return entry.second.is_verified() && entry.second.is_in_epoch_of(record);
+  });
+}
+
+std::vector<std::string> list_unreachable_sites(const std::vector<SiteTopology>& sites,
+                                                const SiteStatuses& statuses) {
+  std::vector<std::string> names;
+  for (const SiteTopology& site : sites) {
+    if (!statuses.contains(site.name)) names.push_back(site.name);
+  }
+  return names;
+}
+
+// Why the write leases do not exclude a second primary, if they do not.
+std::optional<std::string_view> find_sites_off_cause(const ClusterRecord& record,
+                                                     const SiteStatuses& statuses, bool has_store_majority) {
+  if (record.is_detached) return "the last promotion was made without etcd";
+  if (!has_store_majority) return "etcd has no majority";
+  if (!has_verified_site(record, statuses)) return "every reachable site has restarted";
+  return std::nullopt;
+}
+
+Result<> check_sites_off(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses,
+                         const FailoverOptions& options, bool has_store_majority) {
+  for (const std::string& other : options.sites_off) {
+    if (statuses.contains(other)) return make_refusal("--sites-off names site {}, which is running", other);
+  }
+  const std::optional<std::string_view> cause = find_sites_off_cause(record, statuses, has_store_majority);
+  if (!cause) return {};
+  const bool is_detached = record.is_detached || !has_store_majority;
+  const std::string& primary = record.configuration.primary_site;
+  std::vector<std::string> others = options.possible_primaries;
+  if (is_detached) others.insert(others.begin(), {primary, record.configuration.synchronous_site});
+  for (const std::string& other : others) {
+    const bool must_be_off = (is_detached && other == primary) || !statuses.contains(other);
+    if (!other.empty() && other != site && must_be_off && !is_listed(options.sites_off, other)) {
+      return make_refusal("{}, so site {} may still accept writes; switch it off and name it in --sites-off",
+                          *cause, other);
+    }
+  }
+  if (!is_detached) return {};
+  if (options.sites_off.empty() && !record.is_detached) {
+    return make_refusal("{}; name the missing sites in --sites-off", *cause);
+  }
+  if (!options.accepts_data_loss) {
+    return make_refusal("{}, so site {} cannot prove that it holds every commit; add --accept-data-loss",
+                        *cause, site);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
+  if (status.storage.damage.empty()) return {};
+  return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
 }
 
 Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
@@ -83,8 +150,6 @@ Result<> check_complete_copy(const ClusterRecord& record, const std::string& sit
   if (status->storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
   return {};
 }
-
-}  // namespace
 
 Result<> check_promotable(const ClusterRecord& record, const std::string& site,
                           const SiteStatuses& statuses) {
@@ -117,11 +182,11 @@ Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
   if (!has_passed_barrier(configuration, site, status)) {
     return make_refusal("site {} has not caught up since it became the synchronous standby", site);
   }
-  // Both sites restarted, and the comparison shows that the old disk is the primary's.
+  // Both sites restarted, and the comparison shows that the primary's disk is old. This one may be too.
   const SiteStatus* primary = find_site_status(statuses, configuration.primary_site);
   if (primary != nullptr && !primary->is_empty() && !primary->is_foreign_to(record) &&
       !primary->is_verified() && !check_primary_disk(record, statuses)) {
-    return {};
+    return check_disk_current(record, site, statuses);
   }
   return make_refusal(
       "the storage of site {} restarted, possibly with an old disk, and has not caught up with the primary",
@@ -129,37 +194,78 @@ Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
 }
 
 Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses) {
-  const ClusterConfiguration& configuration = record.configuration;
-  const SiteStatus& primary = statuses.at(configuration.primary_site);
-  if (!configuration.cuts.empty()) {
-    if (const auto stream = find_missing_stream(primary, configuration.cuts.back().ends)) {
-      return make_refusal("site {} has an old disk: thread {} ends before the start of epoch {}",
-                          configuration.primary_site, *stream + 1, configuration.epoch);
-    }
-  }
-  for (const auto& [site, status] : statuses) {
-    if (status.is_empty() || !status.is_in_epoch_of(record)) continue;
-    if (const auto stream = find_missing_stream(primary, status.get_tails())) {
-      return make_refusal("site {} has an old disk: site {} holds more of thread {}",
-                          configuration.primary_site, site, *stream + 1);
-    }
-  }
-  return {};
+  return check_disk_current(record, record.configuration.primary_site, statuses);
 }
 
 Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses) {
   if (Result<> disk = check_primary_disk(record, statuses); !disk) return disk;
   const ClusterConfiguration& configuration = record.configuration;
   if (configuration.synchronous_site.empty()) return {};
+  std::vector<std::string> compared_sites;
+  uint64_t verified_term = 0;
   for (const auto& [site, status] : statuses) {
-    const bool is_peer = configuration.requires_standby() ? site == configuration.synchronous_site
-                                                          : site != configuration.primary_site;
-    if (is_peer && !status.is_empty() && !status.is_foreign_to(record)) return {};
+    if (site == configuration.primary_site || status.is_empty() || status.is_foreign_to(record)) continue;
+    compared_sites.push_back(site);
+    if (!status.is_in_epoch_of(record)) continue;
+    verified_term = std::max(
+        {verified_term, status.control.verified_term, status.storage.view.verification.protection_term});
   }
-  return make_refusal(
-      "the storage of site {0} restarted, possibly with an old disk, and cannot be compared with site {1}; "
-      "`redoguard failover --to {0} --accept-data-loss` opens it regardless",
-      configuration.primary_site, configuration.synchronous_site);
+  std::vector<std::string> required_sites;
+  if (configuration.requires_standby() || compared_sites.empty()) {
+    required_sites.push_back(configuration.synchronous_site);
+  }
+  // Until another site has passed a later barrier, a replaced standby has the only second copy of its
+  // commits.
+  for (const ReplacedStandby& standby : record.replaced_standbys) {
+    if (verified_term < standby.end_term) required_sites.push_back(standby.site);
+  }
+  for (const std::string& site : required_sites) {
+    if (is_listed(compared_sites, site)) continue;
+    return make_refusal(
+        "the storage of site {} restarted, possibly with an old disk, and cannot be compared with site {}",
+        configuration.primary_site, site);
+  }
+  return {};
+}
+
+Result<> check_record_current(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                              const SiteStatuses& statuses, const RecordConfirmations& confirmations) {
+  const ClusterConfiguration& configuration = record.configuration;
+  std::vector<std::string> missing_sites = list_unreachable_sites(sites, statuses);
+  std::erase_if(missing_sites, [&](const std::string& site) { return is_listed(confirmations.sites, site); });
+  if (missing_sites.empty()) return {};
+
+  const auto has_kept_running = [&](const std::string& site) {
+    const SiteStatus* status = find_site_status(statuses, site);
+    return status != nullptr && status->is_verified() && !status->is_foreign_to(record);
+  };
+  // A standby stores a record before it protects a commit under it.
+  if (std::ranges::all_of(sites, [&](const SiteTopology& site) {
+        return site.name == configuration.primary_site || has_kept_running(site.name);
+      })) {
+    return {};
+  }
+  if (confirmations.is_store_continuous &&
+      (configuration.requires_standby() ? has_kept_running(configuration.synchronous_site)
+                                        : has_verified_site(record, statuses))) {
+    return {};
+  }
+  return make_refusal("site {} is unreachable, and may have been promoted or hold newer commits",
+                      missing_sites.back());
+}
+
+std::string describe_forced_promotion(const ClusterRecord& record, const std::string& site,
+                                      const std::vector<SiteTopology>& sites, const SiteStatuses& statuses,
+                                      bool has_store_majority) {
+  const std::vector<std::string> sites_off = list_unreachable_sites(sites, statuses);
+  if (sites_off.empty() || !find_sites_off_cause(record, statuses, has_store_majority)) {
+    return fmt::format("`redoguard failover --to {0} --accept-data-loss` opens site {0} regardless", site);
+  }
+  return fmt::format(
+      "if every process of {1} is off, `redoguard failover --to {0} --accept-data-loss --sites-off {2}` "
+      "opens "
+      "site {0} regardless",
+      site, fmt::join(sites_off, " and "), fmt::join(sites_off, ","));
 }
 
 Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
@@ -175,19 +281,11 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
         "site {0} lacks all commits of the open primary, site {1}; run `redoguard rejoin {0}`", site,
         record.configuration.primary_site);
   }
-  for (const std::string& other : options.sites_off) {
-    const SiteStatus* status = find_site_status(statuses, other);
-    if (other == site || (status != nullptr && !status->storage.view.members.empty())) {
-      return make_refusal("--sites-off names site {}, which is running", other);
-    }
+  if (Result<> off = check_sites_off(record, site, statuses, options, has_store_majority); !off) {
+    return tl::unexpected(off.error());
   }
   ClusterRecord next = record;
   next.is_detached = record.is_detached || !has_store_majority;
-  if (next.is_detached) {
-    if (Result<> off = check_sites_off(record, site, statuses, options); !off) {
-      return tl::unexpected(off.error());
-    }
-  }
   const ClusterConfiguration& configuration = record.configuration;
   const SiteStatus& status = statuses.at(site);
   const Result<> eligibility = site == configuration.primary_site
@@ -237,9 +335,7 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
 Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
                                        const SiteStatuses& statuses) {
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
-  const SiteStatus& status = statuses.at(site);
-  if (status.storage.view.members.empty()) return make_refusal("no instance of site {} is running", site);
-  return check_undamaged(site, status);
+  return check_undamaged(site, statuses.at(site));
 }
 
 Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby) {
@@ -275,6 +371,7 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
       return make_refusal("--sync-standby names {}, which is not a standby site", synchronous_site);
     }
     configuration.synchronous_site = synchronous_site;
+    next.is_standby_provisional = false;
   }
   configuration.protection_mode = mode;
   if (mode != ProtectionMode::kMaximumAvailability) configuration.is_degraded = false;
@@ -296,7 +393,7 @@ bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& sta
   return std::ranges::any_of(statuses, [&](const auto& entry) {
     const SiteStatus& status = entry.second;
     return status.get_role() == SiteRole::kPrimary && status.is_verified() && !status.is_foreign_to(record) &&
-           !status.is_in_epoch_of(record);
+           !status.is_in_epoch_of(record) && !status.storage.view.members.empty();
   });
 }
 

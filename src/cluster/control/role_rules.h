@@ -4,6 +4,8 @@
 // A failed Result carries the reason for the operator.
 
 #include "cluster/control/epoch_history.h"
+#include "cluster/control/record_order.h"
+#include "cluster/control/standby_selection.h"
 
 namespace redoguard {
 
@@ -11,8 +13,20 @@ struct FailoverOptions {
   bool accepts_data_loss = false;
   std::vector<std::string> sites_off;
   std::optional<ProtectionMode> protection_mode;
+  // Set by OperatorClient: the sites that it could not see to be standbys.
+  std::vector<std::string> possible_primaries;
 };
 
+// What running agents add to the statuses of the sites.
+struct RecordConfirmations {
+  std::vector<std::string> sites;    // Every instance of these has answered, and knows of no other record.
+  bool is_store_continuous = false;  // See ClusterObserver::is_store_continuous.
+};
+
+[[nodiscard]] Result<> check_undamaged(const std::string& site, const SiteStatus& status);
+// Whether `site` runs, and holds a consistent copy of the database in any epoch.
+[[nodiscard]] Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
+                                           const SiteStatuses& statuses);
 // Whether `site` holds a complete copy of the current epoch's database, as every promotion requires.
 [[nodiscard]] Result<> check_promotable(const ClusterRecord& record, const std::string& site,
                                         const SiteStatuses& statuses);
@@ -26,6 +40,15 @@ struct FailoverOptions {
 [[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
 // Whether a primary whose storage restarted may open.
 [[nodiscard]] Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses);
+// Fails if an unreachable site may have been promoted, or may have protected commits, under a later record.
+[[nodiscard]] Result<> check_record_current(const ClusterRecord& record,
+                                            const std::vector<SiteTopology>& sites,
+                                            const SiteStatuses& statuses,
+                                            const RecordConfirmations& confirmations);
+// Tells the operator how to open `site` without the evidence that it waits for.
+[[nodiscard]] std::string describe_forced_promotion(const ClusterRecord& record, const std::string& site,
+                                                    const std::vector<SiteTopology>& sites,
+                                                    const SiteStatuses& statuses, bool has_store_majority);
 
 // Returns `record` with a pending manual failover to `site`. The caller sets the promotion's id and time.
 [[nodiscard]] Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
@@ -50,7 +73,8 @@ struct FailoverOptions {
 // restarted and not opened since. It may be a clone, so it does not displace an open primary of another
 // history.
 [[nodiscard]] bool is_dormant_detached_site(const SiteStatus& status);
-// Whether one of `statuses` is an open primary in an epoch other than that of `record`.
+// Whether one of `statuses` is an open primary, with running instances, in an epoch other than that of
+// `record`.
 [[nodiscard]] bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses);
 
 // Whether `primary` has recycled redo that `standby` has not received.

@@ -89,12 +89,66 @@ TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsEveryMissingSiteDeclaredOff) {
   EXPECT_EQ(get_outcome({"a", "b"}), "accepted");
 }
 
-TEST_F(RoleRulesTest, DetachedRecordIsNewerThanUnobservedChanges) {
+TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsAnUnseenThirdSiteDeclaredOff) {
   statuses_.erase("a");
+  statuses_.erase("c");
+  FailoverOptions options{.accepts_data_loss = true, .sites_off = {"a"}, .possible_primaries = {"a", "c"}};
+  EXPECT_THAT(get_refusal(plan_failover(record_, "b", statuses_, options, false)),
+              HasSubstr("site c may still accept writes"));
+  options.possible_primaries = {"a"};
+  EXPECT_TRUE(plan_failover(record_, "b", statuses_, options, false).value().is_detached);
+}
+
+TEST_F(RoleRulesTest, RestartedCityOpensOnlyWithTheThirdSiteOrTheOperatorsStatement) {
+  for (const SiteTopology& site : sites_) restart_storage(site.name);
+  EXPECT_TRUE(check_record_current(record_, sites_, statuses_, {}));
+  statuses_.erase("c");
+  EXPECT_THAT(get_refusal(check_record_current(record_, sites_, statuses_, {{"a", "b"}, true})),
+              HasSubstr("site c is unreachable"));
+  EXPECT_TRUE(check_record_current(record_, sites_, statuses_, {{"c"}}));
+
+  EXPECT_THAT(describe_forced_promotion(record_, "a", sites_, statuses_, true),
+              HasSubstr("`redoguard failover --to a --accept-data-loss --sites-off c`"));
+  FailoverOptions options{.accepts_data_loss = true, .possible_primaries = {"a", "c"}};
+  EXPECT_THAT(get_refusal(plan_failover(record_, "a", statuses_, options, true)),
+              HasSubstr("site c may still accept writes"));
+  options.sites_off = {"c"};
+  EXPECT_FALSE(plan_failover(record_, "a", statuses_, options, true).value().is_detached);
+}
+
+TEST_F(RoleRulesTest, RunningStandbyVouchesForTheRecordOnlyWithTheStoreOrTheThirdSite) {
+  statuses_.erase("a");
+  EXPECT_TRUE(check_record_current(record_, sites_, statuses_, {}));
+  restart_storage("c");
+  EXPECT_FALSE(check_record_current(record_, sites_, statuses_, {}));
+  statuses_.erase("c");
+  EXPECT_FALSE(check_record_current(record_, sites_, statuses_, {}));
+  EXPECT_TRUE(check_record_current(record_, sites_, statuses_, {.is_store_continuous = true}));
+}
+
+TEST_F(RoleRulesTest, RestartedStandbyIsIneligibleIfAnySiteHoldsMore) {
+  restart_storage("a");
+  restart_storage("b");
+  set_tails("a", 20, 20);
+  set_tails("c", 21, 21);
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("site a holds more"));
+  set_tails("a", 5, 20);
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("site a holds more of thread 2"));
+  set_tails("a", 5, 5);
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("site c holds more"));
+  set_tails("c", 5, 5);
+  statuses_["c"].storage.checkpoint.page_scn_limit = {20};
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("site c has applied SCN 20"));
+}
+
+TEST_F(RoleRulesTest, RestartedPrimaryNeedsTheReplacedStandbyUntilTheNewOneHasPassedItsBarrier) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
+  restart_storage("a");
+  EXPECT_EQ(get_verification_refusal(), "accepted");
   statuses_.erase("b");
-  store_record(*plan_failover(record_, "c", statuses_, {true, {"a", "b"}}, false));
-  EXPECT_TRUE(record_.is_detached);
-  EXPECT_GT(record_.configuration.version, uint64_t{1} << 32);
+  EXPECT_THAT(get_verification_refusal(), HasSubstr("cannot be compared with site b"));
+  adopt_record("c");
+  EXPECT_EQ(get_verification_refusal(), "accepted");
 }
 
 TEST_F(RoleRulesTest, StandbyAheadOfALosslessCutFollowsWithoutExport) {

@@ -56,6 +56,11 @@ SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store
   handle_operator_request<ChangeProtection>(server, [this](const RoleInputs& inputs, const auto& request) {
     return primary_supervisor_.change_protection(inputs, request.mode, request.synchronous_site);
   });
+  server.handle_request<GetKnownRecord>([this, &server](GetKnownRecord, auto responder) {
+    const std::optional<ClusterRecord>& record = context_.observer.get_newest_record();
+    server.send_response(responder, KnownRecord{record ? record->get_id() : RecordId{},
+                                                context_.observer.is_store_continuous()});
+  });
   tasks_.start_task(run_coordinator_loop());
 }
 
@@ -116,7 +121,7 @@ Task<Result<RoleInputs>> SiteCoordinator::fetch_inputs() {
     co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
   }
   if (status->storage.view.applier.token == polled_applier_token_) status->add_apply_failure(apply_failure_);
-  RoleInputs inputs{*record, site, context_.observer.get_reachable_peers()};
+  RoleInputs inputs{*record, site, context_.observer.get_reachable_peers(), context_.observer.list_forks()};
   inputs.statuses.emplace(site, std::move(*status));
   co_return inputs;
 }
@@ -134,7 +139,8 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
     co_return co_await follow_epoch(inputs);
   }
 
-  const SiteRole role = get_expected_role(record, inputs.site);
+  const SiteRole role =
+      must_close_for_fork(inputs) ? SiteRole::kClosed : get_expected_role(record, inputs.site);
   SiteControlState control = status.control;
   if (status.get_role() == SiteRole::kStandby && status.is_verified()) {
     control.verified_term = status.storage.view.verification.protection_term;
@@ -145,6 +151,7 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
     co_return co_await task;
   }
 
+  if (!inputs.forks.empty()) co_return co_await resolve_forks(inputs);
   if (record.is_detached && is_dormant_detached_site(status)) {
     if (!context_.observer.are_peers_current()) co_return context_.settings.retry_interval;
     if (has_other_open_primary(record, inputs.statuses)) {
@@ -173,6 +180,38 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
   co_return co_await promotion_driver_.continue_switchover(inputs);
 }
 
+bool SiteCoordinator::can_supersede_forks(const RoleInputs& inputs) const {
+  return inputs.record.configuration.primary_site == inputs.site &&
+         std::ranges::all_of(inputs.forks, [&](const ClusterRecord& fork) {
+           return can_supersede_fork(inputs.record, fork, inputs.statuses, context_.is_serving(inputs));
+         });
+}
+
+// A primary gets no new lease while it knows of a fork. Closing it tells the other branch that it is not
+// serving.
+bool SiteCoordinator::must_close_for_fork(const RoleInputs& inputs) const {
+  return inputs.record.configuration.primary_site == inputs.site && !can_supersede_forks(inputs) &&
+         !context_.is_serving(inputs) &&
+         (!context_.is_stored(inputs.record) ||
+          context_.observer.get_remaining_lease_time() == Duration::zero());
+}
+
+Task<StepResult> SiteCoordinator::resolve_forks(const RoleInputs& inputs) {
+  if (!context_.observer.are_peers_current()) co_return context_.settings.retry_interval;
+  if (!can_supersede_forks(inputs)) {
+    co_return make_error(ErrorCode::kConflict, "{}",
+                         describe_unresolved_fork(inputs.record, inputs.forks.front()));
+  }
+  ClusterRecord next = inputs.record;
+  for (const ClusterRecord& fork : inputs.forks) {
+    spdlog::warn("superseding a forked configuration record: version={} epoch={} primary={}",
+                 fork.configuration.version, fork.configuration.epoch, fork.configuration.primary_site);
+    supersede_fork(next, fork);
+  }
+  auto task = context_.commit_record(inputs, std::move(next));
+  co_return co_await task;
+}
+
 Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   const ClusterRecord& record = inputs.record;
   const SiteStatus& status = inputs.get_own_status();
@@ -189,7 +228,7 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
 
   // The plan counts only once the tails are final.
   if (status.get_role() != closed_role ||
-      (is_blocked && status.control.newest_record->configuration.version < record.configuration.version)) {
+      (is_blocked && status.control.newest_record->get_id() != record.get_id())) {
     auto task = context_.update_site_record(inputs, closed_role, status.get_configuration(), status.control);
     co_return co_await task;
   }
@@ -204,7 +243,7 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
     const TruncateStreams request{status.storage.view.record.revision, plan->limit.ends};
     const auto response = co_await context_.clients.send_storage_request(inputs.site, request,
                                                                          context_.settings.storage_timeout);
-    if (!response && response.error().message.find("another history") != std::string::npos) {
+    if (!response && response.error().code == ErrorCode::kCorruption) {
       co_return make_error(ErrorCode::kConflict, "{}; run `redoguard seed {} --discard-data`",
                            response.error().message, inputs.site);
     }
@@ -232,7 +271,7 @@ bool SiteCoordinator::is_store_behind(const ClusterRecord& record) const {
   if (observer.get_store_uptime() == Duration::zero() || !observer.are_peers_current()) return false;
   if (!stored) return record.is_initialized;
   return stored->configuration.database_id == record.configuration.database_id &&
-         stored->configuration.version < record.configuration.version;
+         compare_records(*stored, record) == RecordOrder::kAncestor;
 }
 
 // Usually the snapshot is merely outdated; then the condition fails and the transaction refreshes it.
@@ -277,7 +316,10 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
                    is_known ? peer.last_status->storage.checkpoint.starts[stream].offset : RedoOffset{});
     }
   }
-  context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
+  // In another epoch these offsets may name redo that is still to be exported.
+  if (inputs.get_own_status().is_in_epoch_of(record)) {
+    context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
+  }
 
   // A leader transfer delays writes to the store, so it waits until a role change has settled.
   if (inputs.get_own_status().is_open_primary_of(record) && !record.promotion &&

@@ -30,6 +30,9 @@ class SiteCoordinator {
   Task<Result<RoleInputs>> fetch_inputs();
   Task<StepResult> execute_step(const RoleInputs& inputs);
   Task<StepResult> follow_epoch(const RoleInputs& inputs);
+  [[nodiscard]] bool can_supersede_forks(const RoleInputs& inputs) const;
+  [[nodiscard]] bool must_close_for_fork(const RoleInputs& inputs) const;
+  Task<StepResult> resolve_forks(const RoleInputs& inputs);
   Task<StepResult> restore_stored_record(const RoleInputs& inputs);
   [[nodiscard]] bool is_role_change_stalled(const ClusterRecord& record) const;
   [[nodiscard]] bool is_store_behind(const ClusterRecord& record) const;

@@ -39,7 +39,7 @@ StreamIndex SiteStatus::get_limiting_stream() const {
 
 Result<SiteControlState> decode_control_state(const SiteRecord& record) {
   if (record.control_state.empty()) return SiteControlState{};
-  Result<SiteControlState> control = decode_control_value<SiteControlState>(record.control_state);
+  Result<SiteControlState> control = decode_site_control_state(record.control_state);
   if (control && control->newest_record && !is_record_valid(*control->newest_record)) {
     return make_error(ErrorCode::kCorruption, "inconsistent site record: revision={}", record.revision);
   }

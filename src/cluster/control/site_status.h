@@ -10,6 +10,7 @@ namespace redoguard {
 struct SiteStatus {
   StorageStatus storage;
   SiteControlState control;
+  Duration round_trip{};  // From the agent that polls the site; 0 if unknown.
 
   [[nodiscard]] SiteRole get_role() const { return storage.view.record.role; }
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {

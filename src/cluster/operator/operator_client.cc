@@ -18,6 +18,20 @@ bool is_open_primary(const ClusterState& state, const std::string& site) {
   return status != nullptr && status->is_open_primary_of(*state.record) && !state.record->promotion;
 }
 
+std::vector<std::string> list_possible_primaries(const std::vector<SiteTopology>& sites,
+                                                 const SiteStatuses& statuses) {
+  std::vector<std::string> names;
+  for (const SiteTopology& site : sites) {
+    const SiteStatus* status = find_site_status(statuses, site.name);
+    if (status == nullptr ||
+        (status->control.newest_record && status->control.newest_record->get_next_primary() == site.name) ||
+        status->get_role() == SiteRole::kPrimary) {
+      names.push_back(site.name);
+    }
+  }
+  return names;
+}
+
 ClusterRecord make_initial_record(const std::vector<SiteTopology>& sites, const std::string& primary_site,
                                   const std::string& synchronous_site, EventLoop& loop) {
   ClusterRecord record;
@@ -196,16 +210,81 @@ Task<std::string> OperatorClient::describe_synchronous_standby(const ClusterReco
                         configuration.synchronous_site, readiness.error().message);
 }
 
+Task<Result<>> OperatorClient::check_sites_stopped(const std::vector<std::string>& sites_off) {
+  const Duration timeout = context_.settings.status_timeout;
+  // Each future gets the refusal if its process answers.
+  std::vector<Future<Result<>>> probes;
+  const auto make_refusal = [](const std::string& site, const std::string& process) -> Result<> {
+    return make_error(ErrorCode::kConflict, "--sites-off names site {0}, which is running: {0}.{1} answers",
+                      site, process);
+  };
+  const auto send_probe = [&](const Address& address, const auto& request, const std::string& process) {
+    context_.clients.get_client(address).send_request(
+        request, timeout,
+        [probe = probes.emplace_back(), refusal = make_refusal(address.site, process)](const auto& response) {
+          probe.set_value(response ? refusal : Result<>());
+        });
+  };
+  for (const SiteTopology& site : context_.sites) {
+    if (std::ranges::count(sites_off, site.name) == 0) continue;
+    send_probe({site.name, {}, Service::kStorage}, GetStorageStatus{}, "storage");
+    for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
+      send_probe({site.name, {instance}, Service::kAgent}, GetKnownRecord{}, std::to_string(instance));
+    }
+  }
+  context_.collector.get_store().probe_members(
+      timeout, [=, probe = probes.emplace_back()](const std::vector<StoreMemberStatus>& members) {
+        const auto running = std::ranges::find_if(members, [&](const StoreMemberStatus& member) {
+          return member.is_reachable && std::ranges::count(sites_off, member.name) != 0;
+        });
+        probe.set_value(running == members.end() ? Result<>() : make_refusal(running->name, "etcd"));
+      });
+  for (const Future<Result<>>& probe : probes) {
+    const Result<> outcome = co_await probe;
+    if (!outcome) co_return outcome;
+  }
+  co_return Result<>();
+}
+
+Task<> OperatorClient::distribute_record(const ClusterRecord& record, const SiteStatuses& sites) {
+  const Duration timeout = context_.settings.status_timeout;
+  for (const auto& entry : sites) {
+    const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(entry.first, timeout);
+    if (!status || status->is_empty() || status->is_foreign_to(record) ||
+        compare_records(record, *status->control.newest_record) != RecordOrder::kDescendant) {
+      continue;
+    }
+    SiteControlState control = status->control;
+    control.newest_record = record;
+    std::ignore = co_await context_.clients.update_site_record(entry.first, *status, status->get_role(),
+                                                               status->get_configuration(), control, timeout);
+  }
+}
+
 Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, FailoverOptions options) {
   Result<> validity = context_.check_site_name(site);
   for (const std::string& other : options.sites_off) {
     if (validity) validity = context_.check_site_name(other);
   }
   if (!validity) co_return tl::unexpected(validity.error());
-  if (context_.settings.is_dry_run) {
-    const Result<ClusterState> state = co_await context_.fetch_state();
+  // The target may be cut off from sites that this command reaches. A lossless failover needs no such view.
+  Result<ClusterState> state = ClusterState{};
+  if (context_.settings.is_dry_run || options.accepts_data_loss || !options.sites_off.empty()) {
+    state = co_await context_.fetch_state();
     if (!state) co_return tl::unexpected(state.error());
-    if (is_open_primary(*state, site)) co_return describe_epoch(*state->record);
+  }
+  const bool is_promoted = is_open_primary(*state, site);
+  if (!options.sites_off.empty() &&
+      !(is_promoted && (state->has_store_majority || state->record->is_detached))) {
+    validity = co_await check_sites_stopped(options.sites_off);
+    if (!validity) co_return tl::unexpected(validity.error());
+  } else if (is_promoted) {
+    // The statement is unchecked, and the repeated command does not need it.
+    options.sites_off.clear();
+  }
+  options.possible_primaries = list_possible_primaries(context_.sites, state->statuses);
+  if (context_.settings.is_dry_run) {
+    if (is_promoted) co_return describe_epoch(*state->record);
     const Result<ClusterRecord> next =
         plan_failover(*state->record, site, state->statuses, options, state->has_store_majority);
     if (!next) co_return tl::unexpected(next.error());
@@ -216,6 +295,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
   const StartFailover request{options};
   const Result<ClusterRecord> record = co_await request_promotion(site, request);
   if (!record) co_return tl::unexpected(record.error());
+  if (record->is_detached) co_await distribute_record(*record, state->statuses);
   Outcome standby;
   if (options.protection_mode && options.protection_mode != record->configuration.protection_mode) {
     // An automatic failover came first.

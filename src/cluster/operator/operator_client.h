@@ -34,6 +34,10 @@ class OperatorClient {
   Task<Outcome> run_initialization(std::string primary_site, std::string synchronous_site);
   Task<Result<bool>> advance_initialization(const std::string& primary_site,
                                             const std::string& synchronous_site);
+  // Fails if the storage service, an instance or the store's member of one of `sites_off` answers.
+  Task<Result<>> check_sites_stopped(const std::vector<std::string>& sites_off);
+  // Stores a detached `record` on those of `sites` that the promoted site could not reach.
+  Task<> distribute_record(const ClusterRecord& record, const SiteStatuses& sites);
   Task<Outcome> run_failover(std::string site, FailoverOptions options);
   Task<Outcome> run_switchover(std::string site);
   Task<Outcome> run_protection_change(ProtectionMode mode, std::string synchronous_site);

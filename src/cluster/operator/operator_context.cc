@@ -71,12 +71,16 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
     }
     SiteStatuses statuses;
     statuses.emplace(site, *status);
-    if (status->control.exported_epoch_id != record.get_epoch_id() &&
-        status->get_configuration().version < record.configuration.version &&
-        is_deposed(record, site, statuses)) {
+    const ClusterRecord& newest_record = *status->control.newest_record;
+    const bool has_followed = status->is_in_epoch_of(record) || (status->is_in_epoch_of(newest_record) &&
+                                                                 includes_record(newest_record, record));
+    const ClusterRecord& current_record = includes_record(newest_record, record) ? newest_record : record;
+    if (status->control.exported_epoch_id != record.get_epoch_id() && !has_followed &&
+        is_deposed(current_record, site, statuses)) {
       co_return make_error(ErrorCode::kConflict, "site {0} is deposed; run `redoguard rejoin {0}`", site);
     }
-    if (status->storage.view.verification.protection_term >= record.configuration.protection_term) {
+    if (has_followed &&
+        status->storage.view.verification.protection_term >= record.configuration.protection_term) {
       co_return Result<>();
     }
     if (std::exchange(watermark_scn, status->get_watermark()) < status->get_watermark()) restart_timeout();

@@ -36,15 +36,9 @@ Task<ClusterState> StatusCollector::fetch_timed_state(AnswersPointer answers) {
   for (size_t index = 0; index < sites_.size(); ++index) {
     const auto& request = site_requests[index];
     Result<SiteStatus> status = co_await request;
-    if (!status) continue;
-    const std::optional<ClusterRecord>& record = status->control.newest_record;
-    if (record &&
-        (!state.record || (record->configuration.database_id == state.record->configuration.database_id &&
-                           record->configuration.version > state.record->configuration.version))) {
-      state.record = record;
-    }
-    state.statuses.emplace(sites_[index].name, std::move(*status));
+    if (status) state.statuses.emplace(sites_[index].name, std::move(*status));
   }
+  state.record = select_current_record(std::move(state.record), state.statuses);
   co_return state;
 }
 

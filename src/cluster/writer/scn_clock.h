@@ -23,17 +23,11 @@ class ScnClock {
     return scn;
   }
 
-  // The previous primary's clock was ahead of the cut, and clients have seen its values as snapshot SCNs. A
-  // commit below one of those would belong to a snapshot that lacked it, so a later epoch skips a range.
-  void start_epoch(const ClusterConfiguration& configuration) {
-    set_scn({configuration.get_epoch_base_scn().value + (configuration.cuts.empty() ? 0 : kEpochGap)});
-  }
+  void start_epoch(const ClusterConfiguration& configuration) { set_scn(configuration.get_start_scn()); }
 
   void set_scn(Scn scn) { value_.store(scn.value, std::memory_order_release); }
 
  private:
-  static constexpr uint64_t kEpochGap = uint64_t{1} << 32;
-
   std::atomic<uint64_t> value_ = 0;
 };
 

@@ -42,8 +42,14 @@ struct EpochCut {
   }
 };
 
+// The previous primary's clock was ahead of the cut, and clients have seen its values as snapshot SCNs. A
+// commit below one of those would belong to a snapshot that lacked it, so each epoch skips at least this many
+// SCNs.
+inline constexpr uint64_t kEpochScnGap = uint64_t{1} << 32;
+
 struct ClusterConfiguration {
-  uint64_t version = 0;  // Increases with every change.
+  // Increases with every change of one history. An epoch counts its versions from its start SCN.
+  uint64_t version = 0;
   DatabaseId database_id;
   StreamIndex stream_count = 0;
   Epoch epoch;
@@ -74,6 +80,11 @@ struct ClusterConfiguration {
   }
   // The highest SCN that precedes the current epoch.
   [[nodiscard]] Scn get_epoch_base_scn() const { return cuts.empty() ? Scn{} : cuts.back().get_last_scn(); }
+  // The primary's clock starts here. Epochs that release 0.3.0 or an earlier one began have low versions.
+  [[nodiscard]] Scn get_start_scn() const {
+    if (cuts.empty()) return {};
+    return {std::max(get_epoch_base_scn().value + kEpochScnGap, version / kEpochScnGap * kEpochScnGap)};
+  }
   // Records up to this SCN count as protected without any acknowledgement in the current epoch.
   [[nodiscard]] Scn get_protected_base_scn() const {
     return restart_protected_scn.value_or(get_epoch_base_scn());

@@ -40,6 +40,7 @@ inline constexpr Duration kRenewalBatchDelay = 40ms;
 inline constexpr Duration kCombinedRenewalTimeout = 250ms;
 inline constexpr Duration kStorePollInterval = 50ms;
 inline constexpr Duration kStoreRequestTimeout = 600ms;
+inline constexpr Duration kStoreOutageTimeout = 3s;
 inline constexpr Duration kSitePollInterval = 100ms;
 inline constexpr Duration kSiteRequestTimeout = 1s;
 

@@ -1,0 +1,168 @@
+#include "cluster/control/record_order.h"
+
+#include "cluster/control/epoch_history.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxSupersededCount = 2 * kMaxLineageLength;
+
+bool lists_record(const ClusterRecord& record, RecordId id) {
+  return record.is_in_lineage(id) || std::ranges::count(record.superseded_ids, id) != 0;
+}
+
+// Also true for an epoch that `record` no longer lists.
+bool shares_epoch(const ClusterRecord& record, Epoch epoch, uint64_t epoch_id) {
+  return epoch < record.get_first_epoch() ||
+         (epoch <= record.configuration.epoch && record.get_epoch(epoch).promotion.id == epoch_id);
+}
+
+// The epoch history decides for a record that is older than the whole lineage.
+bool precedes_lineage(const ClusterRecord& record, const ClusterRecord& descendant) {
+  const RecordId oldest_id = descendant.lineage.empty() ? descendant.get_id() : descendant.lineage.front();
+  return record.configuration.version < oldest_id.version &&
+         shares_epoch(descendant, record.configuration.epoch, record.get_epoch_id());
+}
+
+// When the operator last accepted data loss in the part of the history of `record` that `other` lacks.
+std::optional<WallTime> find_forced_promotion_time(const ClusterRecord& record, const ClusterRecord& other) {
+  const auto is_own_forced_promotion = [&](Epoch epoch, const Promotion& promotion) {
+    return promotion.reason == PromotionReason::kManualFailover && !promotion.is_lossless &&
+           !shares_epoch(other, epoch, promotion.id);
+  };
+  Epoch epoch = record.configuration.epoch;
+  if (record.promotion && is_own_forced_promotion({epoch.value + 1}, *record.promotion)) {
+    return record.promotion->requested_time;
+  }
+  for (; epoch >= record.get_first_epoch(); --epoch.value) {
+    const Promotion& promotion = record.get_epoch(epoch).promotion;
+    if (is_own_forced_promotion(epoch, promotion)) return promotion.requested_time;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RecordOrder compare_records(const ClusterRecord& record, const ClusterRecord& other) {
+  if (record.get_id() == other.get_id()) {
+    return record.get_epoch_id() == other.get_epoch_id() ? RecordOrder::kSame : RecordOrder::kForked;
+  }
+  if (lists_record(record, other.get_id())) return RecordOrder::kDescendant;
+  if (lists_record(other, record.get_id())) return RecordOrder::kAncestor;
+  if (precedes_lineage(other, record)) return RecordOrder::kDescendant;
+  return precedes_lineage(record, other) ? RecordOrder::kAncestor : RecordOrder::kForked;
+}
+
+bool includes_record(const ClusterRecord& record, const ClusterRecord& other) {
+  const RecordOrder order = compare_records(record, other);
+  return order == RecordOrder::kSame || order == RecordOrder::kDescendant;
+}
+
+std::optional<std::string> find_running_primary(const ClusterRecord& record, const SiteStatuses& statuses) {
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  if (primary == nullptr || !primary->is_open_primary_of(record) || primary->storage.view.members.empty()) {
+    return std::nullopt;
+  }
+  return record.configuration.primary_site;
+}
+
+bool can_supersede_fork(const ClusterRecord& record, const ClusterRecord& fork, const SiteStatuses& statuses,
+                        bool is_serving) {
+  const std::string& site = record.configuration.primary_site;
+  const std::optional<WallTime> own_forced_time = find_forced_promotion_time(record, fork);
+  const std::optional<WallTime> fork_forced_time = find_forced_promotion_time(fork, record);
+  if (find_running_primary(fork, statuses).value_or(site) != site) {
+    // Two sites serve only after a false --sites-off. Both evaluate the same order, so exactly one continues.
+    return is_serving &&
+           std::tuple(own_forced_time, record.configuration.epoch, site) >
+               std::tuple(fork_forced_time, fork.configuration.epoch, fork.configuration.primary_site);
+  }
+  if (is_serving) return true;
+  if (fork_forced_time) return false;
+  // The operator has given up the commits of the fork. A restarted site must still see that it is not
+  // serving.
+  const bool is_open = statuses.at(site).is_verified();
+  if (own_forced_time) return is_open || statuses.contains(fork.configuration.primary_site);
+  return is_open && fork.get_epoch_id() == record.get_epoch_id();
+}
+
+void supersede_fork(ClusterRecord& record, const ClusterRecord& fork) {
+  // These promotions were judged by a record that the fork had replaced, so they prove nothing about its
+  // commits.
+  const bool has_unknown_term = std::ranges::any_of(fork.lineage, [&](RecordId id) {
+    return id.version == fork.configuration.protection_term && !lists_record(record, id);
+  });
+  if (has_unknown_term && !find_forced_promotion_time(fork, record)) {
+    Epoch epoch = record.get_first_epoch();
+    for (EpochRecord& entry : record.history) {
+      if (!shares_epoch(fork, epoch, entry.promotion.id)) {
+        entry.promotion.is_lossless = false;
+        break;
+      }
+      ++epoch.value;
+    }
+  }
+
+  std::vector<RecordId>& ids = record.superseded_ids;
+  for (const RecordId id : fork.lineage.empty() ? std::vector{fork.get_id()} : fork.lineage) {
+    if (!lists_record(record, id)) ids.push_back(id);
+  }
+  if (ids.size() > kMaxSupersededCount) ids.erase(ids.begin(), ids.end() - kMaxSupersededCount);
+  // Within an epoch, storage refuses a lower version, and a barrier of the fork must not count for `record`.
+  if (fork.get_epoch_id() == record.get_epoch_id()) {
+    ClusterConfiguration& configuration = record.configuration;
+    configuration.version = std::max(configuration.version, fork.configuration.version);
+    if (has_unknown_term) configuration.protection_term = ++configuration.version;
+  }
+}
+
+std::string describe_unresolved_fork(const ClusterRecord& record, const ClusterRecord& fork) {
+  return fmt::format(
+      "the history has forked: site {} is the primary of epoch {} in one branch, and site {} of epoch {} in "
+      "another; if neither is serving, keep one with `redoguard failover --to SITE --accept-data-loss`",
+      record.configuration.primary_site, record.configuration.epoch, fork.configuration.primary_site,
+      fork.configuration.epoch);
+}
+
+std::optional<ClusterRecord> select_current_record(std::optional<ClusterRecord> stored,
+                                                   const SiteStatuses& statuses) {
+  const ClusterRecord* current = stored ? &*stored : nullptr;
+  for (const auto& [site, status] : statuses) {
+    const std::optional<ClusterRecord>& record = status.control.newest_record;
+    if (!record) continue;
+    if (current == nullptr) current = &*record;
+    if (record->configuration.database_id != current->configuration.database_id) continue;
+    const RecordOrder order = compare_records(*record, *current);
+    if (order == RecordOrder::kDescendant ||
+        (order == RecordOrder::kForked && status.is_open_primary_of(*record) &&
+         (!find_running_primary(*current, statuses) ||
+          can_supersede_fork(*record, *current, statuses, true)))) {
+      current = &*record;
+    }
+  }
+  return current == nullptr ? std::nullopt : std::optional(*current);
+}
+
+std::vector<std::string> list_forked_sites(const ClusterRecord& record, const SiteStatuses& statuses) {
+  std::vector<std::string> sites;
+  for (const auto& [site, status] : statuses) {
+    if (status.is_empty() || status.is_foreign_to(record)) continue;
+    const Epoch common_epoch = find_last_common_epoch(record, status);
+    if (compare_records(*status.control.newest_record, record) == RecordOrder::kForked ||
+        (common_epoch != Epoch{} && common_epoch < status.get_configuration().epoch)) {
+      sites.push_back(site);
+    }
+  }
+  return sites;
+}
+
+std::string describe_fork(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
+  const ClusterConfiguration& own = status.get_configuration();
+  return fmt::format(
+      "the history of site {} forked from that of site {} in epoch {}, and ends in epoch {} with "
+      "primary {}",
+      site, record.configuration.primary_site, find_last_common_epoch(record, status), own.epoch,
+      own.primary_site);
+}
+
+}  // namespace redoguard

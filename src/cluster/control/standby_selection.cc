@@ -1,0 +1,85 @@
+#include "cluster/control/standby_selection.h"
+
+#include "cluster/control/role_rules.h"
+
+namespace redoguard {
+namespace {
+
+// From the best to the worst.
+enum class Suitability : uint8_t { kCurrent, kLagging, kUnavailable, kOff };
+
+// A site that lacks only heartbeats has an old tail, but catches up at once.
+constexpr uint64_t kMaxCurrentBacklogSize = kMebibyte;
+
+bool is_lagging(const SiteStatus& primary, const std::string& site, const SiteStatus& standby) {
+  uint64_t backlog_size = 0;
+  for (StreamIndex stream = 0; stream < primary.storage.streams.size(); ++stream) {
+    const uint64_t end = primary.storage.streams[stream].tail.offset.value;
+    backlog_size += end - std::min(end, standby.storage.streams[stream].tail.offset.value);
+  }
+  return backlog_size > kMaxCurrentBacklogSize &&
+         !check_transport_lag(site, get_transport_lag(primary, standby));
+}
+
+// The lower, the better.
+std::pair<Suitability, bool> get_rank(const ClusterRecord& record, const std::string& site,
+                                      const SiteStatuses& statuses) {
+  const size_t epoch_count = record.history.size();
+  const bool was_primary = epoch_count > 1 && record.history[epoch_count - 2].promotion.target == site;
+  if (!check_standby_candidate(record, site, statuses)) {
+    const bool is_off = std::ranges::count(record.history.back().promotion.sites_off, site) != 0;
+    return {is_off ? Suitability::kOff : Suitability::kUnavailable, was_primary};
+  }
+  const SiteStatus& primary = statuses.at(record.configuration.primary_site);
+  return {is_lagging(primary, site, statuses.at(site)) ? Suitability::kLagging : Suitability::kCurrent,
+          was_primary};
+}
+
+}  // namespace
+
+Result<> check_standby_candidate(const ClusterRecord& record, const std::string& site,
+                                 const SiteStatuses& statuses) {
+  if (Result<> copy = check_complete_copy(record, site, statuses); !copy) return copy;
+  const SiteStatus& status = statuses.at(site);
+  if (Result<> health = check_undamaged(site, status); !health) return health;
+  if (status.storage.view.is_disk_full) {
+    return make_error(ErrorCode::kConflict, "the disk of site {} is full", site);
+  }
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  if (primary != nullptr && has_redo_gap(*primary, status)) {
+    return make_error(ErrorCode::kConflict, "the primary has recycled redo that site {} needs", site);
+  }
+  if (status.is_in_epoch_of(record)) return {};
+  ClusterRecord next = record;
+  next.configuration.synchronous_site = site;
+  if (can_follow_unaided(next, site, status)) return {};
+  return make_error(ErrorCode::kConflict, "site {0} is deposed; run `redoguard rejoin {0}`", site);
+}
+
+std::string select_synchronous_site(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                                    const SiteStatuses& statuses) {
+  std::optional<std::tuple<std::pair<Suitability, bool>, Duration, bool, std::string>> best;
+  for (const SiteTopology& site : sites) {
+    if (site.name == record.configuration.primary_site) continue;
+    const auto rank = get_rank(record, site.name, statuses);
+    const std::tuple order(
+        rank, rank.first < Suitability::kUnavailable ? statuses.at(site.name).round_trip : Duration{},
+        site.name != record.configuration.synchronous_site, site.name);
+    if (!best || order < *best) best = order;
+  }
+  return best ? std::get<std::string>(*best) : std::string();
+}
+
+std::optional<std::string> find_better_standby(const ClusterRecord& record,
+                                               const std::vector<SiteTopology>& sites,
+                                               const SiteStatuses& statuses) {
+  std::string site = select_synchronous_site(record, sites, statuses);
+  const auto rank = get_rank(record, site, statuses);
+  if (rank.first >= Suitability::kUnavailable ||
+      rank >= get_rank(record, record.configuration.synchronous_site, statuses)) {
+    return std::nullopt;
+  }
+  return site;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,204 @@
+// Scripted scenarios for old disks, returning sites, forked histories and the choice of the standby.
+
+#include "cluster/control/messages.h"
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+// Includes the site's member of the configuration store.
+void set_site_power(Scenario& scenario, const std::vector<std::string>& sites, bool is_on) {
+  for (const std::string& site : sites) {
+    is_on ? scenario.start_site(site) : scenario.stop_site(site);
+    scenario.cluster.get_store().change_down_count(site, is_on ? -1 : 1);
+  }
+}
+
+void set_isolation(Scenario& scenario, const std::string& site, bool is_isolated) {
+  for (const std::string& other : scenario.cluster.list_sites()) {
+    if (other != site) scenario.set_cut(site, other, is_isolated);
+  }
+}
+
+bool is_writable(Scenario& scenario, const std::string& site) {
+  return scenario.workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite;
+}
+
+bool try_forced_promotion(Scenario& scenario, const std::string& site,
+                          const std::vector<std::string>& sites_off) {
+  for (int attempt = 0; attempt < 30 && !is_writable(scenario, site); ++attempt) {
+    scenario.cluster_operator.start_failover(site, {true, sites_off, ProtectionMode::kMaximumPerformance});
+    scenario.run_for(400ms);
+  }
+  return is_writable(scenario, site);
+}
+
+void force_promotion(Scenario& scenario, const std::string& site, const std::vector<std::string>& sites_off) {
+  if (!try_forced_promotion(scenario, site, sites_off)) {
+    throw Violation("site {} was not promoted: {}", site, scenario.cluster_operator.describe_status());
+  }
+  scenario.run_load(100ms);
+}
+
+void expect_no_service(Scenario& scenario, const std::vector<std::string>& sites, Duration duration) {
+  const auto is_any_site_serving = [&] {
+    return std::ranges::any_of(sites, [&](const std::string& site) {
+      return scenario.workload.get_access_mode({site, {1}}) != AccessMode::kUnavailable;
+    });
+  };
+  if (scenario.environment.get_scheduler().run_until(is_any_site_serving, duration)) {
+    throw Violation("a site opened without evidence: {}", scenario.cluster_operator.describe_status());
+  }
+}
+
+TEST(RolesTest, ReturningCityStaysClosedWhileThePromotedSiteIsUnreachable) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"a", "b"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_isolation(scenario, "c", true);
+    set_site_power(scenario, {"a", "b"}, true);
+    expect_no_service(scenario, {"a", "b"}, 6s);
+    scenario.cluster_operator.interrupt_command();
+    scenario.cluster_operator.start_failover("a", {.accepts_data_loss = true});
+    expect_no_service(scenario, {"a", "b"}, 4s);
+    set_isolation(scenario, "c", false);
+  });
+}
+
+TEST(RolesTest, ReturningCityOpensOnTheOperatorsStatement) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"a", "b", "c"}, false);
+    set_site_power(scenario, {"a", "b"}, true);
+    expect_no_service(scenario, {"a", "b"}, 5s);
+    force_promotion(scenario, "a", {"c"});
+    set_site_power(scenario, {"c"}, true);
+  });
+}
+
+TEST(RolesTest, SitesOffIsRefusedForASiteThatOnlyTheCommandReaches) {
+  check_scenario([](Scenario& scenario) {
+    set_isolation(scenario, "c", true);
+    set_site_power(scenario, {"a", "b"}, false);
+    for (const Host& host : {Host{"a"}, Host{"b", {1}}}) {
+      scenario.cluster.start_host(host);
+      if (try_forced_promotion(scenario, "c", {"a", "b"}))
+        throw Violation("host {} was ignored", host.get_name());
+      scenario.cluster_operator.interrupt_command();
+      scenario.cluster.stop_host(host);
+    }
+    set_site_power(scenario, {"a", "b"}, true);
+    set_isolation(scenario, "c", false);
+  });
+}
+
+TEST(RolesTest, NoSiteOpensWhenThePrimaryAndItsStandbyHaveOldDisks) {
+  check_scenario([](Scenario& scenario) {
+    std::map<std::string, SimulatedDisk::Image> images;
+    for (const char* site : {"b", "a"}) {
+      images[site] = scenario.cluster.get_disk(site).copy_image();
+      scenario.run_load(100ms);
+      scenario.run_for(500ms);
+    }
+    for (const auto& [site, image] : images) {
+      scenario.stop_site(site);
+      scenario.cluster.get_disk(site).restore_image(image);
+      scenario.start_site(site);
+    }
+    expect_no_service(scenario, {"a", "b"}, 8s);
+    force_promotion(scenario, "c", {});
+  });
+}
+
+TEST(RolesTest, OldPrimaryDiskWaitsForTheReplacedStandby) {
+  check_scenario([](Scenario& scenario) {
+    for (const Host& source : scenario.cluster.list_instances("a")) {
+      for (const Host& destination : scenario.cluster.list_instances("c"))
+        scenario.environment.get_network().cut_link(source, destination);
+    }
+    const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
+    scenario.run_load(50ms);
+    // The command would wait for site c, which falls further behind.
+    RpcClient client(scenario.cluster_operator.get_loop(), {"a", {1}, Service::kAgent});
+    while (scenario.cluster_operator.get_configuration().synchronous_site != "c") {
+      client.send_request(ChangeProtection{ProtectionMode::kMaximumProtection, "c"}, 1s, [](const auto&) {});
+      scenario.run_for(500ms);
+    }
+    for (const char* site : {"b", "c"}) scenario.stop_site(site);
+    scenario.roll_back_primary(image);
+    scenario.start_site("c");
+    for (const Host& source : scenario.cluster.list_instances("a")) {
+      for (const Host& destination : scenario.cluster.list_instances("c"))
+        scenario.environment.get_network().heal_link(source, destination);
+    }
+    expect_no_service(scenario, {"a"}, 5s);
+    if (scenario.cluster_operator.describe_status().find("compared with site b") == std::string::npos) {
+      throw Violation("site a does not ask for site b: {}", scenario.cluster_operator.describe_status());
+    }
+    scenario.start_site("b");
+    force_promotion(scenario, "b", {});
+  });
+}
+
+TEST(RolesTest, CommitsResumeAfterAStorageRestartWhileTheThirdSiteIsDown) {
+  for (const Duration downtime : {0ms, 1000ms, 8000ms}) {
+    check_scenario([downtime](Scenario& scenario) {
+      scenario.cluster_operator.set_repair_percent(0);
+      set_site_power(scenario, {"c"}, false);
+      scenario.run_for(2s);
+      scenario.workload.start_burst(100ms);
+      scenario.run_for(50ms);
+      scenario.cluster.stop_host({"a"});
+      scenario.run_for(downtime);
+      scenario.cluster.start_host({"a"});
+      scenario.run_for(6s);
+      scenario.expect_primary(scenario.cluster_operator.get_configuration().primary_site, true);
+      scenario.cluster_operator.set_repair_percent(100);
+      set_site_power(scenario, {"c"}, true);
+    });
+  }
+}
+
+// Site a cannot learn of the promotion, so it serves until its leases expire.
+TEST(RolesTest, PromotionWaitsForUndecodableWriteLeases) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(2s);
+    set_isolation(scenario, "a", true);
+    scenario.run_for(100ms);
+    StoreTransaction damage;
+    for (const Host& host : scenario.cluster.list_instances("a"))
+      damage.writes.push_back({get_lease_key(host.instance), "undecodable"});
+    const auto store = scenario.cluster.get_store().create_client(scenario.cluster_operator.get_loop());
+    store->execute_transaction(damage, 1s, [](const Result<StoreResponse>&) {});
+    scenario.run_for(100ms);
+    scenario.cluster_operator.start_failover("b", {});
+    scenario.run_until_primary("b");
+    scenario.expect_no_writable_instance("a");
+    set_isolation(scenario, "a", false);
+  });
+}
+
+// The commits time out while their appends are pending, and site b then protects them.
+TEST(RolesTest, SwitchoverWaitsForPendingAppends) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.run_for(2s);
+        scenario.cluster.get_disk("a").set_hanging(true, "redo-");
+        scenario.run_load(50ms);
+        scenario.cluster_operator.start_switchover("c");
+        scenario.run_for(2s);
+        if (scenario.cluster_operator.get_configuration().primary_site != "a") {
+          throw Violation("the switchover ignored pending appends");
+        }
+        scenario.cluster.get_disk("a").set_hanging(false);
+        scenario.run_until_primary("c");
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.writer.commit_timeout = 500ms;
+        settings.storage.disk_hang_timeout = 10s;
+      }});
+}
+
+}  // namespace
+}  // namespace redoguard
