@@ -12,6 +12,29 @@ from harness import get_binary_path, wait_until
 from harness.program import get_clean_environment
 
 
+def promote_c_and_restart_a(cluster):
+    for action, target in (("kill", "b"), ("kill", "a"), ("start", "c.1")):
+        cluster.run_dev(action, target)
+    failover = "failover --to c --sites-off a,b --accept-data-loss --protection maximum-performance"
+    wait_until(lambda: cluster.run_command(*failover.split()), "the promotion", ignored=(RuntimeError,))
+    cluster.run_dev("start", "a")
+    wait_until(lambda: cluster.get_status()["sites"]["a"]["role"] == "deposed", "role=deposed on a")
+
+
+def test_rejoin_exports_commits_of_every_missed_epoch(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    cluster.run_dev("kill", "c.1")
+    for epoch, site in enumerate("aba", start=1):
+        cluster.run_command("switchover", "--to", site)
+        cluster.wait_for_primary(site)
+        with cluster.connect(f"{site}.1") as connection:
+            connection.execute(f"CREATE TABLE epoch_{epoch} (row_id bigint)")
+    promote_c_and_restart_a(cluster)
+    export_file = cluster.directory / "lost.jsonl"
+    cluster.run_command("rejoin", "a", "--export", export_file)
+    assert re.findall(r'"table":"(\w+)"', export_file.read_text()) == ["epoch_1", "epoch_2", "epoch_3"]
+
+
 def test_rejoin_exports_retained_commits_and_names_recycled_range(start_cluster):
     settings = {"redo_retention": "64MiB", "checkpoint_interval": "500ms"}
     cluster = start_cluster(instance_count=1, settings=settings)
@@ -22,12 +45,7 @@ def test_rejoin_exports_retained_commits_and_names_recycled_range(start_cluster)
     )
     with cluster.connect("a.1") as connection:
         connection.execute("CREATE TABLE newest_table (row_id bigint)")
-    for action, target in (("kill", "b"), ("kill", "a"), ("start", "c.1")):
-        cluster.run_dev(action, target)
-    failover = "failover --to c --sites-off a,b --accept-data-loss --protection maximum-performance"
-    wait_until(lambda: cluster.run_command(*failover.split()), "the promotion", ignored=(RuntimeError,))
-    cluster.run_dev("start", "a")
-    wait_until(lambda: cluster.get_status()["sites"]["a"]["role"] == "deposed", "role=deposed on a")
+    promote_c_and_restart_a(cluster)
 
     export_file = cluster.directory / "lost.jsonl"
     result = cluster.run_command("rejoin", "a", "--export", export_file, check=False)
