@@ -29,10 +29,9 @@ void add_unreachable_site(Readiness& readiness, const std::string& site, const C
 }
 
 // What both the new primary and its standby need.
-void assess_disk_and_apply(Readiness& readiness, const ClusterStatus& cluster, const SiteReport& site,
-                           const InstanceAnswers& answers) {
+void assess_apply(Readiness& readiness, const ClusterStatus& cluster, const SiteReport& site,
+                  const InstanceAnswers& answers) {
   const SiteView& view = cluster.state.statuses.at(site.name).storage.view;
-  if (view.is_disk_full) readiness.add_failure(fmt::format("the disk of site {} is full", site.name));
   if (const Result<> progress = check_apply_progress(cluster, site, answers); !progress) {
     readiness.add_failure(progress.error().message);
   } else if (!answers.agents.contains(view.applier.instance)) {
@@ -79,6 +78,7 @@ void assess_store(Readiness& readiness, const ClusterState& state, const LinkRep
   readiness.add_failure(std::move(reason));
 }
 
+// The conditions by which the new primary selects its standby.
 Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteReport& candidate,
                                    const ClusterAnswers& answers) {
   const ClusterState& state = cluster.state;
@@ -94,8 +94,7 @@ Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteRepor
   }
   if (status == nullptr) {
     add_unreachable_site(readiness, candidate.name, answers);
-  } else if (const Result<> usable =
-                 check_new_synchronous_standby(*state.record, candidate.name, state.statuses);
+  } else if (const Result<> usable = check_standby_candidate(*state.record, candidate.name, state.statuses);
              !usable) {
     // The repair command after the semicolon belongs only among the candidate's own reasons.
     readiness.add_failure(usable.error().message.substr(0, usable.error().message.find(';')));
@@ -103,8 +102,6 @@ Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteRepor
     readiness.add_failure(fmt::format("site {} would need a seed", candidate.name));
   } else if (const Duration lag = get_transport_lag(target_status, *status); lag > kMaxTakeoverLag) {
     readiness.add_failure(fmt::format("site {} is {} ms behind", candidate.name, lag / 1ms));
-  } else {
-    assess_disk_and_apply(readiness, cluster, candidate, answers.at(candidate.name));
   }
   return readiness;
 }
@@ -115,13 +112,20 @@ void assess_next_standby(Readiness& readiness, const ClusterStatus& cluster, con
   if (configuration.protection_mode != ProtectionMode::kMaximumProtection) return;
   std::vector<std::string> reasons;
   bool is_uncertain = false;
+  bool has_candidate = false;
   for (const SiteReport& site : cluster.sites) {
     if (site.name == configuration.primary_site || site.name == configuration.synchronous_site) continue;
     const Readiness candidate = assess_standby_candidate(cluster, site, answers);
-    if (candidate.is_ready == true) return;
+    if (candidate.is_ready == true) {
+      // The selection ignores apply, so it may choose any of these candidates.
+      assess_apply(readiness, cluster, site, answers.at(site.name));
+      has_candidate = true;
+      continue;
+    }
     is_uncertain = is_uncertain || !candidate.is_ready.has_value();
     reasons.push_back(candidate.reasons.front());
   }
+  if (has_candidate) return;
   if (reasons.empty()) reasons.emplace_back("there is no third site");
   std::string reason = fmt::format("site {} needs a synchronous standby after a failover, but {}",
                                    configuration.synchronous_site, fmt::join(reasons, ", and "));
@@ -159,8 +163,14 @@ Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site
   if (coordinator == nullptr) {
     readiness.add_uncertainty(fmt::format("the instance that would promote site {} does not answer", site));
   }
-  assess_disk_and_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name),
-                        answers.at(site));
+  if (state.statuses.at(site).storage.view.is_disk_full) {
+    readiness.add_failure(fmt::format("the disk of site {} is full", site));
+  }
+  for (const auto& [instance, agent] : answers.at(site).agents) {
+    if (!agent.failure.empty()) readiness.add_failure(agent.failure);
+  }
+  assess_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name),
+               answers.at(site));
   assess_next_standby(readiness, cluster, answers);
   assess_store(readiness, state, coordinator);
   return readiness;

@@ -95,6 +95,9 @@ SiteReport describe_site(const ClusterState& state, const std::string& site, con
     add_reason(report, fmt::format("run `redoguard seed {}` to replace the damaged copy", site));
   }
   if (status->is_empty()) return report;
+  if (std::ranges::count(list_forked_sites(record, state.statuses), site) != 0) {
+    add_reason(report, describe_fork(record, site, *status));
+  }
   for (const auto& [instance, agent] : answers.at(site).agents) add_reason(report, agent.failure);
   describe_redo(report, *status, answers.at(site));
 
@@ -175,7 +178,13 @@ void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const Cl
   }
   const InstanceAnswers& instances = answers.at(site.name);
   if (const WriterStatus* writer = find_leased_writer(instances)) {
-    return describe_leased_primary(cluster, instances, writer->refusal);
+    describe_leased_primary(cluster, instances, writer->refusal);
+    for (const auto& [instance, other] : instances.writers) {
+      if (other.refusal.empty() || other.refusal == writer->refusal) continue;
+      add_reason(*std::ranges::find(cluster.sites, site.name, &SiteReport::name),
+                 fmt::format("{}.{} refuses commits: {}", site.name, instance, other.refusal));
+    }
+    return;
   }
   for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
     const auto agent = instances.agents.find(instance);

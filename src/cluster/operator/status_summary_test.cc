@@ -107,6 +107,7 @@ TEST_F(StatusSummaryTest, OnlyMaximumProtectionNeedsReachableNextStandby) {
 TEST_F(StatusSummaryTest, ReadinessNeedsCurrentAndIntactNextStandby) {
   statuses_["c"].storage.view.is_disk_full = true;
   expect_not_ready("the disk of site c is full");
+  statuses_["c"].storage.view.is_disk_full = false;
   set_tails("c", kCurrentScn, kCurrentScn - 5800);
   expect_not_ready("site c is 5800 ms behind");
   statuses_["b"].storage.streams[1].start = make_position(kCurrentScn - 1);
@@ -173,6 +174,26 @@ TEST_F(StatusSummaryTest, SilentSynchronousStandbyMeansNoCommits) {
   answers_["a"].writers[kInstance].links[0].silence = 2s;
   EXPECT_EQ(get_status().accepts_commits, false);
   EXPECT_EQ(get_status().actual_protection, "blocked");
+}
+
+TEST_F(StatusSummaryTest, NamesAWriterThatAloneRefusesCommits) {
+  answers_["a"].writers[{2}].refusal = "storage is slow";
+  EXPECT_EQ(get_status().accepts_commits, true);
+  EXPECT_THAT(get_status().sites[0].reasons, testing::Contains("a.2 refuses commits: storage is slow"));
+}
+
+TEST_F(StatusSummaryTest, BlockedCoordinatorIsNotReady) {
+  answers_["b"].agents[kInstance].failure = "the history has forked";
+  expect_not_ready("the history has forked");
+}
+
+TEST_F(StatusSummaryTest, NamesAFork) {
+  const ClusterRecord common_record = record_;
+  promote_site("c", {.accepts_data_loss = true});
+  statuses_["c"].storage.view.record.role = SiteRole::kClosed;
+  record_ = common_record;
+  promote_site("b");
+  EXPECT_THAT(get_status().sites[2].reasons, testing::Contains(HasSubstr("forked from that of site b")));
 }
 
 TEST(StatusDifferencesTest, GroupsProcessesByValue) {

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "commands/tools/current_record.h"
 #include "commands/tools/page_verifier.h"
 #include "commands/tools/redo_export.h"
 #include "commands/tools/redo_reader.h"
@@ -21,13 +22,9 @@ struct DumpOptions {
 };
 
 Result<std::string> find_primary_site(BlockingClient& client, const Config& config) {
-  ClusterConfiguration newest;
-  for (const auto& [site, status] : get_site_statuses(client, config.get_topology())) {
-    if (status && status->view.record.configuration.version > newest.version) {
-      newest = status->view.record.configuration;
-    }
-  }
-  if (!newest.primary_site.empty()) return newest.primary_site;
+  const std::optional<ClusterRecord> record =
+      find_current_record(get_site_statuses(client, config.get_topology()));
+  if (record) return record->configuration.primary_site;
   return make_error(ErrorCode::kUnavailable, "no storage service of an initialized site is reachable");
 }
 

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "commands/tools/redo_reader.h"
+#include "commands/tools/current_record.h"
 #include "common/protocol/applier_messages.h"
 
 namespace redoguard {
@@ -22,18 +22,16 @@ class PageVerifier {
 
   Result<> select_sites(const std::vector<SiteTopology>& sites) {
     const std::vector<SiteExtent> statuses = get_site_statuses(client_, sites);
-    Epoch newest_epoch;
-    for (const auto& [site, status] : statuses) {
-      if (status) newest_epoch = std::max(newest_epoch, status->view.record.configuration.epoch);
-    }
+    const std::optional<ClusterRecord> record = find_current_record(statuses);
     for (const auto& [site, status] : statuses) {
       std::string reason;
       if (!status) {
         reason = status.error().message;
       } else if (status->view.record.role < SiteRole::kStandby) {
         reason = "it is neither a primary nor a standby";
-      } else if (status->view.record.configuration.epoch != newest_epoch) {
-        reason = fmt::format("it is not in epoch {}", newest_epoch);
+      } else if (record && !decode_site_status(status).value_or(SiteStatus{}).is_in_epoch_of(*record)) {
+        reason = fmt::format("it is not in epoch {} of site {}", record->configuration.epoch,
+                             record->configuration.primary_site);
       } else if (status->view.members.empty()) {
         reason = "no instance runs";
       } else {

@@ -1,0 +1,31 @@
+# What `status` may claim
+
+## Problem
+
+An audit of 0.3.0 lost the primary while `status` said `Failover ready`, and got no commits afterwards, in five states: an etcd
+member down, b cut off from c, c down, c 5.8 s behind, and apply stalled. Readiness tested only that b held every commit and that
+etcd had a majority *with* the primary's member. Conversely, a command with a wrong secret printed `NOT accepting commits`.
+Our tests used readiness as a condition to wait for, and none of them took it as a prediction and then killed the primary.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Can b reach c and the etcd members? | The command probes them | Rejected as the only test: its links are not those of b |
+| | b probes when asked | Rejected without building it: a cut link answers only by a timeout, which must fit within the command's 0.8 s together with a TLS handshake |
+| | b reports its background polls | Chosen. Sites were already polled; the coordinator adds one request per etcd member every 500 ms. A cut shows after up to 1.5 s |
+| Is an unreachable process down? | Always | That was the fault |
+| | Only if the other sites cannot reach it either | Chosen; otherwise the result is unknown. The critical alerts treat unknown like false |
+| Is apply behind? | The age of the commit point | Rejected: it also grows with clock skew, and when the primary is already dead |
+| | The commit point's time against that of the redo on disk | Chosen: both are of the primary's clock. Redo that b lacks is excluded, because c may not apply it |
+| Is `automatic_failover = false` ready? | No | Rejected: a deliberate setting would raise a permanent critical alert. The text says `manual` instead |
+| Health checks behind idle connections | More threads for cpp-httplib | Rejected: it only moves the limit, which was 8 connections for a delay of 1.9 s |
+| | One asynchronous thread | Chosen. Slow scrapes no longer delay a check either |
+
+The limit of 1 s for both lags is that of a switchover. It bounds the age of a backlog and not its size, so for a second after a very
+large commit, a takeover over a slow link can take longer than reported.
+
+## A mistake on the way
+
+The first version copied the reason of c, including ``run `redoguard seed c` ``, into the reasons of b. The simulated operator follows
+such advice for the site under which it appears, so it seeded b for ever. A site's reasons now carry only its own repair commands.
