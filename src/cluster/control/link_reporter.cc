@@ -24,7 +24,8 @@ LinkReporter::LinkReporter(EventLoop& loop, const InstanceIdentity& identity, co
 LinkReport LinkReporter::make_report() const {
   LinkReport report{.is_coordinator = member_.is_coordinator(),
                     .is_automatic_failover_enabled = settings_.is_automatic_failover_enabled,
-                    .store_downtime = observer_.get_store_downtime()};
+                    .store_downtime = observer_.get_store_downtime(),
+                    .is_store_continuous = observer_.is_store_continuous()};
   for (const auto& [site, peer] : observer_.get_peers()) {
     if (!peer.is_reachable) report.unreachable_sites.push_back(site);
   }

@@ -12,6 +12,7 @@ struct LinkReport {
   bool is_automatic_failover_enabled = true;
   std::vector<std::string> unreachable_sites;  // Their storage did not answer the last poll.
   Duration store_downtime{};                   // Since the last transaction that the store answered.
+  bool is_store_continuous = false;            // See ClusterObserver::is_store_continuous.
   // Members that were unreachable or could not vote. Only the synchronous standby's coordinator probes them.
   std::vector<std::string> unusable_store_members;
 

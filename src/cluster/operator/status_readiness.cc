@@ -78,6 +78,22 @@ void assess_store(Readiness& readiness, const ClusterState& state, const LinkRep
   readiness.add_failure(std::move(reason));
 }
 
+// Repeats the promotion's own check with the sites that would be left.
+void assess_record_evidence(Readiness& readiness, const ClusterState& state, const LinkReport& coordinator) {
+  SiteStatuses remaining = state.statuses;
+  std::erase_if(remaining, [&](const auto& entry) {
+    return entry.first == state.record->configuration.primary_site || !coordinator.reaches_site(entry.first);
+  });
+  std::vector<SiteTopology> sites{{state.record->configuration.primary_site}};
+  for (const auto& [site, status] : remaining) sites.push_back({site});
+  for (const std::string& site : coordinator.unreachable_sites) sites.push_back({site});
+  if (!check_record_current(*state.record, sites, remaining,
+                            {.is_store_continuous = coordinator.is_store_continuous})) {
+    readiness.add_failure(
+        "without the primary, no running site could confirm that the configuration record is current");
+  }
+}
+
 // The conditions by which the new primary selects its standby.
 Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteReport& candidate,
                                    const ClusterAnswers& answers) {
@@ -173,6 +189,7 @@ Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site
                answers.at(site));
   assess_next_standby(readiness, cluster, answers);
   assess_store(readiness, state, coordinator);
+  if (coordinator != nullptr) assess_record_evidence(readiness, state, *coordinator);
   return readiness;
 }
 

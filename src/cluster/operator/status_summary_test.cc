@@ -101,6 +101,8 @@ TEST_F(StatusSummaryTest, OnlyMaximumProtectionNeedsReachableNextStandby) {
   get_links("b").unreachable_sites = {"c"};
   expect_not_ready("b.1 cannot reach site c");
   record_.configuration.protection_mode = ProtectionMode::kMaximumAvailability;
+  expect_not_ready("confirm that the configuration record is current");
+  get_links("b").is_store_continuous = true;
   EXPECT_EQ(get_readiness(), "ready");
 }
 
