@@ -26,7 +26,7 @@ class Applier::Implementation {
   Implementation(Runtime& runtime, InstanceIdentity identity, const ApplierSettings& settings)
       : identity_(std::move(identity)),
         settings_(settings),
-        loop_(runtime.create_loop("apply")),
+        loop_(runtime.create_monitored_loop("apply")),
         workers_(runtime, settings.worker_count),
         server_(loop_, Service::kApplier),
         publisher_(server_),

@@ -40,6 +40,10 @@ struct ApplierSettings {
   Duration tick_interval = 10ms;  // Progress reports, page writing and retries.
   Duration tail_poll_interval = 50ms;
   Duration storage_timeout = 30s;
+
+  [[nodiscard]] uint64_t get_worker_memory_size() const {
+    return (cache_size + version_history_size + change_buffer_size) / worker_count;
+  }
 };
 
 }  // namespace redoguard

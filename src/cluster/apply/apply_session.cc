@@ -229,6 +229,7 @@ ApplySession::PendingBatch ApplySession::build_batch() {
     if (std::exchange(retained_buffers[merged->stream], merged->buffer->data()) != merged->buffer->data()) {
       batch.buffers.push_back(*merged->buffer);
     }
+    if (merged->bytes.size() > settings_.batch_size) loop_.announce_bulk_work(merged->bytes.size());
     pending.size += merged->bytes.size();
     ++pending.record_count;
     const char* record = merged->bytes.data();

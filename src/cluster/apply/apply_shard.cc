@@ -33,6 +33,8 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
       handoff_buffer_(context_.handoff_scn,
                       context_.settings.handoff_log_size / context_.settings.worker_count) {}
 
+ApplyShard::~ApplyShard() { loop_.announce_bulk_work(context_.settings.get_worker_memory_size()); }
+
 WriteProgress ApplyShard::get_write_progress() const {
   const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
   const Scn first_scn = std::min(

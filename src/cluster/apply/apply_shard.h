@@ -18,6 +18,7 @@ struct WriteProgress {
 class ApplyShard {
  public:
   ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_index);
+  ~ApplyShard();
 
   void add_batch(std::shared_ptr<ApplyBatch> batch);
   void add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes);

@@ -19,7 +19,8 @@ std::optional<FrameHeader> skip_frame(ByteSpan& frames) {
 
 RedoFeed::RedoFeed(EventLoop& loop, const ApplierSettings& settings, const std::string& site,
                    RedoMerger& merger, StreamIndex stream_count, std::function<void()> on_frames_added)
-    : settings_(settings),
+    : loop_(loop),
+      settings_(settings),
       merger_(merger),
       on_frames_added_(std::move(on_frames_added)),
       queue_limit_(settings.frame_queue_size / 2 / stream_count),
@@ -103,6 +104,7 @@ void RedoFeed::add_frames(StreamIndex stream, const SharedBytes& frames) {
          get_first_offset(remaining) < merger_.get_queue_end(stream).offset) {
     if (!skip_frame(remaining)) break;
   }
+  loop_.announce_bulk_work(remaining.size());
   const auto added = merger_.add_frames(stream, frames.get_slice(frames.size() - remaining.size()));
   if (!added) return record_error(stream, added.error());
   sources_[stream].failure.clear();

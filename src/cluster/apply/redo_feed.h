@@ -44,6 +44,7 @@ class RedoFeed {
   void raise_tail(StreamIndex stream, const StreamPosition& tail);
   void poll_tails();
 
+  EventLoop& loop_;
   const ApplierSettings& settings_;
   RedoMerger& merger_;
   std::function<void()> on_frames_added_;

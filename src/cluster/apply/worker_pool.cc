@@ -7,7 +7,7 @@ namespace redoguard {
 WorkerPool::WorkerPool(Runtime& runtime, uint32_t worker_count) : workers_(worker_count) {
   REDOGUARD_CHECK(worker_count > 0);
   for (uint32_t index = 0; index < worker_count; ++index) {
-    workers_[index].loop = &runtime.create_loop(fmt::format("apply-{}", index + 1));
+    workers_[index].loop = &runtime.create_monitored_loop(fmt::format("apply-{}", index + 1));
   }
 }
 
@@ -15,6 +15,7 @@ void WorkerPool::create_shards(const ShardContext& context) {
   for (uint32_t index = 0; index < workers_.size(); ++index) {
     Worker& worker = workers_[index];
     worker.loop->post_task([&worker, context, index] {
+      worker.loop->announce_bulk_work(context.settings.get_worker_memory_size());
       worker.shard = std::make_unique<ApplyShard>(*worker.loop, context, index);
     });
   }

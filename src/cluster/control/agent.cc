@@ -1,7 +1,9 @@
 #include "cluster/control/agent.h"
 
 #include "cluster/control/drain_controller.h"
+#include "cluster/control/instance_prober.h"
 #include "cluster/control/link_reporter.h"
+#include "cluster/control/loop_monitor.h"
 #include "cluster/control/messages.h"
 #include "cluster/control/renewal_combiner.h"
 #include "cluster/control/site_coordinator.h"
@@ -12,14 +14,20 @@ class Agent::Implementation {
  public:
   Implementation(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
                  const ConfigurationStoreFactory& create_store,
+                 std::function<ReceiverHealth()> get_receiver_health,
                  std::function<void(const InstanceState&)> on_state)
       : loop_(runtime.create_loop("agent")),
         identity_(std::move(identity)),
         settings_(settings),
+        get_receiver_health_(std::move(get_receiver_health)),
         on_state_(std::move(on_state)),
         store_(create_store(loop_)),
         server_(loop_, Service::kAgent),
-        member_(loop_, identity_, settings_, [this] { handle_membership_change(); }),
+        loop_monitor_(loop_, runtime.get_monitored_loops(), [this] { publish_state(); }),
+        instance_prober_(loop_, identity_, server_),
+        member_(
+            loop_, identity_, settings_, [this] { return get_health(); },
+            [this] { handle_membership_change(); }),
         observer_(
             loop_, identity_, settings_, *store_, [this] { handle_record_change(); },
             [this] { coordinator_.schedule_step(); }),
@@ -36,7 +44,7 @@ class Agent::Implementation {
         [this](LeaseChanged change, PeerId) { lease_holder_.expect_revision(change.revision); });
     server_.handle_request<GetAgentStatus>([this](GetAgentStatus, auto responder) {
       server_.send_response(responder, AgentStatus{loop_.get_time() < lease_holder_.get_deadline(),
-                                                   coordinator_.get_failure()});
+                                                   coordinator_.get_failure(), describe_instance_fault()});
     });
   }
 
@@ -45,6 +53,17 @@ class Agent::Implementation {
   }
 
  private:
+  [[nodiscard]] bool has_stalled_loop() const { return !loop_monitor_.get_stalled_loop_name().empty(); }
+
+  [[nodiscard]] MemberHealth get_health() const {
+    return {has_stalled_loop(), instance_prober_.list_unreachable_instances(), get_receiver_health_()};
+  }
+
+  [[nodiscard]] std::string describe_instance_fault() const {
+    if (!has_stalled_loop()) return member_.get_join_refusal();
+    return fmt::format("its {} loop has stalled", loop_monitor_.get_stalled_loop_name());
+  }
+
   void handle_membership_change() {
     const SiteView& view = member_.get_last_view();
     observer_.observe_own_site(view);
@@ -62,8 +81,12 @@ class Agent::Implementation {
   }
 
   void publish_state() {
-    InstanceState state{std::nullopt, member_.get_membership_deadline(), member_.get_evicted_lease_deadline(),
-                        lease_holder_.get_deadline(), drain_controller_.is_draining()};
+    InstanceState state{std::nullopt,
+                        member_.get_membership_deadline(),
+                        member_.get_evicted_lease_deadline(),
+                        lease_holder_.get_deadline(),
+                        drain_controller_.is_draining(),
+                        has_stalled_loop()};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();
@@ -74,9 +97,12 @@ class Agent::Implementation {
   EventLoop& loop_;
   const InstanceIdentity identity_;
   const AgentSettings settings_;
+  std::function<ReceiverHealth()> get_receiver_health_;
   std::function<void(const InstanceState&)> on_state_;
   std::unique_ptr<ConfigurationStore> store_;
   RpcServer server_;
+  LoopMonitor loop_monitor_;
+  InstanceProber instance_prober_;
   SiteMember member_;
   ClusterObserver observer_;
   LinkReporter link_reporter_;
@@ -90,9 +116,11 @@ class Agent::Implementation {
 
 Agent::Agent(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
              const ConfigurationStoreFactory& create_store,
+             std::function<ReceiverHealth()> get_receiver_health,
              std::function<void(const InstanceState&)> on_state)
     : implementation_(std::make_unique<Implementation>(runtime, std::move(identity), settings, create_store,
-                                                       std::move(on_state))) {}
+                                                       std::move(get_receiver_health), std::move(on_state))) {
+}
 
 Agent::~Agent() = default;
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/control/agent_settings.h"
+#include "common/protocol/member_health.h"
 #include "common/protocol/site_view.h"
 #include "common/runtime/configuration_store.h"
 
@@ -13,8 +14,10 @@ namespace redoguard {
 class Agent {
  public:
   // `on_state` runs on the agent's loop after every change and lease renewal, and must not block.
+  // `get_receiver_health` runs there too. The agent watches the monitored loops that `runtime` has by now.
   Agent(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
-        const ConfigurationStoreFactory& create_store, std::function<void(const InstanceState&)> on_state);
+        const ConfigurationStoreFactory& create_store, std::function<ReceiverHealth()> get_receiver_health,
+        std::function<void(const InstanceState&)> on_state);
   ~Agent();
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;

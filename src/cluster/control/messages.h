@@ -59,9 +59,16 @@ struct GetKnownRecord {
   using Response = KnownRecord;
 };
 
+// To another instance of the own site, to test the link.
+struct ProbeInstance {
+  static constexpr uint16_t kType = 520;
+  using Response = EmptyResponse;
+};
+
 struct AgentStatus {
   bool holds_write_lease = false;
-  std::string failure;  // Why the coordinator cannot bring the site into its role; empty if it can.
+  std::string failure;         // Why the coordinator cannot bring the site into its role; empty if it can.
+  std::string instance_fault;  // Names a stalled loop, or why storage refuses the instance; empty if neither.
 };
 
 struct GetAgentStatus {

@@ -130,18 +130,19 @@ Task<bool> PrimarySupervisor::is_degradation_change_due(const ClusterConfigurati
     catch_up_scn_ = writer->last_commit_scn;
     catch_up_start_time_ = now;
   }
-  const Duration lag = std::max(link->silence, now - catch_up_start_time_);
+  const Duration lag = std::max({link->silence, link->apply_stall_time, now - catch_up_start_time_});
+  const bool admits_commits = link->is_protecting && !link->is_backlog_full;
   if (!configuration.is_degraded && is_continuous && mismatch_start_time_ && lag >= timeout &&
       now - opened_time_ >= timeout) {
     co_return true;
   }
-  const bool is_healthy = link->is_protecting && !link->needs_seed && lag < timeout / 2;
+  const bool is_healthy = admits_commits && !link->needs_seed && lag < timeout / 2;
   if (is_healthy != configuration.is_degraded) {
     mismatch_start_time_.reset();
     co_return false;
   }
   if (!mismatch_start_time_) mismatch_start_time_ = now;
-  co_return now - *mismatch_start_time_ >= timeout && (configuration.is_degraded || !link->is_protecting);
+  co_return now - *mismatch_start_time_ >= timeout && (configuration.is_degraded || !admits_commits);
 }
 
 }  // namespace redoguard

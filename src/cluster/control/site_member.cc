@@ -5,13 +5,16 @@
 namespace redoguard {
 
 SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
-                       std::function<void()> on_change)
+                       std::function<MemberHealth()> get_health, std::function<void()> on_change)
     : loop_(loop),
       identity_(identity),
       settings_(settings),
+      get_health_(std::move(get_health)),
       on_change_(std::move(on_change)),
       storage_(loop, {identity.site, {}, Service::kStorage}),
-      tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+      tick_timer_(loop.create_timer([this] { handle_tick(); })),
+      storage_detector_(settings.storage_failure_timeout, 2 * settings.membership_renewal_interval,
+                        loop.get_time()) {
   storage_.handle_notification<ViewChanged>([this](ViewChanged change) {
     if (!is_member()) return;
     accept_view(change.evicted_lease_remaining, std::move(change.view));
@@ -22,10 +25,10 @@ SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const 
 
 void SiteMember::handle_tick() {
   tick_timer_->start_after(settings_.membership_renewal_interval);
-  if (!is_member() && loop_.get_time() < rejoin_time_) return;
-  if (silence_ >= settings_.storage_failure_timeout) report_storage_failure("it does not answer");
-  silence_ += settings_.membership_renewal_interval;
+  storage_detector_.count_silence(loop_.get_time());
+  if (storage_detector_.has_failed()) report_storage_failure("it does not answer");
   if (is_member()) return renew_membership();
+  if (loop_.get_time() < rejoin_time_) return probe_storage();
   if (!is_joining_) join_site();
 }
 
@@ -34,18 +37,35 @@ void SiteMember::join_site() {
   const auto on_response = [this, send_time = loop_.get_time()](Result<MembershipResponse> response) {
     is_joining_ = false;
     if (!response) {
-      if (response.error().code != ErrorCode::kTimeout) report_storage_failure(response.error().message);
-      return;
+      const Error& error = response.error();
+      if (error.code == ErrorCode::kConflict && std::exchange(join_refusal_, error.message) != error.message)
+        spdlog::info("this instance cannot join the site yet: {}", error.message);
+      return process_request_error(error);
     }
     if (loop_.get_time() < rejoin_time_) {
       return storage_.send_request(LeaveSite{response->incarnation}, settings_.storage_timeout, [](auto) {});
     }
     spdlog::info("joined the site: site={} instance={}", identity_.site, identity_.instance);
     incarnation_ = response->incarnation;
+    join_refusal_.clear();
     join_time_ = loop_.get_time();
     accept_response(send_time, std::move(*response));
   };
-  storage_.send_request(JoinSite{identity_.instance}, settings_.storage_timeout, on_response);
+  storage_.send_request(JoinSite{identity_.instance, get_health_()}, settings_.storage_timeout, on_response);
+}
+
+// An absent instance keeps its write lease, which would prevent a failover if it missed the loss of storage.
+void SiteMember::probe_storage() {
+  storage_.send_request(RenewMembership{}, settings_.storage_timeout,
+                        [this](const Result<MembershipResponse>& response) {
+                          if (!response) process_request_error(response.error());
+                        });
+}
+
+void SiteMember::process_request_error(const Error& error) {
+  const bool is_refusal = error.code == ErrorCode::kConflict || error.code == ErrorCode::kFenced;
+  if (is_refusal) return storage_detector_.record_progress(loop_.get_time());
+  if (error.code != ErrorCode::kTimeout) report_storage_failure(error.message);
 }
 
 void SiteMember::renew_membership() {
@@ -55,11 +75,11 @@ void SiteMember::renew_membership() {
     if (!response) return end_membership();
     accept_response(send_time, std::move(*response));
   };
-  storage_.send_request(RenewMembership{incarnation_}, settings_.storage_timeout, on_response);
+  storage_.send_request(RenewMembership{incarnation_, get_health_()}, settings_.storage_timeout, on_response);
 }
 
 void SiteMember::accept_response(TimePoint send_time, MembershipResponse response) {
-  silence_ = {};
+  storage_detector_.record_progress(loop_.get_time());
   has_storage_failed_ = false;
   membership_deadline_ = send_time + response.lease_duration;
   accept_view(response.evicted_lease_remaining, std::move(response.view));

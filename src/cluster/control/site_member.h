@@ -2,6 +2,7 @@
 
 #include "cluster/control/agent_settings.h"
 #include "common/protocol/storage_messages.h"
+#include "common/runtime/failure_detector.h"
 
 namespace redoguard {
 
@@ -10,7 +11,7 @@ class SiteMember {
  public:
   // `on_change` runs after every change of what the getters return.
   SiteMember(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
-             std::function<void()> on_change);
+             std::function<MemberHealth()> get_health, std::function<void()> on_change);
 
   // Gives up the view, leaves, and joins again at `rejoin_time`. `on_left` runs when storage has answered.
   void leave_site(TimePoint rejoin_time, std::function<void()> on_left);
@@ -29,10 +30,14 @@ class SiteMember {
   [[nodiscard]] TimePoint get_verification_time() const { return verification_time_; }
   // Storage refuses connections or has stopped renewing memberships. An eviction alone is not a failure.
   [[nodiscard]] bool has_storage_failed() const { return has_storage_failed_; }
+  // Why storage does not admit this instance; empty if it has not refused since the last membership began.
+  [[nodiscard]] const std::string& get_join_refusal() const { return join_refusal_; }
 
  private:
   void handle_tick();
   void join_site();
+  void probe_storage();
+  void process_request_error(const Error& error);
   void renew_membership();
   void accept_response(TimePoint send_time, MembershipResponse response);
   void accept_view(Duration evicted_lease_remaining, SiteView view);
@@ -42,6 +47,7 @@ class SiteMember {
   EventLoop& loop_;
   const InstanceIdentity& identity_;
   const AgentSettings& settings_;
+  std::function<MemberHealth()> get_health_;
   std::function<void()> on_change_;
   RpcClient storage_;
   std::unique_ptr<Timer> tick_timer_;
@@ -50,7 +56,8 @@ class SiteMember {
   FencingToken incarnation_;
   bool is_joining_ = false;
   bool has_storage_failed_ = false;
-  Duration silence_{};  // Counted in ticks, so that a pause of this process is not blamed on storage.
+  FailureDetector storage_detector_;
+  std::string join_refusal_;
   TimePoint rejoin_time_;
   TimePoint join_time_;
   TimePoint membership_deadline_;

@@ -4,7 +4,8 @@ namespace redoguard {
 namespace {
 
 AccessMode get_access_mode(const InstanceState& state) {
-  if (!state.view || state.is_draining || state.view->verification.protection_term == 0)
+  if (!state.view || state.is_draining || state.has_stalled_loop ||
+      state.view->verification.protection_term == 0)
     return AccessMode::kUnavailable;
   if (state.view->record.role == SiteRole::kPrimary) return AccessMode::kReadWrite;
   return state.view->record.role == SiteRole::kStandby ? AccessMode::kReadOnly : AccessMode::kUnavailable;
@@ -19,8 +20,9 @@ Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const Ins
       receiver_(runtime, identity, settings.shipping),
       applier_(runtime, identity, settings.applier),
       snapshot_reader_(runtime, identity, settings.snapshot),
-      agent_(runtime, identity, settings.agent, create_store,
-             [this](const InstanceState& state) { distribute_state(state); }) {}
+      agent_(
+          runtime, identity, settings.agent, create_store, [this] { return receiver_.get_health(); },
+          [this](const InstanceState& state) { distribute_state(state); }) {}
 
 void Instance::distribute_state(const InstanceState& state) {
   // The applier first: the others address it with the tokens of this state.

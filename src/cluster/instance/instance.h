@@ -49,7 +49,7 @@ class Instance final : public Engine {
   TimePoint access_deadline_;
   bool was_primary_ = false;
 
-  Agent agent_;
+  Agent agent_;  // Last, so that it watches the loops of all other components.
 };
 
 }  // namespace redoguard

@@ -11,6 +11,8 @@ namespace redoguard {
 // acknowledgements.
 struct LinkProbe {
   static constexpr uint16_t kType = 401;
+  // The addressee has answered probes for kReceiverLinkTimeout, and no acknowledgement arrived in that time.
+  bool requests_receiver = false;
 };
 
 struct LinkProbeReply {
@@ -54,6 +56,7 @@ struct Acknowledgement {
   uint64_t backlog_size = 0;
   uint64_t checkpoint_age_size = 0;
   bool should_pause_commits = false;
+  Duration apply_stall_time{};  // How long the applier has had redo to apply without publishing any.
   std::vector<AcknowledgedStream> streams;
 };
 

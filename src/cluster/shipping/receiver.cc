@@ -14,12 +14,13 @@ constexpr size_t kMaxSubscriberQueueSize = kMebibyte;
 }  // namespace
 
 Receiver::Receiver(Runtime& runtime, InstanceIdentity identity, ShippingSettings settings)
-    : loop_(runtime.create_loop("receiver")),
+    : loop_(runtime.create_monitored_loop("receiver")),
       identity_(std::move(identity)),
       settings_(settings),
       server_(loop_, Service::kReceiver),
       acknowledgement_timer_(loop_.create_timer([this] { send_acknowledgement(); })) {
-  server_.handle_notification<LinkProbe>([this](LinkProbe, PeerId peer) {
+  server_.handle_notification<LinkProbe>([this](LinkProbe probe, PeerId peer) {
+    health_.record_probe(probe, loop_.get_time());
     server_.send_notification(peer, LinkProbeReply{});
     if (subscribers_.insert(peer).second) schedule_acknowledgement();
   });
@@ -103,6 +104,7 @@ void Receiver::receive_frames(const ShipFrames& message) {
     stream.partial_frame_scn = load_unaligned<FrameHeader>(frames.data()).last_scn;
     return schedule_acknowledgement();
   }
+  loop_.announce_bulk_work(frames.size());
   const auto end = validate_frames(frames.get_span(), configuration.database_id, message.stream, tail);
   if (!end) {
     if (stream.refusal.empty()) spdlog::error("refused shipped redo: {}", end.error().message);
@@ -142,6 +144,16 @@ void Receiver::check_applier() {
                                });
 }
 
+// An applier without a commit point is recovering, and holds back no commit.
+void Receiver::check_apply_progress() {
+  const Scn published_scn = role_->feed->get_progress().published_scn;
+  if (std::exchange(role_->published_scn, published_scn) != published_scn || published_scn == Scn{} ||
+      published_scn >= std::min(get_watermark(), role_->apply_limit)) {
+    return role_->apply_detector.record_progress(loop_.get_time());
+  }
+  role_->apply_detector.count_silence(loop_.get_time());
+}
+
 void Receiver::send_acknowledgement() {
   if (!is_open()) return;
   acknowledgement_timer_->start_after(settings_.keepalive_interval);
@@ -149,6 +161,8 @@ void Receiver::send_acknowledgement() {
   if (loop_.get_time() >= state_.membership_deadline) return;
   check_barrier();
   check_applier();
+  check_apply_progress();
+  health_.record_acknowledgement(loop_.get_time());
 
   const SiteView& view = *state_.view;
   Acknowledgement acknowledgement{
@@ -158,7 +172,8 @@ void Receiver::send_acknowledgement() {
       view.is_disk_full || !role_->apply_failure.empty() ? 0 : view.verification.protection_term,
       role_->feed->get_progress().backlog_size,
       role_->feed->get_progress().checkpoint_age_size,
-      role_->feed->get_progress().should_pause_commits};
+      role_->feed->get_progress().should_pause_commits,
+      role_->apply_detector.get_silence()};
   role_->has_paused_commits = acknowledgement.should_pause_commits;
   for (const ReceivedStream& stream : role_->streams) {
     const StreamPosition& tail = stream.appender->get_durable_tail();

@@ -5,6 +5,7 @@
 #include "cluster/shipping/applier_feed.h"
 #include "cluster/shipping/barrier.h"
 #include "cluster/shipping/messages.h"
+#include "cluster/shipping/receiver_health_tracker.h"
 #include "cluster/shipping/settings.h"
 #include "cluster/shipping/stream_appender.h"
 #include "common/protocol/status_messages.h"
@@ -18,8 +19,9 @@ class Receiver {
  public:
   Receiver(Runtime& runtime, InstanceIdentity identity, ShippingSettings settings);
 
-  // Thread-safe.
+  // Both are thread-safe.
   void update_state(const InstanceState& state);
+  [[nodiscard]] ReceiverHealth get_health() const { return health_.get_health(loop_.get_time()); }
 
  private:
   struct ReceivedStream {
@@ -43,6 +45,9 @@ class Receiver {
     TimePoint next_applier_check_time;
     std::string apply_failure;
     Scn apply_limit;
+    Scn published_scn;  // At the last acknowledgement.
+    FailureDetector apply_detector{
+        failure_timing::kDowngradeTimeout, failure_timing::kStandbySilenceLimit, {}};
   };
 
   void apply_state(const InstanceState& state);
@@ -50,6 +55,7 @@ class Receiver {
   void receive_frames(const ShipFrames& message);
   void check_barrier();
   void check_applier();
+  void check_apply_progress();
   void send_acknowledgement();
   void schedule_acknowledgement() { acknowledgement_timer_->start_after(0s); }
   [[nodiscard]] bool is_open() const;
@@ -61,6 +67,7 @@ class Receiver {
   ShippingSettings settings_;
   RpcServer server_;
   std::set<PeerId> subscribers_;
+  ReceiverHealthTracker health_;
   InstanceState state_;
   std::unique_ptr<Role> role_;
   std::unique_ptr<Timer> acknowledgement_timer_;

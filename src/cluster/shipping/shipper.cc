@@ -150,6 +150,7 @@ void Shipper::process_direct_acknowledgement(const Acknowledgement& acknowledgem
 }
 
 void Shipper::process_relayed_acknowledgement(const RelayedAcknowledgement& relayed) {
+  link_.record_acknowledgement();
   if (relayed.assistant == route_.get_assistant()) process_acknowledgement(relayed.acknowledgement);
 }
 
@@ -193,6 +194,7 @@ StandbyLinkStatus Shipper::get_status() const {
   for (StreamIndex stream = 0; stream < acknowledgement_.streams.size(); ++stream) {
     status.durable[stream] = acknowledgement_.streams[stream].durable_scn;
   }
+  status.apply_stall_time = acknowledgement_.apply_stall_time;
   status.assistant = route_.get_assistant();
   status.needs_seed = has_other_history_ || std::ranges::any_of(cursors_, [](const auto& entry) {
                         return entry.second.is_recycled;

@@ -15,26 +15,32 @@ StandbyLink::StandbyLink(EventLoop& loop, const SiteTopology& standby, const Shi
     : loop_(loop),
       settings_(settings),
       on_acknowledgement_(std::move(on_acknowledgement)),
-      endpoints_(standby.instance_count),
       last_call_time_(loop.get_time()) {
   for (uint32_t index = 0; index < standby.instance_count; ++index) {
-    endpoints_[index].address = {standby.name, {index + 1}, Service::kReceiver};
-    connect_endpoint(endpoints_[index]);
+    endpoints_.push_back(
+        {{standby.name, {index + 1}, Service::kReceiver},
+         {settings.link_timeout, settings.stall_threshold, last_call_time_},
+         {failure_timing::kReceiverLinkTimeout, failure_timing::kReceiverEvidenceLifetime, last_call_time_}});
   }
+  for (Endpoint& endpoint : endpoints_) connect_endpoint(endpoint);
 }
 
 void StandbyLink::connect_endpoint(Endpoint& endpoint) {
   if (receiver_ == &endpoint) receiver_ = nullptr;
-  RpcClient& client = endpoint.client.emplace(loop_, endpoint.address);
+  endpoint.client = std::make_unique<RpcClient>(loop_, endpoint.address);
+  RpcClient& client = *endpoint.client;
   client.handle_notification<LinkProbeReply>([this, &endpoint](LinkProbeReply) {
-    discount_stall();
-    endpoint.last_message_time = loop_.get_time();
-    endpoint.round_trip = endpoint.last_message_time - endpoint.probe_time;
-    endpoint.round_trip_with_stalls = endpoint.last_message_time - endpoint.probe_send_time;
+    exclude_stall_from_round_trips();
+    const TimePoint now = loop_.get_time();
+    endpoint.connection_detector.record_progress(now);
+    endpoint.receiver_detector.count_silence(now);
+    endpoint.round_trip = now - endpoint.probe_time;
+    endpoint.round_trip_with_stalls = now - endpoint.probe_send_time;
     endpoint.is_probe_pending = false;
   });
   client.handle_notification<Acknowledgement>([this, &endpoint](const Acknowledgement& acknowledgement) {
-    endpoint.last_message_time = loop_.get_time();
+    record_acknowledgement();
+    endpoint.connection_detector.record_progress(acknowledgement_time_);
     receiver_ = &endpoint;
     on_acknowledgement_(acknowledgement);
   });
@@ -42,7 +48,7 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
     if (receiver_ == &endpoint) receiver_ = nullptr;
   });
   endpoint.round_trip.reset();
-  endpoint.last_message_time = loop_.get_time();
+  endpoint.connection_detector.record_progress(loop_.get_time());
   send_probe(endpoint);
 }
 
@@ -50,16 +56,21 @@ void StandbyLink::send_probe(Endpoint& endpoint) {
   endpoint.probe_send_time = endpoint.probe_time = loop_.get_time();
   endpoint.probe_stall_count = 0;
   endpoint.is_probe_pending = true;
-  endpoint.client->send_notification(LinkProbe{});
+  endpoint.client->send_notification(
+      LinkProbe{endpoint.round_trip && endpoint.receiver_detector.has_failed()});
+}
+
+void StandbyLink::record_acknowledgement() {
+  acknowledgement_time_ = loop_.get_time();
+  for (Endpoint& endpoint : endpoints_) endpoint.receiver_detector.record_progress(acknowledgement_time_);
 }
 
 // Time in which this loop was stalled says nothing about the link.
-void StandbyLink::discount_stall() {
+void StandbyLink::exclude_stall_from_round_trips() {
   const TimePoint now = loop_.get_time();
   const Duration stall = now - std::exchange(last_call_time_, now);
   if (stall <= settings_.stall_threshold) return;
   for (Endpoint& endpoint : endpoints_) {
-    endpoint.last_message_time = std::min(endpoint.last_message_time + stall, now);
     if (++endpoint.probe_stall_count <= kMaxDiscountedStallCount)
       endpoint.probe_time = std::min(endpoint.probe_time + stall, now);
   }
@@ -70,18 +81,19 @@ Duration StandbyLink::get_probe_interval(const Endpoint& endpoint, bool has_unac
     return std::min(2 * endpoint.round_trip.value_or(0s), settings_.idle_probe_interval);
   }
   // A new receiver announces itself on an open connection, so that needs probes only against link_timeout.
-  const bool is_spare = receiver_ != nullptr && &endpoint != receiver_ && endpoint.client->has_connection();
+  const bool is_spare = receiver_ != nullptr && &endpoint != receiver_ && endpoint.client->has_connection() &&
+                        last_call_time_ - acknowledgement_time_ < failure_timing::kStandbySilenceLimit;
   return is_spare ? settings_.link_timeout / 6 : settings_.idle_probe_interval;
 }
 
 void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
-  discount_stall();
+  exclude_stall_from_round_trips();
   const TimePoint now = loop_.get_time();
   for (Endpoint& endpoint : endpoints_) {
+    endpoint.connection_detector.count_silence(now);
     const bool is_probe_due =
         now - endpoint.probe_time >= get_probe_interval(endpoint, has_unacknowledged_frames);
-    if (endpoint.client->has_connection() ? now - endpoint.last_message_time > settings_.link_timeout
-                                          : is_probe_due) {
+    if (endpoint.client->has_connection() ? endpoint.connection_detector.has_failed() : is_probe_due) {
       connect_endpoint(endpoint);
     } else if (is_probe_due && !endpoint.is_probe_pending) {
       send_probe(endpoint);

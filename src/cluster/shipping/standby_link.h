@@ -2,6 +2,7 @@
 
 #include "cluster/shipping/messages.h"
 #include "cluster/shipping/settings.h"
+#include "common/runtime/failure_detector.h"
 
 namespace redoguard {
 
@@ -15,6 +16,8 @@ class StandbyLink {
   // Probes the connections and replaces silent ones. Call it every few milliseconds. The receiver is probed
   // often only with `has_unacknowledged_frames`, because a late link delays nothing otherwise.
   void probe_connections(bool has_unacknowledged_frames);
+  // Call it for an acknowledgement that arrived by another route.
+  void record_acknowledgement();
   // Drops the message if no receiver is connected.
   void send_frames(const ShipFrames& message);
   // The round trip to the receiver, or the age of an unanswered probe if that is longer. It excludes
@@ -26,8 +29,10 @@ class StandbyLink {
  private:
   struct Endpoint {
     Address address;
-    std::optional<RpcClient> client;
-    TimePoint last_message_time;
+    FailureDetector connection_detector;
+    // Its silence is the time without acknowledgements in which this endpoint answered probes.
+    FailureDetector receiver_detector;
+    std::unique_ptr<RpcClient> client;
     TimePoint probe_send_time;
     TimePoint probe_time;  // `probe_send_time` plus the discounted stalls.
     int probe_stall_count = 0;
@@ -37,7 +42,7 @@ class StandbyLink {
   };
 
   [[nodiscard]] Duration get_probe_interval(const Endpoint& endpoint, bool has_unacknowledged_frames) const;
-  void discount_stall();
+  void exclude_stall_from_round_trips();
   void send_probe(Endpoint& endpoint);
   void connect_endpoint(Endpoint& endpoint);
 
@@ -47,6 +52,7 @@ class StandbyLink {
   std::vector<Endpoint> endpoints_;
   Endpoint* receiver_ = nullptr;
   TimePoint last_call_time_;
+  TimePoint acknowledgement_time_;
 };
 
 }  // namespace redoguard

@@ -28,25 +28,36 @@ Duration Membership::get_evicted_lease_remaining() const {
 
 MembershipResponse Membership::grant_lease(Member& member) {
   member.lease_deadline = compute_lease_deadline();
-  member.silence = {};
+  member.renewal_detector.record_progress(loop_.get_time());
   return {member.incarnation, settings_.lease_duration, get_evicted_lease_remaining(), view_};
 }
 
-Result<MembershipResponse> Membership::join_site(InstanceId instance, PeerId peer) {
+Result<MembershipResponse> Membership::join_site(InstanceId instance, PeerId peer,
+                                                 const MemberHealth& health) {
   if (instance.value < 1 || instance.value > kMaxStreamCount) {
     return make_error(ErrorCode::kInvalidArgument, "instance={} is outside 1 to {}", instance,
                       kMaxStreamCount);
   }
-  evict_members("it joined again", [&](InstanceId other, Member&) { return other == instance; });
-  Member& member = members_[instance] = {generate_token(), peer};
+  const TimePoint now = loop_.get_time();
+  arbiter_.record_health(instance, health, now);
+  const bool was_member =
+      evict_members("it joined again", [&](InstanceId other, Member&) { return other == instance; });
+  if (const Result<> admission = arbiter_.check_admission(instance, now); !admission) {
+    if (was_member) publish_view();
+    return tl::unexpected(admission.error());
+  }
+  const FailureDetector detector(settings_.eviction_timeout, 2 * settings_.maintenance_interval, now);
+  Member& member = members_.emplace(instance, Member{generate_token(), peer, detector}).first->second;
   spdlog::info("member joined: instance={}", instance);
   publish_view(instance);
   return grant_lease(member);
 }
 
-Result<MembershipResponse> Membership::renew_lease(FencingToken incarnation) {
+Result<MembershipResponse> Membership::renew_lease(FencingToken incarnation, const MemberHealth& health) {
   for (auto& [instance, member] : members_) {
-    if (member.incarnation == incarnation) return grant_lease(member);
+    if (member.incarnation != incarnation) continue;
+    arbiter_.record_health(instance, health, loop_.get_time());
+    return grant_lease(member);
   }
   return make_error(ErrorCode::kFenced, "the incarnation is not a member of the site");
 }
@@ -66,12 +77,24 @@ void Membership::evict_peer(PeerId peer) {
   }
 }
 
-void Membership::evict_silent_members(Duration elapsed) {
-  const auto add_silence = [&](InstanceId, Member& member) {
-    member.silence += elapsed;
-    return member.silence >= settings_.eviction_timeout;
+void Membership::check_members() {
+  const TimePoint now = loop_.get_time();
+  const auto count_silence = [&](InstanceId, Member& member) {
+    member.renewal_detector.count_silence(now);
+    return member.renewal_detector.has_failed();
   };
-  if (evict_members("it stopped renewing its lease", add_silence)) publish_view();
+  if (evict_members("it stopped renewing its lease", count_silence)) publish_view();
+  if (const auto eviction = arbiter_.choose_eviction(now)) {
+    evict_members(eviction->reason,
+                  [&](InstanceId instance, Member&) { return instance == eviction->instance; });
+    publish_view();
+  } else if (const std::optional<InstanceId> receiver = arbiter_.choose_new_receiver(now)) {
+    spdlog::info(
+        "the receiver role moves because the primary cannot reach it: old_instance={} new_instance={}",
+        view_.applier.instance, *receiver);
+    view_.applier = {*receiver, generate_token()};
+    publish_view();
+  }
 }
 
 bool Membership::evict_members(const char* reason,
@@ -163,20 +186,18 @@ void Membership::adopt_streams() {
 }
 
 void Membership::publish_view(InstanceId excluded_instance) {
+  const std::vector<Assignment> published_members = std::exchange(view_.members, {});
+  for (const auto& [instance, member] : members_) view_.members.push_back({instance, member.incarnation});
   if (view_.record.role == SiteRole::kEmpty) {
     view_.applier = {};
   } else if (view_.applier.instance == InstanceId{} && !members_.empty()) {
-    view_.applier = {members_.rbegin()->first, generate_token()};
+    view_.applier = {arbiter_.choose_applier(), generate_token()};
   }
   assign_stream_writers();
 
-  std::vector<Assignment> members;
-  members.reserve(members_.size());
-  for (const auto& [instance, member] : members_) members.push_back({instance, member.incarnation});
-  if (members != view_.members || view_.stream_writers != published_stream_writers_) {
+  if (view_.members != published_members || view_.stream_writers != published_stream_writers_) {
     view_.membership_id = generate_token().value;
   }
-  view_.members = std::move(members);
   published_stream_writers_ = view_.stream_writers;
   ++view_.sequence;
   on_change_();

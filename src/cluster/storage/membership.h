@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/storage/health_arbiter.h"
 #include "cluster/storage/storage_settings.h"
 #include "common/protocol/storage_messages.h"
 
@@ -19,12 +20,13 @@ class Membership {
   void start_serving(SiteRecord record);
   [[nodiscard]] const SiteView& get_view() const { return view_; }
 
-  Result<MembershipResponse> join_site(InstanceId instance, PeerId peer);
-  Result<MembershipResponse> renew_lease(FencingToken incarnation);
+  Result<MembershipResponse> join_site(InstanceId instance, PeerId peer, const MemberHealth& health);
+  Result<MembershipResponse> renew_lease(FencingToken incarnation, const MemberHealth& health);
   void leave_site(FencingToken incarnation);
   void evict_peer(PeerId peer);
-  // Adds `elapsed` to the silence of every member, and evicts those that reach the timeout.
-  void evict_silent_members(Duration elapsed);
+  // Evicts members that are silent, stalled or disconnected from others, and replaces a receiver that the
+  // primary cannot reach. Call it every maintenance_interval.
+  void check_members();
 
   void set_record(SiteRecord record);
   Result<> set_verification(FencingToken token, const SiteVerification& verification);
@@ -34,8 +36,8 @@ class Membership {
   struct Member {
     FencingToken incarnation;
     PeerId peer = 0;
+    FailureDetector renewal_detector;
     TimePoint lease_deadline;
-    Duration silence{};
   };
 
   // Returns whether any member matched.
@@ -56,6 +58,7 @@ class Membership {
   std::map<InstanceId, Member> members_;
   TimePoint evicted_lease_deadline_;
   SiteView view_;
+  HealthArbiter arbiter_{view_};
   std::vector<Assignment> published_stream_writers_;
 };
 

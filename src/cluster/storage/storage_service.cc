@@ -52,12 +52,13 @@ class StorageServer {
   void register_membership_handlers() {
     server_->handle_request<JoinSite>([this](JoinSite request, auto responder) {
       answer_unless_disk_hangs(responder.peer, [=, this] {
-        server_->send_response(responder, membership_.join_site(request.instance, responder.peer));
+        server_->send_response(responder,
+                               membership_.join_site(request.instance, responder.peer, request.health));
       });
     });
     server_->handle_request<RenewMembership>([this](RenewMembership request, auto responder) {
       answer_unless_disk_hangs(responder.peer, [=, this] {
-        server_->send_response(responder, membership_.renew_lease(request.incarnation));
+        server_->send_response(responder, membership_.renew_lease(request.incarnation, request.health));
       });
     });
     server_->handle_request<LeaveSite>([this](LeaveSite request, auto responder) {
@@ -163,8 +164,7 @@ class StorageServer {
     const Duration elapsed = loop_.get_time() - last_maintenance_time_;
     if (elapsed < settings_.maintenance_interval) return;
     last_maintenance_time_ += elapsed;
-    // Time in which this process was paused or starved is not silence of the members.
-    if (!is_hung) membership_.evict_silent_members(std::min(elapsed, 2 * settings_.maintenance_interval));
+    if (!is_hung) membership_.check_members();
     if (!std::exchange(is_reclaim_queued_, true)) control_queue_.enqueue_task(reclaim_space());
   }
 

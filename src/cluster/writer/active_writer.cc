@@ -51,6 +51,7 @@ void ActiveWriter::change_membership() {
   spdlog::info("writer reconfiguring: epoch={} member_count={} applier={}", get_configuration().epoch,
                view.members.size(), view.applier.instance);
   is_open_ = false;
+  if (ownership_) loop_.announce_bulk_work(ownership_->get_page_count() * kPageSize);
   peers_.change_membership(view);
   scheduler_.change_membership();
   if (!feed_ || feed_->get_applier_token() != view.applier.token) {
@@ -130,7 +131,7 @@ void ActiveWriter::submit_program(SharedBytes program, CommitCallback callback) 
 ActiveWriter::Admission ActiveWriter::get_admission(TimePoint now) const {
   const Duration lease_overrun =
       now - std::max(start_time_, std::min(state_.membership_deadline, state_.write_lease_deadline));
-  const Duration silence = protection_.get_standby_silence(now);
+  const Duration silence = protection_.get_standby_silence();
   const ApplyProgress& progress = feed_->get_progress();
   if (leave_client_) return {"this instance is leaving the site", true};
   if (state_.view->is_disk_full) return {"the primary's disk is full", true};
@@ -141,6 +142,7 @@ ActiveWriter::Admission ActiveWriter::get_admission(TimePoint now) const {
   }
   if (lease_overrun >= 0s)
     return {"this instance has no valid lease", lease_overrun > settings_.outage_timeout};
+  if (peers_.has_silent_peer()) return {"another instance of the primary does not answer"};
   if (!is_open_) return {"the instances are reconfiguring"};
   if (!get_configuration().switchover_target.empty()) return {"a switchover is in progress"};
   if (get_own_stream_writer().get_unflushed_size() > settings_.max_unflushed_size)
@@ -212,11 +214,14 @@ void ActiveWriter::process_tick() {
   tick_timer_->start_after(settings_.tick_interval);
   const TimePoint now = loop_.get_time();
   const Duration stall = now - std::exchange(last_tick_time_, now) - settings_.tick_interval;
-  if (stall > settings_.standby_silence_limit) {
-    // Read the messages that queued up before judging anything by time.
-    protection_.discount_stall(stall);
-    return;
+  protection_.count_standby_silence(now);
+  peers_.count_peer_silence(now);
+  if (now >= next_gossip_time_) {
+    next_gossip_time_ = now + settings_.gossip_interval;
+    peers_.broadcast_state();
   }
+  // Read the messages that queued up before enforcing any deadline.
+  if (stall > settings_.standby_silence_limit) return;
   if (peers_.has_unexplained_failure()) leave_site();
 
   std::vector<std::optional<Duration>>& link_delays = peers_.get_own_state().link_delays;
@@ -225,10 +230,6 @@ void ActiveWriter::process_tick() {
     peers_.get_link_delays(index, peer_delays_);
     shippers_[index]->maintain_link(peer_delays_);
     link_delays[index] = shippers_[index]->get_link_delay();
-  }
-  if (now >= next_gossip_time_) {
-    next_gossip_time_ = now + settings_.gossip_interval;
-    peers_.broadcast_state();
   }
 
   advance_idle_clock(now);
@@ -263,6 +264,7 @@ void ActiveWriter::leave_site() {
 
 void ActiveWriter::stop_writer(CommitOutcome refusal, const std::string& reason) {
   shared_.read_gate.update_limits({}, {});
+  loop_.announce_bulk_work(ownership_->get_page_count() * kPageSize);
   shared_.statistics.page_transfer_count += ownership_->get_transfer_count();
   scheduler_.expire_transactions(TimePoint::max(), true, refusal, reason);
 }
@@ -285,22 +287,33 @@ void ActiveWriter::process_acknowledgement(const std::string& site, const Acknow
   if (protection_.is_synchronous(site)) schedule_batch();
 }
 
+const char* ActiveWriter::find_reply_obstacle() const {
+  if (state_.has_stalled_loop) return "a loop of this instance has stalled";
+  const Duration append_age = get_own_stream_writer().get_appender().get_oldest_pending_age();
+  return append_age > settings_.outage_timeout ? "a redo write does not complete" : nullptr;
+}
+
 WriterStatus ActiveWriter::get_status() const {
   WriterStatus status = shared_.statistics;
   status.configuration_version = get_configuration().version;
   status.is_open = is_open_;
   const TimePoint now = loop_.get_time();
   const Admission admission = get_admission(now);
-  // Commits fail during a longer pause.
-  const bool is_short_pause = admission.is_pacing && now - pause_start_time_ < settings_.commit_timeout;
+  const bool is_short_pause = admission.is_pacing && now - pause_start_time_ < settings_.outage_timeout;
   const char* obstacle = is_short_pause ? nullptr : admission.obstacle;
-  status.refusal = obstacle != nullptr ? obstacle : "";
+  if (const char* refusal = obstacle != nullptr ? obstacle : find_reply_obstacle()) status.refusal = refusal;
   status.is_idle =
       !scheduler_.has_unanswered_commits() && (obstacle != nullptr || !scheduler_.has_waiting_transactions());
   status.last_commit_scn = clock_.get_scn();
   status.oldest_append_age = get_own_stream_writer().get_appender().get_oldest_pending_age();
   status.pending_append_size = get_own_stream_writer().get_appender().get_pending_size();
-  for (const auto& shipper : shippers_) status.links.push_back(shipper->get_status());
+  for (const auto& shipper : shippers_) {
+    const Acknowledgement& acknowledgement = shipper->get_last_acknowledgement();
+    status.links.push_back(shipper->get_status());
+    status.links.back().is_backlog_full =
+        acknowledgement.backlog_size > settings_.max_backlog_size ||
+        acknowledgement.checkpoint_age_size > settings_.max_checkpoint_age_size;
+  }
   status.page_transfer_count += ownership_->get_transfer_count();
   status.cached_page_count = ownership_->get_page_count();
   return status;

@@ -57,6 +57,8 @@ class ActiveWriter final : private ShipperHost {
   void release_replies();
   void leave_site();
   [[nodiscard]] Admission get_admission(TimePoint now) const;
+  // Why commits that are admitted would not be acknowledged; nullptr if they would.
+  [[nodiscard]] const char* find_reply_obstacle() const;
   [[nodiscard]] StreamWriter& get_own_stream_writer() const { return *streams_.at(own_stream_); }
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {
     return state_.view->record.configuration;

@@ -39,6 +39,7 @@ void PeerGroup::process_state(const PeerState& state) {
   peer.is_state_due = peer.is_state_due || is_first_state || state.header.clock > peer.sent_clock;
   peer.state = state;
   peer.state_time = loop_.get_time();
+  peer.state_detector.record_progress(peer.state_time);
 }
 
 void PeerGroup::send_pending_states(Scn announced_scn) {
@@ -102,6 +103,16 @@ void PeerGroup::get_link_delays(size_t standby_index, std::vector<PeerLinkDelay>
     const Duration overdue_time = loop_.get_time() - peer.state_time - 2 * settings_.gossip_interval;
     delays.push_back({peer.member.instance, std::max(*peer.state.link_delays[standby_index], overdue_time)});
   }
+}
+
+void PeerGroup::count_peer_silence(TimePoint now) {
+  for (Peer& peer : peers_) {
+    if (peer.client) peer.state_detector.count_silence(now);
+  }
+}
+
+bool PeerGroup::has_silent_peer() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) { return peer.state_detector.has_failed(); });
 }
 
 bool PeerGroup::has_unexplained_failure() const {

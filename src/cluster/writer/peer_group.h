@@ -7,6 +7,7 @@
 #include "cluster/writer/scn_clock.h"
 #include "cluster/writer/settings.h"
 #include "common/protocol/site_view.h"
+#include "common/runtime/failure_detector.h"
 
 namespace redoguard {
 
@@ -53,6 +54,10 @@ class PeerGroup {
   void get_link_delays(size_t standby_index, std::vector<PeerLinkDelay>& delays) const;
   // A connection to a member broke, so ownership messages may be lost, and the member was not evicted.
   [[nodiscard]] bool has_unexplained_failure() const;
+  // Call it every tick.
+  void count_peer_silence(TimePoint now);
+  // A member sends no states, so no commit can be confirmed.
+  [[nodiscard]] bool has_silent_peer() const;
 
  private:
   struct Peer {
@@ -62,6 +67,8 @@ class PeerGroup {
     TimePoint state_time;
     Scn sent_clock;
     bool is_state_due = false;
+    FailureDetector state_detector{
+        failure_timing::kWriterSilenceLimit, failure_timing::kWriterGossipInterval, {}};
   };
 
   [[nodiscard]] PeerHeader make_header() const { return {membership_id_, instance_, clock_.get_scn()}; }

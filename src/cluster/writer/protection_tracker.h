@@ -2,6 +2,8 @@
 
 #include "cluster/shipping/messages.h"
 #include "common/protocol/cluster.h"
+#include "common/protocol/failure_timing.h"
+#include "common/runtime/failure_detector.h"
 
 namespace redoguard {
 
@@ -18,8 +20,8 @@ class ProtectionTracker {
     if (std::exchange(term_, configuration.protection_term) == configuration.protection_term) return;
     requires_standby_ = configuration.requires_standby();
     synchronous_site_ = configuration.synchronous_site;
-    term_start_time_ = now;
-    acknowledgement_time_.reset();
+    standby_detector_.record_progress(now);
+    has_acknowledgement_ = false;
     backlog_size_ = checkpoint_age_size_ = 0;
     should_pause_commits_ = false;
     // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
@@ -30,7 +32,8 @@ class ProtectionTracker {
   void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement,
                                TimePoint now) {
     if (!is_synchronous(site) || acknowledgement.protecting_term != term_) return;
-    acknowledgement_time_ = now;
+    standby_detector_.record_progress(now);
+    has_acknowledgement_ = true;
     backlog_size_ = acknowledgement.backlog_size;
     checkpoint_age_size_ = acknowledgement.checkpoint_age_size;
     should_pause_commits_ = acknowledgement.should_pause_commits;
@@ -47,18 +50,14 @@ class ProtectionTracker {
     protected_.merge_from(durable);
   }
 
-  // Silence of the standby while this instance was stalled is not the standby's.
-  void discount_stall(Duration stall) {
-    term_start_time_ += stall;
-    if (acknowledgement_time_) *acknowledgement_time_ += stall;
-  }
+  void count_standby_silence(TimePoint now) { standby_detector_.count_silence(now); }
 
   [[nodiscard]] bool is_synchronous(const std::string& site) const {
     return requires_standby_ && site == synchronous_site_;
   }
-  [[nodiscard]] bool has_standby_answered() const { return !requires_standby_ || acknowledgement_time_; }
-  [[nodiscard]] Duration get_standby_silence(TimePoint now) const {
-    return requires_standby_ ? now - acknowledgement_time_.value_or(term_start_time_) : Duration{};
+  [[nodiscard]] bool has_standby_answered() const { return !requires_standby_ || has_acknowledgement_; }
+  [[nodiscard]] Duration get_standby_silence() const {
+    return requires_standby_ ? standby_detector_.get_silence() : Duration{};
   }
   [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
   [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(stream_count_); }
@@ -73,8 +72,9 @@ class ProtectionTracker {
   uint64_t term_ = 0;
   bool requires_standby_ = true;
   std::string synchronous_site_;
-  TimePoint term_start_time_;
-  std::optional<TimePoint> acknowledgement_time_;
+  FailureDetector standby_detector_{
+      failure_timing::kOutageTimeout, failure_timing::kStandbySilenceLimit / 2, {}};
+  bool has_acknowledgement_ = false;  // In this term.
   uint64_t backlog_size_ = 0;
   uint64_t checkpoint_age_size_ = 0;
   bool should_pause_commits_ = false;

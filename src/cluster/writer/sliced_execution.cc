@@ -100,6 +100,7 @@ void SlicedExecution::commit_changes(Scn scn, StreamWriter& stream) {
 void SlicedExecution::roll_back_changes() { unlock_pages(); }
 
 void SlicedExecution::unlock_pages() {
+  shared_.loop.announce_bulk_work(used_pages_.size() * kPageSize);
   for (WriterPage* page : used_pages_) {
     page->lock = PageLock::kNone;
     shared_.ownership.unpin_page(*page);

@@ -1,5 +1,7 @@
 #include "cluster/writer/stream_writer.h"
 
+#include "common/base/check.h"
+
 namespace redoguard {
 
 StreamWriter::StreamWriter(EventLoop& loop, const std::string& site,
@@ -22,6 +24,12 @@ StreamWriter::StreamWriter(EventLoop& loop, const std::string& site,
   header_.database_id = configuration.database_id;
   header_.epoch = configuration.epoch;
   header_.stream = stream;
+}
+
+void StreamWriter::adopt_frame(Bytes frame) {
+  REDOGUARD_CHECK(frame_.empty());
+  loop_.announce_bulk_work(frame.size());
+  frame_ = std::move(frame);
 }
 
 Bytes& StreamWriter::reserve_record(uint64_t record_size) {
@@ -50,6 +58,7 @@ TimePoint StreamWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_dela
   // between.
   header_.time = loop_.get_wall_time();
   if (loop_.get_time() >= write_lease_deadline) header_.time = appender_.get_appended_tail().time;
+  loop_.announce_bulk_work(frame_.size());
   const StreamPosition end = seal_frame(reserve_record(0), header_, appender_.get_appended_tail());
   // Slightly more than the last frame, so that most frames are neither copied while growing nor mostly
   // unused.

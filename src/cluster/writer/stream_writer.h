@@ -3,7 +3,6 @@
 #include "cluster/shipping/recent_frames.h"
 #include "cluster/writer/scn_clock.h"
 #include "cluster/writer/settings.h"
-#include "common/base/check.h"
 
 namespace redoguard {
 
@@ -18,10 +17,7 @@ class StreamWriter {
   // The open frame, with room for one more record of `record_size` bytes.
   [[nodiscard]] Bytes& reserve_record(uint64_t record_size);
   // Makes `frame`, which has room for the header and then records, the open frame. Requires !has_records().
-  void adopt_frame(Bytes frame) {
-    REDOGUARD_CHECK(frame_.empty());
-    frame_ = std::move(frame);
-  }
+  void adopt_frame(Bytes frame);
   // Returns when it needs to be called again, unless an append completes or the clock advances earlier.
   TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay, TimePoint write_lease_deadline);
 

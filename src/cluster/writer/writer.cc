@@ -6,7 +6,7 @@ namespace redoguard {
 
 Writer::Writer(Runtime& runtime, InstanceIdentity identity, WriterSettings settings,
                ShippingSettings shipping_settings, ProgramExecutor& executor)
-    : loop_(runtime.create_loop("writer")),
+    : loop_(runtime.create_monitored_loop("writer")),
       identity_(std::move(identity)),
       settings_(settings),
       shipping_settings_(shipping_settings),

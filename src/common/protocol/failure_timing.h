@@ -45,9 +45,15 @@ inline constexpr Duration kSitePollInterval = 100ms;
 inline constexpr Duration kSiteRequestTimeout = 1s;
 
 // Loops of an instance, and links between the instances of a site.
-inline constexpr Duration kLoopStallTimeout = 700ms;
+inline constexpr Duration kLoopCheckInterval = 100ms;
+inline constexpr Duration kLoopStallTimeout = 600ms;
+// Added to that timeout for a task that has announced work on a large buffer.
+inline constexpr Duration kBulkWorkTimePerMebibyte = 4ms;
 inline constexpr Duration kInstanceProbeInterval = 100ms;
-inline constexpr Duration kInstanceLinkTimeout = 600ms;
+inline constexpr Duration kInstanceLinkTimeout = 450ms;
+inline constexpr Duration kInstanceReconnectTimeout = 2s;
+// Storage judges links only by reports that are at most this old.
+inline constexpr Duration kHealthReportLifetime = 150ms;
 // Storage collects the reports of all members for this long before it chooses whom to evict.
 inline constexpr Duration kLinkReportDelay = 200ms;
 // An instance that was evicted for a loop or a link joins again after this long without the fault.
@@ -62,6 +68,8 @@ inline constexpr Duration kShippingKeepaliveInterval = 20ms;
 inline constexpr Duration kStandbyProbeInterval = 50ms;
 inline constexpr Duration kStandbySilenceLimit = 100ms;
 inline constexpr Duration kReceiverLinkTimeout = 600ms;
+// One probe or acknowledgement shows that its link or loop works for this long.
+inline constexpr Duration kReceiverEvidenceLifetime = 200ms;
 inline constexpr Duration kStandbyReconnectTimeout = 3s;
 inline constexpr Duration kDowngradeTimeout = 1s;
 
@@ -79,7 +87,9 @@ static_assert(kRenewalBatchDelay < kCombinedRenewalTimeout && kCombinedRenewalTi
 static_assert(4 * kInstanceProbeInterval <= kInstanceLinkTimeout);
 static_assert(4 * kWriterGossipInterval <= kWriterSilenceLimit);
 static_assert(4 * kShippingKeepaliveInterval <= kStandbySilenceLimit);
-static_assert(4 * kStandbyProbeInterval <= kReceiverLinkTimeout);
+static_assert(3 * kMembershipRenewalInterval <= kHealthReportLifetime);
+static_assert(4 * kStandbyProbeInterval <= kReceiverEvidenceLifetime);
+static_assert(3 * kReceiverEvidenceLifetime <= kReceiverLinkTimeout);
 
 // The lease of a silent member has ended when it is evicted, so nobody waits for it.
 static_assert(add_clock_margin(kMembershipLeaseDuration) <= kEvictionTimeout);
@@ -89,20 +99,22 @@ static_assert(kStorageFailureTimeout < kStorageRequestTimeout);
 // Both ends of every failed link have reported it when storage chooses.
 static_assert(kInstanceProbeInterval + kMembershipRenewalInterval < kLinkReportDelay);
 // One end of a failed link is evicted before both would leave.
-static_assert(kInstanceLinkTimeout + kMembershipRenewalInterval + kLinkReportDelay +
+static_assert(kInstanceLinkTimeout + kInstanceProbeInterval + kMembershipRenewalInterval + kLinkReportDelay +
                   kMembershipCheckInterval <
               kBrokenConnectionTimeout);
 // The receiver role moves before maximum availability gives up the standby.
 static_assert(kReceiverLinkTimeout + 2 * kStandbyProbeInterval + kMembershipRenewalInterval +
                   kMembershipCheckInterval <
               kDowngradeTimeout);
-static_assert(kLoopStallTimeout + 2 * kMembershipRenewalInterval + kMembershipCheckInterval <
+static_assert(kLoopStallTimeout + 2 * kLoopCheckInterval + kMembershipRenewalInterval +
+                  kMembershipCheckInterval <
               kDowngradeTimeout);
 
 // Recovery meets its limits, and waiting commits outlast it.
 static_assert(kEvictionTimeout + kMembershipCheckInterval + kReconfigurationTime <= kMaxRecoveryTime);
-static_assert(kLoopStallTimeout + kMembershipRenewalInterval + kEvictionTime <= kMaxRecoveryTime);
-static_assert(kInstanceLinkTimeout + kLinkReportDelay + kEvictionTime <= kMaxRecoveryTime);
+static_assert(kLoopStallTimeout + 2 * kLoopCheckInterval + kEvictionTime <= kMaxRecoveryTime);
+static_assert(kInstanceLinkTimeout + kInstanceProbeInterval + kLinkReportDelay + kEvictionTime <=
+              kMaxRecoveryTime);
 static_assert(kDowngradeTimeout + kSitePollInterval + kReconfigurationTime <= kMaxRecoveryTime);
 static_assert(kMaxRecoveryTime <= kOutageTimeout);
 static_assert(add_clock_margin(kWriteLeaseDuration) + 4 * kStorePollInterval + kReconfigurationTime <

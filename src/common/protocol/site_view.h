@@ -42,7 +42,7 @@ struct SiteView {
   uint64_t membership_id = 0;
   std::vector<Assignment> members;  // Ascending by instance; the token is the incarnation.
   // The instance that applies redo and writes data files; on a standby it is also the receiver. It changes
-  // only when that member leaves or the role becomes kEmpty.
+  // only when that member leaves, the role becomes kEmpty, or the primary cannot reach that receiver.
   Assignment applier;
   // Empty unless the role is kStandby, or kPrimary and verified. On a standby, all are the applier's
   // instance. On a primary, a member writes its own stream and keeps that token while it is a member; other
@@ -65,6 +65,7 @@ struct InstanceState {
   TimePoint write_lease_deadline;
   // The instance is about to leave: it finishes its commits and takes no new ones.
   bool is_draining = false;
+  bool has_stalled_loop = false;
 };
 
 }  // namespace redoguard

@@ -3,6 +3,7 @@
 // Requests to Service::kStorage. A response to a write means that the write is durable.
 
 #include "common/protocol/line_mask.h"
+#include "common/protocol/member_health.h"
 #include "common/protocol/site_view.h"
 #include "common/runtime/rpc.h"
 
@@ -23,11 +24,12 @@ struct MembershipResponse {
 };
 
 // Evicts any earlier incarnation of `instance`. The member is evicted when this connection closes or stays
-// silent.
+// silent. kConflict while a stalled loop or a failed link of the instance would stop the site.
 struct JoinSite {
   static constexpr uint16_t kType = 100;
   using Response = MembershipResponse;
   InstanceId instance;
+  MemberHealth health;
 };
 
 // kFenced if evicted. Not answered while the disk hangs.
@@ -35,6 +37,7 @@ struct RenewMembership {
   static constexpr uint16_t kType = 101;
   using Response = MembershipResponse;
   FencingToken incarnation;
+  MemberHealth health;
 };
 
 // Sent to each member on its JoinSite connection whenever the view changes.

@@ -1,10 +1,19 @@
 #include "common/runtime/rpc.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "common/runtime/client_connection.h"
 
 namespace redoguard {
+namespace {
+
+void log_invalid_notification(uint16_t type, const Error& error) {
+  spdlog::warn("closing a connection after an invalid notification: type={}: {}", type, error.message);
+}
+
+}  // namespace
 
 RpcClient::RpcClient(EventLoop& loop, Address address)
     : loop_(loop),
@@ -44,6 +53,11 @@ void RpcClient::dispatch_message(const Message& message) {
   if (message.type == kResponseMessageType) return handler(&message);
   const auto error = decode_value<Error>(message.header);
   handler(tl::unexpected(error ? *error : error.error()));
+}
+
+void RpcClient::reject_notification(uint16_t type, const Error& error) {
+  log_invalid_notification(type, error);
+  fail_connection(ErrorCode::kUnavailable, "invalid notification");
 }
 
 void RpcClient::check_deadlines() {
@@ -92,19 +106,26 @@ void RpcServer::send_error(PeerId peer, uint64_t request_id, const Error& error)
     send_encoded(*connection, kErrorMessageType, request_id, error);
 }
 
+void RpcServer::reject_message(PeerId peer, const Message& message, const Error& error) {
+  if (message.request_id != 0) return send_error(peer, message.request_id, error);
+  log_invalid_notification(message.type, error);
+  end_connection(peer);
+}
+
+void RpcServer::end_connection(PeerId peer) {
+  if (close_handler_) close_handler_(peer);
+  close_peer(peer);
+}
+
 void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   const PeerId peer = ++last_peer_;
   auto on_message = [this, peer](const Message& message) {
     const auto handler = handlers_.find(message.type);
     if (handler != handlers_.end()) return handler->second(peer, message);
-    send_error(peer, message.request_id,
-               {ErrorCode::kInvalidArgument, fmt::format("unknown message type={}", message.type)});
+    reject_message(peer, message,
+                   {ErrorCode::kInvalidArgument, fmt::format("unknown message type={}", message.type)});
   };
-  auto on_close = [this, peer] {
-    if (close_handler_) close_handler_(peer);
-    close_peer(peer);
-  };
-  connection->set_handlers({on_message, on_close});
+  connection->set_handlers({on_message, [this, peer] { end_connection(peer); }});
   connections_.emplace(peer, std::move(connection));
 }
 

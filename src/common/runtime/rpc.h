@@ -1,7 +1,8 @@
 #pragma once
 
 // Typed messages over connections. A message is an aggregate with `static constexpr uint16_t kType`; a
-// request also has `using Response`. All classes here are used on one loop.
+// request also has `using Response`. All classes here are used on one loop. A notification that cannot be
+// decoded closes its connection, because senders assume that only a close loses messages.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
@@ -53,9 +54,10 @@ class RpcClient {
 
   template <typename T>
   void handle_notification(std::function<void(T)> handler) {
-    state_->notification_handlers[T::kType] = [handler = std::move(handler)](const Message& message) {
-      if (auto notification = decode_value<T>(message.header, message.payload))
-        handler(std::move(*notification));
+    state_->notification_handlers[T::kType] = [this, handler = std::move(handler)](const Message& message) {
+      auto notification = decode_value<T>(message.header, message.payload);
+      if (!notification) return reject_notification(message.type, notification.error());
+      handler(std::move(*notification));
     };
   }
 
@@ -84,6 +86,7 @@ class RpcClient {
   Connection& get_connection();
   uint64_t register_request(Duration timeout, ResponseHandler handler);
   void dispatch_message(const Message& message);
+  void reject_notification(uint16_t type, const Error& error);
   void check_deadlines();
   void fail_connection(ErrorCode code, std::string_view reason);
 
@@ -116,17 +119,17 @@ class RpcServer {
   void handle_request(std::function<void(Request, Responder<Request>)> handler) {
     handlers_[Request::kType] = [this, handler = std::move(handler)](PeerId peer, const Message& message) {
       auto request = decode_value<Request>(message.header, message.payload);
-      if (!request) return send_error(peer, message.request_id, request.error());
+      if (!request) return reject_message(peer, message, request.error());
       handler(std::move(*request), {peer, message.request_id});
     };
   }
 
   template <typename T>
   void handle_notification(std::function<void(T, PeerId)> handler) {
-    handlers_[T::kType] = [handler = std::move(handler)](PeerId peer, const Message& message) {
-      if (auto notification = decode_value<T>(message.header, message.payload)) {
-        handler(std::move(*notification), peer);
-      }
+    handlers_[T::kType] = [this, handler = std::move(handler)](PeerId peer, const Message& message) {
+      auto notification = decode_value<T>(message.header, message.payload);
+      if (!notification) return reject_message(peer, message, notification.error());
+      handler(std::move(*notification), peer);
     };
   }
 
@@ -153,6 +156,8 @@ class RpcServer {
  private:
   Connection* find_connection(PeerId peer);
   void send_error(PeerId peer, uint64_t request_id, const Error& error);
+  void reject_message(PeerId peer, const Message& message, const Error& error);
+  void end_connection(PeerId peer);
   void accept_connection(std::unique_ptr<Connection> connection);
 
   absl::flat_hash_map<uint16_t, std::function<void(PeerId, const Message&)>> handlers_;

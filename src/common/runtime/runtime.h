@@ -3,9 +3,12 @@
 // The only access that protocol code has to time, randomness, threads and the network. io/ implements it with
 // real threads and sockets, simulated_environment/ with one deterministic event queue.
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "common/base/bytes.h"
 #include "common/base/identifiers.h"
@@ -77,7 +80,7 @@ class Listener {
   virtual ~Listener() = default;
 };
 
-// A single thread of execution. post_task, get_time and get_wall_time are thread-safe; everything else is
+// A single thread of execution. post_task and the get_ functions are thread-safe; everything else is
 // called on the loop itself, or before the runtime starts.
 class EventLoop {
  public:
@@ -95,6 +98,25 @@ class EventLoop {
   [[nodiscard]] virtual std::unique_ptr<Connection> open_connection(const Address& address) = 0;
   [[nodiscard]] virtual std::unique_ptr<Listener> listen_for_service(
       Service service, std::function<void(std::unique_ptr<Connection>)> on_accept) = 0;
+
+  // The CPU time that the thread has used, if it is running or waiting for a core; nothing if it is blocked.
+  [[nodiscard]] virtual std::optional<Duration> get_cpu_time_if_runnable() const { return std::nullopt; }
+  // The current task is about to process or free `size` bytes, so it may take longer without counting as a
+  // stall.
+  void announce_bulk_work(uint64_t size) {
+    bulk_work_size_.store(std::max(size, get_bulk_work_size()), std::memory_order_relaxed);
+  }
+  void clear_bulk_work() { bulk_work_size_ = 0; }
+  // The largest size that was announced since clear_bulk_work.
+  [[nodiscard]] uint64_t get_bulk_work_size() const { return bulk_work_size_; }
+
+ private:
+  std::atomic<uint64_t> bulk_work_size_ = 0;
+};
+
+struct MonitoredLoop {
+  std::string name;
+  EventLoop* loop = nullptr;
 };
 
 // One process. Its owner creates all loops and components, starts the runtime, and stops it before destroying
@@ -106,6 +128,20 @@ class Runtime {
   // Ends the process like a crash, for errors after which continuing could give a wrong answer. The simulator
   // implements it by throwing, so callers must not catch unknown exceptions.
   [[noreturn]] virtual void terminate_process(const std::string& reason) = 0;
+
+  // For a loop that commits need: an instance stays a member of its site only while these loops advance.
+  [[nodiscard]] EventLoop& create_monitored_loop(const std::string& name) {
+    EventLoop& loop = create_loop(name);
+    monitor_loop(name, loop);
+    return loop;
+  }
+  [[nodiscard]] const std::vector<MonitoredLoop>& get_monitored_loops() const { return monitored_loops_; }
+
+ protected:
+  void monitor_loop(const std::string& name, EventLoop& loop) { monitored_loops_.push_back({name, &loop}); }
+
+ private:
+  std::vector<MonitoredLoop> monitored_loops_;
 };
 
 }  // namespace redoguard

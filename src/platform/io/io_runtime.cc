@@ -16,7 +16,9 @@ class ThreadRuntime final : public IoRuntime {
       : config_(std::move(config)), process_(std::move(process)) {
     std::vector<LoopThread*> network_loops;
     for (uint32_t index = 0; process_.instance.value != 0 && index < config_.network_threads; ++index) {
-      network_loops.push_back(&create_loop(fmt::format("network-{}", index)));
+      const std::string name = fmt::format("network-{}", index);
+      network_loops.push_back(&create_loop(name));
+      monitor_loop(name, *network_loops.back());
     }
     network_.emplace(std::move(authenticator), registry_, std::move(network_loops));
   }

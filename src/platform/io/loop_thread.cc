@@ -1,7 +1,11 @@
 #include "platform/io/loop_thread.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <asio/basic_waitable_timer.hpp>
 #include <asio/post.hpp>
+#include <fstream>
 
 #include "platform/io/context_thread.h"
 
@@ -166,7 +170,22 @@ bool LoopThread::is_busy() {
   return is_busy_;
 }
 
-void LoopThread::start_thread() { thread_ = start_context_thread(context_, name_); }
+std::optional<Duration> LoopThread::get_cpu_time_if_runnable() const {
+  if (thread_id_ == 0) return Duration::zero();
+  // proc_pid_stat(5): the state follows the thread's name, which is in parentheses.
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread_id_.load())), line);
+  if (line.find(") R ") == std::string::npos) return std::nullopt;
+  return read_clock(cpu_clock_);
+}
+
+void LoopThread::start_thread() {
+  asio::post(context_, [this] {
+    pthread_getcpuclockid(pthread_self(), &cpu_clock_);
+    thread_id_ = gettid();
+  });
+  thread_ = start_context_thread(context_, name_);
+}
 
 void LoopThread::stop_thread() {
   context_.stop();

@@ -31,6 +31,7 @@ class LoopThread : public EventLoop {
   [[nodiscard]] WallTime get_wall_time() const override;
   [[nodiscard]] uint64_t generate_random() override { return random_generator_(); }
   void record_commit_activity() override;
+  [[nodiscard]] std::optional<Duration> get_cpu_time_if_runnable() const override;
   [[nodiscard]] std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
   // With delay 0 it runs last in the iteration.
   [[nodiscard]] std::unique_ptr<Timer> create_output_timer(std::function<void()> callback);
@@ -64,6 +65,8 @@ class LoopThread : public EventLoop {
   std::string name_;
   Context context_{1};
   std::thread thread_;
+  clockid_t cpu_clock_ = 0;
+  std::atomic<pid_t> thread_id_ = 0;  // 0 until the thread runs and has set cpu_clock_.
   std::mt19937_64 random_generator_;
 
   std::atomic<TimePoint> commit_time_;

@@ -15,6 +15,8 @@ constexpr size_t kMaxInlineWriteSize = 32 * kKibibyte;
 // Reading pauses while the owner has this much to process.
 constexpr size_t kMaxUndeliveredSize = 32 * kMebibyte;
 constexpr size_t kMaxChunksPerWrite = 512;
+// After this much the loop serves its other sockets, even if a fast reader never lets this one fill.
+constexpr size_t kMaxUninterruptedWriteSize = 8 * kMebibyte;
 
 }  // namespace
 
@@ -165,7 +167,9 @@ void SocketChannel::stop_writing() {
 
 int SocketChannel::write_chunks(int descriptor, std::deque<SharedBytes>& chunks) {
   std::array<iovec, kMaxChunksPerWrite> vectors;
+  size_t total_size = 0;
   while (!chunks.empty()) {
+    if (total_size >= kMaxUninterruptedWriteSize) return EAGAIN;
     msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(chunks.size(), vectors.size())};
     for (size_t index = 0; index < message.msg_iovlen; ++index) {
       vectors[index] = {const_cast<char*>(chunks[index].data()), chunks[index].size()};
@@ -173,6 +177,7 @@ int SocketChannel::write_chunks(int descriptor, std::deque<SharedBytes>& chunks)
     const ssize_t written_size = ::sendmsg(descriptor, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (written_size < 0) return errno;
     consume_chunks(chunks, written_size);
+    total_size += written_size;
   }
   return 0;
 }

@@ -12,6 +12,7 @@
 
 #include "common/protocol/storage_messages.h"
 #include "common/runtime/client_connection.h"
+#include "testing/fault_injection/loop_stall.h"
 
 namespace redoguard {
 namespace {
@@ -98,6 +99,7 @@ class PausingConnection final : public Connection {
 std::unique_ptr<Connection> open_client_connection(EventLoop& loop, const Address& address) {
   static const char* const directory = std::getenv("REDOGUARD_PAUSE_POINTS");
   std::unique_ptr<Connection> connection = loop.open_connection(address);
+  if (directory != nullptr) enable_loop_stall(loop, directory);
   if (directory == nullptr || address.instance != InstanceId{}) return connection;
   return std::make_unique<PausingConnection>(std::move(connection),
                                              fmt::format("{}/{}", directory, address.site));

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "common/runtime/failure_detector.h"
+#include "common/runtime/runtime.h"
+
+namespace redoguard {
+
+// Finds a loop of this process that is blocked, or busy with one task for too long. A loop that only waits
+// for a core has not stalled.
+class LoopMonitor {
+ public:
+  // `on_change` runs on `loop` when the result of get_stalled_loop_name changes.
+  LoopMonitor(EventLoop& loop, const std::vector<MonitoredLoop>& monitored_loops,
+              std::function<void()> on_change);
+
+  // Empty if all loops advance.
+  [[nodiscard]] const std::string& get_stalled_loop_name() const { return stalled_loop_name_; }
+
+ private:
+  struct Subject {
+    Subject(MonitoredLoop monitored_loop, TimePoint now);
+
+    MonitoredLoop monitored;
+    FailureDetector detector;
+    std::optional<Duration> cpu_time;  // At the last check, if the loop was runnable with a pending probe.
+    std::atomic<bool> is_probe_pending = false;
+  };
+
+  void check_loops();
+  // Returns whether the loop has stalled.
+  bool check_loop(Subject& subject);
+
+  EventLoop& loop_;
+  std::function<void()> on_change_;
+  std::deque<Subject> subjects_;
+  std::string stalled_loop_name_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace redoguard

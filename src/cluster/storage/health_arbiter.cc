@@ -1,0 +1,122 @@
+#include "cluster/storage/health_arbiter.h"
+
+#include <ranges>
+
+namespace redoguard::storage {
+
+void HealthArbiter::record_health(InstanceId instance, MemberHealth health, TimePoint now) {
+  Report& report = reports_[instance];
+  report.health = std::move(health);
+  report.time = now;
+}
+
+Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
+  std::optional<TimePoint>& fault_time = reports_.at(instance).fault_time;
+  const bool has_other_member = std::ranges::any_of(
+      view_.members, [&](const Assignment& member) { return member.instance != instance; });
+  if (has_other_member) {
+    if (Result<> health = check_health(instance); !health) {
+      if (fault_time) fault_time = now;
+      return health;
+    }
+    if (fault_time && now - *fault_time < failure_timing::kRejoinDelay) {
+      return make_error(ErrorCode::kConflict, "it had a stalled loop or a failed link less than {} ms ago",
+                        failure_timing::kRejoinDelay / 1ms);
+    }
+  }
+  fault_time.reset();
+  return {};
+}
+
+Result<> HealthArbiter::check_health(InstanceId instance) const {
+  if (get_health(instance).has_stalled_loop) return make_error(ErrorCode::kConflict, "it has a stalled loop");
+  if (view_.record.role != SiteRole::kPrimary) return {};
+  for (const Assignment& member : view_.members) {
+    // A stalled member is evicted as soon as another has joined.
+    if (!get_health(member.instance).has_stalled_loop && has_link_failed(instance, member.instance)) {
+      return make_error(ErrorCode::kConflict, "it has no connection to or from instance {}", member.instance);
+    }
+  }
+  return {};
+}
+
+std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint now) {
+  std::optional<Eviction> eviction;
+  if (const std::optional<InstanceId> stalled = find_stalled_member()) {
+    eviction = {*stalled, "one of its loops has stalled"};
+  } else if (const std::optional<InstanceId> disconnected = find_disconnected_member(now)) {
+    link_detector_.count_silence(now);
+    if (!link_detector_.has_failed()) return std::nullopt;
+    eviction = {*disconnected, "its link to another member has failed"};
+  } else {
+    link_detector_.record_progress(now);
+    return std::nullopt;
+  }
+  reports_.at(eviction->instance).fault_time = now;
+  return eviction;
+}
+
+std::optional<InstanceId> HealthArbiter::find_stalled_member() const {
+  const auto has_stalled = [this](const Assignment& member) {
+    return get_health(member.instance).has_stalled_loop;
+  };
+  // Without another member to take over, an eviction only adds a reconfiguration to the stall.
+  if (std::ranges::all_of(view_.members, has_stalled)) return std::nullopt;
+  const auto member = std::ranges::find_if(view_.members, has_stalled);
+  return member == view_.members.end() ? std::nullopt : std::optional(member->instance);
+}
+
+// Prefers the member with the most failed links, so that the majority stays. Among equals it keeps the
+// applier, and then the lowest identifier, which is the coordinator and the forwarding target.
+std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now) const {
+  if (view_.record.role != SiteRole::kPrimary) return std::nullopt;
+  std::optional<std::tuple<int64_t, bool, InstanceId>> worst;
+  for (const Assignment& member : view_.members) {
+    // Nobody reaches a paused or dead instance. That is no fault of the others, and its silence evicts it.
+    const auto is_disconnected_from = [&](InstanceId other) {
+      return has_current_report(member.instance, now) && has_current_report(other, now) &&
+             has_link_failed(member.instance, other);
+    };
+    if (std::ranges::none_of(view_.members, is_disconnected_from, &Assignment::instance)) continue;
+    const int64_t failed_link_count =
+        std::ranges::count_if(reports_, [&](const auto& entry) { return is_disconnected_from(entry.first); });
+    const std::tuple rank(failed_link_count, member.instance != view_.applier.instance, member.instance);
+    worst = std::max(worst.value_or(rank), rank);
+  }
+  return worst ? std::optional(std::get<InstanceId>(*worst)) : std::nullopt;
+}
+
+InstanceId HealthArbiter::choose_applier() const {
+  const auto get_rank = [this](const Assignment& member) {
+    const MemberHealth& health = get_health(member.instance);
+    return std::tuple(!health.has_stalled_loop, health.receiver.is_probed, member.instance);
+  };
+  return std::ranges::max(view_.members, {}, get_rank).instance;
+}
+
+// A receiver that was too busy to acknowledge explains the primary's request, and keeps its role.
+std::optional<InstanceId> HealthArbiter::choose_new_receiver(TimePoint now) const {
+  const InstanceId receiver = view_.applier.instance;
+  if (view_.record.role != SiteRole::kStandby || view_.members.empty() ||
+      !has_current_report(receiver, now) || !get_health(receiver).receiver.is_acknowledging) {
+    return std::nullopt;
+  }
+  for (const Assignment& member : std::views::reverse(view_.members)) {
+    if (member.instance != receiver && has_current_report(member.instance, now) &&
+        get_health(member.instance).receiver.is_requested) {
+      return member.instance;
+    }
+  }
+  return std::nullopt;
+}
+
+bool HealthArbiter::has_link_failed(InstanceId first, InstanceId second) const {
+  return std::ranges::count(get_health(first).unreachable_instances, second) != 0 ||
+         std::ranges::count(get_health(second).unreachable_instances, first) != 0;
+}
+
+bool HealthArbiter::has_current_report(InstanceId instance, TimePoint now) const {
+  return now - reports_.at(instance).time <= failure_timing::kHealthReportLifetime;
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "common/protocol/failure_timing.h"
+#include "common/protocol/member_health.h"
+#include "common/protocol/site_view.h"
+#include "common/runtime/failure_detector.h"
+
+namespace redoguard::storage {
+
+// Decides from the reports of the instances which of them may be members, and which is the applier.
+class HealthArbiter {
+ public:
+  struct Eviction {
+    InstanceId instance;
+    const char* reason = nullptr;
+  };
+
+  // `view` is the site's current view at every call.
+  explicit HealthArbiter(const SiteView& view) : view_(view) {}
+
+  void record_health(InstanceId instance, MemberHealth health, TimePoint now);
+  // kConflict if `instance` would stop the site by joining. Requires its report.
+  Result<> check_admission(InstanceId instance, TimePoint now);
+  // Call it every kMembershipCheckInterval, and evict the member that it returns.
+  std::optional<Eviction> choose_eviction(TimePoint now);
+  // For a site that has members and no applier.
+  [[nodiscard]] InstanceId choose_applier() const;
+  // The member that should replace a standby's receiver whose acknowledgements do not reach the primary.
+  [[nodiscard]] std::optional<InstanceId> choose_new_receiver(TimePoint now) const;
+
+ private:
+  struct Report {
+    MemberHealth health;
+    TimePoint time;
+    // Set from an eviction until the next admission: when the instance last had a fault.
+    std::optional<TimePoint> fault_time;
+  };
+
+  [[nodiscard]] Result<> check_health(InstanceId instance) const;
+  [[nodiscard]] std::optional<InstanceId> find_stalled_member() const;
+  [[nodiscard]] std::optional<InstanceId> find_disconnected_member(TimePoint now) const;
+  [[nodiscard]] bool has_link_failed(InstanceId first, InstanceId second) const;
+  [[nodiscard]] bool has_current_report(InstanceId instance, TimePoint now) const;
+  [[nodiscard]] const MemberHealth& get_health(InstanceId instance) const {
+    return reports_.at(instance).health;
+  }
+
+  const SiteView& view_;
+  std::map<InstanceId, Report> reports_;
+  // Makes progress while all members reach each other.
+  FailureDetector link_detector_{
+      failure_timing::kLinkReportDelay, 2 * failure_timing::kMembershipCheckInterval, {}};
+};
+
+}  // namespace redoguard::storage

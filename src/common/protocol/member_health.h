@@ -1,0 +1,25 @@
+#pragma once
+
+// What an instance reports to its site's storage with every request to join or to renew its lease.
+
+#include <vector>
+
+#include "common/base/identifiers.h"
+
+namespace redoguard {
+
+struct ReceiverHealth {
+  bool is_probed = false;  // An instance of the primary knows and reaches this one.
+  // An instance of the primary gets answers from this one, but no acknowledgement from the site's receiver.
+  bool is_requested = false;
+  // This instance is the receiver, and has sent acknowledgements throughout the last kReceiverLinkTimeout.
+  bool is_acknowledging = false;
+};
+
+struct MemberHealth {
+  bool has_stalled_loop = false;
+  std::vector<InstanceId> unreachable_instances;  // Of the own site, whether members or not.
+  ReceiverHealth receiver;
+};
+
+}  // namespace redoguard
