@@ -1,0 +1,140 @@
+"""Stalled loops and failed links of processes that keep renewing their leases."""
+
+import contextlib
+import itertools
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+
+from harness import wait_until
+
+# kMaxRecoveryTime in src/common/protocol/failure_timing.h, which the simulator enforces, plus the same again for
+# a machine whose few cores are shared by all processes.
+MAX_COMMIT_GAP = 3.0
+EVICTION_MESSAGE = "member evicted"
+
+
+@contextlib.contextmanager
+def stall_loop(scenario, instance, loop, mode="block"):
+    process_id = scenario.cluster.list_processes()[instance]["pid"]
+    file = scenario.pause_points.directory / f"stall-{process_id}-{loop}"
+    scenario.cluster.log_event(f"stalling loop {loop} of {instance}: mode={mode}")
+    file.write_text(mode)
+    try:
+        yield
+    finally:
+        file.unlink()
+
+
+def get_health_code(scenario, instance):
+    port = scenario.cluster.list_processes()[instance]["http_port"]
+    path = "primary" if instance.startswith("a.") else "standby"
+    try:
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/{path}", timeout=10) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def check_commit_gap(scenario, since, excluded_instance=None):
+    """Keeps the fault, and then checks the longest time after `since` in which an instance of site a
+    acknowledged no commit.
+    """
+    instances = [instance for instance in scenario.get_instances("a") if instance != excluded_instance]
+    scenario.keep_fault(MAX_COMMIT_GAP)
+    scenario.wait_for_commits(*instances)
+    gap = 0.0
+    for instance in instances:
+        finish_times = [payment.finish_time for payment in scenario.get_acknowledged(instance, since=0)]
+        times = [since, *sorted(finish_time for finish_time in finish_times if finish_time > since)]
+        gap = max(gap, *(end - start for start, end in itertools.pairwise(times)))
+    scenario.cluster.log_event(f"commit_gap_ms={gap * 1000:.0f}")
+    assert gap < MAX_COMMIT_GAP
+
+
+def count_evictions(scenario, site):
+    return scenario.cluster.read_log(f"{site}.storage").count(EVICTION_MESSAGE)
+
+
+def get_applier(scenario, site):
+    status = scenario.wait_for_status(lambda status: status["sites"][site]["applier"], f"an applier on {site}")
+    return f"{site}.{status['sites'][site]['applier']}"
+
+
+@pytest.mark.parametrize(
+    "site, stalls",
+    [
+        ("a", [("writer", "block"), ("writer", "spin"), ("apply", "block"), ("apply-2", "block")]),
+        ("b", [("receiver", "block"), ("apply", "block"), ("apply-1", "block")]),
+    ],
+    ids=["primary", "standby"],
+)
+def test_instance_with_a_stalled_loop_is_evicted_and_returns(scenario, site, stalls):
+    for loop, mode in stalls:
+        instance = "a.1" if loop == "writer" else get_applier(scenario, site)
+        eviction_count = count_evictions(scenario, site)
+        since = time.monotonic()
+        with stall_loop(scenario, instance, loop, mode):
+            check_commit_gap(scenario, since, instance)
+            assert get_health_code(scenario, instance) == 503
+            assert count_evictions(scenario, site) == eviction_count + 1
+        wait_until(lambda: get_health_code(scenario, instance) == 200, f"{instance} to be healthy")
+        scenario.wait_for_commits("a")
+    scenario.check_promises("a", "bc")
+
+
+def test_only_instance_stays_a_member_while_its_writer_stalls(start_scenario):
+    scenario = start_scenario(instance_count=1)
+    with stall_loop(scenario, "a.1", "writer"):
+        wait_until(lambda: get_health_code(scenario, "a.1") == 503, "a.1 to be unhealthy")
+        scenario.keep_fault(1)
+        assert not scenario.cluster.get_status()["accepts_commits"]
+    assert count_evictions(scenario, "a") == 0
+    scenario.check_promises("a", "bc")
+
+
+def test_one_end_of_a_failed_link_is_evicted_until_the_link_heals(start_scenario):
+    scenario = start_scenario(arguments=["--proxy-local-links"])
+    for source, destinations, options in (("a.1", ["a.2", "a.3", "a.4"], []), ("a.3", ["a.1"], ["--one-way"])):
+        eviction_count = count_evictions(scenario, "a")
+        since = time.monotonic()
+        for destination in destinations:
+            scenario.run_dev("link", source, destination, "--cut", *options)
+        evicted_instances = wait_until(
+            lambda: [name for name in (source, *destinations) if get_health_code(scenario, name) != 200],
+            "an eviction",
+        )
+        check_commit_gap(scenario, since, evicted_instances[0])
+        assert count_evictions(scenario, "a") == eviction_count + 1
+        for destination in destinations:
+            scenario.run_dev("link", source, destination, "--reset")
+        scenario.wait_for_commits("a")
+    scenario.check_promises("a", "bc")
+
+
+def test_receiver_role_leaves_an_instance_that_is_cut_off_from_the_primary(scenario):
+    for direction in ("both", "to-primary", "from-primary"):
+        receiver = scenario.wait_for_receiver("b")
+        ends = ("a", receiver) if direction == "from-primary" else (receiver, "a")
+        since = time.monotonic()
+        scenario.run_dev("link", *ends, "--cut", *([] if direction == "both" else ["--one-way"]))
+        check_commit_gap(scenario, since)
+        assert scenario.wait_for_receiver("b") != receiver
+        scenario.run_dev("link", *ends, "--reset")
+    assert count_evictions(scenario, "b") == 0
+    scenario.check_promises("a", "bc")
+
+
+def test_maximum_availability_degrades_while_apply_stalls_on_the_standby(start_scenario):
+    scenario = start_scenario(instance_count=1)
+    scenario.run_command("set-protection", "maximum-availability")
+    since = time.monotonic()
+    with stall_loop(scenario, "b.1", "apply-1"):
+        check_commit_gap(scenario, since)
+        log = scenario.cluster.read_log("a.1")
+        assert "maximum availability stops" in log
+        assert "maximum availability resumes" not in log
+    scenario.wait_for_failover_readiness("b")
+    scenario.check_promises("a", "bc")
