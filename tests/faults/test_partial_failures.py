@@ -1,10 +1,9 @@
 """Stalled loops and failed links of processes that keep renewing their leases."""
 
 import contextlib
+import http.client
 import itertools
 import time
-import urllib.error
-import urllib.request
 
 import pytest
 
@@ -28,14 +27,17 @@ def stall_loop(scenario, instance, loop, mode="block"):
         file.unlink()
 
 
-def get_health_code(scenario, instance):
+def send_http_request(scenario, instance, path):
+    """Returns the status code and the body."""
     port = scenario.cluster.list_processes()[instance]["http_port"]
-    path = "primary" if instance.startswith("a.") else "standby"
-    try:
-        with urllib.request.urlopen(f"http://127.0.0.1:{port}/{path}", timeout=10) as response:
-            return response.status
-    except urllib.error.HTTPError as error:
-        return error.code
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=10)) as connection:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def get_health_code(scenario, instance):
+    return send_http_request(scenario, instance, "/primary" if instance.startswith("a.") else "/standby")[0]
 
 
 def check_commit_gap(scenario, since, excluded_instance=None):
@@ -59,8 +61,11 @@ def count_evictions(scenario, site):
 
 
 def get_applier(scenario, site):
-    status = scenario.wait_for_status(lambda status: status["sites"][site]["applier"], f"an applier on {site}")
-    return f"{site}.{status['sites'][site]['applier']}"
+    return next(
+        instance
+        for instance in scenario.get_instances(site)
+        if "redoguard_applier_records_total" in send_http_request(scenario, instance, "/metrics")[1]
+    )
 
 
 @pytest.mark.parametrize(

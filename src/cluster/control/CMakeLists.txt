@@ -1,1 +1,1 @@
-redoguard_add_component(control DEPENDS redoguard_protocol)
+redoguard_add_component(control DEPENDS redoguard_protocol TEST_DEPENDS redoguard_simulated_environment)

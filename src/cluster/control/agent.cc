@@ -24,7 +24,7 @@ class Agent::Implementation {
         store_(create_store(loop_)),
         server_(loop_, Service::kAgent),
         loop_monitor_(loop_, runtime.get_monitored_loops(), [this] { publish_state(); }),
-        instance_prober_(loop_, identity_, server_),
+        instance_prober_(loop_, identity_, settings_.instance_link_timeout, server_),
         member_(
             loop_, identity_, settings_, [this] { return get_health(); },
             [this] { handle_membership_change(); }),

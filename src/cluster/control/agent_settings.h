@@ -11,6 +11,7 @@ struct AgentSettings {
       failure_timing::kStorageRequestTimeout;  // Of one request to the own site's storage.
   // A primary instance gives up its write lease when storage has not renewed its membership for this long.
   Duration storage_failure_timeout = failure_timing::kStorageFailureTimeout;
+  Duration instance_link_timeout = failure_timing::kInstanceLinkTimeout;
   Duration retry_interval = 20ms;
 
   // The write lease. All sites must use the same duration.

@@ -125,10 +125,10 @@ Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transac
   const auto future = start_store_transaction(store, std::move(transaction), settings_.store_timeout);
   const Result<StoreResponse> response = co_await future;
   if (!response) {
-    uptime_start_.reset();
+    store_detector_.record_failure();
     co_return tl::unexpected(response.error());
   }
-  if (get_store_uptime() == Duration::zero()) uptime_start_ = loop_.get_time();
+  store_detector_.record_progress(loop_.get_time());
   last_answer_time_ = loop_.get_time();
   // An outdated read would restart the wait for every lease. Lower revisions that persist are those of a
   // store that has lost its data.
@@ -201,12 +201,7 @@ bool ClusterObserver::has_recent_renewal() const {
   return renewal_time_ && loop_.get_time() - *renewal_time_ < settings_.write_lease_duration;
 }
 
-Duration ClusterObserver::get_store_uptime() const {
-  // A longer gap between answers means that this process was paused.
-  const Duration max_gap = settings_.store_timeout + 4 * settings_.store_poll_interval;
-  if (!uptime_start_ || get_store_downtime() > max_gap) return Duration::zero();
-  return loop_.get_time() - *uptime_start_;
-}
+Duration ClusterObserver::get_store_uptime() const { return store_detector_.get_uptime(loop_.get_time()); }
 
 Duration ClusterObserver::get_remaining_lease_time() const {
   const Duration duration = failure_timing::add_clock_margin(settings_.write_lease_duration);

@@ -2,6 +2,7 @@
 
 #include "cluster/control/agent_settings.h"
 #include "cluster/control/requests.h"
+#include "common/runtime/failure_detector.h"
 
 namespace redoguard {
 
@@ -95,7 +96,8 @@ class ClusterObserver {
   std::optional<TimePoint> snapshot_time_;
   std::optional<TimePoint> renewal_time_;  // Of the last renewal seen since the store became continuous.
   TimePoint last_answer_time_;
-  std::optional<TimePoint> uptime_start_;
+  // Answers are further apart than its timeout only if this process was paused.
+  FailureDetector store_detector_{settings_.store_timeout + 4 * settings_.store_poll_interval, {}, {}};
   std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.
   std::map<std::string, Peer> peers_;
   bool is_coordinator_ = false;

@@ -7,7 +7,8 @@ namespace redoguard {
 
 using failure_timing::kInstanceProbeInterval;
 
-InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity, RpcServer& server)
+InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity, Duration link_timeout,
+                               RpcServer& server)
     : loop_(loop), instance_(identity.instance), timer_(loop.create_timer([this] { send_probes(); })) {
   server.handle_request<ProbeInstance>(
       [&server](ProbeInstance, auto responder) { server.send_response(responder, EmptyResponse{}); });
@@ -15,7 +16,7 @@ InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity
   for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
     if (instance == instance_) continue;
     Link link{std::make_unique<RpcClient>(loop, Address{site.name, instance, Service::kAgent}),
-              {failure_timing::kInstanceLinkTimeout, 2 * kInstanceProbeInterval, loop.get_time()}};
+              {link_timeout, 2 * kInstanceProbeInterval, loop.get_time()}};
     link.detector.record_failure();
     links_.emplace(instance, std::move(link));
   }

@@ -14,7 +14,7 @@ namespace redoguard {
 class InstanceProber {
  public:
   // `server` serves Service::kAgent.
-  InstanceProber(EventLoop& loop, const InstanceIdentity& identity, RpcServer& server);
+  InstanceProber(EventLoop& loop, const InstanceIdentity& identity, Duration link_timeout, RpcServer& server);
 
   // Includes the instances that have never answered, and those that the configuration lacks.
   [[nodiscard]] std::vector<InstanceId> list_unreachable_instances() const;

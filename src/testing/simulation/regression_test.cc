@@ -149,21 +149,26 @@ TEST(RegressionTest, DeposedPrimaryWithPausedStorageRefusesCommitsImmediately) {
       }});
 }
 
+// An eviction would hide when the write lease of an instance ends.
+void disable_link_evictions(ClusterSettings& settings) { settings.instance.agent.instance_link_timeout = 1h; }
+
 // The coordinator's transaction is applied, so the direct copy of each renewal fails its condition.
 TEST(ScenarioTest, LeaseOutlastsLostAnswersOfTheCoordinator) {
-  check_scenario([](Scenario& scenario) {
-    scenario.cluster.get_store().disable_anomalies();
-    const std::vector<Host> instances = scenario.cluster.list_instances("a");
-    if (instances.size() == 1) return;
-    scenario.environment.get_network().cut_link(instances[0], instances[1]);
-    const auto has_lapsed = [&] {
-      return scenario.workload.get_access_mode(instances[0]) != AccessMode::kReadWrite ||
-             scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
-    };
-    if (scenario.environment.get_scheduler().run_until(has_lapsed, 3s))
-      throw Violation("a write lease lapsed");
-    scenario.environment.get_network().heal_link(instances[0], instances[1]);
-  });
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        const std::vector<Host> instances = scenario.cluster.list_instances("a");
+        if (instances.size() == 1) return;
+        scenario.environment.get_network().cut_link(instances[0], instances[1]);
+        const auto has_lapsed = [&] {
+          return scenario.workload.get_access_mode(instances[0]) != AccessMode::kReadWrite ||
+                 scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
+        };
+        if (scenario.environment.get_scheduler().run_until(has_lapsed, 3s))
+          throw Violation("a write lease lapsed");
+        scenario.environment.get_network().heal_link(instances[0], instances[1]);
+      },
+      {.adjust_settings = disable_link_evictions});
 }
 
 // The coordinator keeps its membership, so the others keep sending it their renewals.
@@ -185,30 +190,35 @@ TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
 
 // The standby counts the lease from the write, so the delay of the coordinator's answer must not prolong it.
 TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
-  check_scenario([](Scenario& scenario) {
-    const std::vector<Host> instances = scenario.cluster.list_instances("a");
-    if (instances.size() == 1) return;
-    const Host& coordinator = instances[0];
-    const Host& holder = instances[1];
-    Network& network = scenario.environment.get_network();
-    const std::vector<std::string> sites = scenario.cluster.list_sites();
-    for (const std::string& site : sites) network.cut_link(holder, MemoryStore::get_member_host(site));
-    network.get_link(coordinator, holder).extra_delay = 300ms;
-    scenario.run_for(1s);
-    const auto has_request_arrived = std::make_shared<bool>();
-    network.add_observer([=](const Host& source, const Host&, const Message& message) {
-      *has_request_arrived |= source == holder && message.type == CombineRenewal::kType;
-    });
-    EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *has_request_arrived; }, 1s));
-    network.cut_link(holder, coordinator);
-    scenario.run_for(900ms);
-    EXPECT_EQ(scenario.workload.get_access_mode(holder), AccessMode::kReadWrite);
-    scenario.run_for(100ms);
-    EXPECT_EQ(scenario.workload.get_access_mode(holder), AccessMode::kUnavailable);
-    network.heal_link(holder, coordinator);
-    network.get_link(coordinator, holder).extra_delay = {};
-    for (const std::string& site : sites) network.heal_link(holder, MemoryStore::get_member_host(site));
-  });
+  check_scenario(
+      [](Scenario& scenario) {
+        const std::vector<Host> instances = scenario.cluster.list_instances("a");
+        if (instances.size() == 1) return;
+        const Host& coordinator = instances[0];
+        const Host& holder = instances[1];
+        Network& network = scenario.environment.get_network();
+        const std::vector<std::string> sites = scenario.cluster.list_sites();
+        for (const std::string& site : sites) network.cut_link(holder, MemoryStore::get_member_host(site));
+        network.get_link(coordinator, holder).extra_delay = 300ms;
+        scenario.run_for(1s);
+        const auto has_request_arrived = std::make_shared<bool>();
+        network.add_observer([=](const Host& source, const Host&, const Message& message) {
+          *has_request_arrived |= source == holder && message.type == CombineRenewal::kType;
+        });
+        if (!scenario.environment.get_scheduler().run_until([&] { return *has_request_arrived; }, 1s))
+          throw Violation("no renewal reached the coordinator");
+        network.cut_link(holder, coordinator);
+        scenario.run_for(900ms);
+        if (scenario.workload.get_access_mode(holder) != AccessMode::kReadWrite)
+          throw Violation("the write lease ended too early");
+        scenario.run_for(100ms);
+        if (scenario.workload.get_access_mode(holder) != AccessMode::kUnavailable)
+          throw Violation("the write lease ended too late");
+        network.heal_link(holder, coordinator);
+        network.get_link(coordinator, holder).extra_delay = {};
+        for (const std::string& site : sites) network.heal_link(holder, MemoryStore::get_member_host(site));
+      },
+      {.adjust_settings = disable_link_evictions});
 }
 
 TEST(ScenarioTest, AsynchronousStandbyNeverPromotesItself) {

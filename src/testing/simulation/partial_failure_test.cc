@@ -1,0 +1,223 @@
+// Stalled loops and failed links of processes that keep renewing their leases.
+
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+using failure_timing::kMaxRecoveryTime;
+
+// Long enough for an evicted instance to rejoin and to be evicted again.
+constexpr Duration kFaultDuration = 4s;
+
+void use_three_instances(ClusterSettings& settings) { settings.sites = {{"a", 3}, {"b", 2}, {"c", 1}}; }
+void use_one_instance(ClusterSettings& settings) { settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}}; }
+
+// The result follows the views that the storage of `site` sends.
+std::shared_ptr<SiteView> observe_view(Scenario& scenario, const std::string& site) {
+  auto view = std::make_shared<SiteView>();
+  RpcClient storage(scenario.cluster_operator.get_loop(), {site});
+  scenario.cluster_operator.get_loop().post_task([&] {
+    storage.send_request(GetStorageStatus{}, 1s,
+                         [view](Result<StorageStatus> status) { *view = status.value().view; });
+  });
+  scenario.run_for(500ms);
+  scenario.environment.get_network().add_observer(
+      [=](const Host& source, const Host&, const Message& message) {
+        if (source.site != site || message.type != ViewChanged::kType) return;
+        const SiteView next = decode_value<ViewChanged>(message.header).value().view;
+        if (next.sequence > view->sequence) *view = next;
+      });
+  return view;
+}
+
+void stall_loop(Scenario& scenario, const Host& host, const std::string& name, Duration duration) {
+  std::list<SimulatedLoop>& loops = scenario.cluster.get_node(host).process->get_loops();
+  std::ranges::find(loops, name, &SimulatedLoop::get_name)->stall_thread(duration);
+}
+
+// Submits payments on all instances of site a for kFaultDuration.
+void check_commit_gap(Scenario& scenario, Duration max_gap = kMaxRecoveryTime) {
+  Scheduler& scheduler = scenario.environment.get_scheduler();
+  const auto commit_time = std::make_shared<Duration>(scheduler.get_time());
+  const auto record_commit = [commit_time](const CommitAttempt& attempt) {
+    if (attempt.outcome <= CommitOutcome::kRolledBack) *commit_time = attempt.end_time;
+  };
+  for (const Duration end_time = *commit_time + kFaultDuration; scheduler.get_time() < end_time;) {
+    for (const Host& host : scenario.cluster.list_instances("a"))
+      scenario.workload.submit_program(host, scenario.workload.draw_payment(0), record_commit);
+    scenario.run_for(50ms);
+    if (scheduler.get_time() - *commit_time > max_gap)
+      throw Violation("no commit was acknowledged: max_gap_ms={}", max_gap / 1ms);
+  }
+}
+
+void expect_view_change_count(const SiteView& view, uint64_t initial_sequence, uint64_t expected_count) {
+  if (view.sequence - initial_sequence != expected_count)
+    throw Violation("view_change_count={} expected_count={}", view.sequence - initial_sequence,
+                    expected_count);
+}
+
+void expect_unavailable(Scenario& scenario, const Host& host) {
+  if (scenario.workload.get_access_mode(host) != AccessMode::kUnavailable)
+    throw Violation("instance {} accepts clients", host.get_name());
+}
+
+class StalledLoopTest : public testing::TestWithParam<std::pair<std::string, std::string>> {};
+
+TEST_P(StalledLoopTest, InstanceIsEvictedOnce) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const auto& [site, loop_name] = GetParam();
+        const auto view = observe_view(scenario, site);
+        const uint64_t initial_sequence = view->sequence;
+        const Host host{site, view->applier.instance};
+        stall_loop(scenario, host, loop_name, kFaultDuration + 100ms);
+        check_commit_gap(scenario);
+        expect_unavailable(scenario, host);
+        expect_view_change_count(*view, initial_sequence, 1);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+INSTANTIATE_TEST_SUITE_P(PartialFailure, StalledLoopTest,
+                         testing::Values(std::pair("a", "writer"), std::pair("a", "apply"),
+                                         std::pair("a", "apply-1"), std::pair("b", "receiver"),
+                                         std::pair("b", "apply"), std::pair("b", "apply-1")));
+
+TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const uint64_t initial_sequence = observe_view(scenario, "a")->sequence;
+        stall_loop(scenario, {"a", {1}}, "writer", 3s);
+        scenario.run_for(2s);
+        expect_unavailable(scenario, {"a", {1}});
+        expect_view_change_count(*observe_view(scenario, "a"), initial_sequence, 0);
+      },
+      {.adjust_settings = use_one_instance});
+}
+
+TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoView) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const auto primary_view = observe_view(scenario, "a");
+        const auto standby_view = observe_view(scenario, "b");
+        const uint64_t primary_sequence = primary_view->sequence;
+        const uint64_t standby_sequence = standby_view->sequence;
+        for (int index = 0; index < 6; ++index) {
+          stall_loop(scenario, {"a", {1}}, "writer", 500ms);
+          stall_loop(scenario, {"b", standby_view->applier.instance}, "receiver", 500ms);
+          scenario.run_for(550ms);
+        }
+        scenario.set_cut("a", "b", true);
+        scenario.run_for(2s);
+        scenario.set_cut("a", "b", false);
+        scenario.run_for(2s);
+        expect_view_change_count(*primary_view, primary_sequence, 0);
+        expect_view_change_count(*standby_view, standby_sequence, 0);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, OneEndOfAOneWayCutIsEvictedOnce) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const auto view = observe_view(scenario, "a");
+        const uint64_t initial_sequence = view->sequence;
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        const uint32_t source_index = scheduler.draw_element({0U, 1U, 2U});
+        const Host source{"a", {source_index + 1}};
+        const Host destination{"a", {(source_index + scheduler.draw_element({1U, 2U})) % 3 + 1}};
+        scenario.environment.get_network().cut_link(source, destination);
+        check_commit_gap(scenario);
+        expect_view_change_count(*view, initial_sequence, 1);
+        scenario.environment.get_network().heal_link(source, destination);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, IsolatedInstanceIsEvictedAndStaysOutAfterARestart) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const auto view = observe_view(scenario, "a");
+        const uint64_t initial_sequence = view->sequence;
+        const Host isolated_host{"a", {1}};
+        const auto change_links = [&](auto change_link) {
+          for (const Host& other : {Host{"a", {2}}, Host{"a", {3}}}) {
+            (scenario.environment.get_network().*change_link)(isolated_host, other);
+            (scenario.environment.get_network().*change_link)(other, isolated_host);
+          }
+        };
+        change_links(&Network::cut_link);
+        check_commit_gap(scenario);
+        scenario.cluster.stop_host(isolated_host);
+        scenario.cluster.start_host(isolated_host);
+        scenario.run_for(2s);
+        expect_unavailable(scenario, isolated_host);
+        expect_view_change_count(*view, initial_sequence, 1);
+        change_links(&Network::heal_link);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, ReceiverRoleLeavesAnInstanceThatIsCutOffFromThePrimary) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const auto view = observe_view(scenario, "b");
+        const uint64_t initial_sequence = view->sequence;
+        const Host receiver{"b", view->applier.instance};
+        const bool drops_redo = scenario.environment.get_scheduler().draw_percent(60);
+        const bool drops_acknowledgements =
+            !drops_redo || scenario.environment.get_scheduler().draw_percent(50);
+        const auto change_links = [&](auto change_link) {
+          for (const Host& writer : scenario.cluster.list_instances("a")) {
+            if (drops_redo) (scenario.environment.get_network().*change_link)(writer, receiver);
+            if (drops_acknowledgements) (scenario.environment.get_network().*change_link)(receiver, writer);
+          }
+        };
+        change_links(&Network::cut_link);
+        check_commit_gap(scenario);
+        expect_view_change_count(*view, initial_sequence, 1);
+        change_links(&Network::heal_link);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, MaximumAvailabilityDegradesWhileApplyStallsOnTheStandby) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.run_for(2s);
+        stall_loop(scenario, {"b", {1}}, "apply-1", kFaultDuration + 3s);
+        check_commit_gap(scenario);
+        const auto is_protected = [&] { return !scenario.cluster_operator.get_configuration().is_degraded; };
+        if (scenario.environment.get_scheduler().run_until(is_protected, 3s))
+          throw Violation("site b is synchronous while its apply stalls");
+        if (!scenario.environment.get_scheduler().run_until(is_protected, 5s))
+          throw Violation("site b has not become synchronous again");
+      },
+      {.adjust_settings = use_one_instance});
+}
+
+TEST(PartialFailureTest, LagGrowsBehindAPrimaryWithoutTheWriteLease) {
+  check_scenario([](Scenario& scenario) {
+    const auto change_store_links = [&](auto change_link) {
+      for (const std::string& site : scenario.cluster.list_sites()) {
+        for (const Host& instance : scenario.cluster.list_instances())
+          (scenario.environment.get_network().*change_link)(instance, MemoryStore::get_member_host(site));
+      }
+    };
+    change_store_links(&Network::cut_link);
+    scenario.run_for(kFaultDuration);
+    const SimulatedCluster::Node& standby = scenario.cluster.get_node({"b", {1}});
+    const Duration lag = standby.process->get_wall_time() -
+                         standby.instance->get_snapshot_source().get_commit_point().value().time;
+    if (lag < kFaultDuration - failure_timing::add_clock_margin(failure_timing::kWriteLeaseDuration))
+      throw Violation("site b understates its lag: lag_ms={}", lag / 1ms);
+    change_store_links(&Network::heal_link);
+  });
+}
+
+}  // namespace
+}  // namespace redoguard
