@@ -61,7 +61,7 @@ struct GetKnownRecord {
 
 // To another instance of the own site, to test the link.
 struct ProbeInstance {
-  static constexpr uint16_t kType = 520;
+  static constexpr uint16_t kType = 521;
   using Response = EmptyResponse;
 };
 

@@ -11,7 +11,8 @@ namespace redoguard {
 // acknowledgements.
 struct LinkProbe {
   static constexpr uint16_t kType = 401;
-  // The addressee has answered probes for kReceiverLinkTimeout, and no acknowledgement arrived in that time.
+  // The addressee has answered probes for kReceiverLinkTimeout, and the receiver confirmed no input in that
+  // time.
   bool requests_receiver = false;
 };
 
@@ -57,6 +58,8 @@ struct Acknowledgement {
   uint64_t checkpoint_age_size = 0;
   bool should_pause_commits = false;
   Duration apply_stall_time{};  // How long the applier has had redo to apply without publishing any.
+  // Bytes have arrived on this connection since its previous acknowledgement, so both directions work.
+  bool has_new_input = false;
   std::vector<AcknowledgedStream> streams;
 };
 

@@ -22,7 +22,7 @@ Receiver::Receiver(Runtime& runtime, InstanceIdentity identity, ShippingSettings
   server_.handle_notification<LinkProbe>([this](LinkProbe probe, PeerId peer) {
     health_.record_probe(probe, loop_.get_time());
     server_.send_notification(peer, LinkProbeReply{});
-    if (subscribers_.insert(peer).second) schedule_acknowledgement();
+    if (subscribers_.try_emplace(peer).second) schedule_acknowledgement();
   });
   server_.handle_notification<ShipFrames>(
       [this](const ShipFrames& message, PeerId) { receive_frames(message); });
@@ -181,10 +181,11 @@ void Receiver::send_acknowledgement() {
                                        stream.rejected_attempt, !stream.refusal.empty()});
     if (!stream.appender->get_failure().empty()) acknowledgement.protecting_term = 0;
   }
-  for (const PeerId subscriber : subscribers_) {
-    if (server_.get_queued_size(subscriber) < kMaxSubscriberQueueSize) {
-      server_.send_notification(subscriber, acknowledgement);
-    }
+  for (auto& [subscriber, acknowledged_input_count] : subscribers_) {
+    if (server_.get_queued_size(subscriber) >= kMaxSubscriberQueueSize) continue;
+    const uint64_t input_count = server_.get_input_count(subscriber);
+    acknowledgement.has_new_input = std::exchange(acknowledged_input_count, input_count) != input_count;
+    server_.send_notification(subscriber, acknowledgement);
   }
 }
 

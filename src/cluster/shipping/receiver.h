@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "cluster/shipping/applier_feed.h"
 #include "cluster/shipping/barrier.h"
@@ -66,7 +66,7 @@ class Receiver {
   InstanceIdentity identity_;
   ShippingSettings settings_;
   RpcServer server_;
-  std::set<PeerId> subscribers_;
+  std::map<PeerId, uint64_t> subscribers_;  // With their input counts at the last acknowledgement.
   ReceiverHealthTracker health_;
   InstanceState state_;
   std::unique_ptr<Role> role_;

@@ -150,7 +150,7 @@ void Shipper::process_direct_acknowledgement(const Acknowledgement& acknowledgem
 }
 
 void Shipper::process_relayed_acknowledgement(const RelayedAcknowledgement& relayed) {
-  link_.record_acknowledgement();
+  link_.record_acknowledgement(relayed.acknowledgement);
   if (relayed.assistant == route_.get_assistant()) process_acknowledgement(relayed.acknowledgement);
 }
 

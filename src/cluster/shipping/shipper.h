@@ -41,6 +41,7 @@ class Shipper {
   [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
   [[nodiscard]] std::optional<Duration> get_link_delay() const { return link_.get_delay_with_stalls(); }
   [[nodiscard]] const std::string& get_site() const { return site_; }
+  [[nodiscard]] TimePoint get_delivery_time() const { return link_.get_delivery_time(); }
   [[nodiscard]] const Acknowledgement& get_last_acknowledgement() const { return acknowledgement_; }
   [[nodiscard]] StandbyLinkStatus get_status() const;
 

@@ -15,7 +15,8 @@ StandbyLink::StandbyLink(EventLoop& loop, const SiteTopology& standby, const Shi
     : loop_(loop),
       settings_(settings),
       on_acknowledgement_(std::move(on_acknowledgement)),
-      last_call_time_(loop.get_time()) {
+      last_call_time_(loop.get_time()),
+      delivery_time_(last_call_time_) {
   for (uint32_t index = 0; index < standby.instance_count; ++index) {
     endpoints_.push_back(
         {{standby.name, {index + 1}, Service::kReceiver},
@@ -39,8 +40,8 @@ void StandbyLink::connect_endpoint(Endpoint& endpoint) {
     endpoint.is_probe_pending = false;
   });
   client.handle_notification<Acknowledgement>([this, &endpoint](const Acknowledgement& acknowledgement) {
-    record_acknowledgement();
-    endpoint.connection_detector.record_progress(acknowledgement_time_);
+    record_acknowledgement(acknowledgement);
+    endpoint.connection_detector.record_progress(loop_.get_time());
     receiver_ = &endpoint;
     on_acknowledgement_(acknowledgement);
   });
@@ -60,9 +61,10 @@ void StandbyLink::send_probe(Endpoint& endpoint) {
       LinkProbe{endpoint.round_trip && endpoint.receiver_detector.has_failed()});
 }
 
-void StandbyLink::record_acknowledgement() {
-  acknowledgement_time_ = loop_.get_time();
-  for (Endpoint& endpoint : endpoints_) endpoint.receiver_detector.record_progress(acknowledgement_time_);
+void StandbyLink::record_acknowledgement(const Acknowledgement& acknowledgement) {
+  if (!acknowledgement.has_new_input) return;
+  delivery_time_ = loop_.get_time();
+  for (Endpoint& endpoint : endpoints_) endpoint.receiver_detector.record_progress(delivery_time_);
 }
 
 // Time in which this loop was stalled says nothing about the link.
@@ -82,7 +84,7 @@ Duration StandbyLink::get_probe_interval(const Endpoint& endpoint, bool has_unac
   }
   // A new receiver announces itself on an open connection, so that needs probes only against link_timeout.
   const bool is_spare = receiver_ != nullptr && &endpoint != receiver_ && endpoint.client->has_connection() &&
-                        last_call_time_ - acknowledgement_time_ < failure_timing::kStandbySilenceLimit;
+                        last_call_time_ - delivery_time_ < failure_timing::kStandbySilenceLimit;
   return is_spare ? settings_.link_timeout / 6 : settings_.idle_probe_interval;
 }
 

@@ -17,7 +17,9 @@ class StandbyLink {
   // often only with `has_unacknowledged_frames`, because a late link delays nothing otherwise.
   void probe_connections(bool has_unacknowledged_frames);
   // Call it for an acknowledgement that arrived by another route.
-  void record_acknowledgement();
+  void record_acknowledgement(const Acknowledgement& acknowledgement);
+  // When the receiver last confirmed that it gets input, by any route.
+  [[nodiscard]] TimePoint get_delivery_time() const { return delivery_time_; }
   // Drops the message if no receiver is connected.
   void send_frames(const ShipFrames& message);
   // The round trip to the receiver, or the age of an unanswered probe if that is longer. It excludes
@@ -30,7 +32,7 @@ class StandbyLink {
   struct Endpoint {
     Address address;
     FailureDetector connection_detector;
-    // Its silence is the time without acknowledgements in which this endpoint answered probes.
+    // Its silence is the time since delivery_time_ in which this endpoint answered probes.
     FailureDetector receiver_detector;
     std::unique_ptr<RpcClient> client;
     TimePoint probe_send_time;
@@ -52,7 +54,7 @@ class StandbyLink {
   std::vector<Endpoint> endpoints_;
   Endpoint* receiver_ = nullptr;
   TimePoint last_call_time_;
-  TimePoint acknowledgement_time_;
+  TimePoint delivery_time_;
 };
 
 }  // namespace redoguard

@@ -27,7 +27,7 @@ class HealthArbiter {
   std::optional<Eviction> choose_eviction(TimePoint now);
   // For a site that has members and no applier.
   [[nodiscard]] InstanceId choose_applier() const;
-  // The member that should replace a standby's receiver whose acknowledgements do not reach the primary.
+  // The member that should replace a standby's receiver whose link to the primary has failed.
   [[nodiscard]] std::optional<InstanceId> choose_new_receiver(TimePoint now) const;
 
  private:

@@ -289,6 +289,12 @@ void ActiveWriter::process_acknowledgement(const std::string& site, const Acknow
 
 const char* ActiveWriter::find_reply_obstacle() const {
   if (state_.has_stalled_loop) return "a loop of this instance has stalled";
+  for (const auto& shipper : shippers_) {
+    if (protection_.is_synchronous(shipper->get_site()) &&
+        loop_.get_time() - shipper->get_delivery_time() > settings_.outage_timeout) {
+      return "no redo reaches the synchronous standby";
+    }
+  }
   const Duration append_age = get_own_stream_writer().get_appender().get_oldest_pending_age();
   return append_age > settings_.outage_timeout ? "a redo write does not complete" : nullptr;
 }

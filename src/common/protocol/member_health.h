@@ -10,7 +10,7 @@ namespace redoguard {
 
 struct ReceiverHealth {
   bool is_probed = false;  // An instance of the primary knows and reaches this one.
-  // An instance of the primary gets answers from this one, but no acknowledgement from the site's receiver.
+  // An instance of the primary gets answers from this one, but none from the site's receiver.
   bool is_requested = false;
   // This instance is the receiver, and has sent acknowledgements throughout the last kReceiverLinkTimeout.
   bool is_acknowledging = false;

@@ -95,9 +95,14 @@ size_t RpcServer::get_queued_size(PeerId peer) {
   return connection != nullptr ? connection->get_queued_size() : 0;
 }
 
+uint64_t RpcServer::get_input_count(PeerId peer) const {
+  const Peer& entry = connections_.at(peer);
+  return entry.message_count + entry.connection->get_read_count();
+}
+
 Connection* RpcServer::find_connection(PeerId peer) {
   const auto connection = connections_.find(peer);
-  return connection == connections_.end() ? nullptr : connection->second.get();
+  return connection == connections_.end() ? nullptr : connection->second.connection.get();
 }
 
 void RpcServer::send_error(PeerId peer, uint64_t request_id, const Error& error) {
@@ -120,13 +125,14 @@ void RpcServer::end_connection(PeerId peer) {
 void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   const PeerId peer = ++last_peer_;
   auto on_message = [this, peer](const Message& message) {
+    ++connections_.at(peer).message_count;
     const auto handler = handlers_.find(message.type);
     if (handler != handlers_.end()) return handler->second(peer, message);
     reject_message(peer, message,
                    {ErrorCode::kInvalidArgument, fmt::format("unknown message type={}", message.type)});
   };
   connection->set_handlers({on_message, [this, peer] { end_connection(peer); }});
-  connections_.emplace(peer, std::move(connection));
+  connections_.emplace(peer, Peer{std::move(connection)});
 }
 
 }  // namespace redoguard

@@ -152,8 +152,15 @@ class RpcServer {
   // Does not call the close handler.
   void close_peer(PeerId peer) { connections_.erase(peer); }
   [[nodiscard]] size_t get_queued_size(PeerId peer);
+  // Increases whenever a message or a part of one arrives from `peer`, which must be connected.
+  [[nodiscard]] uint64_t get_input_count(PeerId peer) const;
 
  private:
+  struct Peer {
+    std::unique_ptr<Connection> connection;
+    uint64_t message_count = 0;
+  };
+
   Connection* find_connection(PeerId peer);
   void send_error(PeerId peer, uint64_t request_id, const Error& error);
   void reject_message(PeerId peer, const Message& message, const Error& error);
@@ -162,7 +169,7 @@ class RpcServer {
 
   absl::flat_hash_map<uint16_t, std::function<void(PeerId, const Message&)>> handlers_;
   std::function<void(PeerId)> close_handler_;
-  absl::btree_map<PeerId, std::unique_ptr<Connection>> connections_;
+  absl::btree_map<PeerId, Peer> connections_;
   PeerId last_peer_ = 0;
   std::unique_ptr<Listener> listener_;
 };

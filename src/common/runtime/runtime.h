@@ -61,6 +61,8 @@ class Connection {
   virtual void send_message(Message message) = 0;
   // Bytes accepted by send_message and not yet handed to the network. Callers bound this themselves.
   [[nodiscard]] virtual size_t get_queued_size() const = 0;
+  // Increases whenever bytes arrive from the network, also those of a message that is not complete yet.
+  [[nodiscard]] virtual uint64_t get_read_count() const { return 0; }
 };
 
 // Destroying a timer cancels it; that is allowed inside its own callback.

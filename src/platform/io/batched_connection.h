@@ -25,6 +25,7 @@ class Transport {
   virtual ~Transport() = default;
   virtual void send_batch(MessageBatch batch) = 0;
   [[nodiscard]] virtual size_t get_queued_size() const = 0;
+  [[nodiscard]] virtual uint64_t get_read_count() const { return 0; }
   virtual void close_transport() = 0;
 };
 
@@ -39,6 +40,7 @@ class BatchedConnection final : public Connection {
   [[nodiscard]] size_t get_queued_size() const override {
     return batch_.get_encoded_size() + transport_->get_queued_size();
   }
+  [[nodiscard]] uint64_t get_read_count() const override { return transport_->get_read_count(); }
 
  private:
   std::shared_ptr<Inbox> inbox_;

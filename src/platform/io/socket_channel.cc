@@ -86,6 +86,7 @@ void SocketChannel::read_next() {
     stream.async_read_some(asio::buffer(buffer.data(), buffer.size()),
                            [self = shared_from_this()](std::error_code error, size_t size) {
                              if (error) return self->fail_channel();
+                             ++self->read_count_;
                              self->deliver_batch(self->parser_.commit_bytes(size));
                            });
   });

@@ -27,6 +27,7 @@ class SocketChannel final : public Transport, public std::enable_shared_from_thi
 
   void send_batch(MessageBatch batch) override;
   [[nodiscard]] size_t get_queued_size() const override { return queued_size_; }
+  [[nodiscard]] uint64_t get_read_count() const override { return read_count_; }
   void close_transport() override;
 
  private:
@@ -47,6 +48,7 @@ class SocketChannel final : public Transport, public std::enable_shared_from_thi
   // Set for an authenticated socket without TLS, and valid until close_transport.
   std::atomic<int> plain_descriptor_ = -1;
   std::atomic<size_t> undelivered_size_ = 0;
+  std::atomic<uint64_t> read_count_ = 0;
 
   SocketStream stream_;
   std::optional<TlsEncryptor> encryptor_;

@@ -11,25 +11,42 @@ using failure_timing::kMaxRecoveryTime;
 constexpr Duration kFaultDuration = 4s;
 
 void use_three_instances(ClusterSettings& settings) { settings.sites = {{"a", 3}, {"b", 2}, {"c", 1}}; }
-void use_one_instance(ClusterSettings& settings) { settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}}; }
-
-// The result follows the views that the storage of `site` sends.
-std::shared_ptr<SiteView> observe_view(Scenario& scenario, const std::string& site) {
-  auto view = std::make_shared<SiteView>();
-  RpcClient storage(scenario.cluster_operator.get_loop(), {site});
-  scenario.cluster_operator.get_loop().post_task([&] {
-    storage.send_request(GetStorageStatus{}, 1s,
-                         [view](Result<StorageStatus> status) { *view = status.value().view; });
-  });
-  scenario.run_for(500ms);
-  scenario.environment.get_network().add_observer(
-      [=](const Host& source, const Host&, const Message& message) {
-        if (source.site != site || message.type != ViewChanged::kType) return;
-        const SiteView next = decode_value<ViewChanged>(message.header).value().view;
-        if (next.sequence > view->sequence) *view = next;
-      });
-  return view;
+void use_one_instance(ClusterSettings& settings) {
+  settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+  // Of several workers, one may own no page of the small database.
+  settings.instance.applier.worker_count = 1;
 }
+
+// Counts the changes of a site's members and stream writers.
+class MembershipObserver {
+ public:
+  MembershipObserver(Scenario& scenario, const std::string& site) : site_(site) {
+    scenario.run_for(1s);
+    RpcClient storage(scenario.cluster_operator.get_loop(), {site});
+    storage.send_request(GetStorageStatus{}, 1s,
+                         [this](Result<StorageStatus> status) { initial_view_ = status.value().view; });
+    scenario.run_for(200ms);
+    membership_ids_->insert(initial_view_.membership_id);
+    scenario.environment.get_network().add_observer(
+        [site, membership_ids = membership_ids_](const Host& source, const Host&, const Message& message) {
+          if (source.site == site && message.type == ViewChanged::kType)
+            membership_ids->insert(decode_value<ViewChanged>(message.header).value().view.membership_id);
+        });
+  }
+
+  [[nodiscard]] Host get_initial_applier() const { return {site_, initial_view_.applier.instance}; }
+
+  void expect_change_count(size_t expected_count) const {
+    const size_t change_count = membership_ids_->size() - 1;
+    if (change_count != expected_count)
+      throw Violation("site={} change_count={} expected_count={}", site_, change_count, expected_count);
+  }
+
+ private:
+  std::string site_;
+  SiteView initial_view_;
+  std::shared_ptr<std::set<uint64_t>> membership_ids_ = std::make_shared<std::set<uint64_t>>();
+};
 
 void stall_loop(Scenario& scenario, const Host& host, const std::string& name, Duration duration) {
   std::list<SimulatedLoop>& loops = scenario.cluster.get_node(host).process->get_loops();
@@ -52,12 +69,6 @@ void check_commit_gap(Scenario& scenario, Duration max_gap = kMaxRecoveryTime) {
   }
 }
 
-void expect_view_change_count(const SiteView& view, uint64_t initial_sequence, uint64_t expected_count) {
-  if (view.sequence - initial_sequence != expected_count)
-    throw Violation("view_change_count={} expected_count={}", view.sequence - initial_sequence,
-                    expected_count);
-}
-
 void expect_unavailable(Scenario& scenario, const Host& host) {
   if (scenario.workload.get_access_mode(host) != AccessMode::kUnavailable)
     throw Violation("instance {} accepts clients", host.get_name());
@@ -69,13 +80,12 @@ TEST_P(StalledLoopTest, InstanceIsEvictedOnce) {
   check_scenario(
       [](Scenario& scenario) {
         const auto& [site, loop_name] = GetParam();
-        const auto view = observe_view(scenario, site);
-        const uint64_t initial_sequence = view->sequence;
-        const Host host{site, view->applier.instance};
+        const MembershipObserver membership(scenario, site);
+        const Host host = membership.get_initial_applier();
         stall_loop(scenario, host, loop_name, kFaultDuration + 100ms);
         check_commit_gap(scenario);
         expect_unavailable(scenario, host);
-        expect_view_change_count(*view, initial_sequence, 1);
+        membership.expect_change_count(1);
       },
       {.adjust_settings = use_three_instances});
 }
@@ -88,33 +98,31 @@ INSTANTIATE_TEST_SUITE_P(PartialFailure, StalledLoopTest,
 TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
   check_scenario(
       [](Scenario& scenario) {
-        const uint64_t initial_sequence = observe_view(scenario, "a")->sequence;
+        const MembershipObserver membership(scenario, "a");
         stall_loop(scenario, {"a", {1}}, "writer", 3s);
         scenario.run_for(2s);
         expect_unavailable(scenario, {"a", {1}});
-        expect_view_change_count(*observe_view(scenario, "a"), initial_sequence, 0);
+        membership.expect_change_count(0);
       },
       {.adjust_settings = use_one_instance});
 }
 
-TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoView) {
+TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoMembership) {
   check_scenario(
       [](Scenario& scenario) {
-        const auto primary_view = observe_view(scenario, "a");
-        const auto standby_view = observe_view(scenario, "b");
-        const uint64_t primary_sequence = primary_view->sequence;
-        const uint64_t standby_sequence = standby_view->sequence;
+        const MembershipObserver primary_membership(scenario, "a");
+        const MembershipObserver standby_membership(scenario, "b");
         for (int index = 0; index < 6; ++index) {
           stall_loop(scenario, {"a", {1}}, "writer", 500ms);
-          stall_loop(scenario, {"b", standby_view->applier.instance}, "receiver", 500ms);
+          stall_loop(scenario, standby_membership.get_initial_applier(), "receiver", 500ms);
           scenario.run_for(550ms);
         }
         scenario.set_cut("a", "b", true);
         scenario.run_for(2s);
         scenario.set_cut("a", "b", false);
         scenario.run_for(2s);
-        expect_view_change_count(*primary_view, primary_sequence, 0);
-        expect_view_change_count(*standby_view, standby_sequence, 0);
+        primary_membership.expect_change_count(0);
+        standby_membership.expect_change_count(0);
       },
       {.adjust_settings = use_three_instances});
 }
@@ -122,15 +130,14 @@ TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoView) {
 TEST(PartialFailureTest, OneEndOfAOneWayCutIsEvictedOnce) {
   check_scenario(
       [](Scenario& scenario) {
-        const auto view = observe_view(scenario, "a");
-        const uint64_t initial_sequence = view->sequence;
+        const MembershipObserver membership(scenario, "a");
         Scheduler& scheduler = scenario.environment.get_scheduler();
         const uint32_t source_index = scheduler.draw_element({0U, 1U, 2U});
         const Host source{"a", {source_index + 1}};
         const Host destination{"a", {(source_index + scheduler.draw_element({1U, 2U})) % 3 + 1}};
         scenario.environment.get_network().cut_link(source, destination);
         check_commit_gap(scenario);
-        expect_view_change_count(*view, initial_sequence, 1);
+        membership.expect_change_count(1);
         scenario.environment.get_network().heal_link(source, destination);
       },
       {.adjust_settings = use_three_instances});
@@ -139,8 +146,7 @@ TEST(PartialFailureTest, OneEndOfAOneWayCutIsEvictedOnce) {
 TEST(PartialFailureTest, IsolatedInstanceIsEvictedAndStaysOutAfterARestart) {
   check_scenario(
       [](Scenario& scenario) {
-        const auto view = observe_view(scenario, "a");
-        const uint64_t initial_sequence = view->sequence;
+        const MembershipObserver membership(scenario, "a");
         const Host isolated_host{"a", {1}};
         const auto change_links = [&](auto change_link) {
           for (const Host& other : {Host{"a", {2}}, Host{"a", {3}}}) {
@@ -154,7 +160,7 @@ TEST(PartialFailureTest, IsolatedInstanceIsEvictedAndStaysOutAfterARestart) {
         scenario.cluster.start_host(isolated_host);
         scenario.run_for(2s);
         expect_unavailable(scenario, isolated_host);
-        expect_view_change_count(*view, initial_sequence, 1);
+        membership.expect_change_count(1);
         change_links(&Network::heal_link);
       },
       {.adjust_settings = use_three_instances});
@@ -163,9 +169,8 @@ TEST(PartialFailureTest, IsolatedInstanceIsEvictedAndStaysOutAfterARestart) {
 TEST(PartialFailureTest, ReceiverRoleLeavesAnInstanceThatIsCutOffFromThePrimary) {
   check_scenario(
       [](Scenario& scenario) {
-        const auto view = observe_view(scenario, "b");
-        const uint64_t initial_sequence = view->sequence;
-        const Host receiver{"b", view->applier.instance};
+        const MembershipObserver membership(scenario, "b");
+        const Host receiver = membership.get_initial_applier();
         const bool drops_redo = scenario.environment.get_scheduler().draw_percent(60);
         const bool drops_acknowledgements =
             !drops_redo || scenario.environment.get_scheduler().draw_percent(50);
@@ -177,7 +182,7 @@ TEST(PartialFailureTest, ReceiverRoleLeavesAnInstanceThatIsCutOffFromThePrimary)
         };
         change_links(&Network::cut_link);
         check_commit_gap(scenario);
-        expect_view_change_count(*view, initial_sequence, 1);
+        membership.expect_change_count(1);
         change_links(&Network::heal_link);
       },
       {.adjust_settings = use_three_instances});
