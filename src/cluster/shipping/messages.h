@@ -27,6 +27,7 @@ struct ShipperState {
   uint64_t protection_term = 0;  // 0 if the writer's membership lease has expired.
   Scn clock;                     // At least every SCN that the writer issued or revealed before this term.
   Scn apply_limit;               // The standby must not apply beyond it.
+  bool holds_write_lease = false;
 };
 
 struct ShipFrames {

@@ -84,7 +84,7 @@ void Receiver::receive_frames(const ShipFrames& message) {
   if (message.state.database_id != configuration.database_id || message.state.epoch != configuration.epoch)
     return;
 
-  role_->barrier->record_clock(message.state.protection_term, message.stream, message.state.clock);
+  role_->barrier->record_state(message.stream, message.state);
   if (message.state.apply_limit > role_->apply_limit) {
     role_->apply_limit = message.state.apply_limit;
     if (message.frames.empty()) role_->feed->offer_frames(message.stream, role_->apply_limit, {});

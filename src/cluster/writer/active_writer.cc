@@ -174,10 +174,10 @@ void ActiveWriter::process_batch() {
   const bool had_records = get_own_stream_writer().has_records();
   const Duration heartbeat_delay =
       feed_->get_progress().may_delay_offers ? settings_.lazy_heartbeat_delay : settings_.heartbeat_delay;
+  const WallTime leased_time = peers_.update_leased_time(state_.write_lease_deadline);
   TimePoint heartbeat_time = TimePoint::max();
   for (const auto& [stream, writer] : streams_) {
-    heartbeat_time = std::min(heartbeat_time,
-                              writer->seal_frame_if_due(now, heartbeat_delay, state_.write_lease_deadline));
+    heartbeat_time = std::min(heartbeat_time, writer->seal_frame_if_due(now, heartbeat_delay, leased_time));
   }
   if (heartbeat_time != TimePoint::max() &&
       (!heartbeat_timer_->is_scheduled() || heartbeat_time < heartbeat_time_)) {
@@ -278,8 +278,12 @@ ShipperState ActiveWriter::get_shipper_state(const std::string& site) const {
   const bool is_member = loop_.get_time() < state_.membership_deadline;
   const bool may_apply_all =
       protection_.is_synchronous(site) || is_mutation_enabled(Mutation::kIgnoreAsynchronousApplyLimit);
-  return {get_configuration().database_id, get_configuration().epoch, is_member ? protection_.get_term() : 0,
-          clock_.get_scn(), may_apply_all ? clock_.get_scn() : protection_.get_protected_scn()};
+  return {get_configuration().database_id,
+          get_configuration().epoch,
+          is_member ? protection_.get_term() : 0,
+          clock_.get_scn(),
+          may_apply_all ? clock_.get_scn() : protection_.get_protected_scn(),
+          loop_.get_time() < state_.write_lease_deadline};
 }
 
 void ActiveWriter::process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) {

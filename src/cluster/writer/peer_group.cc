@@ -54,6 +54,17 @@ void PeerGroup::broadcast_state() {
   }
 }
 
+WallTime PeerGroup::update_leased_time(TimePoint write_lease_deadline) {
+  // The lease is checked last, because the process may pause between the two readings.
+  own_state_.leased_time = loop_.get_wall_time();
+  if (loop_.get_time() < write_lease_deadline) return *own_state_.leased_time;
+  own_state_.leased_time.reset();
+  WallTime leased_time;
+  for (const Peer& peer : peers_)
+    leased_time = std::max(leased_time, peer.state.leased_time.value_or(leased_time));
+  return leased_time;
+}
+
 void PeerGroup::send_state(Peer& peer) {
   own_state_.header = make_header();
   peer.sent_clock = own_state_.header.clock;
@@ -91,7 +102,7 @@ InstanceId PeerGroup::get_forwarding_target() const {
   // The lowest identifier, because the applier starts on the highest.
   for (const Peer& peer : peers_) {
     const PeerState& state = peer.member.instance == instance_ ? own_state_ : peer.state;
-    if (state.is_ready && !state.is_draining) return peer.member.instance;
+    if (state.is_ready && !state.is_draining && state.leased_time) return peer.member.instance;
   }
   return instance_;
 }

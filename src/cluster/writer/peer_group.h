@@ -27,6 +27,8 @@ class PeerGroup {
   void send_pending_states(Scn announced_scn);
   void broadcast_state();
   [[nodiscard]] PeerState& get_own_state() { return own_state_; }
+  // Returns the latest time at which a member is known to have held the write lease; 0 if none holds it.
+  WallTime update_leased_time(TimePoint write_lease_deadline);
 
   template <typename T>
   void send_message(InstanceId instance, T message) {

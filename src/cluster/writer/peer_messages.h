@@ -21,6 +21,7 @@ struct PeerState {
   PeerHeader header;
   bool is_ready = false;  // The sender's clock has passed the tails of its streams.
   bool is_draining = false;
+  std::optional<WallTime> leased_time;  // Of the sender's last batch, if it held the write lease then.
   std::vector<std::optional<Duration>> link_delays;  // Per standby, in configuration order.
 };
 

@@ -40,8 +40,7 @@ Bytes& StreamWriter::reserve_record(uint64_t record_size) {
   return frame_;
 }
 
-TimePoint StreamWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_delay,
-                                          TimePoint write_lease_deadline) {
+TimePoint StreamWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_delay, WallTime leased_time) {
   const size_t max_pending_count =
       frame_.size() >= settings_.pipelined_frame_size ? settings_.max_pending_frame_count : 1;
   if (!appender_.is_open() || appender_.get_pending_count() >= max_pending_count) return TimePoint::max();
@@ -53,11 +52,7 @@ TimePoint StreamWriter::seal_frame_if_due(TimePoint now, Duration heartbeat_dela
     expected_frame_size_ = kFrameAlignment;
   }
   header_.last_scn = clock_.get_scn();
-  // Standbys compute their lag from this time. Without the write lease another site may be acknowledging
-  // commits, so the time must not advance. The lease is checked last, because the process may pause in
-  // between.
-  header_.time = loop_.get_wall_time();
-  if (loop_.get_time() >= write_lease_deadline) header_.time = appender_.get_appended_tail().time;
+  header_.time = leased_time != WallTime{} ? leased_time : appender_.get_appended_tail().time;
   loop_.announce_bulk_work(frame_.size());
   const StreamPosition end = seal_frame(reserve_record(0), header_, appender_.get_appended_tail());
   // Slightly more than the last frame, so that most frames are neither copied while growing nor mostly

@@ -19,7 +19,9 @@ class StreamWriter {
   // Makes `frame`, which has room for the header and then records, the open frame. Requires !has_records().
   void adopt_frame(Bytes frame);
   // Returns when it needs to be called again, unless an append completes or the clock advances earlier.
-  TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay, TimePoint write_lease_deadline);
+  // Standbys compute their lag from a frame's time, and without the write lease another site may be
+  // acknowledging commits. So the frame gets `leased_time`, or the time of its predecessor if that is 0.
+  TimePoint seal_frame_if_due(TimePoint now, Duration heartbeat_delay, WallTime leased_time);
 
   [[nodiscard]] const StreamAppender& get_appender() const { return appender_; }
   // Requires an open appender.

@@ -92,7 +92,7 @@ void SimulatedLoop::run_iteration() {
     running_tasks_.clear();
   }
   environment.set_current_loop(nullptr);
-  busy_until_ = scheduler_.get_time() + environment.draw_iteration_time();
+  busy_until_ = std::max(busy_until_, scheduler_.get_time() + environment.draw_iteration_time());
   is_awake_ = false;
   wake_up();
 }

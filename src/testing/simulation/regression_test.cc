@@ -192,6 +192,9 @@ TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
 TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
   check_scenario(
       [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        // The write of the epoch's opening time fails one renewal, whose retries bypass the coordinator.
+        scenario.run_for(1s);
         const std::vector<Host> instances = scenario.cluster.list_instances("a");
         if (instances.size() == 1) return;
         const Host& coordinator = instances[0];
