@@ -67,7 +67,8 @@ struct ProgramStatement {
   ParameterRange parameters;
   ByteSpan result_formats;
   ByteSpan time_zone;
-  uint64_t row_limit = 0;  // The result is only the first rows; 0 is no limit.
+  uint32_t time_zone_checksum = 0;  // See sql::NamedTimeZone.
+  uint64_t row_limit = 0;           // The result is only the first rows; 0 is no limit.
   ByteSpan digest;
   ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
 };
@@ -78,12 +79,18 @@ struct SessionAnswers {
     std::string name;
     std::string value;
   };
+  struct TimeZoneVersion {
+    std::string requested_name;
+    std::string name;
+    uint32_t checksum = 0;
+  };
 
   Scn current_scn;
   std::optional<Scn> last_commit_scn;
   std::string user_name;
   std::string database_name;
   std::vector<Setting> settings;
+  std::vector<TimeZoneVersion> time_zones;
 };
 
 enum class ProgramStatus : uint8_t {

@@ -65,10 +65,10 @@ SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t ori
   for (const LoggedStatement& logged : statements_) {
     signature_.clear();
     if (logged.plan) append_plan_signature(*logged.plan, signature_);
-    encoder.write_value(ProgramStatement{logged.action, logged.reserves_rows, logged.statement->text,
-                                         logged.parameter_types, signature_, logged.parameters,
-                                         logged.result_formats, logged.time_zone, logged.row_limit,
-                                         logged.digest, logged.session_answers});
+    encoder.write_value(
+        ProgramStatement{logged.action, logged.reserves_rows, logged.statement->text, logged.parameter_types,
+                         signature_, logged.parameters, logged.result_formats, logged.time_zone.name,
+                         logged.time_zone.checksum, logged.row_limit, logged.digest, logged.session_answers});
   }
   encoder.write_value(header_offset);
   expected_size_ = std::min<size_t>(round_up(buffer_.size(), 256), kMaxRetainedBufferSize);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "query/session/program.h"
+#include "query/sql/time_zone.h"
 
 namespace redoguard {
 
@@ -13,7 +14,7 @@ struct LoggedStatement {
   sql::PlanPointer plan;  // Gives the signature. nullptr for a deferred statement of a Query message.
   ParameterRange parameters;
   Bytes result_formats;
-  std::string time_zone;
+  sql::NamedTimeZone time_zone;
   uint64_t row_limit = 0;
   Bytes digest;
   Bytes session_answers;

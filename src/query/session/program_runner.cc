@@ -72,6 +72,18 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     }
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
+  std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
+    // A session cannot repeat a COPY, because the client sends its data once.
+    if (plan_.kind == sql::StatementKind::kCopyFrom && statement_.action == StatementAction::kReport) {
+      sql::throw_unsupported("a cast of text with a time zone name in a COPY outside a transaction block");
+    }
+    for (const SessionAnswers::TimeZoneVersion& version : get_answers().time_zones) {
+      if (version.requested_name != name) continue;
+      return sql::find_time_zone_version(version.name, version.checksum)
+          .value_or(sql::TimeZone::make_unavailable(version.name));
+    }
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
 
  private:
   [[nodiscard]] bool is_at_row_limit() const {
@@ -177,21 +189,19 @@ bool ProgramRunner::read_statement(const DecodedProgram& program, Decoder& decod
                                    ProgramStatement& statement, sql::ExecutionContext& context) {
   decoder.read_value(statement);
   const ParameterRange range = statement.parameters;
-  if (decoder.is_truncated() || uint64_t{range.offset} + range.size > program.parameters.size() ||
-      !select_time_zone(statement.time_zone)) {
-    return false;
-  }
-  context.time_zone = time_zone_;
+  if (decoder.is_truncated() || uint64_t{range.offset} + range.size > program.parameters.size()) return false;
+  context.time_zone = select_time_zone(statement);
   return true;
 }
 
-bool ProgramRunner::select_time_zone(std::string_view name) {
-  if (name == time_zone_name_) return true;
-  const std::optional<sql::NamedTimeZone> time_zone = sql::find_time_zone(name);
-  if (!time_zone) return false;
-  time_zone_ = time_zone->zone;
-  time_zone_name_ = name;
-  return true;
+sql::TimeZone ProgramRunner::select_time_zone(const ProgramStatement& statement) {
+  if (statement.time_zone != time_zone_.name || statement.time_zone_checksum != time_zone_.checksum) {
+    const auto zone = sql::find_time_zone_version(statement.time_zone, statement.time_zone_checksum);
+    if (!zone)
+      return sql::TimeZone::make_unavailable(unavailable_time_zone_name_.assign(statement.time_zone));
+    time_zone_ = {*zone, std::string(statement.time_zone), statement.time_zone_checksum};
+  }
+  return time_zone_.zone;
 }
 
 bool ProgramRunner::has_signature(const sql::Plan& plan, ByteSpan signature) {

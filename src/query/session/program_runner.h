@@ -37,15 +37,15 @@ class ProgramRunner {
   // Returns false if the statement is malformed. Sets the time zone of `context`.
   bool read_statement(const DecodedProgram& program, Decoder& decoder, ProgramStatement& statement,
                       sql::ExecutionContext& context);
-  bool select_time_zone(std::string_view name);
+  sql::TimeZone select_time_zone(const ProgramStatement& statement);
   bool has_signature(const sql::Plan& plan, ByteSpan signature);
   ProgramStatus run_plan(const ProgramStatement& statement, const sql::Plan& plan, ByteSpan parameters,
                          PageAccess& pages, sql::ExecutionContext& context);
 
   sql::PlanCache& plans_;
   sql::Executor executor_;
-  std::string time_zone_name_ = "UTC";
-  sql::TimeZone time_zone_;
+  sql::NamedTimeZone time_zone_;  // The last one that was available.
+  std::string unavailable_time_zone_name_;
   Bytes messages_;
   Bytes results_;
   std::array<Bytes, kMaxRequestedRowCount> row_keys_;

@@ -17,8 +17,7 @@ SharedBytes build_program(const std::vector<sql::ParsedStatement>& statements,
         {.action = action,
          .statement = parsed.statement,
          .parameter_types = Bytes(get_type_bytes(parsed.statement->literal_types)),
-         .parameters = builder.append_parameters([&](Bytes& block) { block += parsed.literals; }),
-         .time_zone = "UTC"});
+         .parameters = builder.append_parameters([&](Bytes& block) { block += parsed.literals; })});
   }
   return builder.build_program({}, 0, {});
 }

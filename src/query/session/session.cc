@@ -61,7 +61,7 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
                               .statement = statement,
                               .parameter_types = Bytes(parameter_types),
                               .plan = plan,
-                              .time_zone = context_.variables.get_values().time_zone.name};
+                              .time_zone = context_.variables.get_values().time_zone};
   if (coordinator_.is_deferring()) {
     coordinator_.defer_statement(std::move(description));
   } else {
@@ -111,7 +111,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
-                          .time_zone = context_.variables.get_values().time_zone.name};
+                          .time_zone = context_.variables.get_values().time_zone};
   if (!coordinator_.is_deferring()) request.plan = plan_on_snapshot(statement, request.parameter_types);
   transaction_.admit_statement(statement);
   if (!transaction_.may_commit_writes() && !coordinator_.is_deferring() && coordinator_.portals.is_empty()) {
@@ -306,7 +306,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
                           .plan = prepared.plan,
                           .parameters = portal.parameters,
                           .result_formats = portal.result_formats,
-                          .time_zone = context_.variables.get_values().time_zone.name,
+                          .time_zone = context_.variables.get_values().time_zone,
                           .row_limit = row_limit};
   if (coordinator_.is_deferring()) {
     portal.deferral_id = coordinator_.get_deferral_id();

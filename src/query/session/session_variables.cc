@@ -260,6 +260,18 @@ void SessionVariables::commit_changes() { current_ = committed_ = uncommitted_; 
 
 void SessionVariables::roll_back_changes() { current_ = uncommitted_ = committed_; }
 
+void SessionVariables::refresh_time_zone(WallTime now) {
+  if (std::chrono::abs(now - time_zone_refresh_time_) < 1s) return;
+  time_zone_refresh_time_ = now;
+  for (ValuesPointer* values : {&initial_, &committed_, &uncommitted_, &current_}) {
+    std::optional<sql::NamedTimeZone> time_zone = sql::find_changed_time_zone((*values)->time_zone);
+    if (!time_zone) continue;
+    auto changed = std::make_shared<VariableValues>(**values);
+    changed->time_zone = std::move(*time_zone);
+    *values = std::move(changed);
+  }
+}
+
 void SessionVariables::report_changes(Bytes& output) {
   if (reported_ == current_) return;
   for (size_t index = 0; index < kDefinitions.size(); ++index) {

@@ -38,6 +38,8 @@ class SessionVariables {
   void finish_startup();
   void commit_changes();
   void roll_back_changes();
+  // Adopts changed rules of the time zone, checking at most once per second. Call between transactions.
+  void refresh_time_zone(WallTime now);
 
   // Appends a ParameterStatus for each reported variable that has changed since the last call.
   void report_changes(Bytes& output);
@@ -53,6 +55,7 @@ class SessionVariables {
   ValuesPointer uncommitted_;  // `current_` without SET LOCAL.
   ValuesPointer current_;
   ValuesPointer reported_;
+  WallTime time_zone_refresh_time_{};
   bool is_read_only_user_;
 };
 

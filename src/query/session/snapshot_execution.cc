@@ -22,7 +22,7 @@ SnapshotExecution::SnapshotExecution(SessionContext& context, Transaction& trans
       transaction_(transaction),
       request_(std::move(request)),
       plan_(*request_.plan),
-      time_zone_(context.variables.get_values().time_zone.zone) {
+      time_zone_(request_.time_zone.zone) {
   std::vector<std::unique_ptr<sql::Executor>>& idle_executors = context_.environment.idle_executors;
   if (idle_executors.empty()) idle_executors.push_back(std::make_unique<sql::Executor>());
   executor_ = std::move(idle_executors.back());
@@ -144,7 +144,7 @@ void SnapshotExecution::log_result(bool is_suspended) {
   logged.action = StatementAction::kVerify;
   logged.row_limit = is_suspended ? sent_row_count_ : 0;
   logged.digest = digest_.compute_digest(is_suspended ? sent_row_count_ : result_row_count_);
-  if (plan_.uses_session_functions) logged.session_answers = encode_value(get_answers());
+  if (plan_.uses_session_functions || answers_) logged.session_answers = encode_value(get_answers());
 }
 
 void SnapshotExecution::copy_rows_from_client() {
@@ -236,6 +236,16 @@ std::string SnapshotExecution::get_setting(std::string_view name) {
   if (found != settings.end()) return found->value;
   settings.push_back({std::string(name), transaction_.get_setting(name)});
   return settings.back().value;
+}
+
+std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_view name) {
+  std::vector<SessionAnswers::TimeZoneVersion>& versions = get_answers().time_zones;
+  const auto found = std::ranges::find(versions, name, &SessionAnswers::TimeZoneVersion::requested_name);
+  if (found != versions.end()) return sql::find_time_zone_version(found->name, found->checksum);
+  const std::optional<sql::NamedTimeZone> current = sql::find_time_zone(name);
+  if (!current) return std::nullopt;
+  versions.push_back({std::string(name), current->name, current->checksum});
+  return current->zone;
 }
 
 }  // namespace redoguard

@@ -44,6 +44,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::string get_user_name() override;
   std::string get_database_name() override;
   std::string get_setting(std::string_view name) override;
+  std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override;
 
   SessionContext& context_;
   Transaction& transaction_;

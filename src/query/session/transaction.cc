@@ -19,6 +19,7 @@ void Transaction::ensure_started() {
            .is_read_only = context_.is_on_standby || context_.variables.get_values().is_read_only_by_default,
            .is_on_standby = context_.is_on_standby,
            .start_time = get_wall_time()};
+  context_.variables.refresh_time_zone(state.start_time);
 }
 
 void Transaction::check_not_failed(const sql::Statement* statement) const {

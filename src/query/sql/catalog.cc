@@ -7,6 +7,7 @@
 
 #include "common/base/serialization.h"
 #include "query/sql/binder.h"
+#include "query/sql/datetime.h"
 
 namespace redoguard::sql {
 namespace {
@@ -25,12 +26,16 @@ void check_storage_parameter(const PgQuery__DefElem& option) {
 // Interprets the statements of one TableRecord.
 class TableBuilder {
  public:
-  explicit TableBuilder(const TableRecord& record) {
+  // `creation_context` is nullptr for a table that exists.
+  TableBuilder(const TableRecord& record, const ExecutionContext* creation_context)
+      : creation_context_(creation_context),
+        time_zone_name_(record.time_zone_name),
+        timestamp_literals_(record.timestamp_literals) {
     table_.tree = record.tree;
-    if (!absl::LoadTimeZone(record.time_zone_name, &context_.time_zone)) {
-      throw_error(sqlstate::kInvalidParameterValue, "time zone \"{}\" is not installed",
-                  record.time_zone_name);
-    }
+  }
+
+  std::vector<TableRecord::TimestampLiteral> take_timestamp_literals() {
+    return std::move(timestamp_literals_);
   }
 
   void apply_statement(const Node& node) {
@@ -200,12 +205,38 @@ class TableBuilder {
     for (Expression& argument : expression.arguments) convert_literals(argument);
     if (!is_literal_conversion(expression)) return;
     Arena arena;
-    const Value value = Evaluator{context_, arena}.evaluate_expression(expression);
+    const ExecutionContext context = creation_context_ != nullptr ? *creation_context_ : ExecutionContext();
+    const Evaluator evaluator{context, arena};
+    const Value value =
+        static_cast<TypeId>(expression.integer) == TypeId::kTimestampTz
+            ? convert_timestamp_literal(evaluator.evaluate_expression(expression.arguments[0]).get_bytes())
+            : evaluator.evaluate_expression(expression);
     expression = make_constant(expression.type, value);
   }
 
+  Value convert_timestamp_literal(std::string_view text) {
+    const auto found = std::ranges::find(timestamp_literals_, text, &TableRecord::TimestampLiteral::text);
+    if (found != timestamp_literals_.end()) return Value::make_integer(found->value);
+    const int64_t value =
+        creation_context_ != nullptr
+            ? parse_datetime(TypeId::kTimestampTz, text, creation_context_->time_zone,
+                             creation_context_->session)
+            : parse_datetime(TypeId::kTimestampTz, text, load_recorded_time_zone(), nullptr);
+    timestamp_literals_.push_back({std::string(text), value});
+    return Value::make_integer(value);
+  }
+
+  [[nodiscard]] TimeZone load_recorded_time_zone() const {
+    if (const std::optional<NamedTimeZone> found = find_time_zone(time_zone_name_)) return found->zone;
+    // Version 1 has Abseil's name for a fixed offset.
+    if (absl::TimeZone rules; absl::LoadTimeZone(time_zone_name_, &rules)) return TimeZone(rules);
+    throw_error(sqlstate::kInvalidParameterValue, "time zone \"{}\" is not installed", time_zone_name_);
+  }
+
+  const ExecutionContext* creation_context_;
+  std::string time_zone_name_;
+  std::vector<TableRecord::TimestampLiteral> timestamp_literals_;
   Table table_;
-  ExecutionContext context_;
   absl::flat_hash_set<std::string> constraint_names_;
 };
 
@@ -224,7 +255,22 @@ Table make_replication_view() {
 
 }  // namespace
 
+TableRecord make_table_record(const std::string& statement, const ExecutionContext& context) {
+  TableRecord record{.statements = {statement}};
+  TableBuilder builder(record, &context);
+  builder.apply_statement(ParseTree(statement).get_root());
+  record.timestamp_literals = builder.take_timestamp_literals();
+  return record;
+}
+
 TableRecord decode_table_record(ByteSpan value) {
+  Bytes upgraded_value;
+  if (value.starts_with(char{1})) {
+    // Version 1 ends before `timestamp_literals`.
+    upgraded_value = Bytes(value) + encode_value(TableRecord().timestamp_literals);
+    upgraded_value.front() = TableRecord::kFormatVersion;
+    value = upgraded_value;
+  }
   Result<TableRecord> record = decode_value<TableRecord>(value);
   if (!record) throw_error(sqlstate::kDataCorrupted, "malformed catalog row: {}", record.error().message);
   if (record->format_version != TableRecord::kFormatVersion) {
@@ -245,7 +291,7 @@ void store_table_record(TreeStore& store, std::string_view name, const TableReco
 }
 
 Table build_table(const TableRecord& record) {
-  TableBuilder builder(record);
+  TableBuilder builder(record, nullptr);
   for (const std::string& statement : record.statements)
     builder.apply_statement(ParseTree(statement).get_root());
   return builder.take_table();

@@ -34,7 +34,8 @@ Value call_cast(const Call& call) {
     return call.arguments[0];  // It stays compressed.
   }
   if (source == TypeId::kUnknown || (is_string_type(source) && !is_string_type(target))) {
-    return parse_text_value(target, call.get_bytes(0), call.context.time_zone, call.arena);
+    return parse_text_value(target, call.get_bytes(0), call.context.time_zone, call.arena,
+                            call.context.session);
   }
   if (is_string_type(target)) return convert_to_string(source, call);
   if (is_datetime_type(target)) {

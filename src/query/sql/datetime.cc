@@ -28,7 +28,7 @@ int64_t get_infinity(TypeId type, bool is_negative) {
 }
 
 int get_utc_offset(int64_t instant, TimeZone time_zone) {
-  return time_zone
+  return time_zone.get_rules()
       .At(absl::FromUnixSeconds(divide_floor(instant, kMicrosecondsPerSecond) + kEpochUnixSeconds))
       .offset;
 }
@@ -37,19 +37,20 @@ int get_utc_offset(int64_t instant, TimeZone time_zone) {
 // offset after it.
 int64_t convert_local_to_instant(int64_t local, TimeZone time_zone) {
   const int64_t seconds = divide_floor(local, kMicrosecondsPerSecond);
-  const TimeZone::TimeInfo info = time_zone.At(absl::CivilSecond(kEpochDay) + seconds);
-  const absl::Time time = info.kind == TimeZone::TimeInfo::REPEATED ? info.post : info.pre;
+  const absl::TimeZone::TimeInfo info = time_zone.get_rules().At(absl::CivilSecond(kEpochDay) + seconds);
+  const absl::Time time = info.kind == absl::TimeZone::TimeInfo::REPEATED ? info.post : info.pre;
   return local + (absl::ToUnixSeconds(time) - kEpochUnixSeconds - seconds) * kMicrosecondsPerSecond;
 }
 
 class DatetimeParser {
  public:
-  DatetimeParser(TypeId type, std::string_view text, TimeZone time_zone)
+  DatetimeParser(TypeId type, std::string_view text, TimeZone time_zone, TimeZoneResolver* resolver)
       : type_(type),
         text_(text),
         lower_text_(absl::AsciiStrToLower(absl::StripAsciiWhitespace({text.data(), text.size()}))),
         rest_(lower_text_),
-        time_zone_(time_zone) {}
+        time_zone_(time_zone),
+        resolver_(resolver) {}
 
   int64_t parse_value() {
     if (rest_ == "infinity" || rest_ == "-infinity") return get_infinity(type_, rest_[0] == '-');
@@ -176,9 +177,11 @@ class DatetimeParser {
       utc_offset_ = 0;
     } else if (!name.empty()) {
       // Abbreviations such as CET mean a fixed offset in PostgreSQL, not the zone of that name.
-      const auto zone = name.find('/') == std::string_view::npos ? std::nullopt : find_time_zone(name);
+      require_supported(name.find('/') != std::string_view::npos);
+      const std::optional<TimeZone> zone = resolver_ != nullptr ? resolver_->resolve_time_zone(name)
+                                                                : TimeZoneResolver().resolve_time_zone(name);
       require_supported(zone.has_value());
-      time_zone_ = zone->zone;
+      time_zone_ = *zone;
     }
   }
 
@@ -199,6 +202,7 @@ class DatetimeParser {
   std::string lower_text_;
   std::string_view rest_;
   TimeZone time_zone_;
+  TimeZoneResolver* resolver_;
   int64_t year_ = 0;
   int64_t month_ = 0;
   int64_t day_ = 0;
@@ -236,8 +240,8 @@ int64_t check_datetime_range(TypeId type, int64_t value) {
   return value;
 }
 
-int64_t parse_datetime(TypeId type, std::string_view text, TimeZone time_zone) {
-  return DatetimeParser(type, text, time_zone).parse_value();
+int64_t parse_datetime(TypeId type, std::string_view text, TimeZone time_zone, TimeZoneResolver* resolver) {
+  return DatetimeParser(type, text, time_zone, resolver).parse_value();
 }
 
 void append_datetime_text(TypeId type, int64_t value, TimeZone time_zone, Bytes& output) {

@@ -14,7 +14,8 @@ namespace redoguard::sql {
 int64_t check_datetime_range(TypeId type, int64_t value);
 
 // Accepts ISO 8601 forms; throws 0A000 for input that PostgreSQL might read in another way.
-[[nodiscard]] int64_t parse_datetime(TypeId type, std::string_view text, TimeZone time_zone);
+[[nodiscard]] int64_t parse_datetime(TypeId type, std::string_view text, TimeZone time_zone,
+                                     TimeZoneResolver* resolver);
 void append_datetime_text(TypeId type, int64_t value, TimeZone time_zone, Bytes& output);
 
 [[nodiscard]] int64_t convert_wall_time(WallTime time);

@@ -25,9 +25,8 @@ struct ReplicationRow {
 };
 
 // What only a session can answer. Every method may block and throw.
-class SessionFunctions {
+class SessionFunctions : public TimeZoneResolver {
  public:
-  virtual ~SessionFunctions() = default;
   // Called about every 1,000 rows; throws to cancel the statement.
   virtual void check_for_interrupt() = 0;
   virtual void report_notice(std::string_view code, std::string_view message) = 0;

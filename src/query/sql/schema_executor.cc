@@ -24,8 +24,7 @@ void create_table(Execution& execution, const SchemaPlan& change) {
       throw_error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
     return report_skipped_table(execution, sqlstate::kDuplicateTable, name, "already exists");
   }
-  TableRecord record{.time_zone_name = execution.context.time_zone.name(), .statements = {change.text}};
-  std::ignore = build_table(record);
+  TableRecord record = make_table_record(change.text, execution.context);
   record.tree = store.create_tree();
   store_table_record(store, name, record);
   store.bump_catalog_stamp();

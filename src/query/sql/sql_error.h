@@ -51,6 +51,7 @@ inline constexpr std::string_view kIndeterminateDatatype = "42P18";
 inline constexpr std::string_view kProgramLimitExceeded = "54000";
 inline constexpr std::string_view kStatementTooComplex = "54001";
 inline constexpr std::string_view kTooManyColumns = "54011";
+inline constexpr std::string_view kObjectNotInPrerequisiteState = "55000";
 inline constexpr std::string_view kDataCorrupted = "XX001";
 }  // namespace sqlstate
 

@@ -21,7 +21,9 @@ void append_parameter(TypeId type, WireFormat format, std::optional<ByteSpan> in
                       Bytes& parameters);
 
 // Converts the text form, which is valid UTF-8. The result borrows from `text` or `arena`.
-[[nodiscard]] Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena);
+// Without `resolver`, a zone that `text` names has the rules of this machine.
+[[nodiscard]] Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena,
+                                     TimeZoneResolver* resolver = nullptr);
 
 // Appends the wire form of the non-null `value`, without a length prefix.
 void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone time_zone, Bytes& output);

@@ -90,8 +90,8 @@ TEST(TimeZoneTest, ResolvesNamesAndOffsets) {
            {"gmt-08:00", "GMT-08:00", 8 * 3600}}) {
     const NamedTimeZone zone = find_time_zone(input).value();
     EXPECT_EQ(zone.name, expected_name);
-    EXPECT_EQ(zone.zone.At(absl::UnixEpoch()).offset, expected_offset);
-    EXPECT_EQ(find_time_zone(zone.name)->zone, zone.zone);
+    EXPECT_EQ(zone.zone.get_rules().At(absl::UnixEpoch()).offset, expected_offset);
+    EXPECT_EQ(find_time_zone(zone.name)->zone.get_rules(), zone.zone.get_rules());
   }
   for (const char* name : {"", "Asia", "Mars/Olympus", "../zoneinfo/UTC", "localtime", "nan", "25"}) {
     EXPECT_EQ(find_time_zone(name), std::nullopt) << name;

@@ -118,9 +118,10 @@ Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena) {
 
 }  // namespace
 
-Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena) {
+Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena,
+                       TimeZoneResolver* resolver) {
   if (is_integer_type(type)) return Value::make_integer(parse_integer(type, text));
-  if (is_datetime_type(type)) return Value::make_integer(parse_datetime(type, text, time_zone));
+  if (is_datetime_type(type)) return Value::make_integer(parse_datetime(type, text, time_zone, resolver));
   switch (type) {
     case TypeId::kBoolean:
       return Value::make_boolean(parse_boolean(text));

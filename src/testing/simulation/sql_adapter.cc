@@ -69,12 +69,11 @@ SharedBytes build_sql_program(const SqlTransaction& transaction, WallTime time) 
   static sql::QueryParser parser;
   ProgramBuilder builder(64 * kMebibyte);
   for (const SqlStatement& statement : transaction.statements) {
-    builder.add_statement(
-        {.reserves_rows = transaction.is_preview,
-         .statement = parser.parse_prepared_statement(statement.text),
-         .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
-         .parameters = builder.append_parameters([&](Bytes& block) { append_parameters(statement, block); }),
-         .time_zone = "UTC"});
+    builder.add_statement({.reserves_rows = transaction.is_preview,
+                           .statement = parser.parse_prepared_statement(statement.text),
+                           .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
+                           .parameters = builder.append_parameters(
+                               [&](Bytes& block) { append_parameters(statement, block); })});
   }
   return builder.build_program(time, 0,
                                {.kind = transaction.is_preview ? ProgramKind::kPreview : ProgramKind::kCommit,
