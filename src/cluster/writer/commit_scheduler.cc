@@ -150,7 +150,7 @@ void CommitScheduler::prefetch_batch(PageOwnership& ownership) {
     programs.push_back(program);
   }
   execution_.start_run(ownership, settings_.max_unsliced_work_count, false);
-  executor_.prefetch_programs(programs, execution_);
+  executor_.prefetch_programs(programs, execution_.get_context());
 }
 
 void CommitScheduler::release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
@@ -173,7 +173,8 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
   output_.clear();
   // A program that reserves rows must not read a version which the sliced run is about to replace.
   execution_.start_run(ownership, settings_.max_unsliced_work_count, placement.prefers_forwarding_target);
-  const bool should_commit = executor_.execute_program(transaction.program.get_span(), execution_, output_);
+  const bool should_commit =
+      executor_.execute_program(transaction.program.get_span(), execution_.get_context(), output_);
   if (execution_.is_incomplete()) {
     execution_.roll_back_changes();
     transaction.is_sliced = execution_.exceeds_work_limit();
@@ -222,7 +223,7 @@ void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageA
   if (result.scn == Scn{} ? is_mutation_enabled(Mutation::kRevealWithoutProtection)
                           : is_mutation_enabled(Mutation::kAcknowledgeOwnStreamOnly)) {
     dependencies = {};
-    dependencies[execution.get_stream()] = result.scn;
+    dependencies[execution.get_context().stream] = result.scn;
   }
   const TimePoint deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(record_size);
   replies_.add_reply(
@@ -236,7 +237,7 @@ Scn CommitScheduler::end_run(WriterPageAccess& execution, uint64_t record_size, 
     execution.roll_back_changes();
     return {};
   }
-  const Scn scn = clock_.issue_scn(execution.get_stream());
+  const Scn scn = clock_.issue_scn(execution.get_context().stream);
   execution.commit_changes(scn, stream);
   statistics_.redo_size += record_size;
   for (const auto& [page_id, sibling_id] : execution.get_splits()) {

@@ -29,10 +29,8 @@ class Execution final : public WriterPageAccess {
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
   void append_annotation(ByteSpan bytes) override { annotation_.append(bytes); }
   void prefetch_pages(std::span<const PageId> page_ids) override { ownership_->prefetch_entries(page_ids); }
-  bool release_pages() override {
-    ++work_count_;
-    return false;
-  }
+  void count_work(size_t unit_count) override { work_count_ += unit_count; }
+  void defer_action(std::optional<PageId> /*page_id*/, Action action) override { action(get_context()); }
 
  private:
   struct WrittenPage {

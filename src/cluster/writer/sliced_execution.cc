@@ -17,8 +17,8 @@ constexpr size_t kFrameReserveSize = kMebibyte;
 }  // namespace
 
 SlicedExecution::SlicedExecution(Dependencies dependencies, SharedBytes program)
-    : WriterPageAccess(dependencies.loop, dependencies.short_execution.get_stream(),
-                       dependencies.short_execution.get_stream_count()),
+    : WriterPageAccess(dependencies.loop, dependencies.short_execution.get_context().stream,
+                       dependencies.short_execution.get_context().stream_count),
       shared_(std::move(dependencies)),
       program_(std::move(program)),
       generator_([this] { run_program(); }) {}
@@ -31,13 +31,14 @@ SlicedExecution::Progress SlicedExecution::run_slice() {
   return progress_;
 }
 
-void SlicedExecution::count_work(size_t work_count) {
-  slice_work_count_ += work_count;
+void SlicedExecution::count_work(size_t unit_count) {
+  slice_work_count_ += unit_count;
   if (slice_work_count_ >= shared_.settings.slice_work_count) generator_.pause_body();
 }
 
 void SlicedExecution::run_program() {
-  outcome_.should_commit = shared_.executor.execute_program(program_.get_span(), *this, outcome_.output);
+  outcome_.should_commit =
+      shared_.executor.execute_program(program_.get_span(), get_context(), outcome_.output);
   if (is_incomplete()) return;
   outcome_.wait_id = shared_.executor.get_wait_id();
   if (outcome_.should_commit) run_deferred_actions();
@@ -46,7 +47,7 @@ void SlicedExecution::run_program() {
 
 void SlicedExecution::run_deferred_actions() try {
   for (; !deferred_actions_.empty(); deferred_actions_.pop_front()) {
-    deferred_actions_.front()(*this);
+    deferred_actions_.front()(get_context());
     count_work(1);
   }
 } catch (const std::runtime_error& error) {
@@ -224,28 +225,23 @@ void SlicedExecution::prefetch_pages(std::span<const PageId> page_ids) {
   }
 }
 
-bool SlicedExecution::release_pages() {
-  count_work(1);
-  return false;
-}
-
 bool SlicedExecution::is_new_page(PageId page_id) const {
   const LockedPage* locked = find_locked_page(page_id);
   return locked != nullptr && locked->writes.is_format();
 }
 
-void SlicedExecution::defer_action(std::optional<PageId> page_id, DeferredAction action) {
+void SlicedExecution::defer_action(std::optional<PageId> page_id, Action action) {
   const LockedPage* locked = page_id ? find_locked_page(*page_id) : nullptr;
-  if (locked != nullptr && locked->copy) return action(*this);
+  if (locked != nullptr && locked->copy) return action(get_context());
   deferred_actions_.push_back(std::move(action));
 }
 
-bool SlicedExecution::commit_separately(const std::function<void(PageAccess&)>& action) {
+bool SlicedExecution::commit_separately(const Action& action) {
   Execution& execution = shared_.short_execution;
   bool is_committed = false;
   while (!is_committed) {
     execution.start_run(shared_.ownership, SIZE_MAX, false);
-    action(execution);
+    action(execution.get_context());
     is_committed = !execution.is_incomplete();
     if (is_committed) {
       shared_.commit_short_execution();

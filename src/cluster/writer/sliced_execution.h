@@ -57,11 +57,12 @@ class SlicedExecution final : public WriterPageAccess {
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
   void append_annotation(ByteSpan bytes) override;
   void prefetch_pages(std::span<const PageId> page_ids) override;
-  bool release_pages() override;
+  // Ends the slice if its work is done.
+  void count_work(size_t unit_count) override;
   [[nodiscard]] bool is_sliced() const override { return true; }
   [[nodiscard]] bool is_new_page(PageId page_id) const override;
-  void defer_action(std::optional<PageId> page_id, DeferredAction action) override;
-  bool commit_separately(const std::function<void(PageAccess&)>& action) override;
+  void defer_action(std::optional<PageId> page_id, Action action) override;
+  bool commit_separately(const Action& action) override;
 
  private:
   struct LockedPage {
@@ -76,8 +77,6 @@ class SlicedExecution final : public WriterPageAccess {
   void run_program();
   void run_deferred_actions();
   void build_record();
-  // Ends the slice if its work is done.
-  void count_work(size_t work_count);
   // Returns the page with one more pin, or nullptr after recording it as missing.
   WriterPage* acquire_page(PageId page_id, bool needs_content);
   [[nodiscard]] LockedPage* find_locked_page(PageId page_id) const;
@@ -96,7 +95,7 @@ class SlicedExecution final : public WriterPageAccess {
   LockedPage* last_written_ = nullptr;
   // Copies, because other transactions change the pages in place.
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> hints_;
-  std::deque<DeferredAction> deferred_actions_;
+  std::deque<Action> deferred_actions_;
   std::deque<Bytes> annotation_parts_;
   uint64_t annotation_size_ = 0;
   uint64_t record_size_ = 0;

@@ -18,15 +18,15 @@ constexpr std::string_view kReadAllQuery = "SELECT * FROM t; SELECT * FROM u";
 // A program is a simple query, and its output is the rows of all its statements.
 class QueryExecutor final : public ProgramExecutor {
  public:
-  bool execute_program(ByteSpan program, PageAccess& pages, Bytes& output) override try {
-    sql::TestDatabase& runner = pages.is_sliced() ? sliced_runner_ : runner_;
+  bool execute_program(ByteSpan program, const RunContext& run, Bytes& output) override try {
+    sql::TestDatabase& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
     sql::ExecutionContext context;
     for (const sql::ParsedStatement& parsed : runner.parser.parse_simple_query(program)) {
-      for (const std::string& row : runner.run_statement(parsed, {}, pages, context)) output += row + '\n';
+      for (const std::string& row : runner.run_statement(parsed, {}, run, context)) output += row + '\n';
     }
     return true;
   } catch (const sql::SqlError& error) {
-    EXPECT_TRUE(pages.is_incomplete() || error.code == sql::sqlstate::kDivisionByZero) << error.what();
+    EXPECT_TRUE(run.control.is_incomplete() || error.code == sql::sqlstate::kDivisionByZero) << error.what();
     return false;
   }
 
@@ -172,7 +172,7 @@ TEST_P(SlicedExecutionTest, MatchesSerialExecutionInScnOrder) {
   for (const auto& entry : commits_) {
     Bytes expected_output;
     serial_pages.run_transaction(0, [&] {
-      EXPECT_TRUE(executor_.execute_program(entry.second.query, serial_pages, expected_output));
+      EXPECT_TRUE(executor_.execute_program(entry.second.query, serial_pages.get_context(), expected_output));
     });
     ASSERT_TRUE(entry.second.output == expected_output) << "scn=" << entry.first.value;
   }

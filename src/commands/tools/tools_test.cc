@@ -12,7 +12,7 @@
 #include "platform/io/test_cluster.h"
 #include "query/sql/catalog.h"
 #include "query/sql/row_codec.h"
-#include "query/tree/memory_pages.h"
+#include "query/tree/testing/memory_pages.h"
 
 namespace redoguard {
 namespace {
@@ -160,7 +160,7 @@ class RedoExportTest : public ToolsTest {
   // Each record depends on the one before it.
   void commit_transaction(StreamIndex stream, const std::function<void(TreeStore&)>& program) {
     Bytes record = pages.run_transaction(stream, [&] {
-      TreeStore store(pages);
+      TreeStore store(pages.get_context());
       program(store);
     });
     auto header = load_unaligned<RecordHeader>(record.data());

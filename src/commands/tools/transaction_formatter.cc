@@ -54,7 +54,7 @@ void TransactionFormatter::load_catalog(StreamIndex stream_count, const PageRead
     return pages;
   };
   SnapshotPageAccess pages(fetch_pages, stream_count, 0);
-  TreeStore store(pages);
+  TreeStore store(pages.get_context());
   for (TreeCursor cursor(store, kCatalogTree); cursor.advance_row();) {
     if (const std::optional<ByteSpan> value = cursor.read_value()) add_table(*value);
   }

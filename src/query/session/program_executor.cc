@@ -11,7 +11,7 @@ constexpr Duration kContentionMargin = 1s;
 
 class SqlProgramExecutor final : public ProgramExecutor {
  public:
-  bool execute_program(ByteSpan encoded_program, PageAccess& pages, Bytes& output) override {
+  bool execute_program(ByteSpan encoded_program, const RunContext& run, Bytes& output) override {
     const std::optional<DecodedProgram> program = decode_program(encoded_program);
     if (!program) {
       wait_id_ = 0;
@@ -19,20 +19,20 @@ class SqlProgramExecutor final : public ProgramExecutor {
       return false;
     }
     const ReservationRequest& request = program->header.reservation;
-    RecordingPageAccess recorder(pages, reservations_, request);
+    RecordingPageAccess recorder(run, reservations_, request);
     for (const PageId page_id : request.leaves) {
       // The answer must wait for the leaf's last change, so that the session's next snapshot includes it.
-      pages.read_page(page_id);
+      run.pages.read_page(page_id);
       recorder.get_needed_keys().push_back(get_leaf_key(page_id));
     }
-    ProgramRunner& runner = pages.is_sliced() ? sliced_runner_ : runner_;
+    ProgramRunner& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
     const bool is_prefetched = std::erase(prefetched_programs_, encoded_program.data()) != 0;
-    if (!pages.is_sliced() && !is_prefetched && runner.add_rows(*program, pages) &&
-        runner.request_row_leaves(pages) && pages.is_incomplete()) {
+    if (!run.control.is_sliced() && !is_prefetched && runner.add_rows(*program, run) &&
+        runner.request_row_leaves(run.pages) && run.control.is_incomplete()) {
       return false;
     }
-    ProgramRunner::Outcome outcome = runner.run_statements(*program, pages, recorder);
-    if (pages.is_incomplete()) return false;
+    ProgramRunner::Outcome outcome = runner.run_statements(*program, run, recorder);
+    if (run.control.is_incomplete()) return false;
     wait_id_ = 0;
     if (outcome.status == ProgramStatus::kCompleted) {
       outcome.status = acquire_keys(request, recorder.get_needed_keys());
@@ -42,15 +42,14 @@ class SqlProgramExecutor final : public ProgramExecutor {
     return request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
   }
 
-  void prefetch_programs(std::span<const ByteSpan> encoded_programs, PageAccess& pages) override {
+  void prefetch_programs(std::span<const ByteSpan> encoded_programs, const RunContext& run) override {
     prefetched_programs_.clear();
     for (const ByteSpan encoded_program : encoded_programs) {
       const std::optional<DecodedProgram> program = decode_program(encoded_program);
-      if (program && runner_.add_rows(*program, pages))
-        prefetched_programs_.push_back(encoded_program.data());
+      if (program && runner_.add_rows(*program, run)) prefetched_programs_.push_back(encoded_program.data());
     }
-    runner_.request_row_leaves(pages);
-    if (pages.is_incomplete()) prefetched_programs_.clear();
+    runner_.request_row_leaves(run.pages);
+    if (run.control.is_incomplete()) prefetched_programs_.clear();
   }
 
   [[nodiscard]] ProgramPlacement get_placement(ByteSpan encoded_program) const override {

@@ -115,7 +115,7 @@ bool ProgramRunner::request_row_leaves(PageAccess& pages) {
   return request_leaves(pages, std::span(rows_).first(std::exchange(row_count_, 0)));
 }
 
-bool ProgramRunner::add_rows(const DecodedProgram& program, PageAccess& pages) {
+bool ProgramRunner::add_rows(const DecodedProgram& program, const RunContext& run) {
   const ProgramHeader& header = program.header;
   if (header.statement_count > kMaxPreplannedStatementCount) return false;
   bool has_all_keys = row_count_ + header.statement_count <= kMaxRequestedRowCount;
@@ -130,8 +130,8 @@ bool ProgramRunner::add_rows(const DecodedProgram& program, PageAccess& pages) {
     // never has a run without one.
     sql::PlanPointer plan;
     const std::optional<sql::SqlError> error = capture_statement_error(
-        [&] { plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), pages); });
-    if (error || pages.is_incomplete()) return false;
+        [&] { plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), run); });
+    if (error || run.control.is_incomplete()) return false;
     if (!has_all_keys || statement.action == StatementAction::kDescribe) continue;
     const ByteSpan parameters =
         program.parameters.substr(statement.parameters.offset, statement.parameters.size);
@@ -144,7 +144,7 @@ bool ProgramRunner::add_rows(const DecodedProgram& program, PageAccess& pages) {
   return has_all_keys;
 }
 
-ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, PageAccess& pages,
+ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, const RunContext& run,
                                                      RecordingPageAccess& recorder) {
   clear_buffer(results_, kMaxRetainedResultSize);
   clear_buffer(messages_, kMaxRetainedResultSize);
@@ -160,7 +160,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     outcome.status = ProgramStatus::kNeedsSession;
     sql::PlanPointer plan;
     outcome.error = capture_statement_error([&] {
-      plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), pages);
+      plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), run);
       if (!has_signature(*plan, statement.signature)) return;
       outcome.status = statement.action == StatementAction::kDescribe
                            ? ProgramStatus::kCompleted
@@ -173,7 +173,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     if (outcome.status == ProgramStatus::kCompleted) {
       recorder.finish_statement();
       outcome.result_count += statement.action == StatementAction::kReport ? 1 : 0;
-    } else if (!pages.is_incomplete()) {
+    } else if (!run.control.is_incomplete()) {
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.
       if (statement.action == StatementAction::kVerify) outcome.status = ProgramStatus::kConflict;
       if (outcome.status != ProgramStatus::kStatementFailed && outcome.error && !is_conflict(*outcome.error))
@@ -212,7 +212,7 @@ bool ProgramRunner::has_signature(const sql::Plan& plan, ByteSpan signature) {
 }
 
 ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const sql::Plan& plan,
-                                      ByteSpan parameters, PageAccess& pages,
+                                      ByteSpan parameters, const RunContext& run,
                                       sql::ExecutionContext& context) {
   if (plan.uses_session_functions && statement.session_answers.empty()) return ProgramStatus::kNeedsSession;
   messages_.clear();
@@ -223,7 +223,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   context.session = &collector;
   uint64_t row_count = 0;
   try {
-    row_count = executor_.execute_plan(plan, parameters, pages, context, collector);
+    row_count = executor_.execute_plan(plan, parameters, run, context, collector);
   } catch (const StatementStopped& stop) {
     if (stop.status != ProgramStatus::kCompleted) return stop.status;
     row_count = statement.row_limit;

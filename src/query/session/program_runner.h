@@ -23,12 +23,12 @@ class ProgramRunner {
 
   // Plans the statements of a short program. If each accesses one row by its key, adds those rows to the next
   // request_row_leaves and returns true.
-  [[nodiscard]] bool add_rows(const DecodedProgram& program, PageAccess& pages);
+  [[nodiscard]] bool add_rows(const DecodedProgram& program, const RunContext& run);
   // Reads the leaves of the added rows, which costs a fraction of run_statements. Returns true if that would
   // probably find no other missing page.
   bool request_row_leaves(PageAccess& pages);
-  // `recorder` wraps `pages`. The outcome is meaningless if pages.is_incomplete().
-  [[nodiscard]] Outcome run_statements(const DecodedProgram& program, PageAccess& pages,
+  // `recorder` wraps `run`. The outcome is meaningless if the run is incomplete.
+  [[nodiscard]] Outcome run_statements(const DecodedProgram& program, const RunContext& run,
                                        RecordingPageAccess& recorder);
   // The encoded StatementResults of the last run.
   [[nodiscard]] ByteSpan get_results() const { return results_; }
@@ -40,7 +40,7 @@ class ProgramRunner {
   sql::TimeZone select_time_zone(const ProgramStatement& statement);
   bool has_signature(const sql::Plan& plan, ByteSpan signature);
   ProgramStatus run_plan(const ProgramStatement& statement, const sql::Plan& plan, ByteSpan parameters,
-                         PageAccess& pages, sql::ExecutionContext& context);
+                         const RunContext& run, sql::ExecutionContext& context);
 
   sql::PlanCache& plans_;
   sql::Executor executor_;

@@ -32,7 +32,7 @@ TEST(ProgramRunnerTest, CollectsTheRowsOfSeveralProgramsUpToTheLimit) {
   sql::PlanCache plans;
   ProgramRunner runner(plans);
   const auto add_rows = [&](const SharedBytes& program) {
-    return runner.add_rows(decode_program(program.get_span()).value(), database.pages);
+    return runner.add_rows(decode_program(program.get_span()).value(), database.pages.get_context());
   };
   database.pages.run_transaction(0, [&] {
     EXPECT_FALSE(add_rows(scanning_program));
@@ -52,9 +52,10 @@ TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
   const SharedBytes program = build_program(statements);
   sql::PlanCache plans;
   database.pages.run_transaction(0, [&] {
-    EXPECT_FALSE(ProgramRunner(plans).add_rows(decode_program(program.get_span()).value(), database.pages));
+    EXPECT_FALSE(ProgramRunner(plans).add_rows(decode_program(program.get_span()).value(),
+                                               database.pages.get_context()));
     for (const sql::ParsedStatement& parsed : statements) {
-      EXPECT_NE(plans.find_plan(parsed.statement->text, {}, database.pages), nullptr);
+      EXPECT_NE(plans.find_plan(parsed.statement->text, {}, database.pages.get_context()), nullptr);
     }
   });
 }
@@ -62,7 +63,8 @@ TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
 TEST(ProgramRunnerTest, DamagedDataIsNoConflict) {
   sql::TestDatabase database;
   database.run_query("CREATE TABLE t (a int)");
-  database.pages.run_transaction(0, [&] { TreeStore(database.pages).put_row(kCatalogTree, "t", "x"); });
+  database.pages.run_transaction(
+      0, [&] { TreeStore(database.pages.get_context()).put_row(kCatalogTree, "t", "x"); });
   for (const StatementAction action : {StatementAction::kVerify, StatementAction::kReport}) {
     const SharedBytes encoded_program =
         build_program(database.parser.parse_simple_query("TRUNCATE t"), action);
@@ -71,8 +73,8 @@ TEST(ProgramRunnerTest, DamagedDataIsNoConflict) {
     const ReservationTable reservations;
     ProgramRunner::Outcome outcome;
     database.pages.run_transaction(0, [&] {
-      RecordingPageAccess recorder(database.pages, reservations, program.header.reservation);
-      outcome = ProgramRunner(plans).run_statements(program, database.pages, recorder);
+      RecordingPageAccess recorder(database.pages.get_context(), reservations, program.header.reservation);
+      outcome = ProgramRunner(plans).run_statements(program, database.pages.get_context(), recorder);
     });
     EXPECT_EQ(outcome.status,
               action == StatementAction::kVerify ? ProgramStatus::kAborted : ProgramStatus::kStatementFailed);

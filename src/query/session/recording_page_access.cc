@@ -17,7 +17,8 @@ bool is_leaf(const Page* page) {
 
 ReservationKey get_leaf_key(PageId page_id) { return absl::HashOf(page_id); }
 
-PageAccess& RecordingPageAccess::start_statement(const ProgramStatement& statement, const sql::Plan& plan) {
+const RunContext& RecordingPageAccess::start_statement(const ProgramStatement& statement,
+                                                       const sql::Plan& plan) {
   const bool is_preview = request_.kind == ProgramKind::kPreview;
   checks_writes_ = !is_preview && !reservations_.is_empty() && !request_.ignores_reservations &&
                    plan.kind != sql::StatementKind::kSelect;
@@ -25,7 +26,7 @@ PageAccess& RecordingPageAccess::start_statement(const ProgramStatement& stateme
   records_leaves_ = reserves_rows_ || statement.action == StatementAction::kVerify;
   has_row_access_ = false;
   read_leaves_.clear();
-  return is_preview || checks_writes_ || records_leaves_ ? *this : pages_;
+  return is_preview || checks_writes_ || records_leaves_ ? recording_run_ : run_;
 }
 
 void RecordingPageAccess::finish_statement() {
@@ -38,7 +39,7 @@ const Page* RecordingPageAccess::read_page(PageId page_id) {
   if (request_.kind == ProgramKind::kPreview && ++read_page_count_ > kMaxPreviewPageCount) {
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
-  const Page* page = pages_.read_page(page_id);
+  const Page* page = run_.pages.read_page(page_id);
   if (records_leaves_ && read_leaves_.size() <= kMaxKeyCount && is_leaf(page))
     read_leaves_.push_back(page_id);
   return page;
@@ -46,7 +47,7 @@ const Page* RecordingPageAccess::read_page(PageId page_id) {
 
 const Page* RecordingPageAccess::open_page_for_write(PageId page_id) {
   if (checks_writes_) check_write(get_leaf_key(page_id));
-  return pages_.open_page_for_write(page_id);
+  return run_.pages.open_page_for_write(page_id);
 }
 
 void RecordingPageAccess::record_row_access(uint64_t tree_stamp, ByteSpan key) {

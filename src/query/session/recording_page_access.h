@@ -9,19 +9,25 @@ namespace redoguard {
 
 // Records which rows and leaves the statements of one program read, and which reservations block their
 // writes.
-class RecordingPageAccess final : public PageAccess {
+class RecordingPageAccess final : public PageAccess, public RowObserver {
  public:
   // Each list of keys or leaves is cut off after this many and one more.
   static constexpr size_t kMaxKeyCount = 256;
   // A preview that reads more pages throws StatementStopped.
   static constexpr size_t kMaxPreviewPageCount = 1024;
 
-  RecordingPageAccess(PageAccess& pages, const ReservationTable& reservations,
+  RecordingPageAccess(const RunContext& run, const ReservationTable& reservations,
                       const ReservationRequest& request)
-      : pages_(pages), reservations_(reservations), request_(request) {}
+      : run_(run),
+        recording_run_{*this,      run.values,       run.changes, run.control,
+                       run.stream, run.stream_count, this,        run.request_values},
+        reservations_(reservations),
+        request_(request) {}
+  RecordingPageAccess(const RecordingPageAccess&) = delete;
+  RecordingPageAccess& operator=(const RecordingPageAccess&) = delete;
 
-  // Returns the pages on which the statement must run, which record nothing if nothing is needed.
-  [[nodiscard]] PageAccess& start_statement(const ProgramStatement& statement, const sql::Plan& plan);
+  // Returns the context in which the statement must run, which records nothing if nothing is needed.
+  [[nodiscard]] const RunContext& start_statement(const ProgramStatement& statement, const sql::Plan& plan);
   void finish_statement();
 
   // Of the last statement, if it is verified.
@@ -32,34 +38,19 @@ class RecordingPageAccess final : public PageAccess {
   const Page* read_page(PageId page_id) override;
   const Page* open_page_for_write(PageId page_id) override;
   void record_row_access(uint64_t tree_stamp, ByteSpan key) override;
-  const Page* read_hint(PageId page_id) override { return pages_.read_hint(page_id); }
-  const Page* format_page(PageId page_id) override { return pages_.format_page(page_id); }
+  const Page* read_hint(PageId page_id) override { return run_.pages.read_hint(page_id); }
+  const Page* format_page(PageId page_id) override { return run_.pages.format_page(page_id); }
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override {
-    pages_.write_bytes(page_id, offset, bytes);
+    run_.pages.write_bytes(page_id, offset, bytes);
   }
-  void append_annotation(ByteSpan bytes) override { pages_.append_annotation(bytes); }
-  void prefetch_pages(std::span<const PageId> page_ids) override { pages_.prefetch_pages(page_ids); }
-  void report_changed_hint(PageId page_id) override { pages_.report_changed_hint(page_id); }
-  void report_split(PageId page_id, PageId sibling_id) override { pages_.report_split(page_id, sibling_id); }
-  bool release_pages() override { return pages_.release_pages(); }
-  [[nodiscard]] bool is_incomplete() const override { return pages_.is_incomplete(); }
-  [[nodiscard]] bool is_sliced() const override { return pages_.is_sliced(); }
-  [[nodiscard]] bool is_new_page(PageId page_id) const override { return pages_.is_new_page(page_id); }
-  void defer_action(std::optional<PageId> page_id, DeferredAction action) override {
-    pages_.defer_action(page_id, std::move(action));
-  }
-  bool commit_separately(const std::function<void(PageAccess&)>& action) override {
-    return pages_.commit_separately(action);
-  }
-  [[nodiscard]] StreamIndex get_stream() const override { return pages_.get_stream(); }
-  [[nodiscard]] StreamIndex get_stream_count() const override { return pages_.get_stream_count(); }
-  [[nodiscard]] uint64_t generate_random() override { return pages_.generate_random(); }
+  void prefetch_pages(std::span<const PageId> page_ids) override { run_.pages.prefetch_pages(page_ids); }
 
  private:
   void add_needed_key(ReservationKey key);
   void check_write(ReservationKey key);
 
-  PageAccess& pages_;
+  const RunContext& run_;
+  RunContext recording_run_;
   const ReservationTable& reservations_;
   const ReservationRequest& request_;
   size_t read_page_count_ = 0;

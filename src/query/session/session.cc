@@ -45,7 +45,7 @@ bool Session::report_error(sql::SqlError error) {
 
 sql::PlanPointer Session::plan_on_snapshot(const sql::Statement& statement, ByteSpan parameter_types) {
   return context_.environment.plans.get_plan(statement.text, get_types(parameter_types),
-                                             transaction_.snapshot.get_pages());
+                                             transaction_.snapshot.get_run());
 }
 
 sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
@@ -288,8 +288,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
   transaction_.admit_statement(*prepared.statement);
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   if (!coordinator_.is_deferring() &&
-      !(prepared.plan->reads_table &&
-        sql::is_plan_valid(*prepared.plan, transaction_.snapshot.get_pages()))) {
+      !(prepared.plan->reads_table && sql::is_plan_valid(*prepared.plan, transaction_.snapshot.get_run()))) {
     // As in PostgreSQL, the parameter types of a prepared statement never change.
     const ByteSpan resolved_types = get_type_bytes(prepared.parameter_types);
     sql::PlanPointer plan = plan_on_snapshot(*prepared.statement, resolved_types);

@@ -76,21 +76,22 @@ void SnapshotExecution::start_execution() {
     }
     // On its own pages the statement does not see what the transaction writes while it is suspended.
     generator_ = std::make_unique<Generator>([this, own_parameters = Bytes(parameters)] {
-      result_row_count_ = execute_plan(own_parameters, *transaction_.snapshot.make_unchanged_pages());
+      result_row_count_ =
+          execute_plan(own_parameters, transaction_.snapshot.make_unchanged_pages()->get_context());
     });
     return;
   }
   is_buffering_ = row_limit_ != 0;
-  result_row_count_ = execute_plan(parameters, transaction_.snapshot.get_pages());
+  result_row_count_ = execute_plan(parameters, transaction_.snapshot.get_run());
 }
 
-uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, SnapshotPageAccess& pages) {
+uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) {
   sql::ExecutionContext execution_context{.transaction_time = transaction_.state.start_time,
                                           .time_zone = time_zone_,
                                           .origin = context_.environment.settings.origin,
                                           .row_sequence = transaction_.state.row_sequence,
                                           .session = this};
-  const uint64_t row_count = executor_->execute_plan(plan_, parameters, pages, execution_context, *this);
+  const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
     check_for_interrupt();
@@ -178,7 +179,7 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
     context_.yield_to_other_sessions();
     transaction_.charge_memory();
     if (is_executed && (is_done || batch.size >= kCopyBatchSize)) {
-      result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_pages());
+      result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_run());
       batch = {.offset = batch.offset + batch.size};
     }
   }

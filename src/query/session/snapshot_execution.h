@@ -26,7 +26,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   void start_execution();
   bool fetch_buffered_rows();
   void transfer_copy_data(bool is_executed);
-  uint64_t execute_plan(ByteSpan parameters, SnapshotPageAccess& pages);
+  uint64_t execute_plan(ByteSpan parameters, const RunContext& run);
   // Accounts for the row at `row_offset` of the output.
   void finish_row(size_t row_offset);
   [[nodiscard]] bool is_fetch_complete() const { return row_limit_ != 0 && fetched_row_count_ == row_limit_; }

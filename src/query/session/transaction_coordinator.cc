@@ -182,11 +182,11 @@ void TransactionCoordinator::prepare_snapshot() {
   const std::optional<DecodedProgram> program = decode_program(encoded_program.get_span());
   REDOGUARD_CHECK(program.has_value());
   transaction.snapshot.pin_snapshot();
-  PageAccess& pages = transaction.snapshot.get_pages();
+  const RunContext& run = transaction.snapshot.get_run();
   const ReservationTable no_reservations;
-  RecordingPageAccess recorder(pages, no_reservations, program->header.reservation);
+  RecordingPageAccess recorder(run, no_reservations, program->header.reservation);
   ProgramRunner::Outcome outcome =
-      ProgramRunner(context_.environment.plans).run_statements(*program, pages, recorder);
+      ProgramRunner(context_.environment.plans).run_statements(*program, run, recorder);
   transaction.state.row_sequence = outcome.row_sequence;
   if (outcome.status == ProgramStatus::kCompleted) return;
   if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);

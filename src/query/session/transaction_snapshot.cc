@@ -21,9 +21,9 @@ constexpr Duration kCommitPointWaitTimeout = 250ms;
 
 }  // namespace
 
-SnapshotPageAccess& TransactionSnapshot::get_pages() {
+const RunContext& TransactionSnapshot::get_run() {
   if (!pages_) pages_ = make_unchanged_pages();
-  return *pages_;
+  return pages_->get_context();
 }
 
 std::unique_ptr<SnapshotPageAccess> TransactionSnapshot::make_unchanged_pages() {

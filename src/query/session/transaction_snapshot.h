@@ -12,7 +12,7 @@ class TransactionSnapshot {
   explicit TransactionSnapshot(SessionContext& context) : context_(context) {}
 
   // With the transaction's changes.
-  [[nodiscard]] SnapshotPageAccess& get_pages();
+  [[nodiscard]] const RunContext& get_run();
   // Without the transaction's changes. Must be destroyed before release_snapshot.
   [[nodiscard]] std::unique_ptr<SnapshotPageAccess> make_unchanged_pages();
   [[nodiscard]] size_t get_changed_page_count() const {

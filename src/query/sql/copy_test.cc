@@ -13,7 +13,7 @@ class CopyTest : public testing::Test {
   void SetUp() override { database_.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)"); }
 
   Bytes parse_in_chunks(std::string_view statement, std::string_view data, size_t chunk_size) {
-    CopyParser parser(database_.plans.get_plan(statement, {}, database_.pages), {});
+    CopyParser parser(database_.plans.get_plan(statement, {}, database_.pages.get_context()), {});
     Bytes batch;
     for (size_t offset = 0; offset < data.size(); offset += chunk_size)
       parser.parse_data(data.substr(offset, chunk_size), batch);

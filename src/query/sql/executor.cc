@@ -69,12 +69,12 @@ void Execution::load_row(const Table& table, ByteSpan key, ByteSpan value) const
 Executor::Executor() : buffers_(std::make_unique<ExecutionBuffers>()) {}
 Executor::~Executor() = default;
 
-uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, PageAccess& pages,
+uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
                                 ExecutionContext& context, RowSink& sink) {
   const absl::Cleanup cleanup = [this] { release_memory(*buffers_); };
   const PlanBody& body = *plan.body;
   Execution execution{plan, body, *buffers_, context, sink};
-  buffers_->store.attach_pages(pages);
+  buffers_->store.attach_run(run);
   // ON CONFLICT DO UPDATE reads two rows.
   const size_t row_size = body.table ? 2 * body.table->columns.size() : 0;
   if (buffers_->row.size() < row_size) buffers_->row.resize(row_size);

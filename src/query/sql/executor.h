@@ -16,12 +16,12 @@ class Executor {
   Executor();
   ~Executor();
 
-  // Runs `plan`, which must be valid for `pages`, and returns the row count of the command tag.
+  // Runs `plan`, which must be valid for `run`, and returns the row count of the command tag.
   // `parameters` is a block built by append_parameter; for COPY FROM it is a batch from CopyParser.
-  // After an exception (SqlError, or one of `pages`, `sink` or the session) the caller must discard the
-  // transaction's writes. If pages.is_incomplete(), the result or SqlError is meaningless.
-  uint64_t execute_plan(const Plan& plan, ByteSpan parameters, PageAccess& pages, ExecutionContext& context,
-                        RowSink& sink);
+  // After an exception (SqlError, or one of `run`, `sink` or the session) the caller must discard the
+  // transaction's writes. If the run is incomplete, the result or SqlError is meaningless.
+  uint64_t execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
+                        ExecutionContext& context, RowSink& sink);
   // If `plan` accesses one row by its key, computes that key without reading a page and returns the row's
   // tree. For an INSERT into a table without a key, it is the first hidden key. Returns nullopt for other
   // plans, and instead of an SqlError.

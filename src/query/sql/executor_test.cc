@@ -40,7 +40,7 @@ class ExecutorTest : public testing::Test {
     ExecutionContext context;
     std::vector<std::string> rows;
     for (const ParsedStatement& parsed : database_.parser.parse_simple_query(query)) {
-      rows = database_.run_statement(parsed, {}, snapshot, context);
+      rows = database_.run_statement(parsed, {}, snapshot.get_context(), context);
     }
     return rows;
   }
@@ -74,8 +74,8 @@ TEST_F(ExecutorTest, ComputesTheKeyOnlyOfAStatementOnOneRow) {
       "CREATE TABLE t (a int, b text DEFAULT 'x', c int, PRIMARY KEY (b, a)); CREATE TABLE u (a int)");
   const auto compute_key = [&](std::string_view query) -> std::optional<Bytes> {
     const ParsedStatement parsed = database_.parser.parse_simple_query(query).at(0);
-    const PlanPointer plan =
-        database_.plans.get_plan(parsed.statement->text, parsed.statement->literal_types, database_.pages);
+    const PlanPointer plan = database_.plans.get_plan(parsed.statement->text, parsed.statement->literal_types,
+                                                      database_.pages.get_context());
     Bytes key;
     if (!database_.executor.compute_row_key(*plan, parsed.literals, {}, key)) return std::nullopt;
     return key;
@@ -150,8 +150,8 @@ TEST_F(ExecutorTest, TransactionsWithEqualTimeKeepAllRowsOfTableWithoutKey) {
       database_.parser.parse_simple_query("INSERT INTO history VALUES (1), (2)").at(0);
   for (StreamIndex stream = 0; stream < 2; ++stream) {
     ExecutionContext context;
-    database_.pages.run_transaction(stream,
-                                    [&] { database_.run_statement(insert, {}, database_.pages, context); });
+    database_.pages.run_transaction(
+        stream, [&] { database_.run_statement(insert, {}, database_.pages.get_context(), context); });
   }
   EXPECT_THAT(database_.run_query("SELECT * FROM history"), ElementsAre("1", "2", "1", "2"));
 }

@@ -56,8 +56,8 @@ void fuzz_copy(uint8_t variant, ByteSpan data) {
   constexpr std::array kStatements{
       "COPY t FROM STDIN", "COPY t (b) FROM STDIN", "COPY t (b, d) FROM STDIN (FORMAT csv, HEADER match)",
       "COPY t (b, c) FROM STDIN (FORMAT csv, ESCAPE '\\', NULL 'N', FORCE_NULL (c))"};
-  const PlanPointer plan =
-      get_database().plans.get_plan(kStatements[variant % kStatements.size()], {}, get_database().pages);
+  const PlanPointer plan = get_database().plans.get_plan(kStatements[variant % kStatements.size()], {},
+                                                         get_database().pages.get_context());
   REDOGUARD_CHECK(parse_copy_data(plan, data, variant / kStatements.size() % 7 + 1) ==
                   parse_copy_data(plan, data, data.size()));
 }
@@ -69,9 +69,11 @@ void fuzz_query(uint8_t variant, ByteSpan text) {
   ExecutionContext context;
   for (const ParsedStatement& parsed : database.parser.parse_simple_query(query)) {
     const Statement& statement = *parsed.statement;
-    if (statement.kind == StatementKind::kSelect) database.run_statement(parsed, {}, database.pages, context);
+    if (statement.kind == StatementKind::kSelect)
+      database.run_statement(parsed, {}, database.pages.get_context(), context);
     if (is_planned(statement.kind))
-      std::ignore = database.plans.get_plan(statement.text, statement.literal_types, database.pages);
+      std::ignore =
+          database.plans.get_plan(statement.text, statement.literal_types, database.pages.get_context());
   }
 }
 

@@ -92,26 +92,26 @@ PlanPointer make_plan(Planner& planner, std::string_view text) {
 
 }  // namespace
 
-bool is_plan_valid(const Plan& plan, PageAccess& pages) {
-  return !plan.reads_table || TreeStore(pages).get_catalog_stamp() == plan.catalog_stamp;
+bool is_plan_valid(const Plan& plan, const RunContext& run) {
+  return !plan.reads_table || TreeStore(run).get_catalog_stamp() == plan.catalog_stamp;
 }
 
 PlanPointer PlanCache::find_plan(std::string_view text, std::span<const TypeId> parameter_types,
-                                 PageAccess& pages) {
+                                 const RunContext& run) {
   PlanPointer plan = plans_.find_entry(text, parameter_types);
-  if (plan != nullptr && !is_plan_valid(*plan, pages)) plan.reset();
+  if (plan != nullptr && !is_plan_valid(*plan, run)) plan.reset();
   return plan;
 }
 
 PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> parameter_types,
-                                PageAccess& pages) {
-  PlanPointer plan = find_plan(text, parameter_types, pages);
+                                const RunContext& run) {
+  PlanPointer plan = find_plan(text, parameter_types, run);
   if (plan != nullptr) return plan;
-  Planner planner(parameter_types, pages, tables_);
+  Planner planner(parameter_types, run, tables_);
   plan = make_plan(planner, text);
   // After a missing page, the stamp may not describe the catalog: a schema change may have been partly
   // applied.
-  if (!pages.is_incomplete()) plans_.store_entry(text, parameter_types, plan);
+  if (!run.control.is_incomplete()) plans_.store_entry(text, parameter_types, plan);
   return plan;
 }
 

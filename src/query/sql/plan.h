@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/protocol/commit.h"
+#include "common/protocol/run_context.h"
 #include "query/sql/bounded_cache.h"
 #include "query/sql/statement.h"
 
@@ -40,20 +40,20 @@ struct Plan {
 
 using PlanPointer = std::shared_ptr<const Plan>;
 
-// Whether `plan` was made for the catalog that `pages` shows. Costs one page read.
-[[nodiscard]] bool is_plan_valid(const Plan& plan, PageAccess& pages);
+// Whether `plan` was made for the catalog that `run` shows. Costs one page read.
+[[nodiscard]] bool is_plan_valid(const Plan& plan, const RunContext& run);
 
-// Bounded. Not thread-safe, but reentrant while `pages` blocks: the fibers of one thread may share one.
+// Bounded. Not thread-safe, but reentrant while `run` blocks: the fibers of one thread may share one.
 class PlanCache {
  public:
   // Plans one statement of a kind for which is_planned holds. `parameter_types` may be shorter than the
   // statement's parameter list and may contain kUnspecified. Throws SqlError, which is meaningless if
-  // pages.is_incomplete().
+  // the run is incomplete.
   [[nodiscard]] PlanPointer get_plan(std::string_view text, std::span<const TypeId> parameter_types,
-                                     PageAccess& pages);
-  // The cached plan if it is valid for `pages`, otherwise nullptr.
+                                     const RunContext& run);
+  // The cached plan if it is valid for `run`, otherwise nullptr.
   [[nodiscard]] PlanPointer find_plan(std::string_view text, std::span<const TypeId> parameter_types,
-                                      PageAccess& pages);
+                                      const RunContext& run);
 
  private:
   BoundedCache<Plan> plans_;

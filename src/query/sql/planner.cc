@@ -114,7 +114,7 @@ const Table& Planner::open_table(const PgQuery__RangeVar& relation) {
     Table table = load_table(store, name);
     table.catalog_stamp = plan.catalog_stamp;
     body.table = std::make_shared<const Table>(std::move(table));
-    if (!store.get_pages().is_incomplete()) tables.store_entry(name, {}, body.table);
+    if (!store.get_run().control.is_incomplete()) tables.store_entry(name, {}, body.table);
   }
   plan.memory_size += body.table->memory_size;
   return *body.table;

@@ -9,8 +9,8 @@
 namespace redoguard::sql {
 
 struct Planner {
-  Planner(std::span<const TypeId> parameter_types, PageAccess& pages, BoundedCache<Table>& table_cache)
-      : binder(parameter_types), store(pages), tables(table_cache) {}
+  Planner(std::span<const TypeId> parameter_types, const RunContext& run, BoundedCache<Table>& table_cache)
+      : binder(parameter_types), store(run), tables(table_cache) {}
 
   // Loads the statement's table into `body`.
   const Table& open_table(const PgQuery__RangeVar& relation);

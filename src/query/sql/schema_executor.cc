@@ -37,7 +37,7 @@ bool has_all_pages(Execution& execution, const TreeId& tree) {
     execution.start_row();
     std::ignore = cursor.read_value();
   }
-  return !execution.buffers.store.get_pages().is_incomplete();
+  return !execution.buffers.store.get_run().control.is_incomplete();
 }
 
 // `batch` holds pairs of an encoded key and value.

@@ -5,7 +5,7 @@
 #include "query/sql/copy.h"
 #include "query/sql/executor.h"
 #include "query/sql/value_codec.h"
-#include "query/tree/memory_pages.h"
+#include "query/tree/testing/memory_pages.h"
 
 namespace redoguard::sql {
 
@@ -44,7 +44,7 @@ class TestDatabase {
       ExecutionContext context{.transaction_time = transaction_time_};
       for (const ParsedStatement& parsed : statements) {
         try {
-          rows = run_statement(parsed, copy_data, pages, context);
+          rows = run_statement(parsed, copy_data, pages.get_context(), context);
         } catch (const SqlError&) {
           if (!pages.is_incomplete()) throw;
         }
@@ -54,9 +54,9 @@ class TestDatabase {
   }
 
   std::vector<std::string> run_statement(const ParsedStatement& parsed, std::string_view copy_data,
-                                         PageAccess& access, ExecutionContext& context) {
+                                         const RunContext& run, ExecutionContext& context) {
     if (parsed.statement->kind == StatementKind::kUnsupported) throw_unsupported(parsed.statement->name);
-    const PlanPointer plan = plans.get_plan(parsed.statement->text, parsed.statement->literal_types, access);
+    const PlanPointer plan = plans.get_plan(parsed.statement->text, parsed.statement->literal_types, run);
     Bytes parameters = parsed.literals;
     if (plan->kind == StatementKind::kCopyFrom) {
       CopyParser copy_parser(plan, context.time_zone);
@@ -64,7 +64,7 @@ class TestDatabase {
       copy_parser.finish_data(parameters);
     }
     TextSink sink(*plan);
-    executor.execute_plan(*plan, parameters, access, context, sink);
+    executor.execute_plan(*plan, parameters, run, context, sink);
     return std::move(sink.rows);
   }
 

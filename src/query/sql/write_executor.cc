@@ -93,7 +93,7 @@ class RowWriter {
       encode_hidden_key(execution_.context, buffers_.key);
       ++execution_.context.row_sequence;
     } while (!buffers_.store.insert_row(table_.tree, buffers_.key, buffers_.new_value) &&
-             !buffers_.store.get_pages().is_incomplete());
+             !buffers_.store.get_run().control.is_incomplete());
   }
 
   void record_affected_key(const InsertPlan& insert, ByteSpan key) {

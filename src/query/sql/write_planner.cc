@@ -50,7 +50,7 @@ RowUpdate bind_assignments(Binder& binder, const Table& table, NodeList targets)
 
 void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt& node, InsertPlan& insert) {
   Binder& binder = planner.binder;
-  PageAccess& pages = planner.store.get_pages();
+  RunControl& control = planner.store.get_run().control;
   std::vector<std::string> names;
   for (const Node* column : NodeList(node.cols, node.n_cols)) {
     require_only_fields(column->res_target->base, {"name"});
@@ -69,7 +69,7 @@ void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt
     std::iota(insert.target_columns.begin(), insert.target_columns.end(), 0);
   }
   for (const Node* list : NodeList(source.values_lists, source.n_values_lists)) {
-    if (pages.is_sliced()) pages.release_pages();  // Lets the slice end.
+    if (control.is_sliced()) control.count_work(1);  // Lets the slice end.
     std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
     for (const Node* item : NodeList(list->list->items, list->list->n_items))
       row.push_back(bind_value(binder, *item, "VALUES"));

@@ -96,14 +96,14 @@ void resolve_values(const Record& record, std::vector<RowChange>& changes) {
 
 }  // namespace
 
-void annotate_row_change(PageAccess& pages, RowOperation operation, const TreeId& tree, ByteSpan key,
+void annotate_row_change(const RunContext& run, RowOperation operation, const TreeId& tree, ByteSpan key,
                          ByteSpan stored_value) {
   char encoded[sizeof(AnnotationHeader) + kMaxKeySize + 1 + kMaxInlineValueSize];
   store_unaligned(encoded, AnnotationHeader{operation, tree.stamp, static_cast<uint16_t>(key.size()),
                                             static_cast<uint16_t>(stored_value.size())});
   const char* end =
       std::ranges::copy(stored_value, std::ranges::copy(key, encoded + sizeof(AnnotationHeader)).out).out;
-  pages.append_annotation({encoded, end});
+  run.changes.append_annotation({encoded, end});
 }
 
 Result<std::vector<RowChange>> decode_row_changes(const Record& record) {

@@ -27,7 +27,7 @@ struct RowChange {
 
 // `stored_value` is the value as the leaf holds it; empty for operations without one. An insert into a leaf
 // that the record holds in full can omit it.
-void annotate_row_change(PageAccess& pages, RowOperation operation, const TreeId& tree, ByteSpan key = {},
+void annotate_row_change(const RunContext& run, RowOperation operation, const TreeId& tree, ByteSpan key = {},
                          ByteSpan stored_value = {});
 
 }  // namespace redoguard

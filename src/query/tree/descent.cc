@@ -14,8 +14,8 @@ struct PathElement {
 
 // An exact node that matches names the right child, so each retreat ends at a lower exact node than the one
 // before it, and the loop terminates.
-NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& search, uint8_t level) {
-  if (tree == kMissingTree && pages.is_incomplete()) return {};
+NodeLocation find_node(const RunContext& run, const TreeId& tree, const SearchKey& search, uint8_t level) {
+  if (tree == kMissingTree && run.control.is_incomplete()) return {};
   std::array<PathElement, kMaxTreeHeight> path;
   size_t depth = 0;
   PageId page_id = tree.root;
@@ -30,7 +30,7 @@ NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& s
       expected_level = Node(*parent->page).get_level() - 1;
       is_exact |= expected_level == level;
     }
-    const Page* page = is_exact ? pages.read_page(page_id) : pages.read_hint(page_id);
+    const Page* page = is_exact ? run.pages.read_page(page_id) : run.pages.read_hint(page_id);
     if (page == nullptr) return location;
 
     const Node node(*page);
@@ -55,7 +55,7 @@ NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& s
       page_id = {parent->page_number};
       --depth;
     } else {
-      report_unexpected_page(pages, *page, page_id, tree);
+      report_unexpected_page(run, *page, page_id, tree);
       return location;
     }
   }

@@ -16,7 +16,7 @@ struct NodeLocation {
 };
 
 // Finds the node at `level` that covers `search`, reading its ancestors as hints unless they prove outdated.
-[[nodiscard]] NodeLocation find_node(PageAccess& pages, const TreeId& tree, const SearchKey& search,
+[[nodiscard]] NodeLocation find_node(const RunContext& run, const TreeId& tree, const SearchKey& search,
                                      uint8_t level = 0);
 
 }  // namespace redoguard

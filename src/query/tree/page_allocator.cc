@@ -102,135 +102,136 @@ PageId get_tree_allocation_page(const TreeId& tree, StreamIndex stream) {
 }
 
 // Returns the first page of an unused extent of the transaction's stream.
-std::optional<PageId> take_unused_extent(PageAccess& pages) {
-  const PageId state_id = get_stream_allocation_page(pages.get_stream());
-  const Page* state = pages.open_page_for_write(state_id);
+std::optional<PageId> take_unused_extent(const RunContext& run) {
+  const PageId state_id = get_stream_allocation_page(run.stream);
+  const Page* state = run.pages.open_page_for_write(state_id);
   if (state == nullptr) return std::nullopt;
-  PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
+  PageStack free_extents(run.pages, state_id, *state, kFreeExtentsOffset);
   if (!free_extents.is_empty()) return free_extents.pop_page();
   const uint64_t extent_count = load_field<uint64_t>(*state, kExtentCountOffset) + 1;
-  write_field(pages, state_id, kExtentCountOffset, extent_count);
-  return PageId{(extent_count * pages.get_stream_count() + pages.get_stream()) * kExtentPageCount};
+  write_field(run.pages, state_id, kExtentCountOffset, extent_count);
+  return PageId{(extent_count * run.stream_count + run.stream) * kExtentPageCount};
 }
 
 // Returns the spare extent with the sequence number `index`, and adds it if it is the next one. Empty if the
 // ring is full.
-std::optional<PageId> provide_spare_extent(PageAccess& pages, uint64_t index) {
-  const PageId added_id = get_added_spares_page(pages.get_stream());
-  const Page* added = pages.open_page_for_write(added_id);
-  const Page* taken = pages.read_page(get_taken_spares_page(pages.get_stream()));
+std::optional<PageId> provide_spare_extent(const RunContext& run, uint64_t index) {
+  const PageId added_id = get_added_spares_page(run.stream);
+  const Page* added = run.pages.open_page_for_write(added_id);
+  const Page* taken = run.pages.read_page(get_taken_spares_page(run.stream));
   if (added == nullptr || taken == nullptr) return std::nullopt;
   const size_t offset = kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
   if (index < load_field<uint64_t>(*added, kSpareCountOffset)) return load_field<PageId>(*added, offset);
   if (index - load_field<uint64_t>(*taken, kSpareCountOffset) >= kMaxSpareExtentCount) return std::nullopt;
-  const std::optional<PageId> extent = take_unused_extent(pages);
+  const std::optional<PageId> extent = take_unused_extent(run);
   if (!extent) return std::nullopt;
-  write_field(pages, added_id, offset, *extent);
-  write_field(pages, added_id, kSpareCountOffset, index + 1);
+  write_field(run.pages, added_id, offset, *extent);
+  write_field(run.pages, added_id, kSpareCountOffset, index + 1);
   return extent;
 }
 
 // A sliced transaction must not lock the allocation page of its stream, which all inserts need. So a separate
 // transaction makes the extent a spare one, and if this one rolls back, the next sliced one takes it.
-std::optional<PageId> allocate_extent(PageAccess& pages) {
-  if (!pages.is_sliced()) return take_unused_extent(pages);
-  const PageId taken_id = get_taken_spares_page(pages.get_stream());
-  const Page* taken = pages.open_page_for_write(taken_id);
+std::optional<PageId> allocate_extent(const RunContext& run) {
+  if (!run.control.is_sliced()) return take_unused_extent(run);
+  const PageId taken_id = get_taken_spares_page(run.stream);
+  const Page* taken = run.pages.open_page_for_write(taken_id);
   if (taken == nullptr) return std::nullopt;
   const auto index = load_field<uint64_t>(*taken, kSpareCountOffset);
   std::optional<PageId> extent;
-  const bool is_committed =
-      pages.commit_separately([&](PageAccess& current) { extent = provide_spare_extent(current, index); });
-  if (!is_committed && pages.is_incomplete()) return std::nullopt;
-  if (!is_committed || !extent) return take_unused_extent(pages);
-  write_field(pages, taken_id, kSpareCountOffset, index + 1);
+  const bool is_committed = run.control.commit_separately(
+      [&](const RunContext& current) { extent = provide_spare_extent(current, index); });
+  if (!is_committed && run.control.is_incomplete()) return std::nullopt;
+  if (!is_committed || !extent) return take_unused_extent(run);
+  write_field(run.pages, taken_id, kSpareCountOffset, index + 1);
   return extent;
 }
 
-void release_extents(PageAccess& pages, const TreeId& tree) {
+void release_extents(const RunContext& run, const TreeId& tree) {
   // A push may overwrite the first page of an extent, so all lists are read first.
   std::array<std::vector<PageId>, kMaxStreamCount> extents;
-  for (StreamIndex stream = 0; stream < pages.get_stream_count(); ++stream) {
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     const PageId state_id = get_tree_allocation_page(tree, stream);
     const Page* state =
-        check_tree_page(pages, pages.read_page(state_id), state_id, PageType::kAllocation, tree);
+        check_tree_page(run, run.pages.read_page(state_id), state_id, PageType::kAllocation, tree);
     if (state != nullptr)
-      extents[stream] = PageStack(pages, state_id, *state, kOwnedExtentsOffset).list_pages();
+      extents[stream] = PageStack(run.pages, state_id, *state, kOwnedExtentsOffset).list_pages();
   }
-  for (StreamIndex stream = 0; stream < pages.get_stream_count(); ++stream) {
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     const PageId state_id = get_stream_allocation_page(stream);
-    const Page* state = extents[stream].empty() ? nullptr : pages.open_page_for_write(state_id);
+    const Page* state = extents[stream].empty() ? nullptr : run.pages.open_page_for_write(state_id);
     if (state == nullptr) continue;
-    PageStack free_extents(pages, state_id, *state, kFreeExtentsOffset);
+    PageStack free_extents(run.pages, state_id, *state, kFreeExtentsOffset);
     for (const PageId extent : extents[stream]) free_extents.push_page(extent);
   }
 }
 
 }  // namespace
 
-std::optional<TreeId> allocate_tree(PageAccess& pages) {
-  const std::optional<PageId> extent = allocate_extent(pages);
+std::optional<TreeId> allocate_tree(const RunContext& run) {
+  const std::optional<PageId> extent = allocate_extent(run);
   if (!extent) return std::nullopt;
-  const TreeId tree{*extent, pages.generate_random() | 1};
+  const TreeId tree{*extent, run.control.generate_random() | 1};
   bool is_complete = true;
-  for (StreamIndex stream = 0; stream < pages.get_stream_count(); ++stream) {
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     const PageId state_id = get_tree_allocation_page(tree, stream);
-    const Page* state = format_tree_page(pages, state_id, PageType::kAllocation, tree);
+    const Page* state = format_tree_page(run.pages, state_id, PageType::kAllocation, tree);
     is_complete &= state != nullptr;
-    if (state == nullptr || stream != pages.get_stream()) continue;
-    write_field(pages, state_id, kNextPageOffset, get_tree_allocation_page(tree, pages.get_stream_count()));
-    PageStack(pages, state_id, *state, kOwnedExtentsOffset).push_page(*extent);
+    if (state == nullptr || stream != run.stream) continue;
+    write_field(run.pages, state_id, kNextPageOffset, get_tree_allocation_page(tree, run.stream_count));
+    PageStack(run.pages, state_id, *state, kOwnedExtentsOffset).push_page(*extent);
   }
   return is_complete ? std::optional(tree) : std::nullopt;
 }
 
-void free_tree(PageAccess& pages, const TreeId& tree) {
+void free_tree(const RunContext& run, const TreeId& tree) {
   // After all deferred releases of the tree's pages.
-  pages.defer_action(std::nullopt, [tree](PageAccess& current) { release_extents(current, tree); });
+  run.control.defer_action(std::nullopt,
+                           [tree](const RunContext& current) { release_extents(current, tree); });
 }
 
-void free_node(PageAccess& pages, const TreeId& tree, PageId page_id) {
-  write_field(pages, page_id, 0, PageType::kUnused);
-  defer_page_release(pages, tree, page_id, [](PageAccess&, PageAllocator& allocator, PageId node_id) {
+void free_node(const RunContext& run, const TreeId& tree, PageId page_id) {
+  write_field(run.pages, page_id, 0, PageType::kUnused);
+  defer_page_release(run, tree, page_id, [](const RunContext&, PageAllocator& allocator, PageId node_id) {
     allocator.free_page(node_id);
   });
 }
 
-void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
-                        void (*release_page)(PageAccess&, PageAllocator&, PageId)) {
-  const StreamIndex stream = get_home_stream(page_id, pages.get_stream_count());
-  pages.defer_action(get_tree_allocation_page(tree, stream), [=](PageAccess& current) {
+void defer_page_release(const RunContext& run, const TreeId& tree, PageId page_id,
+                        void (*release_page)(const RunContext&, PageAllocator&, PageId)) {
+  const StreamIndex stream = get_home_stream(page_id, run.stream_count);
+  run.control.defer_action(get_tree_allocation_page(tree, stream), [=](const RunContext& current) {
     if (auto allocator = PageAllocator::open_state(current, tree, stream))
       release_page(current, *allocator, page_id);
   });
 }
 
-std::optional<PageAllocator> PageAllocator::open_state(PageAccess& pages, const TreeId& tree,
+std::optional<PageAllocator> PageAllocator::open_state(const RunContext& run, const TreeId& tree,
                                                        StreamIndex stream) {
   const PageId page_id = get_tree_allocation_page(tree, stream);
   const Page* page =
-      check_tree_page(pages, pages.open_page_for_write(page_id), page_id, PageType::kAllocation, tree);
+      check_tree_page(run, run.pages.open_page_for_write(page_id), page_id, PageType::kAllocation, tree);
   if (page == nullptr) return std::nullopt;
-  return PageAllocator(pages, page_id, *page);
+  return PageAllocator(run, page_id, *page);
 }
 
 std::optional<PageId> PageAllocator::allocate_page() {
-  PageStack free_pages(*pages_, page_id_, *page_, kFreePagesOffset);
+  PageStack free_pages(run_->pages, page_id_, *page_, kFreePagesOffset);
   if (!free_pages.is_empty()) return free_pages.pop_page();
   auto allocated = load_field<PageId>(*page_, kNextPageOffset);
   if (allocated.value % kExtentPageCount == 0) {
-    const std::optional<PageId> extent = allocate_extent(*pages_);
+    const std::optional<PageId> extent = allocate_extent(*run_);
     if (!extent) return std::nullopt;
-    PageStack owned_extents(*pages_, page_id_, *page_, kOwnedExtentsOffset);
+    PageStack owned_extents(run_->pages, page_id_, *page_, kOwnedExtentsOffset);
     allocated = {extent->value + (owned_extents.is_full() ? 1 : 0)};
     owned_extents.push_page(*extent);
   }
-  write_field(*pages_, page_id_, kNextPageOffset, allocated.value + 1);
+  write_field(run_->pages, page_id_, kNextPageOffset, allocated.value + 1);
   return allocated;
 }
 
 void PageAllocator::free_page(PageId page_id) {
-  PageStack(*pages_, page_id_, *page_, kFreePagesOffset).push_page(page_id);
+  PageStack(run_->pages, page_id_, *page_, kFreePagesOffset).push_page(page_id);
 }
 
 PageAllocator::PackingPosition PageAllocator::get_packing_position() const {
@@ -239,9 +240,9 @@ PageAllocator::PackingPosition PageAllocator::get_packing_position() const {
 
 void PageAllocator::set_packing_position(const PackingPosition& position) {
   if (position.page_id != get_packing_position().page_id) {
-    write_field(*pages_, page_id_, kPackingPageOffset, position.page_id);
+    write_field(run_->pages, page_id_, kPackingPageOffset, position.page_id);
   }
-  write_field(*pages_, page_id_, kPackingSizeOffset, position.used_size);
+  write_field(run_->pages, page_id_, kPackingSizeOffset, position.used_size);
 }
 
 }  // namespace redoguard

@@ -13,16 +13,16 @@ namespace redoguard {
 class PageAllocator;
 
 // Takes an extent for a new tree and formats its allocation pages. The caller formats the root.
-[[nodiscard]] std::optional<TreeId> allocate_tree(PageAccess& pages);
+[[nodiscard]] std::optional<TreeId> allocate_tree(const RunContext& run);
 // Returns every extent of `tree` to its home stream.
-void free_tree(PageAccess& pages, const TreeId& tree);
+void free_tree(const RunContext& run, const TreeId& tree);
 
 // Returns a node that is open for writing to its home stream. Clears its type, so that an outdated hint
 // cannot lead to its old content.
-void free_node(PageAccess& pages, const TreeId& tree, PageId page_id);
+void free_node(const RunContext& run, const TreeId& tree, PageId page_id);
 // Calls `release_page`, possibly at the end of the transaction, with the state that manages `page_id`.
-void defer_page_release(PageAccess& pages, const TreeId& tree, PageId page_id,
-                        void (*release_page)(PageAccess&, PageAllocator&, PageId));
+void defer_page_release(const RunContext& run, const TreeId& tree, PageId page_id,
+                        void (*release_page)(const RunContext&, PageAllocator&, PageId));
 
 // The allocation state of one tree in one stream. It manages only pages whose home is that stream.
 class PageAllocator {
@@ -34,7 +34,7 @@ class PageAllocator {
   };
 
   // Opens the allocation page for writing. Empty if it is missing.
-  [[nodiscard]] static std::optional<PageAllocator> open_state(PageAccess& pages, const TreeId& tree,
+  [[nodiscard]] static std::optional<PageAllocator> open_state(const RunContext& run, const TreeId& tree,
                                                                StreamIndex stream);
 
   // The caller formats the page.
@@ -44,10 +44,10 @@ class PageAllocator {
   void set_packing_position(const PackingPosition& position);
 
  private:
-  PageAllocator(PageAccess& pages, PageId page_id, const Page& page)
-      : pages_(&pages), page_id_(page_id), page_(&page) {}
+  PageAllocator(const RunContext& run, PageId page_id, const Page& page)
+      : run_(&run), page_id_(page_id), page_(&page) {}
 
-  PageAccess* pages_;
+  const RunContext* run_;
   PageId page_id_;
   const Page* page_;
 };

@@ -42,9 +42,9 @@ inline const Page* format_tree_page(PageAccess& pages, PageId page_id, PageType 
 // Throws kCorruption for an exact page that contradicts the page that refers to it. In an incomplete
 // execution that may be the effect of a skipped write, so the call returns and the caller treats the page as
 // missing.
-inline void report_unexpected_page(const PageAccess& pages, const Page& page, PageId page_id,
+inline void report_unexpected_page(const RunContext& run, const Page& page, PageId page_id,
                                    const TreeId& tree) {
-  if (pages.is_incomplete()) return;
+  if (run.control.is_incomplete()) return;
   throw TreeError(
       ErrorCode::kCorruption,
       fmt::format("page does not match its tree: page_id={} page_scn={} page_type={} page_stamp={} "
@@ -54,10 +54,10 @@ inline void report_unexpected_page(const PageAccess& pages, const Page& page, Pa
 }
 
 // Passes on `page` if it is a page of `tree` with this type. Returns nullptr if it is missing.
-[[nodiscard]] inline const Page* check_tree_page(const PageAccess& pages, const Page* page, PageId page_id,
+[[nodiscard]] inline const Page* check_tree_page(const RunContext& run, const Page* page, PageId page_id,
                                                  PageType type, const TreeId& tree) {
   if (page == nullptr || is_page_of_tree(*page, page_id, type, tree)) return page;
-  report_unexpected_page(pages, *page, page_id, tree);
+  report_unexpected_page(run, *page, page_id, tree);
   return nullptr;
 }
 

@@ -101,13 +101,13 @@ bool make_room(NodeEditor& node, size_t required_size) {
 // The nodes on the path to one key. Methods return false or nothing if a page is missing.
 class PathEditor {
  public:
-  PathEditor(PageAccess& pages, const TreeId& tree, ByteSpan key) : pages_(pages), tree_(tree), key_(key) {}
+  PathEditor(const RunContext& run, const TreeId& tree, ByteSpan key) : run_(run), tree_(tree), key_(key) {}
 
   std::optional<OpenNode> open_node(uint8_t level) {
-    const NodeLocation location = find_node(pages_, tree_, {key_}, level);
-    const Page* page = location.page == nullptr ? nullptr : pages_.open_page_for_write(location.page_id);
+    const NodeLocation location = find_node(run_, tree_, {key_}, level);
+    const Page* page = location.page == nullptr ? nullptr : run_.pages.open_page_for_write(location.page_id);
     if (page == nullptr) return std::nullopt;
-    return OpenNode{NodeEditor(pages_, location.page_id, *page), location.position.index};
+    return OpenNode{NodeEditor(run_.pages, location.page_id, *page), location.position.index};
   }
 
   // Splits `node`, or first an ancestor that has no room for the separator.
@@ -131,11 +131,11 @@ class PathEditor {
     }
     const PageId sibling_id = sibling->get_page_id();
     parent->editor.insert_entry(parent->index + 1, {point.separator, get_object_bytes(sibling_id)});
-    pages_.report_split(node.editor.get_page_id(), sibling_id);
-    pages_.report_changed_hint(parent->editor.get_page_id());
+    run_.changes.report_split(node.editor.get_page_id(), sibling_id);
+    run_.changes.report_changed_hint(parent->editor.get_page_id());
     if (content.level != 0) {
-      pages_.report_changed_hint(node.editor.get_page_id());
-      pages_.report_changed_hint(sibling_id);
+      run_.changes.report_changed_hint(node.editor.get_page_id());
+      run_.changes.report_changed_hint(sibling_id);
     }
     return true;
   }
@@ -156,7 +156,7 @@ class PathEditor {
     NodeContent merged = left->get_content();
     NodeContent appended = right->get_content();
     if (merged.level != appended.level || merged.upper_fence != appended.lower_fence) {
-      report_unexpected_page(pages_, right->get_page(), right_id, tree_);
+      report_unexpected_page(run_, right->get_page(), right_id, tree_);
       return false;
     }
     if (appended.level != 0) appended.entries.front().key = appended.lower_fence;
@@ -165,9 +165,9 @@ class PathEditor {
     if (merged.get_size() > kPageBodySize) return false;
     left->write_content(merged);
     parent->editor.erase_entry(right_index);
-    free_node(pages_, tree_, right_id);
-    pages_.report_changed_hint(parent->editor.get_page_id());
-    if (merged.level != 0) pages_.report_changed_hint(left->get_page_id());
+    free_node(run_, tree_, right_id);
+    run_.changes.report_changed_hint(parent->editor.get_page_id());
+    if (merged.level != 0) run_.changes.report_changed_hint(left->get_page_id());
     return true;
   }
 
@@ -175,23 +175,23 @@ class PathEditor {
   std::optional<OpenNode> open_parent(const OpenNode& node) {
     std::optional<OpenNode> parent = open_node(node.editor.get_level() + 1);
     if (!parent || parent->editor.get_child(parent->index) == node.editor.get_page_id()) return parent;
-    report_unexpected_page(pages_, node.editor.get_page(), node.editor.get_page_id(), tree_);
+    report_unexpected_page(run_, node.editor.get_page(), node.editor.get_page_id(), tree_);
     return std::nullopt;
   }
 
   std::optional<NodeEditor> open_child(PageId page_id) {
     const Page* page =
-        check_tree_page(pages_, pages_.open_page_for_write(page_id), page_id, PageType::kNode, tree_);
+        check_tree_page(run_, run_.pages.open_page_for_write(page_id), page_id, PageType::kNode, tree_);
     if (page == nullptr) return std::nullopt;
-    return NodeEditor(pages_, page_id, *page);
+    return NodeEditor(run_.pages, page_id, *page);
   }
 
   std::optional<NodeEditor> allocate_node() {
-    auto allocator = PageAllocator::open_state(pages_, tree_, pages_.get_stream());
+    auto allocator = PageAllocator::open_state(run_, tree_, run_.stream);
     const std::optional<PageId> page_id = allocator ? allocator->allocate_page() : std::nullopt;
-    const Page* page = page_id ? pages_.format_page(*page_id) : nullptr;
+    const Page* page = page_id ? run_.pages.format_page(*page_id) : nullptr;
     if (page == nullptr) return std::nullopt;
-    return NodeEditor(pages_, *page_id, *page);
+    return NodeEditor(run_.pages, *page_id, *page);
   }
 
   // Moves the content of the root to its new, only child. A copy keeps the heap order, which splits consult.
@@ -204,15 +204,15 @@ class PathEditor {
     const std::optional<NodeEditor> child = allocate_node();
     if (!child) return false;
     const PageId child_id = child->get_page_id();
-    pages_.write_bytes(child_id, 0, {root.get_page().body, kPageBodySize});
-    write_field(pages_, child_id, 0, PageType::kNode);
+    run_.pages.write_bytes(child_id, 0, {root.get_page().body, kPageBodySize});
+    write_field(run_.pages, child_id, 0, PageType::kNode);
     root.write_content({tree_.stamp, level, {}, std::nullopt, {{{}, get_object_bytes(child_id)}}});
-    pages_.report_split(tree_.root, child_id);
-    pages_.report_changed_hint(tree_.root);
+    run_.changes.report_split(tree_.root, child_id);
+    run_.changes.report_changed_hint(tree_.root);
     return true;
   }
 
-  PageAccess& pages_;
+  const RunContext& run_;
   TreeId tree_;
   ByteSpan key_;
 };
@@ -224,8 +224,8 @@ size_t get_required_free_size(const Node& leaf, const Entry& entry) {
   return entry.get_total_size() + std::min(Entry{entry.key}.get_heap_size() + 1, kMaxReservedFenceSize);
 }
 
-void insert_with_splits(PageAccess& pages, const TreeId& tree, const Entry& entry) {
-  PathEditor path(pages, tree, entry.key);
+void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry) {
+  PathEditor path(run, tree, entry.key);
   while (std::optional<OpenNode> leaf = path.open_node(0)) {
     if (make_room(leaf->editor, get_required_free_size(leaf->editor, entry))) {
       return leaf->editor.insert_entry(leaf->index, entry);
@@ -234,8 +234,8 @@ void insert_with_splits(PageAccess& pages, const TreeId& tree, const Entry& entr
   }
 }
 
-void remove_empty_leaf(PageAccess& pages, const TreeId& tree, ByteSpan key) {
-  PathEditor path(pages, tree, key);
+void remove_empty_leaf(const RunContext& run, const TreeId& tree, ByteSpan key) {
+  PathEditor path(run, tree, key);
   while (const std::optional<OpenNode> leaf = path.open_node(0)) {
     if (leaf->editor.get_entry_count() != 0 || !path.merge_node(*leaf)) return;
   }

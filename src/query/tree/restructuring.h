@@ -11,9 +11,9 @@ namespace redoguard {
 [[nodiscard]] size_t get_required_free_size(const Node& leaf, const Entry& entry);
 
 // Inserts `entry`, whose key is absent, and compacts or splits nodes as needed.
-void insert_with_splits(PageAccess& pages, const TreeId& tree, const Entry& entry);
+void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry);
 
 // Merges the leaf that covers `key` into a sibling while it is empty.
-void remove_empty_leaf(PageAccess& pages, const TreeId& tree, ByteSpan key);
+void remove_empty_leaf(const RunContext& run, const TreeId& tree, ByteSpan key);
 
 }  // namespace redoguard

@@ -4,8 +4,12 @@
 
 namespace redoguard {
 
-SnapshotPageAccess::SnapshotPageAccess(PageFetcher fetcher, StreamIndex stream_count, uint64_t random_seed)
-    : fetcher_(std::move(fetcher)), stream_count_(stream_count), random_state_(random_seed) {}
+SnapshotPageAccess::SnapshotPageAccess(PageFetcher fetcher, StreamIndex stream_count, uint64_t random_seed,
+                                       ValueFetcher value_fetcher)
+    : fetcher_(std::move(fetcher)),
+      value_fetcher_(std::move(value_fetcher)),
+      context_{*this, *this, *this, *this, 0, stream_count},
+      random_state_(random_seed) {}
 
 const Page* SnapshotPageAccess::read_page(PageId page_id) {
   if (const Page* page = find_private_page(page_id)) return page;
@@ -58,8 +62,44 @@ void SnapshotPageAccess::prefetch_pages(std::span<const PageId> page_ids) {
   fetch_shared_pages(absent_ids);
 }
 
-bool SnapshotPageAccess::release_pages() {
-  if (recent_pages_.size() < kGenerationPageCount) return false;
+std::optional<ByteSpan> SnapshotPageAccess::read_value(const ValueReference& reference) {
+  if (const std::optional<ByteSpan> value = find_value(reference)) return value;
+  prefetch_values({&reference, 1});
+  const std::optional<ByteSpan> value = find_value(reference);
+  if (!value) missing_values_.push_back(reference);
+  return value;
+}
+
+void SnapshotPageAccess::prefetch_values(std::span<const ValueReference> references) {
+  std::vector<ValueReference> absent_references;
+  for (const ValueReference& reference : references) {
+    if (!find_value(reference)) absent_references.push_back(reference);
+  }
+  if (absent_references.empty()) return;
+  REDOGUARD_CHECK(value_fetcher_ != nullptr);
+  const std::vector<SharedBytes> values = value_fetcher_(absent_references);
+  REDOGUARD_CHECK(values.size() == absent_references.size(), "fetched={} requested={}", values.size(),
+                  absent_references.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!values[index].empty() && recent_values_.emplace(absent_references[index], values[index]).second) {
+      recent_value_size_ += values[index].size();
+    }
+  }
+}
+
+std::optional<ByteSpan> SnapshotPageAccess::find_value(const ValueReference& reference) {
+  if (const auto found = recent_values_.find(reference); found != recent_values_.end())
+    return found->second.get_span();
+  const auto found = older_values_.find(reference);
+  if (found == older_values_.end()) return std::nullopt;
+  recent_value_size_ += reference.size;
+  return (recent_values_[reference] = found->second).get_span();
+}
+
+bool SnapshotPageAccess::release_memory() {
+  if (recent_pages_.size() < kGenerationPageCount && recent_value_size_ < kGenerationValueSize) return false;
+  older_values_ = std::exchange(recent_values_, {});
+  recent_value_size_ = 0;
   older_pages_ = std::exchange(recent_pages_, {});
   return true;
 }

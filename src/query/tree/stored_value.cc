@@ -39,12 +39,12 @@ ChunkReference get_reference(ByteSpan references, size_t index) {
   return reference;
 }
 
-const Page* open_overflow_page(PageAccess& pages, const TreeId& tree, PageId page_id) {
-  return check_tree_page(pages, pages.open_page_for_write(page_id), page_id, PageType::kOverflow, tree);
+const Page* open_overflow_page(const RunContext& run, const TreeId& tree, PageId page_id) {
+  return check_tree_page(run, run.pages.open_page_for_write(page_id), page_id, PageType::kOverflow, tree);
 }
 
 // Stores the front of `value` in the current overflow page, or in a new one, and removes it from `value`.
-bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator, ByteSpan& value,
+bool store_chunk(const RunContext& run, const TreeId& tree, PageAllocator& allocator, ByteSpan& value,
                  Bytes& references) {
   PageAllocator::PackingPosition target = allocator.get_packing_position();
   const size_t free_size = target.page_id == PageId{} ? 0 : kMaxChunkSize - target.used_size;
@@ -53,10 +53,10 @@ bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator
   value.remove_prefix(chunk.size());
   const Page* page = nullptr;
   if (!needs_new_page) {
-    page = open_overflow_page(pages, tree, target.page_id);
+    page = open_overflow_page(run, tree, target.page_id);
   } else if (const std::optional<PageId> allocated = allocator.allocate_page()) {
     target = {*allocated, 0};
-    page = format_tree_page(pages, target.page_id, PageType::kOverflow, tree);
+    page = format_tree_page(run.pages, target.page_id, PageType::kOverflow, tree);
   } else {
     return false;
   }
@@ -68,31 +68,31 @@ bool store_chunk(PageAccess& pages, const TreeId& tree, PageAllocator& allocator
   target.used_size += chunk.size();
   allocator.set_packing_position(target);
   if (page == nullptr) return false;
-  write_field(pages, target.page_id, kChunkCountOffset,
+  write_field(run.pages, target.page_id, kChunkCountOffset,
               static_cast<uint16_t>(load_field<uint16_t>(*page, kChunkCountOffset) + 1));
-  pages.write_bytes(target.page_id, reference.offset, chunk);
+  run.pages.write_bytes(target.page_id, reference.offset, chunk);
   references.append(get_object_bytes(reference));
   return true;
 }
 
 // Since it became empty, the page may have taken another chunk, and may even have been freed and reused.
-void release_overflow_page(PageAccess& pages, PageAllocator& allocator, PageId page_id) {
-  const Page* page = pages.open_page_for_write(page_id);
+void release_overflow_page(const RunContext& run, PageAllocator& allocator, PageId page_id) {
+  const Page* page = run.pages.open_page_for_write(page_id);
   if (page == nullptr || load_field<PageType>(*page, 0) != PageType::kOverflow ||
       load_field<uint16_t>(*page, kChunkCountOffset) != 0) {
     return;
   }
   if (allocator.get_packing_position().page_id == page_id) allocator.set_packing_position({});
-  write_field(pages, page_id, 0, PageType::kUnused);
+  write_field(run.pages, page_id, 0, PageType::kUnused);
   allocator.free_page(page_id);
 }
 
-void free_chunk(PageAccess& pages, const TreeId& tree, PageId page_id) {
-  const Page* page = open_overflow_page(pages, tree, page_id);
+void free_chunk(const RunContext& run, const TreeId& tree, PageId page_id) {
+  const Page* page = open_overflow_page(run, tree, page_id);
   if (page == nullptr) return;
   const auto chunk_count = static_cast<uint16_t>(load_field<uint16_t>(*page, kChunkCountOffset) - 1);
-  write_field(pages, page_id, kChunkCountOffset, chunk_count);
-  if (chunk_count == 0) defer_page_release(pages, tree, page_id, release_overflow_page);
+  write_field(run.pages, page_id, kChunkCountOffset, chunk_count);
+  if (chunk_count == 0) defer_page_release(run, tree, page_id, release_overflow_page);
 }
 
 // Returns the concatenated chunks. Reads every page even if one is missing.
@@ -125,26 +125,27 @@ std::optional<Bytes> concatenate_chunks(ByteSpan references, absl::FunctionRef<c
 
 }  // namespace
 
-bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& output) {
+bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Bytes& output) {
   const size_t depth_offset = output.size();
   output.push_back(0);
   if (value.size() <= kMaxInlineValueSize) {
     output.append(value);
     return true;
   }
-  auto allocator = PageAllocator::open_state(pages, tree, pages.get_stream());
+  auto allocator = PageAllocator::open_state(run, tree, run.stream);
   if (!allocator) return false;
   bool is_complete = true;
   for (Bytes references;; value = references) {
     ++output[depth_offset];
-    while (!value.empty()) is_complete &= store_chunk(pages, tree, *allocator, value, output);
+    while (!value.empty()) is_complete &= store_chunk(run, tree, *allocator, value, output);
     if (!is_complete || output.size() - depth_offset - 1 <= kMaxInlineValueSize) return is_complete;
     references.assign(output, depth_offset + 1);
     output.resize(depth_offset + 1);
   }
 }
 
-bool overwrite_overflow_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value, ByteSpan value) {
+bool overwrite_overflow_value(const RunContext& run, const TreeId& tree, ByteSpan stored_value,
+                              ByteSpan value) {
   if (stored_value.front() != 1) return false;
   const ByteSpan references = stored_value.substr(1);
   const size_t count = get_reference_count(references);
@@ -153,38 +154,38 @@ bool overwrite_overflow_value(PageAccess& pages, const TreeId& tree, ByteSpan st
   if (stored_size != value.size()) return false;
   for (size_t index = 0; index < count; ++index) {
     const ChunkReference reference = get_reference(references, index);
-    if (open_overflow_page(pages, tree, reference.get_page_id()) != nullptr) {
-      pages.write_bytes(reference.get_page_id(), reference.offset, value.substr(0, reference.size));
+    if (open_overflow_page(run, tree, reference.get_page_id()) != nullptr) {
+      run.pages.write_bytes(reference.get_page_id(), reference.offset, value.substr(0, reference.size));
     }
     value.remove_prefix(reference.size);
   }
   return true;
 }
 
-void free_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value) {
+void free_value(const RunContext& run, const TreeId& tree, ByteSpan stored_value) {
   if (is_inline_value(stored_value)) return;
   // Each depth is read before the chunks that hold it are freed.
   Bytes stored_references(stored_value);
   Bytes buffer;
   for (uint8_t depth = 0; depth < static_cast<uint8_t>(stored_value.front()); ++depth) {
     stored_references.front() = static_cast<char>(stored_value.front() - depth - 1);
-    const std::optional<ByteSpan> references = load_value(pages, tree, stored_references, buffer);
+    const std::optional<ByteSpan> references = load_value(run, tree, stored_references, buffer);
     if (!references) return;
     for (size_t index = 0; index < get_reference_count(*references); ++index) {
-      free_chunk(pages, tree, get_reference(*references, index).get_page_id());
+      free_chunk(run, tree, get_reference(*references, index).get_page_id());
     }
   }
 }
 
-std::optional<ByteSpan> load_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value,
+std::optional<ByteSpan> load_value(const RunContext& run, const TreeId& tree, ByteSpan stored_value,
                                    Bytes& buffer) {
   if (is_inline_value(stored_value)) return stored_value.substr(1);
   return resolve_value(
       stored_value, buffer,
       [&](PageId page_id) {
-        return check_tree_page(pages, pages.read_page(page_id), page_id, PageType::kOverflow, tree);
+        return check_tree_page(run, run.pages.read_page(page_id), page_id, PageType::kOverflow, tree);
       },
-      [&](std::span<const PageId> page_ids) { pages.prefetch_pages(page_ids); });
+      [&](std::span<const PageId> page_ids) { run.pages.prefetch_pages(page_ids); });
 }
 
 std::optional<ByteSpan> resolve_value(ByteSpan stored_value, Bytes& buffer,

@@ -18,16 +18,16 @@ inline constexpr size_t kMaxInlineValueSize = 1024;
 [[nodiscard]] inline bool is_inline_value(ByteSpan stored_value) { return stored_value.front() == 0; }
 
 // Appends the stored form of `value` to `output`. Returns false if a page is missing.
-[[nodiscard]] bool store_value(PageAccess& pages, const TreeId& tree, ByteSpan value, Bytes& output);
+[[nodiscard]] bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Bytes& output);
 // Overwrites a value of depth 1 with `value` if their sizes are equal. Returns whether they are.
-[[nodiscard]] bool overwrite_overflow_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value,
+[[nodiscard]] bool overwrite_overflow_value(const RunContext& run, const TreeId& tree, ByteSpan stored_value,
                                             ByteSpan value);
 // Releases the chunks of `stored_value`.
-void free_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value);
+void free_value(const RunContext& run, const TreeId& tree, ByteSpan stored_value);
 
 // The result points into `stored_value`, a page or `buffer`. Empty if a page is missing.
-[[nodiscard]] std::optional<ByteSpan> load_value(PageAccess& pages, const TreeId& tree, ByteSpan stored_value,
-                                                 Bytes& buffer);
+[[nodiscard]] std::optional<ByteSpan> load_value(const RunContext& run, const TreeId& tree,
+                                                 ByteSpan stored_value, Bytes& buffer);
 // The same for any input and any source of pages. Throws TreeError if `stored_value` is malformed.
 [[nodiscard]] std::optional<ByteSpan> resolve_value(
     ByteSpan stored_value, Bytes& buffer, absl::FunctionRef<const Page*(PageId)> read_page,

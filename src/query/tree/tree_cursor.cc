@@ -76,7 +76,7 @@ void TreeCursor::seek_leaf() {
   is_finished_ = range_.upper && range_.lower >= *range_.upper;
   if (is_finished_) return;
 
-  store_.release_pages();
+  store_.start_row_operation();
   const ByteSpan upper = range_.upper ? ByteSpan(*range_.upper) : ByteSpan(kEndKey.data(), kEndKey.size());
   const SearchKey search = is_forward() ? SearchKey{range_.lower} : SearchKey{upper, true};
   const bool is_prefetch_due = finished_leaf_count_ >= next_leaf_prefetch_;
@@ -86,7 +86,7 @@ void TreeCursor::seek_leaf() {
     position = Node(*store_.leaf_.page).search_key(search);
   }
   if (!position.is_within_fences) {
-    const NodeLocation location = find_node(store_.get_pages(), tree_, search);
+    const NodeLocation location = find_node(store_.get_run(), tree_, search);
     if (location.page == nullptr) return skip_missing_node(location);
     if (location.parent != nullptr && is_prefetch_due) prefetch_leaves(location);
     store_.leaf_ = {tree_, location.page_id, location.page};
@@ -130,7 +130,7 @@ void TreeCursor::prefetch_leaves(const NodeLocation& location) {
     page_ids.push_back(parent.get_child(index));
   }
   next_leaf_prefetch_ = finished_leaf_count_ + std::max<size_t>(page_ids.size(), 1);
-  store_.get_pages().prefetch_pages(page_ids);
+  store_.get_run().pages.prefetch_pages(page_ids);
 }
 
 void TreeCursor::prefetch_overflow_pages() {
@@ -144,7 +144,7 @@ void TreeCursor::prefetch_overflow_pages() {
     append_first_overflow_pages(value, page_ids);
     ++next_overflow_prefetch_;
   }
-  store_.get_pages().prefetch_pages(page_ids);
+  store_.get_run().pages.prefetch_pages(page_ids);
 }
 
 }  // namespace redoguard

@@ -15,7 +15,7 @@ struct KeyRange {
 enum class ScanDirection : uint8_t { kForward, kReverse };
 
 // Iterates over a key range: `while (cursor.advance_row()) { ... }`. The tree may change between calls, and
-// the store may be attached to other pages; the cursor then continues after its current key. Rows of missing
+// the store may be attached to another run; the cursor then continues after its current key. Rows of missing
 // leaves are skipped, and the scan may end early once the execution is incomplete.
 class TreeCursor {
  public:

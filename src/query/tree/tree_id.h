@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "common/protocol/commit.h"
+#include "common/protocol/run_context.h"
 
 namespace redoguard {
 

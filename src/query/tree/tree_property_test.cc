@@ -4,7 +4,7 @@
 
 #include "query/tree/annotation.h"
 #include "query/tree/leaf_request.h"
-#include "query/tree/memory_pages.h"
+#include "query/tree/testing/memory_pages.h"
 #include "query/tree/tree_cursor.h"
 
 namespace redoguard {
@@ -146,7 +146,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
   void run_operations(const std::vector<Operation>& operations) {
     std::vector<RowList> actual_results;
     apply_annotation(pages_.run_transaction(draw_below(pages_.get_stream_count()), [&] {
-      store_.attach_pages(pages_);
+      store_.attach_run(pages_.get_context());
       actual_results.clear();
       std::vector<RowAddress> rows;
       rows.reserve(operations.size());
@@ -163,7 +163,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
   void replace_tree() {
     const TreeId old_tree = tree_;
     pages_.run_transaction(draw_below(pages_.get_stream_count()), [&] {
-      store_.attach_pages(pages_);
+      store_.attach_run(pages_.get_context());
       if (old_tree != kCatalogTree) store_.drop_tree(old_tree);
       tree_ = store_.create_tree();
       store_.put_row(tree_, "key", "value");

@@ -20,8 +20,8 @@ void check_row_size(ByteSpan key, ByteSpan value) {
 
 }  // namespace
 
-void TreeStore::attach_pages(PageAccess& pages) {
-  pages_ = &pages;
+void TreeStore::attach_run(const RunContext& run) {
+  run_ = &run;
   invalidate_pointers();
   if (value_buffer_.capacity() > kMebibyte) Bytes().swap(value_buffer_);
 }
@@ -29,7 +29,7 @@ void TreeStore::attach_pages(PageAccess& pages) {
 std::optional<ByteSpan> TreeStore::find_value(const TreeId& tree, ByteSpan key) {
   const std::optional<RowPosition> position = locate_row(tree, key);
   if (!position || !position->is_found) return std::nullopt;
-  return load_value(*pages_, tree, Node(*leaf_.page).get_entry(position->index).value, value_buffer_);
+  return load_value(*run_, tree, Node(*leaf_.page).get_entry(position->index).value, value_buffer_);
 }
 
 bool TreeStore::insert_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
@@ -50,21 +50,22 @@ bool TreeStore::erase_row(const TreeId& tree, ByteSpan key) {
   const std::optional<RowPosition> position = locate_row(tree, key);
   if (!position || !position->is_found || !open_leaf_for_write()) return false;
   row_buffer_.assign(key);
-  NodeEditor leaf(*pages_, leaf_.page_id, *leaf_.page);
-  annotate_row_change(*pages_, RowOperation::kDelete, tree, row_buffer_);
-  free_value(*pages_, tree, leaf.get_entry(position->index).value);
+  NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
+  annotate_row_change(*run_, RowOperation::kDelete, tree, row_buffer_);
+  free_value(*run_, tree, leaf.get_entry(position->index).value);
   leaf.erase_entry(position->index);
   if (leaf.get_entry_count() == 0) {
     invalidate_pointers();
-    remove_empty_leaf(*pages_, tree, row_buffer_);
+    remove_empty_leaf(*run_, tree, row_buffer_);
   }
   return true;
 }
 
 TreeId TreeStore::create_tree() {
-  const std::optional<TreeId> tree = allocate_tree(*pages_);
-  if (!tree || format_tree_page(*pages_, tree->root, PageType::kNode, *tree) == nullptr) return kMissingTree;
-  annotate_row_change(*pages_, RowOperation::kCreateTree, *tree);
+  const std::optional<TreeId> tree = allocate_tree(*run_);
+  if (!tree || format_tree_page(run_->pages, tree->root, PageType::kNode, *tree) == nullptr)
+    return kMissingTree;
+  annotate_row_change(*run_, RowOperation::kCreateTree, *tree);
   return *tree;
 }
 
@@ -73,32 +74,32 @@ void TreeStore::drop_tree(const TreeId& tree) {
   if (tree == kCatalogTree)
     throw TreeError(ErrorCode::kInvalidArgument, "the catalog tree cannot be dropped");
   invalidate_pointers();
-  free_tree(*pages_, tree);
-  annotate_row_change(*pages_, RowOperation::kDropTree, tree);
+  free_tree(*run_, tree);
+  annotate_row_change(*run_, RowOperation::kDropTree, tree);
 }
 
 std::optional<uint64_t> TreeStore::get_catalog_stamp() {
-  const Page* guard = pages_->read_page(get_guard_page(pages_->get_stream()));
+  const Page* guard = run_->pages.read_page(get_guard_page(run_->stream));
   if (guard == nullptr) return std::nullopt;
   return load_field<uint64_t>(*guard, kCatalogStampOffset);
 }
 
 void TreeStore::bump_catalog_stamp() {
-  const uint64_t stamp = pages_->generate_random() | 1;
-  for (StreamIndex stream = 0; stream < pages_->get_stream_count(); ++stream) {
-    if (pages_->open_page_for_write(get_guard_page(stream)) == nullptr) continue;
-    write_field(*pages_, get_guard_page(stream), kCatalogStampOffset, stamp);
+  const uint64_t stamp = run_->control.generate_random() | 1;
+  for (StreamIndex stream = 0; stream < run_->stream_count; ++stream) {
+    if (run_->pages.open_page_for_write(get_guard_page(stream)) == nullptr) continue;
+    write_field(run_->pages, get_guard_page(stream), kCatalogStampOffset, stamp);
   }
 }
 
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key) {
-  pages_->record_row_access(tree.stamp, key);
-  release_pages();
+  if (run_->row_observer != nullptr) run_->row_observer->record_row_access(tree.stamp, key);
+  start_row_operation();
   if (leaf_.page != nullptr && leaf_.tree == tree) {
     const SearchResult position = Node(*leaf_.page).search_key({key});
     if (position.is_within_fences) return RowPosition{position.index, position.is_found};
   }
-  const NodeLocation location = find_node(*pages_, tree, {key});
+  const NodeLocation location = find_node(*run_, tree, {key});
   leaf_ = {tree, location.page_id, location.page};
   if (location.page == nullptr) return std::nullopt;
   return RowPosition{location.position.index, location.position.is_found};
@@ -106,39 +107,40 @@ std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, 
 
 bool TreeStore::open_leaf_for_write() {
   ++version_;
-  if (!leaf_.is_writable) leaf_.page = pages_->open_page_for_write(leaf_.page_id);
+  if (!leaf_.is_writable) leaf_.page = run_->pages.open_page_for_write(leaf_.page_id);
   leaf_.is_writable = leaf_.page != nullptr;
   return leaf_.is_writable;
 }
 
 void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position) {
   if (!open_leaf_for_write()) return;
-  NodeEditor leaf(*pages_, leaf_.page_id, *leaf_.page);
+  NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
   // The arguments may point into pages that are about to change.
   row_buffer_.assign(key);
   const ByteSpan old_value = position.is_found ? leaf.get_entry(position.index).value : ByteSpan{};
-  if (position.is_found && overwrite_overflow_value(*pages_, tree, old_value, value)) {
-    return annotate_row_change(*pages_, RowOperation::kUpdate, tree, row_buffer_, old_value);
+  if (position.is_found && overwrite_overflow_value(*run_, tree, old_value, value)) {
+    return annotate_row_change(*run_, RowOperation::kUpdate, tree, row_buffer_, old_value);
   }
-  if (!store_value(*pages_, tree, value, row_buffer_)) return;
+  if (!store_value(*run_, tree, value, row_buffer_)) return;
   const Entry entry{ByteSpan(row_buffer_).substr(0, key.size()), ByteSpan(row_buffer_).substr(key.size())};
   if (!position.is_found) {
-    annotate_row_change(*pages_, RowOperation::kInsert, tree, entry.key,
-                        pages_->is_new_page(leaf_.page_id) ? ByteSpan{} : entry.value);
+    annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key,
+                        run_->changes.is_new_page(leaf_.page_id) ? ByteSpan{} : entry.value);
   } else {
-    annotate_row_change(*pages_, RowOperation::kUpdate, tree, entry.key, entry.value);
-    free_value(*pages_, tree, old_value);
+    annotate_row_change(*run_, RowOperation::kUpdate, tree, entry.key, entry.value);
+    free_value(*run_, tree, old_value);
     if (leaf.replace_value(position.index, entry.value)) return;
     leaf.erase_entry(position.index);
   }
   if (get_required_free_size(leaf, entry) <= leaf.get_free_size())
     return leaf.insert_entry(position.index, entry);
   invalidate_pointers();
-  insert_with_splits(*pages_, tree, entry);
+  insert_with_splits(*run_, tree, entry);
 }
 
-void TreeStore::release_pages() {
-  if (pages_->release_pages()) invalidate_pointers();
+void TreeStore::start_row_operation() {
+  run_->control.count_work(1);
+  if (run_->control.release_memory()) invalidate_pointers();
 }
 
 void TreeStore::invalidate_pointers() {

@@ -8,20 +8,20 @@ namespace redoguard {
 
 // Ordered maps from byte keys to byte values, as one transaction sees them. Keys compare like memcmp.
 //
-// Once PageAccess::is_incomplete, every result is provisional: a read of a missing page finds nothing and a
+// Once RunControl::is_incomplete, every result is provisional: a read of a missing page finds nothing and a
 // write to it does nothing. Callers continue, so that one execution finds all missing pages.
 //
-// Methods throw TreeError and whatever PageAccess throws. A returned ByteSpan is valid until the next call on
+// Methods throw TreeError and whatever the run throws. A returned ByteSpan is valid until the next call on
 // the store or one of its cursors, and may be an argument of that call. Construction allocates nothing. Use
-// only one store at a time per PageAccess.
+// only one store at a time per run.
 class TreeStore {
  public:
   TreeStore() = default;
-  explicit TreeStore(PageAccess& pages) : pages_(&pages) {}
+  explicit TreeStore(const RunContext& run) : run_(&run) {}
 
   // Starts another execution and keeps the buffers. Earlier cursors continue after their current key.
-  void attach_pages(PageAccess& pages);
-  [[nodiscard]] PageAccess& get_pages() const { return *pages_; }
+  void attach_run(const RunContext& run);
+  [[nodiscard]] const RunContext& get_run() const { return *run_; }
 
   [[nodiscard]] std::optional<ByteSpan> find_value(const TreeId& tree, ByteSpan key);
   // Returns false, and changes nothing, if `key` exists.
@@ -61,10 +61,11 @@ class TreeStore {
   std::optional<RowPosition> locate_row(const TreeId& tree, ByteSpan key);
   bool open_leaf_for_write();
   void write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position);
-  void release_pages();
+  // May suspend the run and invalidate page pointers.
+  void start_row_operation();
   void invalidate_pointers();
 
-  PageAccess* pages_ = nullptr;
+  const RunContext* run_ = nullptr;
   CachedLeaf leaf_;
   uint64_t version_ = 0;  // Changes whenever the page pointer of a cursor may be outdated.
   Bytes value_buffer_;

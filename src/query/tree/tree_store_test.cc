@@ -7,9 +7,9 @@
 #include "query/tree/annotation.h"
 #include "query/tree/descent.h"
 #include "query/tree/leaf_request.h"
-#include "query/tree/memory_pages.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/snapshot_page_access.h"
+#include "query/tree/testing/memory_pages.h"
 #include "query/tree/tree_cursor.h"
 
 namespace redoguard {
@@ -29,7 +29,7 @@ class TreeStoreTest : public testing::Test {
 
   Bytes run_transaction(const std::function<void()>& program, StreamIndex stream = 0) {
     return pages_.run_transaction(stream, [&] {
-      store_.attach_pages(pages_);
+      store_.attach_run(pages_.get_context());
       program();
     });
   }
@@ -58,8 +58,8 @@ class TreeStoreTest : public testing::Test {
     return {fetch_pages, kStreamCount, 1};
   }
 
-  size_t count_rows(PageAccess& pages, KeyRange range = {}) {
-    TreeStore store(pages);
+  size_t count_rows(const RunContext& run, KeyRange range = {}) {
+    TreeStore store(run);
     TreeCursor cursor(store, tree_, std::move(range));
     size_t row_count = 0;
     while (cursor.advance_row()) ++row_count;
@@ -141,7 +141,7 @@ TEST_F(TreeStoreTest, ScanPrefetchesBothPagesOfAValueThatSpansTwo) {
     for (uint64_t number = 0; number < kRowCount; number += 2) store_.erase_row(tree_, make_key(number));
   });
   SnapshotPageAccess snapshot = open_snapshot();
-  TreeStore store(snapshot);
+  TreeStore store(snapshot.get_context());
   size_t total_size = 0;
   for (TreeCursor cursor(store, tree_, {}); cursor.advance_row();)
     total_size += cursor.read_value().value_or("").size();
@@ -170,7 +170,7 @@ TEST_F(TreeStoreTest, DroppedExtentsReturnToTheirHomeStreams) {
     std::set<uint64_t> page_numbers;
     run_transaction(
         [&] {
-          auto allocator = PageAllocator::open_state(pages_, tree_, stream);
+          auto allocator = PageAllocator::open_state(pages_.get_context(), tree_, stream);
           for (size_t index = 0; index < kPageCount; ++index) {
             const PageId page_id = allocator->allocate_page().value();
             ASSERT_EQ(get_home_stream(page_id, kStreamCount), stream);
@@ -206,24 +206,24 @@ TEST_F(TreeStoreTest, RejectsAnOversizedKey) {
 
 TEST_F(TreeStoreTest, ReportsALostLeafInsteadOfAMissingRow) {
   insert_rows(0, 1000, 100);
-  const PageId leaf_id = find_node(pages_, tree_, {make_key(500)}).page_id;
+  const PageId leaf_id = find_node(pages_.get_context(), tree_, {make_key(500)}).page_id;
   filter_page_ = [&](PageId page_id, SnapshotPage& page) {
     if (page_id == leaf_id) page = {};
     return true;
   };
   SnapshotPageAccess snapshot = open_snapshot();
-  EXPECT_THROW(std::ignore = TreeStore(snapshot).find_value(tree_, make_key(500)), TreeError);
-  EXPECT_THROW(count_rows(snapshot), TreeError);
+  EXPECT_THROW(std::ignore = TreeStore(snapshot.get_context()).find_value(tree_, make_key(500)), TreeError);
+  EXPECT_THROW(count_rows(snapshot.get_context()), TreeError);
 }
 
 TEST_F(TreeStoreTest, ScanSkipsMissingLeavesAndRequestsThemAll) {
   insert_rows(0, 1000, 100);
   filter_page_ = [&](PageId page_id, SnapshotPage&) { return page_id == tree_.root; };
   SnapshotPageAccess snapshot = open_snapshot();
-  EXPECT_EQ(count_rows(snapshot, {make_key(100), make_key(400)}), 0);
+  EXPECT_EQ(count_rows(snapshot.get_context(), {make_key(100), make_key(400)}), 0);
   std::vector<PageId> expected_pages;
   for (uint64_t number = 100; number < 400; ++number) {
-    const PageId page_id = find_node(pages_, tree_, {make_key(number)}).page_id;
+    const PageId page_id = find_node(pages_.get_context(), tree_, {make_key(number)}).page_id;
     if (expected_pages.empty() || expected_pages.back() != page_id) expected_pages.push_back(page_id);
   }
   EXPECT_EQ(snapshot.get_missing_pages(), expected_pages);
@@ -240,7 +240,7 @@ TEST_F(TreeStoreTest, RangeDeleteFindsItsMissingLeavesInFewExecutions) {
   // The rows fill about 450 leaves.
   EXPECT_LE(pages_.get_execution_count() - initial_execution_count, 15);
   SnapshotPageAccess snapshot = open_snapshot();
-  EXPECT_EQ(count_rows(snapshot), 0);
+  EXPECT_EQ(count_rows(snapshot.get_context()), 0);
 }
 
 TEST_F(TreeStoreTest, LeafRequestFindsEveryMissingLeaf) {
@@ -251,7 +251,7 @@ TEST_F(TreeStoreTest, LeafRequestFindsEveryMissingLeaf) {
   std::vector<PageId> expected_pages;
   for (const Bytes& key : keys) {
     rows.push_back({tree_, key});
-    expected_pages.push_back(find_node(pages_, tree_, {key}).page_id);
+    expected_pages.push_back(find_node(pages_.get_context(), tree_, {key}).page_id);
   }
   SnapshotPageAccess snapshot = open_snapshot();
   EXPECT_TRUE(request_leaves(snapshot, rows));
@@ -277,19 +277,19 @@ TEST_F(TreeStoreTest, SnapshotDependsOnlyOnTheLeavesThatItReads) {
   run_transaction([&] { store_.put_row(tree_, make_key(0), "first"); }, 1);
   run_transaction([&] { store_.put_row(tree_, make_key(999), "last"); }, 2);
   SnapshotPageAccess snapshot = open_snapshot();
-  EXPECT_EQ(TreeStore(snapshot).find_value(tree_, make_key(0)), "first");
+  EXPECT_EQ(TreeStore(snapshot.get_context()).find_value(tree_, make_key(0)), "first");
   EXPECT_EQ(snapshot.get_dependencies(), (ScnVector{{Scn{}, Scn{3}}}));
 }
 
 TEST_F(TreeStoreTest, SnapshotKeepsItsWritesPrivate) {
   insert_rows(0, 10, 100);
   SnapshotPageAccess snapshot = open_snapshot();
-  TreeStore store(snapshot);
+  TreeStore store(snapshot.get_context());
   for (uint64_t number = 10; number < 1000; ++number)
     store.put_row(tree_, make_key(number), Bytes(number * 2, 'v'));
-  EXPECT_EQ(count_rows(snapshot), 1000);
+  EXPECT_EQ(count_rows(snapshot.get_context()), 1000);
   SnapshotPageAccess other_snapshot = open_snapshot();
-  EXPECT_EQ(count_rows(other_snapshot), 10);
+  EXPECT_EQ(count_rows(other_snapshot.get_context()), 10);
 }
 
 TEST_F(TreeStoreTest, LongSnapshotScanPrefetchesWithBoundedMemory) {
@@ -298,7 +298,7 @@ TEST_F(TreeStoreTest, LongSnapshotScanPrefetchesWithBoundedMemory) {
   for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kReverse}) {
     fetch_count_ = 0;
     SnapshotPageAccess snapshot = open_snapshot();
-    TreeStore store(snapshot);
+    TreeStore store(snapshot.get_context());
     size_t total_size = 0;
     for (TreeCursor cursor(store, tree_, {}, direction); cursor.advance_row();) {
       total_size += std::ranges::count(cursor.read_value().value(), 'v');
@@ -311,8 +311,8 @@ TEST_F(TreeStoreTest, LongSnapshotScanPrefetchesWithBoundedMemory) {
 
 TEST(AnnotationTest, RejectsTruncatedInput) {
   MemoryPages pages({});
-  const Bytes encoded_record =
-      pages.run_transaction(0, [&] { TreeStore(pages).put_row(kCatalogTree, "key", Bytes(2000, 'v')); });
+  const Bytes encoded_record = pages.run_transaction(
+      0, [&] { TreeStore(pages.get_context()).put_row(kCatalogTree, "key", Bytes(2000, 'v')); });
   ByteSpan records = encoded_record;
   const Record record = take_record(records);
   EXPECT_FALSE(decode_row_changes({record.header, {}, record.annotation}));

@@ -53,7 +53,7 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
   void run_query() {
     SnapshotPageAccess pages([this](std::span<const PageId> page_ids) { return find_pages(page_ids); },
                              access_.stream_count, 0);
-    const SqlResult result = reader_(make_statements(read_.query), pages);
+    const SqlResult result = reader_(make_statements(read_.query), pages.get_context());
     if (pages.is_incomplete()) return fetch_pages(pages.get_missing_pages());
     read_.result = parse_query_result(read_.query, result);
     engine_.confirm_read(read_.snapshot, pages.get_dependencies(),

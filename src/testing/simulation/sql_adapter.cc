@@ -106,19 +106,19 @@ SqlResult decode_sql_output(ByteSpan output) {
 
 SqlReader create_sql_reader() {
   return [plans = std::make_shared<sql::PlanCache>(), executor = std::make_shared<sql::Executor>()](
-             const std::vector<SqlStatement>& statements, PageAccess& pages) {
+             const std::vector<SqlStatement>& statements, const RunContext& run) {
     SqlResult result;
     sql::ExecutionContext context;
     for (const SqlStatement& statement : statements) {
       const std::optional<sql::SqlError> error = capture_statement_error([&] {
-        const sql::PlanPointer plan = plans->get_plan(statement.text, list_parameter_types(statement), pages);
+        const sql::PlanPointer plan = plans->get_plan(statement.text, list_parameter_types(statement), run);
         Bytes parameters;
         append_parameters(statement, parameters);
         RowCollector collector(*plan);
-        executor->execute_plan(*plan, parameters, pages, context, collector);
+        executor->execute_plan(*plan, parameters, run, context, collector);
         result.statement_rows.push_back(collector.get_rows());
       });
-      if (!error || pages.is_incomplete()) continue;
+      if (!error || run.control.is_incomplete()) continue;
       result.error = fmt::format("{} {}", error->code, error->what());
       break;
     }

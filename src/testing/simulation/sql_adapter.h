@@ -33,8 +33,8 @@ struct SqlResult {
 [[nodiscard]] SqlResult decode_sql_output(ByteSpan output);
 
 // Runs read-only statements, and keeps their plans as a session thread does. The result is meaningless if the
-// pages are incomplete afterwards.
-using SqlReader = std::function<SqlResult(const std::vector<SqlStatement>&, PageAccess&)>;
+// run is incomplete afterwards.
+using SqlReader = std::function<SqlResult(const std::vector<SqlStatement>&, const RunContext&)>;
 [[nodiscard]] SqlReader create_sql_reader();
 
 }  // namespace redoguard

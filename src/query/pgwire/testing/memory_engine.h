@@ -4,7 +4,7 @@
 
 #include "common/protocol/engine.h"
 #include "query/session/program_executor.h"
-#include "query/tree/memory_pages.h"
+#include "query/tree/testing/memory_pages.h"
 
 namespace redoguard {
 

@@ -1,22 +1,28 @@
-#include "query/tree/memory_pages.h"
+#include "query/tree/testing/memory_pages.h"
 
 #include "common/base/check.h"
+#include "common/base/checksum.h"
 
 namespace redoguard {
 
-Bytes MemoryPages::run_transaction(StreamIndex stream, const std::function<void()>& program) {
-  stream_ = stream;
+Bytes MemoryPages::run_transaction(StreamIndex stream, const std::function<void()>& program,
+                                   std::optional<ValuePosition> request_values) {
+  context_.stream = stream;
+  context_.request_values = request_values;
   acquired_pages_.clear();
+  acquired_values_.clear();
   do {
     missing_pages_.clear();
+    missing_values_.clear();
     changed_pages_.clear();
     replaced_hints_.clear();
     annotation_.clear();
     deferred_actions_.clear();
     ++execution_count_;
     program();
-    for (const DeferredAction& action : std::exchange(deferred_actions_, {})) action(*this);
+    for (const Action& action : std::exchange(deferred_actions_, {})) action(context_);
     acquired_pages_.insert(missing_pages_.begin(), missing_pages_.end());
+    acquired_values_.insert(missing_values_.begin(), missing_values_.end());
   } while (is_incomplete());
   return commit_changes();
 }
@@ -32,14 +38,15 @@ const Page* MemoryPages::read_page(PageId page_id) {
     return found->second.page.get();
   }
   if (!acquire_page(page_id)) return nullptr;
-  if (auto hint = hints_[stream_].extract(page_id)) replaced_hints_.push_back(std::move(hint.mapped()));
+  if (auto hint = hints_[context_.stream].extract(page_id))
+    replaced_hints_.push_back(std::move(hint.mapped()));
   return &get_committed_page(page_id)->page;
 }
 
 const Page* MemoryPages::read_hint(PageId page_id) {
   if (!settings_.has_outdated_hints) return read_page(page_id);
-  if (!hints_[stream_].contains(page_id) && !acquire_page(page_id)) return nullptr;
-  return &hints_[stream_].try_emplace(page_id, get_committed_page(page_id)).first->second->page;
+  if (!hints_[context_.stream].contains(page_id) && !acquire_page(page_id)) return nullptr;
+  return &hints_[context_.stream].try_emplace(page_id, get_committed_page(page_id)).first->second->page;
 }
 
 const Page* MemoryPages::open_page_for_write(PageId page_id) {
@@ -72,15 +79,15 @@ bool MemoryPages::is_new_page(PageId page_id) const {
   return settings_.is_sliced && found != changed_pages_.end() && found->second.is_format;
 }
 
-void MemoryPages::defer_action(std::optional<PageId> page_id, DeferredAction action) {
-  if (!settings_.is_sliced || (page_id && changed_pages_.contains(*page_id))) return action(*this);
+void MemoryPages::defer_action(std::optional<PageId> page_id, Action action) {
+  if (!settings_.is_sliced || (page_id && changed_pages_.contains(*page_id))) return action(context_);
   deferred_actions_.push_back(std::move(action));
 }
 
-bool MemoryPages::commit_separately(const std::function<void(PageAccess&)>& action) {
+bool MemoryPages::commit_separately(const Action& action) {
   auto outer_pages = std::exchange(changed_pages_, {});
   Bytes outer_annotation = std::exchange(annotation_, {});
-  action(*this);
+  action(context_);
   const bool is_committed = !is_incomplete() && std::ranges::none_of(changed_pages_, [&](const auto& entry) {
     return outer_pages.contains(entry.first);
   });
@@ -90,17 +97,50 @@ bool MemoryPages::commit_separately(const std::function<void(PageAccess&)>& acti
   return is_committed;
 }
 
-bool MemoryPages::acquire_page(PageId page_id) {
-  if (settings_.missing_probability == 0 || acquired_pages_.contains(page_id)) return true;
+template <typename Key>
+bool MemoryPages::acquire_key(const Key& key, absl::flat_hash_set<Key>& acquired_keys,
+                              absl::flat_hash_set<Key>& missing_keys) {
+  if (settings_.missing_probability == 0 || acquired_keys.contains(key)) return true;
   const bool is_missing =
-      missing_pages_.contains(page_id) || std::bernoulli_distribution(settings_.missing_probability)(random_);
-  (is_missing ? missing_pages_ : acquired_pages_).insert(page_id);
+      missing_keys.contains(key) || std::bernoulli_distribution(settings_.missing_probability)(random_);
+  (is_missing ? missing_keys : acquired_keys).insert(key);
   return !is_missing;
+}
+
+bool MemoryPages::acquire_page(PageId page_id) {
+  return acquire_key(page_id, acquired_pages_, missing_pages_);
+}
+
+std::optional<ByteSpan> MemoryPages::read_value(const ValueReference& reference) {
+  if (!acquire_key(reference, acquired_values_, missing_values_)) return std::nullopt;
+  return get_stored_value(reference).get_span();
+}
+
+ValuePosition MemoryPages::append_values(StreamIndex stream, SharedBytes values) {
+  // As between frames, a gap separates the blocks.
+  constexpr size_t kGapSize = 68;
+  const ValuePosition position{stream, {stream_ends_[stream].value + kGapSize}};
+  stream_ends_[stream] = {position.offset.value + values.size()};
+  value_blocks_[position] = std::move(values);
+  return position;
+}
+
+SharedBytes MemoryPages::get_stored_value(const ValueReference& reference) const {
+  const ValuePosition& position = reference.position;
+  const auto next_block = value_blocks_.upper_bound(position);
+  REDOGUARD_CHECK(next_block != value_blocks_.begin(), "stream={} offset={}", position.stream,
+                  position.offset);
+  const auto& [start, block] = *std::prev(next_block);
+  const uint64_t offset = position.offset.value - start.offset.value;
+  REDOGUARD_CHECK(start.stream == position.stream && offset + reference.size <= block.size() &&
+                      compute_crc32c(block.get_span().substr(offset, reference.size)) == reference.checksum,
+                  "stream={} offset={} size={}", position.stream, position.offset, reference.size);
+  return block.get_slice(offset, reference.size);
 }
 
 Bytes MemoryPages::commit_changes() {
   RecordHeader header{0, static_cast<uint32_t>(annotation_.size()), {++scn_.value}};
-  header.dependencies[stream_] = scn_;
+  header.dependencies[context_.stream] = scn_;
   Bytes record(sizeof(header), '\0');
   for (const auto& [page_id, changed] : changed_pages_) {
     auto version = std::make_shared<SnapshotPage>(*get_committed_page(page_id));
