@@ -12,7 +12,7 @@
 #include "commands/server/signal_waiter.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/io/io_runtime.h"
-#include "query/session/program_executor.h"
+#include "query/program/program_executor.h"
 
 namespace redoguard {
 namespace {

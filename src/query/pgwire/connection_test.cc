@@ -2,7 +2,7 @@
 
 #include "query/pgwire/client_connection.h"
 #include "query/pgwire/testing/server_fixture.h"
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 
 namespace redoguard {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/base/reused_buffer.h"
+
 namespace redoguard {
 namespace {
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "query/pgwire/field_reader.h"
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/sql/value_codec.h"
 

@@ -1,1 +1,1 @@
-redoguard_add_component(session DEPENDS redoguard_fiber redoguard_sql redoguard_tree redoguard_protocol crypto TEST_DEPENDS redoguard_tree_testing)
+redoguard_add_component(session DEPENDS redoguard_fiber redoguard_program)

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <optional>
-
+#include "query/program/statement_error.h"
 #include "query/sql/sql_error.h"
-#include "query/tree/tree_id.h"
 
 namespace redoguard::sql::sqlstate {
 inline constexpr std::string_view kTransactionResolutionUnknown = "08007";
@@ -46,21 +44,6 @@ template <typename... Arguments>
 [[noreturn]] void terminate_session(std::string_view code, fmt::format_string<Arguments...> format,
                                     Arguments&&... arguments) {
   throw SessionTerminated{sql::SqlError(code, fmt::format(format, std::forward<Arguments>(arguments)...))};
-}
-
-// Runs `function` and returns the statement error that it threw, so that the caller can wait while handling
-// it; a fiber must not wait inside a catch block.
-template <typename Function>
-[[nodiscard]] std::optional<sql::SqlError> capture_statement_error(Function&& function) {
-  try {
-    function();
-    return std::nullopt;
-  } catch (sql::SqlError& error) {
-    return std::move(error);
-  } catch (const TreeError& error) {
-    const bool is_limit = error.get_code() == ErrorCode::kLimitExceeded;
-    return sql::SqlError(is_limit ? sqlstate::kProgramLimitExceeded : sqlstate::kDataCorrupted, error.what());
-  }
 }
 
 }  // namespace redoguard

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/base/busy_poller.h"
+#include "query/program/recording_page_access.h"
 #include "query/session/errors.h"
-#include "query/session/recording_page_access.h"
 
 namespace redoguard {
 namespace {

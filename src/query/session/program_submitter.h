@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/session/program_builder.h"
+#include "query/program/program_builder.h"
 #include "query/session/session_context.h"
 
 namespace redoguard {

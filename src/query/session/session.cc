@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/reused_buffer.h"
 #include "query/session/session_commands.h"
 
 namespace redoguard {

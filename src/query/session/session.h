@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/session/transaction_coordinator.h"
 #include "query/sql/value_codec.h"

@@ -2,7 +2,7 @@
 
 // The statements that have no plan: transaction control, SET, SHOW and the like.
 
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 #include "query/session/transaction_coordinator.h"
 
 namespace redoguard {

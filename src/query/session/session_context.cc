@@ -1,6 +1,7 @@
 #include "query/session/session_context.h"
 
-#include "query/session/backend_messages.h"
+#include "common/base/reused_buffer.h"
+#include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 
 namespace redoguard {

@@ -9,7 +9,7 @@
 #include <array>
 #include <cmath>
 
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 
 namespace redoguard {

@@ -4,7 +4,7 @@
 
 #include "common/base/serialization.h"
 #include "common/redo/frame.h"
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/sql/copy.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/fiber/generator.h"
-#include "query/session/result_digest.h"
+#include "query/program/result_digest.h"
 #include "query/session/transaction.h"
 
 namespace redoguard {

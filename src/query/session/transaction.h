@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/session/program_builder.h"
+#include "query/program/program_builder.h"
 #include "query/session/transaction_snapshot.h"
 
 namespace redoguard {

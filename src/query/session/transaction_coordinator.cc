@@ -3,10 +3,11 @@
 #include <algorithm>
 
 #include "common/base/check.h"
-#include "query/session/backend_messages.h"
+#include "common/base/reused_buffer.h"
+#include "query/program/backend_messages.h"
+#include "query/program/program_runner.h"
+#include "query/program/result_digest.h"
 #include "query/session/errors.h"
-#include "query/session/program_runner.h"
-#include "query/session/result_digest.h"
 
 namespace redoguard {
 namespace {

@@ -2,10 +2,10 @@
 
 #include "common/base/serialization.h"
 #include "query/pgwire/field_reader.h"
-#include "query/session/backend_messages.h"
-#include "query/session/errors.h"
-#include "query/session/program_builder.h"
-#include "query/session/program_executor.h"
+#include "query/program/backend_messages.h"
+#include "query/program/program_builder.h"
+#include "query/program/program_executor.h"
+#include "query/program/statement_error.h"
 #include "query/sql/executor.h"
 #include "query/sql/value_codec.h"
 

@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "common/protocol/engine.h"
-#include "query/session/program_executor.h"
+#include "query/program/program_executor.h"
 #include "query/tree/testing/memory_pages.h"
 
 namespace redoguard {

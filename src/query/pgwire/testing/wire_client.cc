@@ -9,7 +9,7 @@
 
 #include "common/base/check.h"
 #include "query/pgwire/field_reader.h"
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 
 namespace redoguard {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/session/program.h"
+#include "query/program/program.h"
 #include "query/sql/time_zone.h"
 
 namespace redoguard {

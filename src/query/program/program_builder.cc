@@ -1,7 +1,7 @@
-#include "query/session/program_builder.h"
+#include "query/program/program_builder.h"
 
+#include "common/base/reused_buffer.h"
 #include "common/base/serialization.h"
-#include "query/session/memory_budget.h"
 #include "query/sql/sql_error.h"
 
 namespace redoguard {

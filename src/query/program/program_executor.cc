@@ -1,7 +1,7 @@
-#include "query/session/program_executor.h"
+#include "query/program/program_executor.h"
 
 #include "common/base/serialization.h"
-#include "query/session/program_runner.h"
+#include "query/program/program_runner.h"
 
 namespace redoguard {
 namespace {

@@ -1,4 +1,4 @@
-#include "query/session/result_digest.h"
+#include "query/program/result_digest.h"
 
 #include <openssl/evp.h>
 #include <openssl/sha.h>

@@ -1,4 +1,4 @@
-#include "query/session/reservation_table.h"
+#include "query/program/reservation_table.h"
 
 #include <gmock/gmock.h>
 

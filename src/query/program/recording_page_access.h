@@ -1,7 +1,7 @@
 #pragma once
 
-#include "query/session/program.h"
-#include "query/session/reservation_table.h"
+#include "query/program/program.h"
+#include "query/program/reservation_table.h"
 
 namespace redoguard {
 

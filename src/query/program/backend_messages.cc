@@ -1,4 +1,4 @@
-#include "query/session/backend_messages.h"
+#include "query/program/backend_messages.h"
 
 #include <endian.h>
 

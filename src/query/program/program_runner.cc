@@ -1,12 +1,12 @@
-#include "query/session/program_runner.h"
+#include "query/program/program_runner.h"
 
 #include <algorithm>
 
+#include "common/base/reused_buffer.h"
 #include "common/base/serialization.h"
-#include "query/session/backend_messages.h"
-#include "query/session/errors.h"
-#include "query/session/memory_budget.h"
-#include "query/session/result_digest.h"
+#include "query/program/backend_messages.h"
+#include "query/program/result_digest.h"
+#include "query/program/statement_error.h"
 
 namespace redoguard {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/base/serialization.h"
-#include "query/session/recording_page_access.h"
+#include "query/program/recording_page_access.h"
 #include "query/sql/executor.h"
 #include "query/sql/sql_error.h"
 #include "query/tree/leaf_request.h"

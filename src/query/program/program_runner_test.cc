@@ -1,8 +1,8 @@
-#include "query/session/program_runner.h"
+#include "query/program/program_runner.h"
 
 #include <gmock/gmock.h>
 
-#include "query/session/program_builder.h"
+#include "query/program/program_builder.h"
 #include "query/sql/test_database.h"
 #include "query/tree/tree_store.h"
 

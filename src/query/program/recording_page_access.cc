@@ -1,4 +1,4 @@
-#include "query/session/recording_page_access.h"
+#include "query/program/recording_page_access.h"
 
 #include <absl/hash/hash.h>
 

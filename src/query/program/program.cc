@@ -1,4 +1,4 @@
-#include "query/session/program.h"
+#include "query/program/program.h"
 
 #include "common/base/serialization.h"
 

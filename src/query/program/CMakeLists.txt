@@ -1,0 +1,1 @@
+redoguard_add_component(program DEPENDS redoguard_sql crypto TEST_DEPENDS redoguard_tree_testing)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "query/sql/sql_error.h"
+#include "query/tree/tree_id.h"
+
+namespace redoguard {
+
+// Runs `function` and returns the statement error that it threw, so that the caller can wait while handling
+// it; a fiber must not wait inside a catch block.
+template <typename Function>
+[[nodiscard]] std::optional<sql::SqlError> capture_statement_error(Function&& function) {
+  try {
+    function();
+    return std::nullopt;
+  } catch (sql::SqlError& error) {
+    return std::move(error);
+  } catch (const TreeError& error) {
+    const bool is_limit = error.get_code() == ErrorCode::kLimitExceeded;
+    return sql::SqlError(is_limit ? sql::sqlstate::kProgramLimitExceeded : sql::sqlstate::kDataCorrupted,
+                         error.what());
+  }
+}
+
+}  // namespace redoguard
