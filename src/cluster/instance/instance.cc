@@ -1,5 +1,7 @@
 #include "cluster/instance/instance.h"
 
+#include "common/base/check.h"
+
 namespace redoguard {
 namespace {
 
@@ -65,8 +67,9 @@ void Instance::confirm_read(const CommitPoint& snapshot, const ScnVector& depend
   writer_.get_read_gate().confirm_read(snapshot, dependencies, std::move(callback));
 }
 
-void Instance::submit_commit(SharedBytes program, CommitCallback callback) {
-  writer_.submit_commit(std::move(program), std::move(callback));
+void Instance::submit_commit(CommitRequest request, CommitCallback callback) {
+  REDOGUARD_CHECK(request.values.empty(), "the writer stores no values: size={}", request.values.size());
+  writer_.submit_commit(std::move(request.program), std::move(callback));
 }
 
 }  // namespace redoguard

@@ -33,7 +33,7 @@ class Instance final : public Engine {
   void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
-  void submit_commit(SharedBytes program, CommitCallback callback) override;
+  void submit_commit(CommitRequest request, CommitCallback callback) override;
 
  private:
   void distribute_state(const InstanceState& state);

@@ -315,6 +315,11 @@ void SnapshotReader::fetch_pages(std::vector<PageId> page_ids, const CommitPoint
   implementation_->fetch_pages(std::move(page_ids), snapshot, std::move(callback));
 }
 
+void SnapshotReader::fetch_values(std::vector<ValueReference> /*references*/, const CommitPoint& /*snapshot*/,
+                                  std::function<void(Result<std::vector<SharedBytes>>)> callback) {
+  callback(make_error(ErrorCode::kUnavailable, "this instance does not read referenced values"));
+}
+
 uint64_t SnapshotReader::get_reset_count() const { return implementation_->get_reset_count(); }
 
 }  // namespace redoguard

@@ -34,6 +34,8 @@ class SnapshotReader final : public SnapshotSource {
   [[nodiscard]] SnapshotPagePointer find_cached_page(PageId page_id, const CommitPoint& snapshot) override;
   void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
                    std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override;
+  void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
+                    std::function<void(Result<std::vector<SharedBytes>>)> callback) override;
 
   // Increases whenever a commit point that this reader had published may have left the history: by a cut, or
   // because a primary instance lost its membership. Thread-safe.

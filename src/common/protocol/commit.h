@@ -11,6 +11,13 @@
 
 namespace redoguard {
 
+struct CommitRequest {
+  SharedBytes program;
+  // One opaque block, possibly empty, that is stored in a stream before the program runs. The program names
+  // parts of it by offset, size and checksum, and its run gets the start as RunContext::request_values.
+  SharedBytes values;
+};
+
 struct ProgramPlacement {
   bool prefers_forwarding_target = false;
   // For this long, other instances also forward the programs that need the pages which this one uses.
@@ -46,6 +53,8 @@ enum class CommitOutcome : uint8_t {
   kTooLarge,     // Not committed: the record would exceed kMaxRecordSize (54000).
   kUnknown,      // Possibly committed (08007).
   kDamaged,      // Not committed: a page that it needs is damaged (XX001).
+  // Not committed: CommitRequest::values may no longer be referenced. Submit a program that contains them.
+  kValuesExpired,
 };
 
 struct CommitResult {

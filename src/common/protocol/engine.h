@@ -37,6 +37,10 @@ class SnapshotSource {
   // Each page exactly as of `snapshot`, or kSnapshotTooOld, kCorruption or kUnavailable.
   virtual void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
                            std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) = 0;
+  // One verified value for each of `references`, which were read from pages as of `snapshot`; or
+  // kSnapshotTooOld, kCorruption or kUnavailable.
+  virtual void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
+                            std::function<void(Result<std::vector<SharedBytes>>)> callback) = 0;
 };
 
 // An instance as its client sessions see it. Thread safety and callbacks as in SnapshotSource.
@@ -61,8 +65,8 @@ class Engine {
   // protected in time or a lease has expired.
   virtual void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                             std::function<void(Result<>)> callback) = 0;
-  // Runs `program` atomically on current pages through the instance's ProgramExecutor. Cannot be cancelled.
-  virtual void submit_commit(SharedBytes program, CommitCallback callback) = 0;
+  // Runs `request` atomically on current pages through the instance's ProgramExecutor. Cannot be cancelled.
+  virtual void submit_commit(CommitRequest request, CommitCallback callback) = 0;
 };
 
 }  // namespace redoguard

@@ -62,7 +62,7 @@ ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& bui
     SharedBytes program =
         builder.build_program(transaction_time, context_.environment.settings.origin, request);
     auto result = await_callback<CommitResult>(
-        [&](auto callback) { context_.environment.engine.submit_commit(program, std::move(callback)); },
+        [&](auto callback) { context_.environment.engine.submit_commit({program}, std::move(callback)); },
         [] { return kNoDeadline; });
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (has_output(result)) has_reservations_ = false;
@@ -85,7 +85,7 @@ std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, W
   while (true) {
     const TimePoint submission_time = TimePoint::clock::now();
     auto result = await_callback<CommitResult>(
-        [&](auto callback) { context_.environment.engine.submit_commit(program, std::move(callback)); },
+        [&](auto callback) { context_.environment.engine.submit_commit({program}, std::move(callback)); },
         [this] {
           if (context_.client.is_disconnected()) throw ConnectionClosed{};
           return context_.check_for_cancellation();
@@ -134,7 +134,7 @@ void ProgramSubmitter::release_reservations() {
   if (!has_reservations_) return;
   // A commit without statements.
   context_.environment.engine.submit_commit(
-      ProgramBuilder(0).build_program({}, 0, make_request(ProgramKind::kCommit, {})),
+      {ProgramBuilder(0).build_program({}, 0, make_request(ProgramKind::kCommit, {}))},
       [](const CommitResult&) {});
   has_reservations_ = false;
 }

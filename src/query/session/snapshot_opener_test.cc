@@ -28,7 +28,7 @@ class HoldingEngine final : public Engine, SnapshotSource {
   }
   void confirm_read(const CommitPoint& /*snapshot*/, const ScnVector& /*dependencies*/,
                     std::function<void(Result<>)> /*callback*/) override {}
-  void submit_commit(SharedBytes /*program*/, CommitCallback /*callback*/) override {}
+  void submit_commit(CommitRequest /*request*/, CommitCallback /*callback*/) override {}
 
   Scn clock{1};
   std::deque<Request> requests;
@@ -42,6 +42,8 @@ class HoldingEngine final : public Engine, SnapshotSource {
                                                      const CommitPoint& /*snapshot*/) override {
     return nullptr;
   }
+  void fetch_values(std::vector<ValueReference> /*references*/, const CommitPoint& /*snapshot*/,
+                    std::function<void(Result<std::vector<SharedBytes>>)> /*callback*/) override {}
   void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
                    std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override {
     if (has_damaged_page) return callback(make_error(ErrorCode::kCorruption, "injected"));

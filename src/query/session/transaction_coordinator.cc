@@ -228,6 +228,7 @@ bool TransactionCoordinator::commit_transaction() {
     case CommitOutcome::kRolledBack:
       return handle_program_output(result.output, program);
     case CommitOutcome::kUnavailable:
+    case CommitOutcome::kValuesExpired:
       fail_commit(counters.refused_commit_count,
                   {sqlstate::kCannotConnectNow, "the transaction was not committed: " + result.output});
     case CommitOutcome::kNotPrimary:

@@ -8,12 +8,12 @@ namespace {
 // How often wait_for_scn notices a closed connection or a role change.
 constexpr Duration kCommitPointWaitTimeout = 250ms;
 
-[[noreturn]] void throw_read_error(const Error& error) {
+[[noreturn]] void throw_read_error(const Error& error, const char* damage_message = "a page is damaged") {
   switch (error.code) {
     case ErrorCode::kSnapshotTooOld:
       throw sql::SqlError(sqlstate::kSnapshotTooOld, "snapshot too old", error.message);
     case ErrorCode::kCorruption:
-      throw sql::SqlError(sqlstate::kDataCorrupted, "a page is damaged", error.message);
+      throw sql::SqlError(sqlstate::kDataCorrupted, damage_message, error.message);
     default:
       sql::throw_error(sqlstate::kCannotConnectNow, "cannot read now: {}", error.message);
   }
@@ -29,7 +29,8 @@ const RunContext& TransactionSnapshot::get_run() {
 std::unique_ptr<SnapshotPageAccess> TransactionSnapshot::make_unchanged_pages() {
   return std::make_unique<SnapshotPageAccess>(
       [this](std::span<const PageId> page_ids) { return fetch_pages(page_ids); },
-      context_.identity.access.stream_count, context_.environment.random());
+      context_.identity.access.stream_count, context_.environment.random(),
+      [this](std::span<const ValueReference> references) { return fetch_values(references); });
 }
 
 Scn TransactionSnapshot::pin_snapshot() {
@@ -89,6 +90,17 @@ std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<cons
   for (const SnapshotPagePointer& page : pages) dependencies_.merge_from(page->dependencies);
   has_unconfirmed_reads_ = true;
   return pages;
+}
+
+std::vector<SharedBytes> TransactionSnapshot::fetch_values(std::span<const ValueReference> references) {
+  const CommitPoint snapshot = open_snapshot();
+  context_.yield_to_other_sessions();
+  SnapshotSource& source = context_.environment.engine.get_snapshot_source();
+  auto fetched = context_.await_cancellable<Result<std::vector<SharedBytes>>>([&](auto callback) {
+    source.fetch_values({references.begin(), references.end()}, snapshot, std::move(callback));
+  });
+  if (!fetched) throw_read_error(fetched.error(), "a value is damaged");
+  return std::move(*fetched);
 }
 
 Scn TransactionSnapshot::wait_for_scn(Scn scn) {

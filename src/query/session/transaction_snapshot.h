@@ -35,6 +35,7 @@ class TransactionSnapshot {
   // nullptr if the page must be fetched. The snapshot must be open.
   SnapshotPagePointer find_local_page(PageId page_id);
   std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids);
+  std::vector<SharedBytes> fetch_values(std::span<const ValueReference> references);
   void check_standby_lag(const CommitPoint& commit_point) const;
 
   SessionContext& context_;

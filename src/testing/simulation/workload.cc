@@ -69,7 +69,7 @@ void Workload::submit_program(const Host& host, Program program,
   };
   node.session_loop->post_task([&node, program, record_result] {
     node.instance->submit_commit(
-        build_sql_program(make_transaction(program), node.session_loop->get_wall_time()), record_result);
+        {build_sql_program(make_transaction(program), node.session_loop->get_wall_time())}, record_result);
   });
 }
 

@@ -24,7 +24,7 @@ void MemoryEngine::answer_suspended_programs() {
 }
 
 void MemoryEngine::run_submission(Submission submission) {
-  CommitResult result = run_program(submission.program.get_span());
+  CommitResult result = run_program(submission);
   const uint64_t wait_id = result.outcome == CommitOutcome::kRolledBack ? executor_->get_wait_id() : 0;
   if (wait_id == 0) {
     submission.callback(std::move(result));
@@ -63,27 +63,36 @@ void MemoryEngine::confirm_read(const CommitPoint& /*snapshot*/, const ScnVector
   callback(behavior_.confirmation_error ? make_error(*behavior_.confirmation_error, "injected") : Result<>());
 }
 
-void MemoryEngine::submit_commit(SharedBytes program, CommitCallback callback) {
+void MemoryEngine::submit_commit(CommitRequest request, CommitCallback callback) {
   const std::lock_guard lock(mutex_);
   ++counters_.submission_count;
+  Submission submission{std::move(request.program), std::nullopt, std::move(callback)};
+  if (!request.values.empty()) {
+    submission.values = pages_.append_values(counters_.submission_count % behavior_.access.stream_count,
+                                             std::move(request.values));
+  }
   if (behavior_.holds_commits) {
-    held_commits_.push_back({std::move(program), std::move(callback)});
+    held_commits_.push_back(std::move(submission));
   } else {
-    run_submission({std::move(program), std::move(callback)});
+    run_submission(std::move(submission));
   }
 }
 
-CommitResult MemoryEngine::run_program(ByteSpan program) {
+CommitResult MemoryEngine::run_program(const Submission& submission) {
   struct RolledBack {};
   if (behavior_.commit_outcome != CommitOutcome::kCommitted)
     return {behavior_.commit_outcome, {}, "injected"};
   Bytes output;
   Bytes record;
+  const auto execute_program = [&] {
+    output.clear();
+    const bool should_commit =
+        executor_->execute_program(submission.program.get_span(), pages_.get_context(), output);
+    if (!should_commit && !pages_.is_incomplete()) throw RolledBack{};
+  };
   try {
-    record = pages_.run_transaction(scn_.value % behavior_.access.stream_count, [&] {
-      output.clear();
-      if (!executor_->execute_program(program, pages_, output) && !pages_.is_incomplete()) throw RolledBack{};
-    });
+    record = pages_.run_transaction(scn_.value % behavior_.access.stream_count, execute_program,
+                                    submission.values);
   } catch (const RolledBack&) {
     return {CommitOutcome::kRolledBack, {}, output};
   }
@@ -125,6 +134,16 @@ void MemoryEngine::fetch_pages(std::vector<PageId> page_ids, const CommitPoint& 
     pages.push_back(later == versions.begin() ? std::make_shared<SnapshotPage>() : std::prev(later)->second);
   }
   callback(std::move(pages));
+}
+
+void MemoryEngine::fetch_values(std::vector<ValueReference> references, const CommitPoint& /*snapshot*/,
+                                std::function<void(Result<std::vector<SharedBytes>>)> callback) {
+  const std::lock_guard lock(mutex_);
+  if (behavior_.fetch_error) return callback(make_error(*behavior_.fetch_error, "injected"));
+  std::vector<SharedBytes> values;
+  values.reserve(references.size());
+  for (const ValueReference& reference : references) values.push_back(pages_.get_stored_value(reference));
+  callback(std::move(values));
 }
 
 }  // namespace redoguard

@@ -8,7 +8,7 @@
 
 namespace redoguard {
 
-// An Engine that keeps every page version in memory and runs programs with the production executor.
+// An Engine that keeps every page version and value in memory and runs programs with the production executor.
 // Thread-safe.
 class MemoryEngine final : public Engine, SnapshotSource {
  public:
@@ -39,11 +39,12 @@ class MemoryEngine final : public Engine, SnapshotSource {
   void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
-  void submit_commit(SharedBytes program, CommitCallback callback) override;
+  void submit_commit(CommitRequest request, CommitCallback callback) override;
 
  private:
   struct Submission {
     SharedBytes program;
+    std::optional<ValuePosition> values;
     CommitCallback callback;
   };
   struct SuspendedProgram {
@@ -58,10 +59,12 @@ class MemoryEngine final : public Engine, SnapshotSource {
   [[nodiscard]] SnapshotPagePointer find_cached_page(PageId page_id, const CommitPoint& snapshot) override;
   void fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
                    std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override;
+  void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
+                    std::function<void(Result<std::vector<SharedBytes>>)> callback) override;
 
   void run_submission(Submission submission);
   void resume_programs();
-  CommitResult run_program(ByteSpan program);
+  CommitResult run_program(const Submission& submission);
 
   mutable std::recursive_mutex mutex_;
   Behavior behavior_;
