@@ -11,8 +11,8 @@ RedoOffset get_first_offset(ByteSpan frames) { return load_unaligned<FrameHeader
 std::optional<FrameHeader> skip_frame(ByteSpan& frames) {
   if (frames.size() < sizeof(FrameHeader)) return std::nullopt;
   const auto header = load_unaligned<FrameHeader>(frames.data());
-  if (header.records_size > frames.size() || header.get_frame_size() > frames.size()) return std::nullopt;
-  return take_frame(frames).header;
+  if (header.get_frame_size(FrameLayout::kWithoutValues) > frames.size()) return std::nullopt;
+  return take_frame(frames, FrameLayout::kWithoutValues).header;
 }
 
 }  // namespace
@@ -86,16 +86,17 @@ void RedoFeed::read_frames(StreamIndex stream, uint64_t max_size) {
   Source& source = sources_[stream];
   if (source.is_reading || source.is_waiting_to_retry) return;
   source.is_reading = true;
-  source.storage->send_request(ReadFrames{stream, merger_.get_queue_end(stream).offset, max_size},
-                               settings_.storage_timeout, [this, stream](const Result<FrameRange>& range) {
-                                 sources_[stream].is_reading = false;
-                                 if (!range) return record_error(stream, range.error());
-                                 sources_[stream].is_waiting_to_retry = range->frames.empty();
-                                 raise_tail(stream, range->tail);
-                                 add_frames(stream, range->frames);
-                                 fill_queue(stream);
-                                 on_frames_added_();
-                               });
+  source.storage->send_request(
+      ReadFrames{stream, merger_.get_queue_end(stream).offset, max_size, FrameLayout::kWithoutValues},
+      settings_.storage_timeout, [this, stream](const Result<FrameRange>& range) {
+        sources_[stream].is_reading = false;
+        if (!range) return record_error(stream, range.error());
+        sources_[stream].is_waiting_to_retry = range->frames.empty();
+        raise_tail(stream, range->tail);
+        add_frames(stream, range->frames);
+        fill_queue(stream);
+        on_frames_added_();
+      });
 }
 
 void RedoFeed::add_frames(StreamIndex stream, const SharedBytes& frames) {

@@ -14,7 +14,7 @@ class RedoFeed {
   RedoFeed(EventLoop& loop, const ApplierSettings& settings, const std::string& site, RedoMerger& merger,
            StreamIndex stream_count, std::function<void()> on_frames_added);
 
-  // `frames` are durable.
+  // `frames` are durable and in FrameLayout::kWithoutValues.
   void offer_frames(StreamIndex stream, const SharedBytes& frames);
   // Call after records were taken from the merger. Returns whether it added frames.
   bool fill_queues();

@@ -39,11 +39,12 @@ RedoMerger::RedoMerger(ClusterConfiguration configuration, const std::vector<Str
 Result<> RedoMerger::add_frames(StreamIndex stream, SharedBytes frames) {
   if (frames.empty()) return {};
   StreamQueue& queue = streams_[stream];
-  const auto end = validate_frames(frames.get_span(), configuration_.database_id, stream, queue.end);
+  const auto end = validate_frames(frames.get_span(), configuration_.database_id, stream, queue.end,
+                                   FrameLayout::kWithoutValues);
   if (!end) return tl::unexpected(end.error());
   Scn previous_scn = queue.end.scn;
   for (ByteSpan remaining = frames.get_span(); !remaining.empty();) {
-    const Frame frame = take_frame(remaining);
+    const Frame frame = take_frame(remaining, FrameLayout::kWithoutValues);
     if (frame.header.epoch > configuration_.epoch) {
       return make_error(ErrorCode::kConflict,
                         "frame of a later epoch: thread={} offset={} frame_epoch={} epoch={}", stream + 1,
@@ -56,6 +57,7 @@ Result<> RedoMerger::add_frames(StreamIndex stream, SharedBytes frames) {
     previous_scn = frame.header.last_scn;
   }
   queue.end = *end;
+  queue.queued_size += frames.size();
   queue.buffers.push_back(std::move(frames));
   return {};
 }
@@ -65,6 +67,7 @@ bool RedoMerger::seek_record(StreamQueue& queue, Scn limit_scn) const {
     if (queue.frame) {
       if (queue.frame->last_scn > limit_scn) return false;
       queue.merged = queue.frame->get_end_position();
+      queue.queued_size -= queue.frame->get_frame_size(FrameLayout::kWithoutValues);
       queue.frame.reset();
       if (queue.later_frames.empty()) queue.buffers.pop_front();
     }
@@ -72,7 +75,7 @@ bool RedoMerger::seek_record(StreamQueue& queue, Scn limit_scn) const {
       if (queue.buffers.empty()) return false;
       queue.later_frames = queue.buffers.front().get_span();
     }
-    const Frame frame = take_frame(queue.later_frames);
+    const Frame frame = take_frame(queue.later_frames, FrameLayout::kWithoutValues);
     queue.frame = frame.header;
     queue.records = frame.records;
     queue.cut = configuration_.find_cut(frame.header.epoch);

@@ -18,7 +18,8 @@ struct MergedRecord {
   const SharedBytes* buffer = nullptr;  // Owns `bytes`.
 };
 
-// Merges the frames of all streams into one sequence of records in SCN order. Does no I/O.
+// Merges the frames of all streams into one sequence of records in SCN order. Does no I/O. All frames are
+// in FrameLayout::kWithoutValues.
 class RedoMerger {
  public:
   // `starts` has one position per stream. Records up to `merged_scn` are skipped.
@@ -40,14 +41,14 @@ class RedoMerger {
   // Per stream, the end of the frames whose records have all been taken.
   [[nodiscard]] std::vector<StreamPosition> get_merged_positions() const;
   [[nodiscard]] const StreamPosition& get_queue_end(StreamIndex stream) const { return streams_[stream].end; }
-  [[nodiscard]] uint64_t get_queued_size(StreamIndex stream) const {
-    return streams_[stream].end.offset.value - streams_[stream].merged.offset.value;
-  }
+  // The size in memory of the frames after the merged position.
+  [[nodiscard]] uint64_t get_queued_size(StreamIndex stream) const { return streams_[stream].queued_size; }
 
  private:
   struct StreamQueue {
     StreamPosition merged;
     StreamPosition end;
+    uint64_t queued_size = 0;
     std::deque<SharedBytes> buffers;
     ByteSpan later_frames;             // In buffers.front(), after `frame`.
     std::optional<FrameHeader> frame;  // The frame that starts at `merged`.

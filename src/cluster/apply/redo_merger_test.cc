@@ -25,7 +25,8 @@ class RedoMergerTest : public testing::Test {
   }
 
   Result<> add_frame(StreamIndex stream, const Bytes& records, uint64_t last_scn, uint64_t epoch = 1) {
-    return merger_->add_frames(stream, make_test_frame(stream, tails_[stream], records, {last_scn}, {epoch}));
+    return merger_->add_frames(
+        stream, remove_frame_values(make_test_frame(stream, tails_[stream], records, {last_scn}, {epoch})));
   }
 
   // Void records are negative.
@@ -71,6 +72,21 @@ TEST_F(RedoMergerTest, MarksRecordsThatCutDoesNotKeep) {
   ASSERT_TRUE(add_frame(1, make_records(1, {1}), 1));
   ASSERT_TRUE(add_frame(1, {}, 6, 2));
   EXPECT_THAT(take_records(), ElementsAre(1, -3, 5, 6));
+}
+
+TEST_F(RedoMergerTest, CountsValuesInPositionsButNotInQueuedSize) {
+  RedoMerger merger({.database_id = kTestDatabaseId}, {StreamPosition{}}, {});
+  Bytes frame = Bytes(sizeof(FrameHeader), '\0') + RecordBuilder({8}, {}).get_bytes();
+  const size_t expected_size = frame.size() + sizeof(uint32_t);
+  const Bytes values(kMebibyte, 'v');
+  const StreamPosition end =
+      seal_frame(frame, {.database_id = kTestDatabaseId, .last_scn = {16}}, {}, std::array{ByteSpan(values)});
+  ASSERT_TRUE(merger.add_frames(0, remove_frame_values(SharedBytes(frame))));
+  EXPECT_EQ(merger.get_queued_size(0), expected_size);
+  EXPECT_EQ(merger.take_next_record().value().scn, Scn{8});
+  EXPECT_FALSE(merger.take_next_record());
+  EXPECT_EQ(merger.get_queued_size(0), 0);
+  EXPECT_EQ(merger.get_merged_positions(), std::vector{end});
 }
 
 TEST_F(RedoMergerTest, RejectsFrameOfLaterEpoch) {

@@ -153,7 +153,8 @@ class TestSite {
   }
 
   void offer_frames(StreamIndex stream, const SharedBytes& frames) {
-    client_->send_notification(OfferFrames{view.applier.token, get_epoch(), stream, protected_scn, frames});
+    client_->send_notification(
+        OfferFrames{view.applier.token, get_epoch(), stream, protected_scn, remove_frame_values(frames)});
   }
 
   template <typename Request>

@@ -105,7 +105,9 @@ class MemoryStorage {
       }
       take_frame(remaining);
     }
-    return FrameRange{tails[request.stream], {redo, frames.substr(0, frames.size() - remaining.size())}};
+    const SharedBytes stored(redo, frames.substr(0, frames.size() - remaining.size()));
+    return FrameRange{tails[request.stream],
+                      request.layout == FrameLayout::kStored ? stored : remove_frame_values(stored)};
   }
 
   Result<Checkpoint> execute_request(const ReadCheckpoint& /*request*/) {

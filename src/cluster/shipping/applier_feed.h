@@ -23,9 +23,11 @@ class ApplierFeed {
     });
   }
 
+  // `frames` are valid and in FrameLayout::kStored.
   // Drops the offer if the applier does not keep up; it then reads the frames from storage.
   void offer_frames(StreamIndex stream, Scn protected_scn, SharedBytes frames) {
     if (client_.get_queued_size() > kMaxQueuedSize) return;
+    frames = remove_frame_values(frames);
     delayed_size_ += frames.size();
     delayed_offers_.push_back({applier_token_, epoch_, stream, protected_scn, std::move(frames)});
     if (!progress_.may_delay_offers || delayed_size_ >= kMaxDelayedSize) return send_offers();

@@ -216,7 +216,8 @@ Task<RedoStream::ValidFrames> RedoStream::read_valid_frames(RedoOffset offset, R
                 limit.value - offset.value, context_.segments.get_segment_end(offset) - offset.value});
   SharedBytes bytes = co_await context_.segments.read_range(stream_, offset, size);
   const auto header = load_unaligned<FrameHeader>(bytes.data());
-  if (header.offset != offset || header.stream != stream_ || header.records_size > kMaxPayloadSize ||
+  if (header.offset != offset || header.stream != stream_ ||
+      uint64_t{header.records_size} + header.values_size > kMaxPayloadSize ||
       header.get_frame_size() > limit.value - offset.value) {
     co_return ValidFrames{};
   }
@@ -272,7 +273,7 @@ Task<> RedoStream::run_read_ahead() {
   read.frames.set_value(std::move(valid));
 }
 
-Task<Result<FrameRange>> RedoStream::read_frames(RedoOffset offset, uint64_t max_size) {
+Task<Result<FrameRange>> RedoStream::read_frames(RedoOffset offset, uint64_t max_size, FrameLayout layout) {
   const uint64_t truncation_count = truncation_count_;
   const StreamPosition tail = tail_;
   if (offset >= tail.offset) co_return FrameRange{tail, {}};
@@ -291,6 +292,11 @@ Task<Result<FrameRange>> RedoStream::read_frames(RedoOffset offset, uint64_t max
     const auto next_boundary = std::ranges::upper_bound(boundaries_, offset, {}, &StreamPosition::offset);
     scan_end = *std::prev(next_boundary);
     scan_end = co_await scan_frames(scan_end, offset, tail.offset);
+  }
+  if (layout == FrameLayout::kWithoutValues) {
+    const auto convert_frames = [frames = valid.frames] { return remove_frame_values(frames); };
+    const auto conversion = run_checksum_function(valid.frames.size(), convert_frames);
+    valid.frames = co_await conversion;
   }
   if (truncation_count != truncation_count_) {
     co_return make_error(ErrorCode::kUnavailable, "thread was truncated during the read: thread={}",

@@ -40,7 +40,8 @@ class RedoStream {
   void append_frames(AppendFrames request, PeerId peer, ResultCallback<StreamPosition> callback);
   // Completes when every earlier append has ended and the stream has no disk write in progress.
   Future<bool> wait_for_appends();
-  Task<Result<FrameRange>> read_frames(RedoOffset offset, uint64_t max_size);
+  Task<Result<FrameRange>> read_frames(RedoOffset offset, uint64_t max_size,
+                                       FrameLayout layout = FrameLayout::kStored);
 
  private:
   struct PendingAppend {

@@ -92,11 +92,12 @@ class StorageServer {
             make_error(ErrorCode::kUnavailable, "too many redo reads: read_count={}", read_count_));
       }
       ++read_count_;
-      reads_.start_task(forward_result<FrameRange>(stream.read_frames(request.offset, request.max_size),
-                                                   [this, respond](Result<FrameRange> range) {
-                                                     --read_count_;
-                                                     respond(range);
-                                                   }));
+      reads_.start_task(
+          forward_result<FrameRange>(stream.read_frames(request.offset, request.max_size, request.layout),
+                                     [this, respond](Result<FrameRange> range) {
+                                       --read_count_;
+                                       respond(range);
+                                     }));
     });
     server_->handle_request<ReleaseRedo>([this](ReleaseRedo request, auto responder) {
       server_->send_response(responder, store_.release_redo(request.offsets));

@@ -33,7 +33,8 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
   std::vector<std::future<Result<FrameRange>>> reads(ranges.size());
   const auto start_read = [&](StreamIndex stream, RedoOffset offset) {
     if (offset >= ranges[stream].tail.offset) return;
-    reads[stream] = client.start_request({site}, ReadFrames{stream, offset, kReadSize}, kToolRequestTimeout);
+    reads[stream] = client.start_request(
+        {site}, ReadFrames{stream, offset, kReadSize, FrameLayout::kWithoutValues}, kToolRequestTimeout);
   };
   for (StreamIndex stream = 0; stream < ranges.size(); ++stream) start_read(stream, starts[stream].offset);
   while (true) {
@@ -64,8 +65,8 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
       return make_error(ErrorCode::kConflict, "the thread was truncated: site={} thread={}", site,
                         *next_stream + 1);
     }
-    start_read(*next_stream, {merger.get_queue_end(*next_stream).offset.value + range->frames.size()});
     if (Result<> result = merger.add_frames(*next_stream, range->frames); !result) return result;
+    start_read(*next_stream, merger.get_queue_end(*next_stream).offset);
   }
 }
 

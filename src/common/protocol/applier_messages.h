@@ -19,7 +19,7 @@ struct OfferFrames {
   // The synchronous standby holds all redo up to this SCN, or none is required. A primary writes no newer
   // page to a data file; a standby applies no newer record. The applier keeps the maximum within an epoch.
   Scn protected_scn;
-  SharedBytes frames;  // May be empty.
+  SharedBytes frames;  // In FrameLayout::kWithoutValues. May be empty.
 };
 
 // Sent about every 10 ms, while it changes, on each connection that offered frames.

@@ -123,7 +123,8 @@ struct ReadFrames {
   using Response = FrameRange;
   StreamIndex stream = 0;
   RedoOffset offset;
-  uint64_t max_size = 0;
+  uint64_t max_size = 0;  // Counts stored bytes, whatever the layout of the response.
+  FrameLayout layout = FrameLayout::kStored;
 };
 
 // Cuts each stream that is longer back to `ends`. Only while the role is kClosed or kEmpty and the record has

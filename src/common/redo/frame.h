@@ -1,15 +1,16 @@
 #pragma once
 
 // A stream is a sequence of frames, byte-identical on every site. A frame is FrameHeader, zero or more
-// complete records, and zero padding up to kFrameAlignment, so that no write touches a block of an
-// acknowledged frame. A frame without records is a heartbeat.
+// complete records, the CRC32C of the values and the values if it has any, and zero padding up to
+// kFrameAlignment, so that no write touches a block of an acknowledged frame. A frame with neither records
+// nor values is a heartbeat.
 
 #include "common/base/time.h"
 #include "common/redo/record.h"
 
 namespace redoguard {
 
-inline constexpr uint32_t kFrameFormatVersion = 1;
+inline constexpr uint32_t kFrameFormatVersion = 2;
 inline constexpr size_t kFrameAlignment = 4096;
 inline constexpr uint64_t kMaxRecordSize = 3 * kGibibyte;
 
@@ -23,8 +24,14 @@ struct StreamPosition {
   friend bool operator==(const StreamPosition&, const StreamPosition&) = default;
 };
 
+// How frames follow each other in a buffer. Stream offsets always count the stored layout.
+enum class FrameLayout : uint8_t {
+  kStored,
+  kWithoutValues,  // Has neither values nor padding, but keeps the CRC32C of the values.
+};
+
 struct FrameHeader {
-  uint32_t checksum;  // CRC32C of the rest of the header and the records.
+  uint32_t checksum;  // CRC32C of the rest of the header, the records and the CRC32C of the values.
   uint32_t format_version;
   DatabaseId database_id;
   Epoch epoch;
@@ -33,10 +40,16 @@ struct FrameHeader {
   WallTime time;  // The primary's clock when the frame was sealed.
   uint32_t previous_checksum;
   StreamIndex stream;
-  uint64_t records_size;
+  uint32_t records_size;
+  uint32_t values_size;  // 0 in version 1.
 
-  [[nodiscard]] uint64_t get_frame_size() const {
-    return round_up(sizeof(FrameHeader) + records_size, kFrameAlignment);
+  [[nodiscard]] uint64_t get_frame_size(FrameLayout layout = FrameLayout::kStored) const {
+    const uint64_t size = sizeof(FrameHeader) + records_size + (values_size > 0 ? sizeof(uint32_t) : 0);
+    return layout == FrameLayout::kWithoutValues ? size : round_up(size + values_size, kFrameAlignment);
+  }
+  // The offset of the first byte of the values in the stream.
+  [[nodiscard]] RedoOffset get_values_offset() const {
+    return {offset.value + get_frame_size(FrameLayout::kWithoutValues)};
   }
   [[nodiscard]] StreamPosition get_end_position() const {
     return {{offset.value + get_frame_size()}, last_scn, checksum, time};
@@ -47,29 +60,39 @@ static_assert(sizeof(FrameHeader) == 64);
 struct Frame {
   FrameHeader header;
   ByteSpan records;
+  ByteSpan values;  // Empty in FrameLayout::kWithoutValues.
 };
 
-// `frame` holds sizeof(FrameHeader) reserved bytes and then the records. Completes `header` from them and
-// from `start`, stores it and appends the padding. The caller sets database_id, epoch, stream, last_scn and
-// time.
-StreamPosition seal_frame(Bytes& frame, FrameHeader header, const StreamPosition& start);
+// `frame` holds sizeof(FrameHeader) reserved bytes and then the records. Appends `value_blocks`, without
+// gaps between them, and the padding. Completes `header` and stores it; the caller sets database_id, epoch,
+// stream, last_scn and time. The records and the values must each be smaller than 4 GiB.
+StreamPosition seal_frame(Bytes& frame, FrameHeader header, const StreamPosition& start,
+                          std::span<const ByteSpan> value_blocks = {});
 
 // Checks that `frames` is whole frames that continue `start` with valid checksums, and returns their end.
 // Does not parse the records.
 [[nodiscard]] Result<StreamPosition> validate_frames(ByteSpan frames, DatabaseId database_id,
-                                                     StreamIndex stream, const StreamPosition& start);
+                                                     StreamIndex stream, const StreamPosition& start,
+                                                     FrameLayout layout = FrameLayout::kStored);
+
+// Converts `frames`, which passed validate_frames, from kStored to kWithoutValues. A single frame that is
+// mostly records is not copied, so the result retains at most twice its size of `frames`.
+[[nodiscard]] SharedBytes remove_frame_values(const SharedBytes& frames);
 
 // Requires that `frames` is not empty and passed validate_frames.
 [[nodiscard]] inline bool starts_with_heartbeat(ByteSpan frames) {
-  return load_unaligned<FrameHeader>(frames.data()).records_size == 0;
+  const auto header = load_unaligned<FrameHeader>(frames.data());
+  return header.records_size == 0 && header.values_size == 0;
 }
 
 // Removes the first frame from `frames`, which passed validate_frames, and returns it.
-inline Frame take_frame(ByteSpan& frames) {
+inline Frame take_frame(ByteSpan& frames, FrameLayout layout = FrameLayout::kStored) {
   const auto header = load_unaligned<FrameHeader>(frames.data());
   const ByteSpan records(frames.data() + sizeof(header), header.records_size);
-  frames.remove_prefix(header.get_frame_size());
-  return {header, records};
+  const ByteSpan values(frames.data() + header.get_frame_size(FrameLayout::kWithoutValues),
+                        layout == FrameLayout::kWithoutValues ? 0 : header.values_size);
+  frames.remove_prefix(header.get_frame_size(layout));
+  return {header, records, values};
 }
 
 }  // namespace redoguard

@@ -21,14 +21,21 @@ Bytes make_record(Scn scn, Scn previous_scn, uint16_t offset, ByteSpan bytes) {
          change;
 }
 
-Bytes make_frame(const Bytes& records, Scn last_scn, StreamPosition& position) {
+Bytes make_frame(const Bytes& records, Scn last_scn, StreamPosition& position,
+                 const std::vector<ByteSpan>& value_blocks = {}) {
   Bytes frame = Bytes(sizeof(FrameHeader), '\0') + records;
   FrameHeader header{};
   header.database_id = kDatabaseId;
   header.stream = kStream;
   header.last_scn = last_scn;
-  position = seal_frame(frame, header, position);
+  position = seal_frame(frame, header, position, value_blocks);
   return frame;
+}
+
+// Recomputes the checksum over the first `covered_size` bytes.
+void set_format_version(Bytes& frame, uint32_t format_version, size_t covered_size) {
+  store_unaligned(frame.data() + 4, format_version);
+  store_unaligned(frame.data(), compute_crc32c(ByteSpan(frame).substr(4, covered_size - 4)));
 }
 
 ChangeOutcome apply_record(Page& page, const Bytes& encoding) {
@@ -70,6 +77,91 @@ TEST(FrameTest, RejectsFramesOfAnotherHistoryDatabaseOrStream) {
   EXPECT_FALSE(validate_frames(first, {43}, kStream, {}));
   EXPECT_FALSE(validate_frames(first, kDatabaseId, 0, {}));
   EXPECT_FALSE(validate_frames(first.substr(0, 100), kDatabaseId, kStream, {}));
+}
+
+TEST(FrameTest, StoresValuesAfterRecordsAndTheirChecksum) {
+  StreamPosition end;
+  Bytes stream = make_frame({}, {1}, end);
+  const Bytes frame = make_frame("records", {9}, end, {"12345", "", "6789"});
+  stream += frame;
+  EXPECT_EQ(load_unaligned<uint32_t>(frame.data() + 64 + 7), 0xE3069283U);
+  ByteSpan remaining = frame;
+  const Frame parsed = take_frame(remaining);
+  EXPECT_TRUE(remaining.empty());
+  EXPECT_EQ(parsed.header.format_version, 2);
+  EXPECT_EQ(parsed.records, "records");
+  EXPECT_EQ(parsed.values, "123456789");
+  EXPECT_EQ(stream.substr(parsed.header.get_values_offset().value, 9), "123456789");
+}
+
+TEST(FrameTest, FrameWithOnlyValuesIsNoHeartbeat) {
+  StreamPosition end;
+  EXPECT_TRUE(starts_with_heartbeat(make_frame({}, {1}, end, {""})));
+  EXPECT_FALSE(starts_with_heartbeat(make_frame({}, {2}, end, {"value"})));
+  EXPECT_FALSE(starts_with_heartbeat(make_frame("records", {3}, end)));
+}
+
+TEST(FrameTest, BothLayoutsHaveTheSameRecordsAndEnd) {
+  StreamPosition end;
+  Bytes stored = make_frame("first", {1}, end, {Bytes(kFrameAlignment - 64 - 5 - 4, 'v')});
+  stored += make_frame({}, {2}, end, {Bytes(kFrameAlignment - 64 - 3, 'v')});
+  stored += make_frame({}, {3}, end);
+  stored += make_frame("last", {4}, end);
+  EXPECT_EQ(end.offset.value, 5 * kFrameAlignment);
+  EXPECT_EQ(validate_frames(stored, kDatabaseId, kStream, {}).value(), end);
+  const SharedBytes converted = remove_frame_values(SharedBytes(stored));
+  EXPECT_EQ(converted.size(), 4 * 64 + 2 * 4 + 9);
+  ByteSpan frames = converted.get_span();
+  EXPECT_EQ(validate_frames(frames, kDatabaseId, kStream, {}, FrameLayout::kWithoutValues).value(), end);
+  EXPECT_FALSE(validate_frames(frames, kDatabaseId, kStream, {}, FrameLayout::kStored));
+  EXPECT_FALSE(validate_frames(stored, kDatabaseId, kStream, {}, FrameLayout::kWithoutValues));
+  for (const ByteSpan expected_records : {"first", "", "", "last"}) {
+    const Frame frame = take_frame(frames, FrameLayout::kWithoutValues);
+    EXPECT_EQ(frame.records, expected_records);
+    EXPECT_TRUE(frame.values.empty());
+  }
+}
+
+TEST(FrameTest, RejectsDamageAndTruncationInBothLayouts) {
+  StreamPosition end;
+  const SharedBytes stored(make_frame("records", {9}, end, {"values"}));
+  for (const FrameLayout layout : {FrameLayout::kStored, FrameLayout::kWithoutValues}) {
+    const Bytes frame((layout == FrameLayout::kStored ? stored : remove_frame_values(stored)).get_span());
+    for (size_t index = 0; index < std::min<size_t>(frame.size(), 64 + 7 + 4 + 6); ++index) {
+      Bytes damaged = frame;
+      damaged[index] ^= 1;
+      EXPECT_FALSE(validate_frames(damaged, kDatabaseId, kStream, {}, layout)) << "index=" << index;
+      EXPECT_EQ(validate_frames(frame.substr(0, index), kDatabaseId, kStream, {}, layout).has_value(),
+                index == 0);
+    }
+  }
+}
+
+TEST(FrameTest, ConversionSharesOnlyAFrameThatIsMostlyRecords) {
+  StreamPosition end;
+  const Bytes large_content(kMebibyte, 'x');
+  const SharedBytes record_frame(make_frame(large_content, {1}, end, {"value"}));
+  const SharedBytes value_frame(make_frame("records", {2}, end, {large_content}));
+  EXPECT_TRUE(remove_frame_values(record_frame).data() == record_frame.data());
+  EXPECT_EQ(remove_frame_values(record_frame).size(), 64 + kMebibyte + 4);
+  EXPECT_TRUE(remove_frame_values(value_frame).data() != value_frame.data());
+  EXPECT_TRUE(remove_frame_values({}).empty());
+}
+
+TEST(FrameTest, ContinuesVersion1AndRejectsUnknownVersions) {
+  StreamPosition end;
+  Bytes frame = make_frame("records", {1}, end);
+  store_unaligned(frame.data() + 56, uint64_t{7});
+  for (const uint32_t format_version : {0, 3}) {
+    set_format_version(frame, format_version, 64 + 7);
+    EXPECT_FALSE(validate_frames(frame, kDatabaseId, kStream, {}));
+  }
+  set_format_version(frame, 1, 64 + 7);
+  const StreamPosition first_end = end = validate_frames(frame, kDatabaseId, kStream, {}).value();
+  Bytes value_frame = make_frame({}, {2}, end, {"value"});
+  EXPECT_EQ(validate_frames(frame + value_frame, kDatabaseId, kStream, {}).value(), end);
+  set_format_version(value_frame, 1, 64 + 4);
+  EXPECT_FALSE(validate_frames(value_frame, kDatabaseId, kStream, first_end));
 }
 
 TEST(RecordTest, RejectsTruncatedRecordsAndRangesOutsideThePage) {
