@@ -69,6 +69,9 @@ struct StorageStatus {
   PageId page_limit;  // No page at or above it was written.
   uint64_t free_disk_size = 0;
   std::string damage;  // Names the first damaged frame or page that was found; empty if none.
+  // The highest ReleaseValues::scn that has deleted a segment; durable before the deletion. Pages as of a
+  // lower SCN may reference deleted values, so a rewind below it needs a seed.
+  Scn deletion_scn;
 };
 
 struct GetStorageStatus {
@@ -99,6 +102,7 @@ struct OpenStream {
   using Response = StreamPosition;
   StreamIndex stream = 0;
   FencingToken token;
+  bool reports_durable_vector = false;  // Subscribes this connection to DurableVector until it closes.
 };
 
 // `frames` must continue the previous append, which need not be durable yet. Returns the end of `frames`.
@@ -109,6 +113,23 @@ struct AppendFrames {
   StreamIndex stream = 0;
   FencingToken token;
   SharedBytes frames;
+  bool reports_acceptance = false;  // Requests FramesAccepted.
+};
+
+// Sent on the appending connection before the response to an AppendFrames with reports_acceptance. All frames
+// up to `end` are validated, fenced, ordered and have disk space, but need not be durable. Fencing, adoption
+// and role changes keep them. Only the death of the storage process loses them, and that ends the epoch.
+struct FramesAccepted {
+  static constexpr uint16_t kType = 115;
+  StreamIndex stream = 0;
+  StreamPosition end;
+};
+
+// Sent after each flush to the connections that have opened a stream with reports_durable_vector.
+struct DurableVector {
+  static constexpr uint16_t kType = 116;
+  Epoch epoch;     // Of the site's record. Within one epoch, no element of `scns` decreases.
+  ScnVector scns;  // Per stream, the SCN of the end of the durable frames.
 };
 
 struct FrameRange {

@@ -1,0 +1,68 @@
+#pragma once
+
+// Requests to Service::kStorage about the segments of the streams as the store of referenced values. A
+// segment outlives the retained redo, which starts at StreamExtent::start, while rows reference its values.
+
+#include "common/protocol/storage_messages.h"
+#include "common/redo/value_reference.h"
+
+namespace redoguard {
+
+struct StreamBytes {
+  SharedBytes bytes;
+};
+
+struct StoredRanges {
+  std::vector<StreamRange> ranges;  // Ascending and disjoint. Each lies within one segment.
+};
+
+// Returns the values concatenated in the order of `references`, each verified against its checksum. It also
+// serves accepted frames that are not yet durable. Fails as a whole: kNotFound if a value is in a deleted
+// segment or past the accepted frames, kCorruption for a checksum mismatch, kLimitExceeded if the sizes add
+// up to more than kMaxPayloadSize.
+struct ReadValues {
+  static constexpr uint16_t kType = 140;
+  using Response = StreamBytes;
+  std::vector<ValueReference> references;
+};
+
+// As of the commit point (`epoch`, `scn`), rows reference only bytes within `referenced_ranges`. Storage
+// deletes a segment only if it lies before the retained redo, no range overlaps it, all its frames are at
+// least kReferenceHorizon below `scn`, and the site's retention SCN has reached `scn` in the same history.
+// Returns the ranges before the retained redo that are still stored. kFenced unless `applier_token` is
+// current, and kConflict if the site has another epoch.
+struct ReleaseValues {
+  static constexpr uint16_t kType = 141;
+  using Response = StoredRanges;
+  FencingToken applier_token;
+  Epoch epoch;
+  Scn scn;
+  std::vector<StreamRange> referenced_ranges;  // Ascending and disjoint.
+};
+
+// Returns all durable ranges, those of the retained redo included.
+struct ListSegments {
+  static constexpr uint16_t kType = 142;
+  using Response = StoredRanges;
+};
+
+// Returns the bytes of `range` as stored and unverified, because a range need not start at a frame. `range`
+// is part of one result of ListSegments, with bounds that are multiples of kFrameAlignment. kNotFound if the
+// segment has been deleted since.
+struct ReadSegment {
+  static constexpr uint16_t kType = 143;
+  using Response = StreamBytes;
+  StreamRange range;
+};
+
+// For a seed: durably stores the result of a ReadSegment at the same position. Only while the role is kEmpty
+// and the record has `record_revision`.
+struct WriteSegment {
+  static constexpr uint16_t kType = 144;
+  using Response = EmptyResponse;
+  uint64_t record_revision = 0;
+  ValuePosition position;
+  SharedBytes bytes;
+};
+
+}  // namespace redoguard
