@@ -16,8 +16,9 @@ ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identi
       on_snapshot_(std::move(on_snapshot)),
       last_answer_time_(loop.get_time()),
       clients_(loop) {
+  // The primary may have instances that this process's configuration file does not list yet.
+  snapshot_.leases.resize(kMaxStreamCount);
   for (const SiteTopology& site : identity.sites) {
-    snapshot_.leases.resize(std::max<size_t>(snapshot_.leases.size(), site.instance_count));
     if (site.name == identity.site) continue;
     peers_[site.name] = {};
     tasks_.start_task(poll_peer(site.name));
@@ -73,6 +74,7 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
     newest_record_.reset();
   }
   const Result<SiteControlState> control = decode_control_state(site_record);
+  if (control && !control->epoch_ids.empty()) storage_epoch_id_ = control->epoch_ids.back();
   if (control && control->newest_record) {
     // Of two forks, an agent belongs to the one on its site's storage.
     if (!newest_record_ || !includes_record(*newest_record_, *control->newest_record)) {

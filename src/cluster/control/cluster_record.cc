@@ -73,6 +73,13 @@ std::string EpochRecord::describe_loss() const {
                      promotion.keeps_durable_vector ? "may be" : "are");
 }
 
+void EpochRecord::extend_loss(const LossStart& start) {
+  complete_scn = std::min(complete_scn, start.scn);
+  complete_time = std::min(complete_time, start.time);
+  promotion.is_lossless = false;
+  promotion.keeps_durable_vector = true;
+}
+
 std::vector<uint64_t> ClusterRecord::get_epoch_ids() const {
   std::vector<uint64_t> epoch_ids;
   epoch_ids.reserve(history.size());

@@ -28,6 +28,12 @@ struct Promotion {
   bool abandons_epochs = false;
 };
 
+// Commits after these may be lost.
+struct LossStart {
+  Scn scn;
+  WallTime time{};
+};
+
 struct EpochRecord {
   Promotion promotion;
   // The target's watermark at the cut. A promotion that is not lossless may lose commits after these.
@@ -38,6 +44,8 @@ struct EpochRecord {
   std::optional<WallTime> opened_time;
 
   [[nodiscard]] std::string describe_loss() const;
+  // Makes the loss report start no later than `start`, and no longer exact. Requires that the cut is made.
+  void extend_loss(const LossStart& start);
 };
 
 struct RecordId {
@@ -72,6 +80,7 @@ struct ClusterRecord {
   std::vector<ReplacedStandby> replaced_standbys;
   // A failover chose the synchronous standby, which has not caught up since. The primary may choose again.
   bool is_standby_provisional = false;
+  std::vector<LossStart> unreported_losses;  // Of the forks that the pending promotion has superseded.
 
   [[nodiscard]] RecordId get_id() const {
     return lineage.empty() ? RecordId{configuration.version} : lineage.back();

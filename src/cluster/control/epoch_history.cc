@@ -46,6 +46,17 @@ uint64_t select_start_scn(const ClusterRecord& record, const std::vector<SiteTop
          offset;
 }
 
+LossStart get_loss_start(const EpochCut& cut) {
+  return {cut.kept.get_minimum(cut.ends.size()), std::ranges::min(cut.ends, {}, &StreamPosition::time).time};
+}
+
+// For an epoch of a forked site, of which only the cut is known.
+EpochRecord make_forked_epoch(const ClusterConfiguration& own, Epoch epoch) {
+  const EpochCut* cut = own.find_cut({epoch.value - 1});
+  const LossStart start = cut == nullptr ? LossStart{} : get_loss_start(*cut);
+  return {{.target = own.primary_site, .reason = PromotionReason::kManualFailover}, start.scn, start.time};
+}
+
 // Makes the target's history that of `record`. The epochs that the target missed stay in the history for the
 // operator, but empty and under new identifiers, so that a site that was in one of them counts as diverged.
 void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const EpochCut& cut,
@@ -57,9 +68,9 @@ void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const Epoch
   std::vector<EpochRecord> history;
   record.configuration.cuts = own.cuts;
   for (Epoch epoch = first_epoch; epoch <= last_epoch; ++epoch.value) {
-    const bool is_listed = epoch >= record.get_first_epoch() && epoch <= record.configuration.epoch;
+    const bool is_listed = epoch >= record.get_first_epoch() && (epoch <= common_epoch || epoch > own.epoch);
     Promotion& promotion =
-        history.emplace_back(is_listed ? record.get_epoch(epoch) : EpochRecord{}).promotion;
+        history.emplace_back(is_listed ? record.get_epoch(epoch) : make_forked_epoch(own, epoch)).promotion;
     promotion.id = epoch <= own.epoch ? target.control.epoch_ids[epoch.value - first_epoch.value]
                                       : promotion_id + epoch.value;
     // The target brings back what these epochs dropped, so their loss reports are no longer exact.
@@ -102,12 +113,16 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
     cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.stream_count);
   }
   if (promotion.abandons_epochs) {
-    for (const EpochRecord& missed : record.get_epochs_after(find_last_common_epoch(record, target))) {
-      epoch.complete_scn = std::min(epoch.complete_scn, missed.complete_scn);
-      epoch.complete_time = std::min(epoch.complete_time, missed.complete_time);
+    const Epoch common_epoch = find_last_common_epoch(record, target);
+    for (const EpochRecord& missed : record.get_epochs_after(common_epoch)) {
+      epoch.extend_loss({missed.complete_scn, missed.complete_time});
+    }
+    if (const EpochCut* own_cut = target.get_configuration().find_cut(common_epoch)) {
+      epoch.extend_loss(get_loss_start(*own_cut));
     }
     abandon_epochs(next, target, cut, promotion.id);
   }
+  for (const LossStart& start : std::exchange(next.unreported_losses, {})) epoch.extend_loss(start);
   // A target that had not received all redo of earlier epochs shortens those too.
   for (EpochCut& earlier_cut : configuration.cuts) clamp_cut(earlier_cut, cut);
   cut.epoch = {configuration.epoch.value++};

@@ -51,6 +51,7 @@ struct ChangeProtection {
 struct KnownRecord {
   RecordId id;  // Of the agent's newest record; 0 if it has none.
   bool is_store_continuous = false;
+  uint64_t storage_epoch_id = 0;  // In which the agent has last seen its site's storage.
 };
 
 // To any agent, from a coordinator that needs evidence that its record is current.

@@ -49,6 +49,9 @@ Task<Result<>> PromotionDriver::confirm_record(const RoleInputs& inputs) {
     const Result<KnownRecord> known = co_await request.second;
     if (known && inputs.record.is_in_lineage(known->id)) {
       confirmations.is_store_continuous |= known->is_store_continuous;
+      if (known->storage_epoch_id == inputs.record.get_epoch_id()) {
+        confirmations.sites_in_epoch.push_back(request.first);
+      }
     } else {
       std::erase(confirmations.sites, request.first);
     }

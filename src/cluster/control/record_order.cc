@@ -24,21 +24,53 @@ bool precedes_lineage(const ClusterRecord& record, const ClusterRecord& descenda
          shares_epoch(descendant, record.configuration.epoch, record.get_epoch_id());
 }
 
+bool is_forced(const Promotion& promotion) {
+  return promotion.reason == PromotionReason::kManualFailover && !promotion.is_lossless;
+}
+
+// The index in record.history of the first epoch that `other` lacks; the size if there is none.
+size_t find_branch_start(const ClusterRecord& record, const ClusterRecord& other) {
+  size_t index = record.history.size();
+  while (index > 0 && !shares_epoch(other, {record.get_first_epoch().value + index - 1},
+                                    record.history[index - 1].promotion.id)) {
+    --index;
+  }
+  return index;
+}
+
+// The index of the last forced promotion among the epochs that `other` lacks.
+std::optional<size_t> find_forced_epoch(const ClusterRecord& record, const ClusterRecord& other) {
+  std::optional<size_t> forced_index;
+  for (size_t index = find_branch_start(record, other); index < record.history.size(); ++index) {
+    if (is_forced(record.history[index].promotion)) forced_index = index;
+  }
+  return forced_index;
+}
+
 // When the operator last accepted data loss in the part of the history of `record` that `other` lacks.
 std::optional<WallTime> find_forced_promotion_time(const ClusterRecord& record, const ClusterRecord& other) {
-  const auto is_own_forced_promotion = [&](Epoch epoch, const Promotion& promotion) {
-    return promotion.reason == PromotionReason::kManualFailover && !promotion.is_lossless &&
-           !shares_epoch(other, epoch, promotion.id);
-  };
-  Epoch epoch = record.configuration.epoch;
-  if (record.promotion && is_own_forced_promotion({epoch.value + 1}, *record.promotion)) {
+  if (record.promotion && is_forced(*record.promotion) &&
+      !shares_epoch(other, {record.configuration.epoch.value + 1}, record.promotion->id)) {
     return record.promotion->requested_time;
   }
-  for (; epoch >= record.get_first_epoch(); --epoch.value) {
-    const Promotion& promotion = record.get_epoch(epoch).promotion;
-    if (is_own_forced_promotion(epoch, promotion)) return promotion.requested_time;
+  const std::optional<size_t> index = find_forced_epoch(record, other);
+  if (!index) return std::nullopt;
+  return record.history[*index].promotion.requested_time;
+}
+
+// The epochs of `fork` may have lower SCNs and earlier times than those of `record`, so the report of a
+// forced promotion that follows both must start where they parted.
+void report_fork_loss(ClusterRecord& record, const ClusterRecord& fork) {
+  const size_t own_index = find_branch_start(record, fork);
+  if (own_index == record.history.size()) return;
+  const EpochRecord& first_epoch = record.history[own_index];
+  const LossStart start{first_epoch.complete_scn, first_epoch.complete_time};
+  if (record.promotion && is_forced(*record.promotion)) {
+    record.unreported_losses.push_back(start);
+  } else if (const std::optional<size_t> index = find_forced_epoch(record, fork);
+             index && *index > own_index) {
+    record.history[*index].extend_loss(start);
   }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -87,21 +119,15 @@ bool can_supersede_fork(const ClusterRecord& record, const ClusterRecord& fork, 
 }
 
 void supersede_fork(ClusterRecord& record, const ClusterRecord& fork) {
-  // These promotions were judged by a record that the fork had replaced, so they prove nothing about its
-  // commits.
+  // A promotion that was judged without the fork's protection term proves nothing about its commits.
   const bool has_unknown_term = std::ranges::any_of(fork.lineage, [&](RecordId id) {
     return id.version == fork.configuration.protection_term && !lists_record(record, id);
   });
-  if (has_unknown_term && !find_forced_promotion_time(fork, record)) {
-    Epoch epoch = record.get_first_epoch();
-    for (EpochRecord& entry : record.history) {
-      if (!shares_epoch(fork, epoch, entry.promotion.id)) {
-        entry.promotion.is_lossless = false;
-        break;
-      }
-      ++epoch.value;
-    }
+  if (const size_t index = find_branch_start(record, fork);
+      has_unknown_term && index < record.history.size() && !find_forced_promotion_time(fork, record)) {
+    record.history[index].promotion.is_lossless = false;
   }
+  report_fork_loss(record, fork);
 
   std::vector<RecordId>& ids = record.superseded_ids;
   for (const RecordId id : fork.lineage.empty() ? std::vector{fork.get_id()} : fork.lineage) {

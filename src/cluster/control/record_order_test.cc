@@ -90,6 +90,21 @@ TEST_F(RecordOrderTest, ServingSiteContinuesWhicheverForkHasTheHigherVersion) {
   }
 }
 
+TEST_F(RecordOrderTest, LossReportCoversASupersededForkWithLowerScns) {
+  const ClusterRecord fork = promote_detached("b");
+  const uint64_t start_scn = promote_detached("c").configuration.get_start_scn().value;
+  set_tails("c", start_scn, start_scn);
+  for (const SiteTopology& site : sites_) restart_storage(site.name);
+  const ClusterRecord planned = plan_failover(record_, "c", statuses_, {true}, true).value();
+
+  ClusterRecord pending = planned;
+  supersede_fork(pending, fork);
+  EXPECT_EQ(begin_epoch(pending, sites_, statuses_).history.back().complete_scn, Scn{10});
+  ClusterRecord serving = begin_epoch(planned, sites_, statuses_);
+  supersede_fork(serving, fork);
+  EXPECT_EQ(serving.history.back().complete_scn, Scn{10});
+}
+
 TEST_F(RecordOrderTest, ExactlyOneOfTwoServingForksContinues) {
   const ClusterRecord earlier = promote_detached("c");
   const ClusterRecord later = promote_detached("b");

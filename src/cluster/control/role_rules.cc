@@ -231,23 +231,24 @@ Result<> check_primary_verification(const ClusterRecord& record, const SiteStatu
 Result<> check_record_current(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
                               const SiteStatuses& statuses, const RecordConfirmations& confirmations) {
   const ClusterConfiguration& configuration = record.configuration;
-  std::vector<std::string> missing_sites = list_unreachable_sites(sites, statuses);
-  std::erase_if(missing_sites, [&](const std::string& site) { return is_listed(confirmations.sites, site); });
-  if (missing_sites.empty()) return {};
-
   const auto has_kept_running = [&](const std::string& site) {
     const SiteStatus* status = find_site_status(statuses, site);
     return status != nullptr && status->is_verified() && !status->is_foreign_to(record);
   };
+  const bool has_current_standby = configuration.requires_standby()
+                                       ? has_kept_running(configuration.synchronous_site)
+                                       : has_verified_site(record, statuses);
+  std::vector<std::string> missing_sites = list_unreachable_sites(sites, statuses);
+  // Instances know their site's record, but not whether its disk holds redo that two old disks lack.
+  std::erase_if(missing_sites, [&](const std::string& site) {
+    return is_listed(confirmations.sites, site) &&
+           (has_current_standby || !is_listed(confirmations.sites_in_epoch, site));
+  });
+  if (missing_sites.empty() || (has_current_standby && confirmations.is_store_continuous)) return {};
   // A standby stores a record before it protects a commit under it.
   if (std::ranges::all_of(sites, [&](const SiteTopology& site) {
         return site.name == configuration.primary_site || has_kept_running(site.name);
       })) {
-    return {};
-  }
-  if (confirmations.is_store_continuous &&
-      (configuration.requires_standby() ? has_kept_running(configuration.synchronous_site)
-                                        : has_verified_site(record, statuses))) {
     return {};
   }
   return make_refusal("site {} is unreachable, and may have been promoted or hold newer commits",

@@ -21,6 +21,7 @@ struct FailoverOptions {
 struct RecordConfirmations {
   std::vector<std::string> sites;    // Every instance of these has answered, and knows of no other record.
   bool is_store_continuous = false;  // See ClusterObserver::is_store_continuous.
+  std::vector<std::string> sites_in_epoch;  // The storage of these has adopted the current epoch.
 };
 
 [[nodiscard]] Result<> check_undamaged(const std::string& site, const SiteStatus& status);

@@ -106,6 +106,7 @@ TEST_F(RoleRulesTest, RestartedCityOpensOnlyWithTheThirdSiteOrTheOperatorsStatem
   EXPECT_THAT(get_refusal(check_record_current(record_, sites_, statuses_, {{"a", "b"}, true})),
               HasSubstr("site c is unreachable"));
   EXPECT_TRUE(check_record_current(record_, sites_, statuses_, {{"c"}}));
+  EXPECT_FALSE(check_record_current(record_, sites_, statuses_, {{"c"}, true, {"c"}}));
 
   EXPECT_THAT(describe_forced_promotion(record_, "a", sites_, statuses_, true),
               HasSubstr("`redoguard failover --to a --accept-data-loss --sites-off c`"));

@@ -59,7 +59,8 @@ SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store
   server.handle_request<GetKnownRecord>([this, &server](GetKnownRecord, auto responder) {
     const std::optional<ClusterRecord>& record = context_.observer.get_newest_record();
     server.send_response(responder, KnownRecord{record ? record->get_id() : RecordId{},
-                                                context_.observer.is_store_continuous()});
+                                                context_.observer.is_store_continuous(),
+                                                context_.observer.get_storage_epoch_id()});
   });
   tasks_.start_task(run_coordinator_loop());
 }

@@ -246,19 +246,34 @@ Task<Result<>> OperatorClient::check_sites_stopped(const std::vector<std::string
   co_return Result<>();
 }
 
-Task<> OperatorClient::distribute_record(const ClusterRecord& record, const SiteStatuses& sites) {
+Task<Result<>> OperatorClient::store_record_on_site(const ClusterRecord& record, const std::string& site) {
   const Duration timeout = context_.settings.status_timeout;
-  for (const auto& entry : sites) {
-    const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(entry.first, timeout);
-    if (!status || status->is_empty() || status->is_foreign_to(record) ||
-        compare_records(record, *status->control.newest_record) != RecordOrder::kDescendant) {
-      continue;
-    }
-    SiteControlState control = status->control;
-    control.newest_record = record;
-    std::ignore = co_await context_.clients.update_site_record(entry.first, *status, status->get_role(),
-                                                               status->get_configuration(), control, timeout);
+  const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
+  if (!status || status->is_empty() || status->is_foreign_to(record) ||
+      compare_records(record, *status->control.newest_record) != RecordOrder::kDescendant) {
+    co_return get_outcome(status);
   }
+  SiteControlState control = status->control;
+  control.newest_record = record;
+  const Result<SiteStatus> updated = co_await context_.clients.update_site_record(
+      site, *status, status->get_role(), status->get_configuration(), control, timeout);
+  co_return get_outcome(updated);
+}
+
+Task<std::string> OperatorClient::distribute_record(const ClusterRecord& record, const SiteStatuses& sites) {
+  // The site's coordinator may change the site record at the same time.
+  constexpr int kAttemptCount = 3;
+  std::string failures;
+  for (const auto& entry : sites) {
+    Result<> outcome = co_await store_record_on_site(record, entry.first);
+    for (int attempt = 1; !outcome && attempt < kAttemptCount; ++attempt) {
+      outcome = co_await store_record_on_site(record, entry.first);
+    }
+    if (outcome) continue;
+    failures += fmt::format(
+        "\nsite {} has not learned of the promotion; switch it off, or repeat this command", entry.first);
+  }
+  co_return failures;
 }
 
 Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, FailoverOptions options) {
@@ -295,7 +310,8 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
   const StartFailover request{options};
   const Result<ClusterRecord> record = co_await request_promotion(site, request);
   if (!record) co_return tl::unexpected(record.error());
-  if (record->is_detached) co_await distribute_record(*record, state->statuses);
+  std::string failures;
+  if (record->is_detached) failures = co_await distribute_record(*record, state->statuses);
   Outcome standby;
   if (options.protection_mode && options.protection_mode != record->configuration.protection_mode) {
     // An automatic failover came first.
@@ -304,7 +320,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
     standby = co_await describe_synchronous_standby(*record);
   }
   if (!standby) co_return standby;
-  co_return describe_epoch(*record) + "\n" + *standby;
+  co_return describe_epoch(*record) + "\n" + *standby + failures;
 }
 
 Task<OperatorClient::Outcome> OperatorClient::run_switchover(std::string site) {

@@ -36,8 +36,10 @@ class OperatorClient {
                                             const std::string& synchronous_site);
   // Fails if the storage service, an instance or the store's member of one of `sites_off` answers.
   Task<Result<>> check_sites_stopped(const std::vector<std::string>& sites_off);
-  // Stores a detached `record` on those of `sites` that the promoted site could not reach.
-  Task<> distribute_record(const ClusterRecord& record, const SiteStatuses& sites);
+  Task<Result<>> store_record_on_site(const ClusterRecord& record, const std::string& site);
+  // Stores a detached `record` on those of `sites` that the promoted site could not reach. Returns a line for
+  // each site on which that failed.
+  Task<std::string> distribute_record(const ClusterRecord& record, const SiteStatuses& sites);
   Task<Outcome> run_failover(std::string site, FailoverOptions options);
   Task<Outcome> run_switchover(std::string site);
   Task<Outcome> run_protection_change(ProtectionMode mode, std::string synchronous_site);
