@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/messages.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -12,6 +11,10 @@ namespace {
 constexpr int kLivePrimaryLeaseCount = 5;
 // Marks a lease that a standby has released after its expiry. That is no sign of a failure of the primary.
 constexpr uint64_t kNoHolderId = 0;
+
+bool is_undecided(const Result<>& outcome) {
+  return !outcome && outcome.error().code == ErrorCode::kUnavailable;
+}
 
 }  // namespace
 
@@ -28,35 +31,6 @@ bool PromotionDriver::is_promoted(const RoleInputs& inputs, const FailoverOption
   // A promotion that lost the store or another site halfway can only be finished without it.
   return record.is_detached ? !record.promotion || promotion.sites_off == options.sites_off
                             : context_.has_store_majority();
-}
-
-Task<Result<>> PromotionDriver::confirm_record(const RoleInputs& inputs) {
-  const std::vector<SiteTopology>& sites = context_.identity.sites;
-  RecordConfirmations confirmations{.is_store_continuous = context_.observer.is_store_continuous()};
-  if (check_record_current(inputs.record, sites, inputs.statuses, confirmations)) co_return Result<>();
-
-  // The timeout is short because operator requests wait for this step.
-  std::vector<std::pair<std::string, Future<Result<KnownRecord>>>> requests;
-  for (const SiteTopology& site : sites) {
-    confirmations.sites.push_back(site.name);
-    for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
-      requests.emplace_back(
-          site.name, context_.clients.send_request(site.name, {instance}, Service::kAgent, GetKnownRecord{},
-                                                   context_.settings.peer_timeout / 4));
-    }
-  }
-  for (const auto& request : requests) {
-    const Result<KnownRecord> known = co_await request.second;
-    if (known && inputs.record.is_in_lineage(known->id)) {
-      confirmations.is_store_continuous |= known->is_store_continuous;
-      if (known->storage_epoch_id == inputs.record.get_epoch_id()) {
-        confirmations.sites_in_epoch.push_back(request.first);
-      }
-    } else {
-      std::erase(confirmations.sites, request.first);
-    }
-  }
-  co_return check_record_current(inputs.record, sites, inputs.statuses, confirmations);
 }
 
 tl::unexpected<Error> PromotionDriver::add_promotion_advice(const RoleInputs& inputs,
@@ -83,7 +57,8 @@ Task<StepResult> PromotionDriver::start_manual_failover(const RoleInputs& inputs
       plan_failover(record, inputs.site, inputs.statuses, options, context_.has_store_majority());
   if (!next) co_return tl::unexpected(next.error());
   Result<> evidence;
-  if (next->promotion->is_lossless) evidence = co_await confirm_record(inputs);
+  if (next->promotion->is_lossless) evidence = confirmer_.confirm_record(inputs.record, inputs.statuses);
+  if (is_undecided(evidence)) co_return get_step_result(evidence);
   for (const ClusterRecord& fork : inputs.forks) {
     if (const auto primary = find_running_primary(fork, inputs.statuses); primary && primary != inputs.site) {
       co_return make_error(ErrorCode::kConflict, "site {} is the open primary of a forked history", *primary);
@@ -144,7 +119,7 @@ Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
   const Result<> disk = check_primary_disk(inputs.record, inputs.statuses);
   if (!disk) co_return tl::unexpected(disk.error());
   Result<> evidence = check_primary_verification(inputs.record, inputs.statuses);
-  if (evidence) evidence = co_await confirm_record(inputs);
+  if (evidence) evidence = confirmer_.confirm_record(inputs.record, inputs.statuses);
   if (!evidence) co_return add_promotion_advice(inputs, evidence.error());
   spdlog::info("starting a new epoch after a storage restart");
   auto task = context_.commit_record(inputs, plan_lossless_promotion(inputs, PromotionReason::kRestart));
@@ -230,9 +205,8 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   if (!inputs.get_own_status().is_verified() && !context_.observer.are_peers_polled_since(eligible_time)) {
     co_return context_.get_idle_delay();
   }
-  const Result<> evidence = co_await confirm_record(inputs);
+  const Result<> evidence = confirmer_.confirm_record(inputs.record, inputs.statuses);
   if (!evidence) co_return add_promotion_advice(inputs, evidence.error());
-  if (context_.observer.get_remaining_lease_time() > Duration::zero()) co_return Duration::zero();
 
   spdlog::warn("starting an automatic failover: site {} has no write lease",
                inputs.record.configuration.primary_site);
@@ -348,8 +322,8 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     statuses = co_await fence_other_sites(inputs);
     if (!statuses) co_return tl::unexpected(statuses.error());
     validity = check_primary_verification(record, *statuses);
-    const RoleInputs fenced_inputs{record, inputs.site, *statuses};
-    if (validity) validity = co_await confirm_record(fenced_inputs);
+    if (validity) validity = confirmer_.confirm_record(record, *statuses);
+    if (is_undecided(validity)) co_return get_step_result(validity);
   } else if (record.promotion->storage_start_id != status.storage.view.storage_start_id) {
     // The disk may be old, and another site may have been promoted since the operator's statement.
     validity = add_promotion_advice(

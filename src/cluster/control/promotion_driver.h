@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/control/role_context.h"
+#include "cluster/control/record_confirmer.h"
 #include "cluster/control/role_rules.h"
 
 namespace redoguard {
@@ -24,8 +24,6 @@ class PromotionDriver {
  private:
   // Whether the promotion that `options` asks for is in progress or complete.
   [[nodiscard]] bool is_promoted(const RoleInputs& inputs, const FailoverOptions& options) const;
-  // Evaluates check_record_current, and asks the other agents if that needs their answers.
-  Task<Result<>> confirm_record(const RoleInputs& inputs);
   // Adds the command that opens this site without the evidence that `error` misses.
   [[nodiscard]] tl::unexpected<Error> add_promotion_advice(const RoleInputs& inputs,
                                                            const Error& error) const;
@@ -39,6 +37,7 @@ class PromotionDriver {
   Task<Result<Scn>> fetch_final_scn(const RoleInputs& inputs);
 
   RoleContext& context_;
+  RecordConfirmer confirmer_{context_};
   std::optional<TimePoint> eligible_time_;
   TimePoint first_request_time_;  // Of the current series of failover requests, which a command repeats.
   std::optional<TimePoint> last_request_time_;
