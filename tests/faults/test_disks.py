@@ -75,7 +75,8 @@ def test_12_standby_with_replaced_disk_is_not_promoted(scenario, disk, primary_f
     scenario.keep_fault()
     assert scenario.run_command("failover", "--to", "b", "--timeout", "5s", check=False)[0] == 1
     status = scenario.cluster.get_status()
-    assert (status["primary"], status["epoch"], status["sites"]["b"]["failover_ready"]) == ("a", epoch, False)
+    assert (status["primary"], status["epoch"]) == ("a", epoch)
+    assert status["sites"]["b"]["holds_all_commits"] is False
     scenario.run_dev("resume" if primary_fault == "pause" else "start", "a")
     if (disk, primary_fault) == ("empty", "kill"):
         confirm_promotion(scenario, "a")
@@ -152,7 +153,7 @@ def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed(start_sce
         lambda status: "damaged" in get_reasons(status, "b"), "the damage in status"
     )
     assert "thread" in get_reasons(status, "b")
-    assert not status["sites"]["b"]["failover_ready"]
+    assert not status["sites"]["b"]["holds_all_commits"]
     # Site b cannot apply past the damage, so nothing that it stores now would survive a failover.
     scenario.wait_for_status(lambda status: status["protection"]["actual"] == "blocked", "blocked commits")
     blocked_time = time.monotonic()

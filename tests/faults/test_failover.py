@@ -49,6 +49,16 @@ def test_06_standby_takes_over_when_primary_storage_fails(scenario, fault, is_lo
     scenario.check_promises("b", "c")
 
 
+def test_06_restarted_primary_replaces_an_absent_standby_unaided(scenario):
+    scenario.run_dev("kill", "c")
+    scenario.run_dev("kill", "a.storage")
+    scenario.wait_for_status(lambda status: status["primary"] == "b", "the failover")
+    scenario.run_dev("start", "a.storage")
+    scenario.wait_for_commits("b")
+    assert scenario.cluster.get_status()["synchronous_standby"] == "a"
+    scenario.check_promises("b", "a")
+
+
 @pytest.mark.parametrize("step", PROMOTION_STEPS)
 def test_07_promotion_is_finished_by_another_instance(start_scenario, step):
     scenario = start_scenario(settings={"assisted_shipping": False}, arguments=["--proxy-local-links"])
@@ -167,7 +177,7 @@ def test_11_standby_that_missed_commits_is_not_promoted(scenario, order):
         scenario.keep_fault()
         status = scenario.cluster.get_status()
         assert (status["primary"], status["epoch"]) == ("a", scenario.initial_epoch)
-        assert status["sites"]["b"]["failover_ready"] is False
+        assert status["sites"]["b"]["holds_all_commits"] is False
         assert status["sites"]["b"]["reasons"]
         assert scenario.run_command("failover", "--to", "b", "--timeout", "5s", check=False)[0] == 1
 

@@ -112,7 +112,7 @@ def test_maximum_performance_commits_without_standbys_and_needs_consent_to_fail_
     for site in "bc":
         cluster.run_dev("start", f"{site}.1")
     result = cluster.run_command("failover", "--to", "b", "--dry-run", check=False)
-    assert result.returncode == 1 and not cluster.get_status()["sites"]["b"]["failover_ready"]
+    assert result.returncode == 1 and not cluster.get_status()["sites"]["b"]["holds_all_commits"]
     cluster.run_dev("kill", "a")
     failover = ["failover", "--to", "b"]
     wait_until(lambda: "--accept-data-loss" in cluster.run_command(*failover, check=False).stderr)
@@ -159,3 +159,16 @@ def test_switchovers_succeed_without_a_pause_between_them(start_cluster):
     for site in "ba" * 15:
         cluster.run_command("switchover", "--to", site)
     assert cluster.get_status()["epoch"] == 31
+
+
+def test_sites_off_is_refused_while_any_process_answers_the_command(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    for site in "ab":
+        cluster.run_dev("link", site, "c", "--cut")
+    cluster.run_dev("kill", "b")
+    arguments = ["failover", "--to", "c", "--accept-data-loss", "--sites-off", "a,b"]
+    for process in ("a.storage", "a.1", "a.etcd"):
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == 1 and f"{process} answers" in result.stderr
+        cluster.run_dev("kill", process)
+    assert "site c is the primary" in cluster.run_command(*arguments).stdout

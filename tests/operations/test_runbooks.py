@@ -10,6 +10,7 @@ import urllib.request
 import psycopg
 import pytest
 
+from faults.disk_images import restore_image, save_image
 from harness import REPOSITORY_DIRECTORY, get_binary_path, wait_until
 
 ORIGINAL_ROLES = {"a": "primary", "b": "synchronous", "c": "asynchronous"}
@@ -81,6 +82,33 @@ class Runbook:
 
     def wait_for_status(self, condition, description):
         wait_until(lambda: condition(self.cluster.get_status()), description)
+
+    def wait_for_reason(self, site, text):
+        self.wait_for_status(
+            lambda status: any(text in reason for reason in status["sites"][site]["reasons"]),
+            f"site {site} to report {text}",
+        )
+
+    def restart_sites(self, sites):
+        """Stops every site, the standbys first, and starts only `sites`."""
+        for site in "cba":
+            self.cluster.run_dev("kill", site)
+        for site in sites:
+            self.cluster.run_dev("start", site)
+
+    def run_advised_failover(self, site, sites_off):
+        command = f"failover --to {site} --accept-data-loss --sites-off {sites_off}"
+        self.wait_for_reason(site, f"`redoguard {command}`")
+        self.cluster.run_command(*command.split())
+
+    def assert_closed(self, sites):
+        for site in sites:
+            with pytest.raises(psycopg.OperationalError), self.cluster.connect(f"{site}.1") as connection:
+                connection.execute("SELECT receipt_id FROM receipts")
+
+    def read_exported_ids(self, site):
+        lines = (self.cluster.directory / f"lost-{site}.jsonl").read_text().splitlines()
+        return [int(change["key"]["receipt_id"]) for line in lines for change in json.loads(line)["changes"]]
 
     def assert_recovered(self, expected_roles):
         """Every listed site has its role and all acknowledged rows, and commits are protected."""
@@ -202,11 +230,7 @@ def test_lost_city(runbook):
     runbook.run_next_block()
     runbook.assert_recovered(ORIGINAL_ROLES)
     for site in "ab":
-        transactions = map(json.loads, (cluster.directory / f"lost-{site}.jsonl").read_text().splitlines())
-        exported_ids = [
-            int(change["key"]["receipt_id"]) for entry in transactions for change in entry["changes"]
-        ]
-        assert exported_ids == [lost_id]
+        assert runbook.read_exported_ids(site) == [lost_id]
 
 
 def test_destroyed_city(runbook):
@@ -248,12 +272,66 @@ def test_restarted_primary_without_its_standby(runbook):
     runbook.cluster.run_dev("destroy", "b")
     runbook.cluster.run_dev("kill", "a.storage")
     runbook.cluster.run_dev("start", "a.storage")
-    runbook.wait_for_status(
-        lambda status: any("cannot be compared" in reason for reason in status["sites"]["a"]["reasons"]),
-        "the primary to ask for its standby",
-    )
+    runbook.wait_for_reason("a", "cannot be compared")
     runbook.run_next_block()
     runbook.assert_recovered({"a": "primary", "c": "synchronous"})
+
+
+def test_restart_without_a_site(runbook):
+    runbook.restart_sites("ab")
+    runbook.wait_for_reason("a", "may have been promoted")
+    runbook.assert_closed("ab")
+    result = runbook.cluster.run_command("failover", "--to", "a", "--accept-data-loss", check=False)
+    assert result.returncode == 1 and "--sites-off" in result.stderr
+    runbook.run_next_block()
+    runbook.insert_row("a")
+    runbook.cluster.run_dev("start", "c")
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_two_old_disks(runbook):
+    cluster = runbook.cluster
+    images = {}
+    for process in ("b.storage", "a.storage"):
+        cluster.run_dev("down")
+        images[process] = save_image(cluster, process)
+        cluster.run_dev("up")
+        runbook.insert_row("a")
+    runbook.wait_for_rows("c")
+    for site in "ba":
+        cluster.run_dev("kill", f"{site}.storage")
+    for process, image in images.items():
+        restore_image(cluster, process, image)
+        cluster.run_dev("start", process)
+    runbook.wait_for_reason("a", "has an old disk")
+    runbook.assert_closed("ab")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+
+
+def test_forked_history(runbook):
+    runbook.wait_for_rows("c")
+    for site in "ba":
+        runbook.cluster.run_dev("kill", site)
+    arguments = "--to c --accept-data-loss --sites-off a,b --protection maximum-performance"
+    runbook.cluster.run_command("failover", *arguments.split())
+    lost_ids = [runbook.insert_row("c")]
+    runbook.restart_sites("c")
+    runbook.run_advised_failover("c", "a,b")
+    lost_ids.append(runbook.insert_row("c"))
+    runbook.wait_for_rows("c")
+
+    runbook.restart_sites("ab")
+    runbook.run_advised_failover("a", "c")
+    runbook.expected_ids -= set(lost_ids)
+    runbook.insert_row("a")
+    runbook.restart_sites("abc")
+    for site in "ac":
+        runbook.wait_for_reason(site, "the history has forked")
+    runbook.assert_closed("abc")
+    runbook.run_next_block()
+    runbook.assert_recovered(ORIGINAL_ROLES)
+    assert runbook.read_exported_ids("c") == lost_ids
 
 
 def test_full_disk(start_runbook):
