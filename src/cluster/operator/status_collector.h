@@ -66,6 +66,9 @@ struct InstanceAnswers {
   std::map<InstanceId, LinkReport> links;
 
   [[nodiscard]] const LinkReport* find_coordinator() const;
+  // Whether a writer's link to the standby `site` satisfies `predicate`.
+  [[nodiscard]] bool has_link(const std::string& site,
+                              const std::function<bool(const StandbyLinkStatus&)>& predicate) const;
 };
 
 using ClusterAnswers = std::map<std::string, InstanceAnswers>;  // Has every configured site.

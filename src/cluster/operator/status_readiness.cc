@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/ranges.h>
 
+#include "common/protocol/failure_timing.h"
+
 namespace redoguard {
 namespace {
 
@@ -30,7 +32,15 @@ void add_unreachable_site(Readiness& readiness, const std::string& site, const C
 
 // What both the new primary and its standby need.
 void assess_apply(Readiness& readiness, const ClusterStatus& cluster, const SiteReport& site,
-                  const InstanceAnswers& answers) {
+                  const ClusterAnswers& all_answers) {
+  const auto primary = all_answers.find(cluster.state.record->configuration.primary_site);
+  const auto is_stalled = [](const StandbyLinkStatus& link) {
+    return link.apply_stall_time >= failure_timing::kDowngradeTimeout;
+  };
+  if (primary != all_answers.end() && primary->second.has_link(site.name, is_stalled)) {
+    readiness.add_failure(fmt::format("apply on site {} has stalled", site.name));
+  }
+  const InstanceAnswers& answers = all_answers.at(site.name);
   const SiteView& view = cluster.state.statuses.at(site.name).storage.view;
   if (const Result<> progress = check_apply_progress(cluster, site, answers); !progress) {
     readiness.add_failure(progress.error().message);
@@ -134,7 +144,7 @@ void assess_next_standby(Readiness& readiness, const ClusterStatus& cluster, con
     const Readiness candidate = assess_standby_candidate(cluster, site, answers);
     if (candidate.is_ready == true) {
       // The selection ignores apply, so it may choose any of these candidates.
-      assess_apply(readiness, cluster, site, answers.at(site.name));
+      assess_apply(readiness, cluster, site, answers);
       has_candidate = true;
       continue;
     }
@@ -185,8 +195,7 @@ Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site
   for (const auto& [instance, agent] : answers.at(site).agents) {
     if (!agent.failure.empty()) readiness.add_failure(agent.failure);
   }
-  assess_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name),
-               answers.at(site));
+  assess_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name), answers);
   assess_next_standby(readiness, cluster, answers);
   assess_store(readiness, state, coordinator);
   if (coordinator != nullptr) assess_record_evidence(readiness, state, *coordinator);

@@ -32,14 +32,6 @@ void add_reason(SiteReport& report, const std::string& reason) {
   }
 }
 
-bool has_link(const InstanceAnswers& primary, const std::string& site,
-              const std::function<bool(const StandbyLinkStatus&)>& predicate) {
-  return std::ranges::any_of(primary.writers, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.links,
-                               [&](const auto& link) { return link.site == site && predicate(link); });
-  });
-}
-
 void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceAnswers& answers) {
   const SiteView& view = status.storage.view;
   report.watermark_scn = status.get_watermark();
@@ -98,13 +90,17 @@ SiteReport describe_site(const ClusterState& state, const std::string& site, con
   if (std::ranges::count(list_forked_sites(record, state.statuses), site) != 0) {
     add_reason(report, describe_fork(record, site, *status));
   }
-  for (const auto& [instance, agent] : answers.at(site).agents) add_reason(report, agent.failure);
+  for (const auto& [instance, agent] : answers.at(site).agents) {
+    add_reason(report, agent.failure);
+    if (agent.instance_fault.empty()) continue;
+    add_reason(report, fmt::format("instance {}.{}: {}", site, instance, agent.instance_fault));
+  }
   describe_redo(report, *status, answers.at(site));
 
   const std::string& primary_site = record.configuration.primary_site;
   const SiteStatus* primary = find_site_status(state.statuses, primary_site);
   if (primary != nullptr && status->get_role() == SiteRole::kStandby && status->is_in_epoch_of(record) &&
-      has_link(answers.at(primary_site), site, &StandbyLinkStatus::needs_seed)) {
+      answers.at(primary_site).has_link(site, &StandbyLinkStatus::needs_seed)) {
     report.needs_seed = true;
     add_reason(report, has_redo_gap(*primary, *status)
                            ? fmt::format("the primary has recycled redo that site {0} needs; run "
@@ -143,7 +139,7 @@ void describe_unreachable_primary(ClusterStatus& cluster, const ClusterAnswers& 
 
 void describe_leased_primary(ClusterStatus& cluster, const InstanceAnswers& instances, std::string refusal) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
-  const bool is_protected = has_link(instances, configuration.synchronous_site, [](const auto& link) {
+  const bool is_protected = instances.has_link(configuration.synchronous_site, [](const auto& link) {
     return link.is_protecting && link.silence < kMaxLinkSilence;
   });
   if (configuration.is_degraded) {
@@ -215,6 +211,14 @@ void describe_readiness(ClusterStatus& cluster, SiteReport& report, const Cluste
 }
 
 }  // namespace
+
+bool InstanceAnswers::has_link(const std::string& site,
+                               const std::function<bool(const StandbyLinkStatus&)>& predicate) const {
+  return std::ranges::any_of(writers, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.links,
+                               [&](const auto& link) { return link.site == site && predicate(link); });
+  });
+}
 
 const LinkReport* InstanceAnswers::find_coordinator() const {
   const auto entry = std::ranges::find_if(links, [](const auto& link) { return link.second.is_coordinator; });

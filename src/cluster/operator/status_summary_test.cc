@@ -189,6 +189,13 @@ TEST_F(StatusSummaryTest, BlockedCoordinatorIsNotReady) {
   expect_not_ready("the history has forked");
 }
 
+TEST_F(StatusSummaryTest, NamesStalledApplyAndInstanceFaults) {
+  answers_["a"].writers[kInstance].links[0].apply_stall_time = 5s;
+  expect_not_ready("apply on site b has stalled");
+  answers_["a"].agents[{2}].instance_fault = "the writer loop is stalled";
+  EXPECT_THAT(get_status().sites[0].reasons, testing::Contains("instance a.2: the writer loop is stalled"));
+}
+
 TEST_F(StatusSummaryTest, NamesAFork) {
   const ClusterRecord common_record = record_;
   promote_site("c", {.accepts_data_loss = true});
