@@ -17,6 +17,7 @@ enum class Mutation {
   kWriteUnprotectedPage,
   kShipPartialRecord,
   kRecomputeCut,
+  kVoteWithOldStoreMember,
 };
 
 #ifdef REDOGUARD_MUTATIONS

@@ -33,6 +33,12 @@ class Environment {
     return scheduler_.draw_duration(1us, is_stalled ? max_stall_time_ : 20us);
   }
 
+  // The monotonic clock of each later process is exact, or fast or slow by one part in `divisor`.
+  void set_clock_slew(int divisor) { clock_slew_divisor_ = divisor; }
+  [[nodiscard]] double draw_clock_rate() {
+    return clock_slew_divisor_ == 0 ? 1 : 1 + scheduler_.draw_element({-1.0, 0.0, 1.0}) / clock_slew_divisor_;
+  }
+
   // The loop whose iteration is running, if any.
   [[nodiscard]] const SimulatedLoop* get_current_loop() const { return current_loop_; }
   void set_current_loop(const SimulatedLoop* loop) { current_loop_ = loop; }
@@ -42,6 +48,7 @@ class Environment {
   Network network_;
   std::list<SimulatedProcess> processes_;
   const SimulatedLoop* current_loop_ = nullptr;
+  int clock_slew_divisor_ = 0;
   uint64_t stall_period_ = 0;
   Duration max_stall_time_{};
 };

@@ -1,5 +1,7 @@
 #include "testing/simulated_environment/memory_store.h"
 
+#include <ranges>
+
 namespace redoguard {
 namespace {
 
@@ -72,7 +74,10 @@ class MemoryStore::Client final : public ConfigurationStore {
 
 MemoryStore::MemoryStore(Environment& environment, const std::vector<std::string>& sites)
     : scheduler_(environment.get_scheduler()), network_(environment.get_network()) {
-  for (const std::string& site : sites) down_counts_[site] = 0;
+  for (const std::string& site : sites) {
+    down_counts_[site] = 0;
+    images_[site] = std::make_shared<State>();
+  }
 }
 
 std::unique_ptr<ConfigurationStore> MemoryStore::create_client(EventLoop& loop) {
@@ -87,12 +92,27 @@ bool MemoryStore::are_connected(const std::string& first_site, const std::string
 }
 
 bool MemoryStore::reaches_majority(const std::string& site) {
-  const size_t connected_count = std::ranges::count_if(
-      down_counts_, [&](const auto& other) { return are_connected(site, other.first); });
-  return 2 * connected_count > down_counts_.size();
+  const size_t voter_count = std::ranges::count_if(down_counts_, [&](const auto& other) {
+    return !suspended_members_.contains(other.first) && are_connected(site, other.first);
+  });
+  return !suspended_members_.contains(site) && 2 * voter_count > down_counts_.size();
+}
+
+void MemoryStore::resume_votes() {
+  const auto sites = std::views::keys(down_counts_);
+  for (const std::string& site : std::set(suspended_members_)) {
+    const auto is_connected = [&](const std::string& other) { return are_connected(site, other); };
+    const auto is_current = [&](const std::string& other) {
+      return is_connected(other) && reaches_majority(other);
+    };
+    if (!std::ranges::all_of(sites, is_connected) && std::ranges::none_of(sites, is_current)) continue;
+    images_[site] = std::ranges::max(std::views::values(images_), {}, &State::sequence);
+    suspended_members_.erase(site);
+  }
 }
 
 std::vector<StoreMemberStatus> MemoryStore::get_member_statuses(const Host& client) {
+  resume_votes();
   std::vector<StoreMemberStatus> statuses;
   for (const auto& [site, down_count] : down_counts_) {
     const Host host = get_member_host(site);
@@ -106,6 +126,7 @@ std::vector<StoreMemberStatus> MemoryStore::get_member_statuses(const Host& clie
 
 std::optional<Host> MemoryStore::find_serving_member(const Host& client) {
   if (scheduler_.get_time() < outage_end_time_) return std::nullopt;
+  resume_votes();
   std::optional<Host> nearest;
   for (const auto& member : down_counts_) {
     const Host host = get_member_host(member.first);
@@ -124,7 +145,7 @@ void MemoryStore::process_request(const std::shared_ptr<Request>& request) {
     return scheduler_.schedule_after(scheduler_.draw_duration(20ms, 100ms),
                                      [this, request] { process_request(request); });
   }
-  StoreResponse response = apply_transaction(request->transaction);
+  StoreResponse response = apply_transaction(member->site, request->transaction);
   if (scheduler_.draw_percent(anomaly_percent_)) {
     scheduler_.schedule_after(scheduler_.draw_duration(0ms, 500ms),
                               [this, request] { process_request(request); });
@@ -138,22 +159,34 @@ void MemoryStore::process_request(const std::shared_ptr<Request>& request) {
   });
 }
 
-StoreResponse MemoryStore::apply_transaction(const StoreTransaction& transaction) {
+StoreResponse MemoryStore::apply_transaction(const std::string& site, const StoreTransaction& transaction) {
+  std::vector<Image*> voter_images;
+  Image image = images_.at(site);
+  for (auto& [other, other_image] : images_) {
+    if (suspended_members_.contains(other) || !are_connected(site, other)) continue;
+    voter_images.push_back(&other_image);
+    if (other_image->sequence > image->sequence) image = other_image;
+  }
+  const auto get_value = [&](const std::string& key) {
+    return image->values.contains(key) ? image->values.at(key) : StoredValue{};
+  };
   StoreResponse response;
-  response.is_applied = std::ranges::all_of(transaction.conditions, [this](const auto& condition) {
-    return values_[condition.key].revision == condition.expected_revision;
+  response.is_applied = std::ranges::all_of(transaction.conditions, [&](const auto& condition) {
+    return get_value(condition.key).revision == condition.expected_revision;
   });
   if (response.is_applied && !transaction.writes.empty()) {
-    earlier_values_.push_back(values_);
-    if (earlier_values_.size() > kMaxOutdatedRevisionCount) earlier_values_.pop_front();
-    ++revision_;
+    earlier_images_.push_back(image);
+    if (earlier_images_.size() > kMaxOutdatedRevisionCount) earlier_images_.pop_front();
+    State next{image->values, image->revision + 1, ++last_sequence_};
     for (const StoreTransaction::Write& write : transaction.writes)
-      values_[write.key] = {write.value, revision_};
+      next.values[write.key] = {write.value, next.revision};
+    image = std::make_shared<State>(std::move(next));
   }
-  const bool is_outdated =
-      transaction.writes.empty() && !earlier_values_.empty() && scheduler_.draw_percent(anomaly_percent_);
-  Values& values = is_outdated ? earlier_values_[scheduler_.draw_below(earlier_values_.size())] : values_;
-  for (const std::string& key : transaction.read_keys) response.values.push_back(values[key]);
+  for (Image* voter_image : voter_images) *voter_image = image;
+  if (transaction.writes.empty() && !earlier_images_.empty() && scheduler_.draw_percent(anomaly_percent_)) {
+    image = scheduler_.draw_element(earlier_images_);
+  }
+  std::ranges::transform(transaction.read_keys, std::back_inserter(response.values), get_value);
   return response;
 }
 

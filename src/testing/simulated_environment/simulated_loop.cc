@@ -23,7 +23,8 @@ class SimulatedLoop::SimulatedTimer final : public Timer {
       return loop_.wake_up();
     }
     loop_.scheduler_.schedule_after(
-        delay, [&loop = loop_, task = std::move(task)]() mutable { loop.deliver_task(std::move(task)); });
+        loop_.process_.to_simulated_duration(delay),
+        [&loop = loop_, task = std::move(task)]() mutable { loop.deliver_task(std::move(task)); });
   }
 
   void cancel_schedule() override {
@@ -66,7 +67,7 @@ void SimulatedLoop::defer_output(std::function<void()> task) {
 }
 
 void SimulatedLoop::wake_up() {
-  if (is_awake_ || !process_.is_running()) return;
+  if (is_awake_ || stall_count_ != 0 || !process_.is_running()) return;
   if (ready_tasks_.empty() && immediate_timers_.empty() && output_tasks_.empty()) return;
   is_awake_ = true;
   const Duration busy_time = std::max<Duration>(busy_until_ - scheduler_.get_time(), 0ns);
@@ -80,7 +81,7 @@ void SimulatedLoop::discard_tasks() {
 }
 
 void SimulatedLoop::run_iteration() {
-  is_awake_ = process_.is_running();
+  is_awake_ = stall_count_ == 0 && process_.is_running();
   if (!is_awake_) return;
   Environment& environment = process_.get_environment();
   environment.set_current_loop(this);

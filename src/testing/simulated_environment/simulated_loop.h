@@ -26,6 +26,11 @@ class SimulatedLoop final : public EventLoop {
   void stall_thread(Duration duration) {
     busy_until_ = std::max(busy_until_, scheduler_.get_time() + duration);
   }
+  // While the count is positive, no iteration starts.
+  void change_stall_count(int difference) {
+    stall_count_ += difference;
+    wake_up();
+  }
 
   void post_task(std::function<void()> task) override;
   [[nodiscard]] TimePoint get_time() const override;
@@ -52,6 +57,7 @@ class SimulatedLoop final : public EventLoop {
   TaskList running_tasks_;
   bool is_awake_ = false;  // An iteration is running or scheduled.
   Duration busy_until_{};
+  int stall_count_ = 0;
 };
 
 }  // namespace redoguard

@@ -7,7 +7,8 @@ namespace redoguard {
 SimulatedProcess::SimulatedProcess(Environment& environment, Host host)
     : environment_(environment),
       host_(std::move(host)),
-      clock_offset_(environment.get_scheduler().draw_duration(1min, 1000h)) {}
+      clock_offset_(environment.get_scheduler().draw_duration(1min, 1000h)),
+      clock_rate_(environment.draw_clock_rate()) {}
 
 EventLoop& SimulatedProcess::create_loop(const std::string& name) { return loops_.emplace_back(*this, name); }
 
@@ -36,7 +37,14 @@ void SimulatedProcess::resume_process() {
 }
 
 TimePoint SimulatedProcess::get_time() const {
-  return TimePoint(environment_.get_scheduler().get_time() + clock_offset_);
+  return TimePoint(std::chrono::floor<Duration>(environment_.get_scheduler().get_time() * clock_rate_) +
+                   clock_offset_);
+}
+
+Duration SimulatedProcess::to_simulated_duration(Duration duration) const {
+  return clock_rate_ == 1
+             ? duration
+             : std::chrono::ceil<Duration>(std::min<Duration>(duration, 8760h) / clock_rate_) + 1ns;
 }
 
 WallTime SimulatedProcess::get_wall_time() const {

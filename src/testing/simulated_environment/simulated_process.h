@@ -43,6 +43,8 @@ class SimulatedProcess final : public Runtime {
   [[nodiscard]] Environment& get_environment() const { return environment_; }
   [[nodiscard]] TimePoint get_time() const;
   [[nodiscard]] WallTime get_wall_time() const;
+  // The time in which the monotonic clock advances by at least `duration`.
+  [[nodiscard]] Duration to_simulated_duration(Duration duration) const;
 
  private:
   void stop_process();
@@ -53,6 +55,7 @@ class SimulatedProcess final : public Runtime {
   bool is_alive_ = true;
   bool is_paused_ = false;
   Duration clock_offset_;
+  double clock_rate_;
   Duration wall_clock_offset_{};
   std::string termination_reason_;
   std::function<void(const std::string&)> termination_handler_;

@@ -6,21 +6,30 @@
 namespace redoguard {
 
 // Starts random, overlapping faults and role changes, and ends each after a random time. Each seed uses a
-// random subset of the kinds. Only one site at a time loses its disk, and only while the others hold every
-// commit.
+// random subset of the kinds. Disks are lost only while all sites follow one primary.
 class FaultInjector {
  public:
   FaultInjector(Environment& environment, SimulatedCluster& cluster, SimulatedOperator& cluster_operator,
-                Workload& workload, History& history);
+                Workload& workload, History& history, const std::vector<std::string>& fault_names);
+
+  [[nodiscard]] static std::vector<std::string> list_fault_names();
 
   // Runs the simulation for about `duration`, and ends all faults.
   void run_faults(Duration duration);
   // A short power loss on all sites, after which they have only their disks.
   void restart_all_sites();
-  [[nodiscard]] bool has_lost_disk() const { return has_lost_disk_; }
+  // Runs the simulation until all sites follow one primary. The operator forces a promotion only if a fault
+  // has left no site that is known to hold every commit.
+  void wait_for_complete_cluster();
 
  private:
   using Fault = void (FaultInjector::*)();
+  struct FaultKind;
+
+  // The duration of a fault that only end_all_faults ends.
+  static constexpr Duration kUntilEnded = 1h;
+
+  static std::span<const FaultKind> get_fault_kinds();
 
   void wait_for_next_fault();
   void inject_fault(Fault fault);
@@ -29,21 +38,35 @@ class FaultInjector {
   void schedule_expiry() { expiry_time_ = std::max(expiry_time_, scheduler_.get_time() + fault_duration_); }
   void end_fault(uint64_t fault_id);
   void end_all_faults();
+  // Ends all faults and waits for a complete cluster. Returns false instead while a disk is damaged.
+  bool restore_cluster();
+  void run_load();
   void observe_message(const Host& source, const Host& destination, const Message& message);
 
   Duration draw_fault_duration();
   std::string draw_site();
   std::string draw_other_site(const std::string& site);
   Host draw_process(const std::string& site);
+  [[nodiscard]] std::vector<std::string> list_other_sites(const std::string& site) const;
+  [[nodiscard]] std::string get_third_site(const std::string& first, const std::string& second) const;
+  [[nodiscard]] std::string get_asynchronous_site() const;
+  [[nodiscard]] bool is_writable(const std::string& site) const;
   [[nodiscard]] bool may_lose_disk() const;
 
   void stop_hosts(const std::vector<Host>& hosts);
   void pause_hosts(const std::vector<Host>& hosts);
   void cut_links(const std::vector<Host>& sources, const std::vector<Host>& destinations, bool is_one_way);
   void isolate_hosts(const std::vector<Host>& hosts);
+  void cut_site_link(const std::string& source, const std::string& destination);
+  void cut_host_link(const Host& source, const Host& destination);
+  void stall_host_thread(const Host& host);
+  void hang_site_disk(const std::string& site);
+  void stop_store_member(const std::string& site);
+  void restore_disk(const std::string& site, const SimulatedDisk::Image& image);
   void cut_power(const std::string& site);
   void replace_disk(const std::string& site, bool may_be_old_copy = true);
 
+  // fault_kinds.cc
   void crash_process();
   void crash_at_protocol_step();
   void replace_applier();
@@ -72,12 +95,37 @@ class FaultInjector {
   void shift_wall_clock();
   void lose_primary();
   void lose_primary_with_unshipped_redo();
-  void lose_city();
+  void depose_running_primary();
   void request_switchover();
   void request_failover();
   void request_forced_failover();
   void request_synchronous_standby();
   void request_protection_mode();
+
+  // stale_state_faults.cc
+  void lose_city();
+  void restart_without_one_site();
+  void form_outdated_majority();
+  void restore_old_disks();
+  void restart_standby_during_takeover();
+  void begin_lossless_epoch();
+  void miss_epochs(const std::string& site);
+  void return_other_sites(const std::string& promoted_site);
+  void attempt_false_statement(const std::string& site);
+  // These return whether a site opened. They switch the named sites off until all faults end.
+  bool follow_advice();
+  bool force_promotion(const std::string& site, const std::vector<std::string>& sites_off);
+
+  // availability_faults.cc
+  void check_progress_during_fault();
+  void check_reported_readiness();
+  bool prepare_timed_check();
+  void finish_timed_check();
+  void require_commit(Duration timeout, const std::string& failure);
+  // These return the longest permitted commit gap, or nothing if commits may stop.
+  std::optional<Duration> inject_lasting_fault();
+  std::optional<Duration> cut_off_receiver();
+  [[nodiscard]] std::optional<Duration> get_max_gap_without(const std::string& site) const;
 
   Scheduler& scheduler_;
   Network& network_;
@@ -87,6 +135,10 @@ class FaultInjector {
   History& history_;
   std::vector<Fault> enabled_faults_;
   bool allows_disk_loss_;  // Otherwise the operator may lower the protection or accept data loss.
+  bool has_store_anomalies_;
+  // After a power loss. Otherwise a store member votes at once, as when only its process has restarted.
+  bool suspends_store_votes_;
+  bool has_stated_sites_off_ = false;
   uint64_t last_fault_id_ = 0;
   std::map<uint64_t, std::function<void()>> recoveries_;
   Duration fault_duration_{};     // Of the fault that is being injected.

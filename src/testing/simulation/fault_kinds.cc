@@ -38,21 +38,25 @@ void FaultInjector::drain_instance() {
   const Host host = scheduler_.draw_element(cluster_.list_instances(draw_site()));
   spdlog::info("fault drain: host={}", host.get_name());
   cluster_.drain_host(host);
+  fault_duration_ = 500ms;
+  schedule_expiry();
 }
 
 void FaultInjector::pause_process() { pause_hosts({draw_process(draw_site())}); }
 
 void FaultInjector::pause_site() { pause_hosts(cluster_.list_processes(draw_site())); }
 
-void FaultInjector::stall_thread() {
-  SimulatedProcess* process = cluster_.get_node(draw_process(draw_site())).process;
+void FaultInjector::stall_thread() { stall_host_thread(draw_process(draw_site())); }
+
+void FaultInjector::stall_host_thread(const Host& host) {
+  SimulatedProcess* process = cluster_.get_node(host).process;
   if (process == nullptr) return;
   SimulatedLoop& loop =
       *std::next(process->get_loops().begin(), scheduler_.draw_below(process->get_loops().size()));
   spdlog::info("fault stalled thread: host={} thread={} duration_ms={}", process->get_host().get_name(),
                loop.get_name(), fault_duration_ / 1ms);
-  loop.stall_thread(fault_duration_);
-  schedule_expiry();
+  loop.change_stall_count(1);
+  schedule_recovery([&loop] { loop.change_stall_count(-1); });
 }
 
 void FaultInjector::stall_connections() {
@@ -80,7 +84,10 @@ void FaultInjector::lose_power_everywhere() {
 
 void FaultInjector::cut_between_sites() {
   const std::string source = draw_site();
-  const std::string destination = draw_other_site(source);
+  cut_site_link(source, draw_other_site(source));
+}
+
+void FaultInjector::cut_site_link(const std::string& source, const std::string& destination) {
   const bool is_one_way = scheduler_.draw_percent(40);
   spdlog::info("fault cut between sites: source={} destination={} is_one_way={} duration_ms={}", source,
                destination, is_one_way, fault_duration_ / 1ms);
@@ -98,7 +105,10 @@ void FaultInjector::cut_instance_from_site() {
 
 void FaultInjector::cut_inside_site() {
   const Host source = draw_process(draw_site());
-  const Host destination = draw_process(source.site);
+  cut_host_link(source, draw_process(source.site));
+}
+
+void FaultInjector::cut_host_link(const Host& source, const Host& destination) {
   if (source == destination) return;
   const bool is_one_way = scheduler_.draw_percent(40);
   spdlog::info("fault cut inside a site: source={} destination={} is_one_way={} duration_ms={}",
@@ -134,8 +144,9 @@ void FaultInjector::reset_connections() {
   network_.reset_connections(first, second);
 }
 
-void FaultInjector::hang_disk() {
-  const std::string site = draw_site();
+void FaultInjector::hang_disk() { hang_site_disk(draw_site()); }
+
+void FaultInjector::hang_site_disk(const std::string& site) {
   spdlog::info("fault hanging disk: site={} duration_ms={}", site, fault_duration_ / 1ms);
   cluster_.get_disk(site).set_hanging(true);
   schedule_recovery([this, site] { cluster_.get_disk(site).set_hanging(false); });
@@ -202,12 +213,11 @@ void FaultInjector::lose_page_write() {
 void FaultInjector::disturb_store() {
   if (scheduler_.draw_percent(50)) {
     spdlog::info("fault store outage: duration_ms={}", fault_duration_ / 2ms);
-    return cluster_.get_store().start_outage(fault_duration_ / 2);
+    fault_duration_ /= 2;
+    schedule_expiry();
+    return cluster_.get_store().start_outage(fault_duration_);
   }
-  const std::string site = draw_site();
-  spdlog::info("fault store member down: site={} duration_ms={}", site, fault_duration_ / 1ms);
-  cluster_.get_store().change_down_count(site, 1);
-  schedule_recovery([this, site] { cluster_.get_store().change_down_count(site, -1); });
+  stop_store_member(draw_site());
 }
 
 void FaultInjector::shift_wall_clock() {
@@ -250,32 +260,17 @@ void FaultInjector::lose_primary_with_unshipped_redo() {
   lose_primary();
 }
 
-// The two sites return only while they can reach the survivor. Otherwise nothing could tell them of the
-// promotion.
-void FaultInjector::lose_city() {
-  if (!recoveries_.empty() ||
-      !operator_.is_complete_since(std::max<Duration>(expiry_time_, scheduler_.get_time() - 500ms)))
-    return;
-  const ClusterConfiguration configuration = operator_.get_configuration();
-  const std::vector sites_off{configuration.primary_site, configuration.synchronous_site};
-  std::string survivor = draw_site();
-  while (std::ranges::count(sites_off, survivor) != 0) survivor = draw_site();
-  spdlog::info("fault lost city: survivor={}", survivor);
-  crash_triggers_.clear();
-  fault_duration_ = 1h;
-  for (const std::string& site : sites_off) cut_power(site);
-  const FailoverOptions options{true, sites_off, ProtectionMode::kMaximumPerformance};
-  for (int attempt = 0; operator_.get_configuration().primary_site != survivor; ++attempt) {
-    if (attempt == 100)
-      throw Violation("no progress: failover with --sites-off: {}", operator_.describe_status());
-    operator_.start_failover(survivor, options);
-    scheduler_.run_for(300ms);
-  }
-  scheduler_.run_for(scheduler_.draw_duration(0ms, 1s));
-  end_all_faults();
-  if (!scheduler_.run_until([&] { return !operator_.is_record_detached(); }, 30s)) {
-    throw Violation("no progress: restoring the configuration store: {}", operator_.describe_status());
-  }
+// As with witnesses, the store keeps its majority outside the city. The deposed primary still ships redo.
+void FaultInjector::depose_running_primary() {
+  const std::string target = get_asynchronous_site();
+  fault_duration_ = scheduler_.draw_duration(2s, 6s);
+  spdlog::info("fault isolated city: target={} duration_ms={}", target, fault_duration_ / 1ms);
+  std::vector<Host> outside_hosts = cluster_.list_processes(target);
+  for (const std::string& site : cluster_.list_sites())
+    outside_hosts.push_back(MemoryStore::get_member_host(site));
+  for (const std::string& site : list_other_sites(target))
+    cut_links(cluster_.list_processes(site), outside_hosts, false);
+  operator_.start_failover(target, {true, {}, ProtectionMode::kMaximumPerformance});
 }
 
 void FaultInjector::request_switchover() {

@@ -16,7 +16,7 @@ struct CommitAttempt {
   Duration start_time{};
   Duration end_time{};
   CommitOutcome outcome = CommitOutcome::kUnknown;  // Also if no answer came.
-  Epoch epoch;                                      // In which the site was last primary at end_time.
+  size_t epoch_index = 0;  // In which the site was last primary at end_time; see EpochTracker.
   Scn scn;
   QueryResult output;
   const void* process = nullptr;  // Identifies the run of the host.
@@ -29,21 +29,37 @@ struct CompletedRead {
   Duration start_time{};
   Duration end_time{};
   CommitPoint snapshot;
+  size_t epoch_index = 0;  // Of the epoch that issued the SCN of `snapshot`.
   Query query;
   QueryResult result;
 };
 
-// A promotion for which the operator accepted data loss, and its report.
-struct ReportedLoss {
-  Epoch epoch;  // The epoch that ended.
+// Commits that may be missing: a promotion has reported them, or no disk that it could consult held them.
+struct PermittedLoss {
+  size_t first_epoch_index = 0;
+  size_t end_epoch_index = 0;  // Exclusive.
   Scn last_kept_scn;
-  bool is_exact = true;  // Otherwise the report says that later commits may be lost.
+  WallTime complete_time{};  // No commit that was acknowledged before is lost.
+  bool is_exact = false;     // All those commits must be missing.
+
+  [[nodiscard]] bool includes_commit(size_t epoch_index, Scn scn) const {
+    return epoch_index >= first_epoch_index && epoch_index < end_epoch_index && scn > last_kept_scn;
+  }
+};
+
+// At `time`, a command exported the transactions of `site` above `last_kept_scn`, or a fault destroyed them.
+struct RemovedTail {
+  std::string site;
+  Duration time{};
+  Scn last_kept_scn;
 };
 
 struct History {
   std::deque<CommitAttempt> attempts;  // Program::attempt_index is the index.
   std::vector<CompletedRead> reads;
-  std::vector<ReportedLoss> losses;
+  std::vector<CompletedRead> reported_lags;  // The commit points that the status showed, without results.
+  std::vector<PermittedLoss> losses;
+  std::vector<RemovedTail> removed_tails;
   // The wall time of all hosts at simulated time 0; empty if a wall clock has jumped.
   std::optional<WallTime> wall_clock_start;
 };

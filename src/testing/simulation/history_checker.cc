@@ -8,9 +8,9 @@ namespace {
 double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
 std::string describe_attempt(const CommitAttempt& attempt) {
-  return fmt::format("attempt={} payment={:x} host={} epoch={} scn={} time={:.6f}..{:.6f}",
+  return fmt::format("attempt={} payment={:x} host={} epoch_index={} scn={} time={:.6f}..{:.6f}",
                      attempt.program.attempt_index, attempt.program.payment.id, attempt.host.get_name(),
-                     attempt.epoch, attempt.scn, to_seconds(attempt.start_time),
+                     attempt.epoch_index, attempt.scn, to_seconds(attempt.start_time),
                      to_seconds(attempt.end_time));
 }
 
@@ -32,21 +32,23 @@ struct AccountVersion {
   OrderedPayment* payment = nullptr;  // That made the version; nullptr for version 0.
 };
 
-// The highest SCN that clients had seen before each time.
+// The highest SCN that clients had seen before each time, with the index of its epoch.
 class SeenScns {
  public:
-  void add_observation(Duration time, Scn scn) { scns_[time] = std::max(scns_[time], scn); }
+  using Observation = std::pair<Scn, size_t>;
+
+  void add_observation(Duration time, const Observation& seen) { scns_[time] = std::max(scns_[time], seen); }
   void accumulate_maximum() {
-    Scn maximum;
-    for (auto& [time, scn] : scns_) scn = maximum = std::max(maximum, scn);
+    Observation maximum;
+    for (auto& [time, seen] : scns_) seen = maximum = std::max(maximum, seen);
   }
-  [[nodiscard]] Scn get_scn_before(Duration time) const {
+  [[nodiscard]] Observation get_maximum_before(Duration time) const {
     const auto next = scns_.lower_bound(time);
-    return next == scns_.begin() ? Scn{} : std::prev(next)->second;
+    return next == scns_.begin() ? Observation{} : std::prev(next)->second;
   }
 
  private:
-  std::map<Duration, Scn> scns_;
+  std::map<Duration, Observation> scns_;
 };
 
 class HistoryChecker {
@@ -56,6 +58,7 @@ class HistoryChecker {
 
   void check_all() {
     if (!final_state_.error.empty()) throw Violation("inconsistent pages: {}", final_state_.error);
+    check_single_primary();
     for (const auto& [id, row] : final_state_.payments) add_payment(*row);
     for (const CommitAttempt& attempt : history_.attempts) check_attempt(attempt);
     build_account_versions();
@@ -63,21 +66,22 @@ class HistoryChecker {
       if (is_kept_commit(attempt)) row_writes_[attempt.program.payment.id].push_back(&attempt);
     }
     check_last_writers({.snapshot = {kMaxScn}, .result = final_state_});
+    check_monotonic_reads();
     for (const CompletedRead& read : history_.reads) check_read(read);
     check_serial_order();
     check_real_time_order();
   }
 
  private:
-  [[nodiscard]] bool is_reported_lost(Epoch epoch, Scn scn, bool needs_exact_report = false) const {
-    return std::ranges::any_of(history_.losses, [&](const ReportedLoss& loss) {
-      return epoch <= loss.epoch && scn > loss.last_kept_scn && (loss.is_exact || !needs_exact_report);
+  [[nodiscard]] bool is_reported_lost(size_t epoch_index, Scn scn, bool needs_exact_report = false) const {
+    return std::ranges::any_of(history_.losses, [&](const PermittedLoss& loss) {
+      return loss.includes_commit(epoch_index, scn) && (loss.is_exact || !needs_exact_report);
     });
   }
 
   [[nodiscard]] bool is_kept_commit(const CommitAttempt& attempt) const {
     return attempt.outcome == CommitOutcome::kCommitted && attempt.scn != Scn{} &&
-           !is_reported_lost(attempt.epoch, attempt.scn);
+           !is_reported_lost(attempt.epoch_index, attempt.scn);
   }
 
   void add_payment(const PaymentRow& row) {
@@ -91,7 +95,7 @@ class HistoryChecker {
     if (attempt.outcome != CommitOutcome::kCommitted) {
       throw Violation("refused commit exists: {}", describe_attempt(attempt));
     }
-    if (is_reported_lost(attempt.epoch, attempt.scn, true))
+    if (is_reported_lost(attempt.epoch_index, attempt.scn, true))
       throw Violation("commit reported lost exists: {}", describe_attempt(attempt));
     payment.minimum_scn = payment.maximum_scn = attempt.scn;
   }
@@ -111,8 +115,27 @@ class HistoryChecker {
       return;
     }
     if (is_kept_commit(attempt)) throw Violation("acknowledged commit lost: {}", describe_attempt(attempt));
-    if (attempt.outcome == CommitOutcome::kRolledBack && !is_reported_lost(attempt.epoch, kMaxScn)) {
+    if (attempt.outcome == CommitOutcome::kRolledBack && !is_reported_lost(attempt.epoch_index, kMaxScn)) {
       throw Violation("duplicate key of a lost payment: {}", describe_attempt(attempt));
+    }
+    if (attempt.outcome == CommitOutcome::kCommitted) check_dropped_commit(attempt);
+  }
+
+  void check_dropped_commit(const CommitAttempt& attempt) const {
+    const auto is_reported_in_time = [&](const PermittedLoss& loss) {
+      return loss.includes_commit(attempt.epoch_index, attempt.scn) &&
+             (!history_.wall_clock_start ||
+              loss.complete_time <= *history_.wall_clock_start + attempt.end_time);
+    };
+    if (std::ranges::none_of(history_.losses, is_reported_in_time)) {
+      throw Violation("lost commit precedes the reported time: {}", describe_attempt(attempt));
+    }
+    const auto includes_attempt = [&](const RemovedTail& tail) {
+      return tail.site == attempt.host.site && tail.time > attempt.start_time &&
+             tail.last_kept_scn < attempt.scn;
+    };
+    if (std::ranges::none_of(history_.removed_tails, includes_attempt)) {
+      throw Violation("dropped commit was not exported: {}", describe_attempt(attempt));
     }
   }
 
@@ -191,7 +214,7 @@ class HistoryChecker {
     if (read.query.scans_accounts && total_balance != 0) {
       throw Violation("snapshot is no prefix: total_balance={} {}", total_balance, describe_read(read));
     }
-    if (is_reported_lost(read.snapshot.epoch, read.snapshot.scn)) return;
+    if (is_reported_lost(read.epoch_index, read.snapshot.scn)) return;
 
     check_last_writers(read);
     for (const auto& [account, row] : read.result.accounts) {
@@ -246,39 +269,67 @@ class HistoryChecker {
     }
   }
 
+  void check_single_primary() const {
+    std::map<size_t, Duration> first_commit_times;
+    for (const CommitAttempt& attempt : history_.attempts) {
+      if (attempt.outcome != CommitOutcome::kCommitted) continue;
+      Duration& first_time =
+          first_commit_times.try_emplace(attempt.epoch_index, attempt.end_time).first->second;
+      first_time = std::min(first_time, attempt.end_time);
+      for (const auto& [epoch_index, time] : first_commit_times) {
+        if (epoch_index <= attempt.epoch_index || time > attempt.start_time) continue;
+        throw Violation("two primaries: later_epoch_index={} {}", epoch_index, describe_attempt(attempt));
+      }
+    }
+  }
+
   void check_real_time_order() const {
     SeenScns seen;
-    std::map<Epoch, Duration> first_commit_times;
-    for (const auto& [time, payment] : visible_payments_) seen.add_observation(time, payment->minimum_scn);
+    for (const auto& [time, payment] : visible_payments_) {
+      seen.add_observation(time,
+                           {payment->minimum_scn, history_.attempts[payment->row.attempt_index].epoch_index});
+    }
     for (const CommitAttempt& attempt : history_.attempts) {
-      if (is_kept_commit(attempt)) seen.add_observation(attempt.end_time, attempt.scn);
-      if (attempt.outcome != CommitOutcome::kCommitted) continue;
-      Duration& time = first_commit_times.try_emplace(attempt.epoch, attempt.end_time).first->second;
-      time = std::min(time, attempt.end_time);
+      if (is_kept_commit(attempt)) seen.add_observation(attempt.end_time, {attempt.scn, attempt.epoch_index});
     }
     seen.accumulate_maximum();
 
     for (const CommitAttempt& attempt : history_.attempts) {
-      if (attempt.outcome != CommitOutcome::kCommitted) continue;
-      for (const auto& [epoch, time] : first_commit_times) {
-        if (epoch <= attempt.epoch || time > attempt.start_time) continue;
-        throw Violation("two primaries: later_epoch={} {}", epoch, describe_attempt(attempt));
-      }
-      if (const Scn scn = seen.get_scn_before(attempt.start_time);
+      if (const Scn scn = seen.get_maximum_before(attempt.start_time).first;
           is_kept_commit(attempt) && attempt.scn <= scn) {
         throw Violation("SCN order contradicts real time: seen_scn={} {}", scn, describe_attempt(attempt));
       }
     }
+    for (const CompletedRead& read : history_.reads) check_freshness(read, seen);
+    for (const CompletedRead& report : history_.reported_lags) check_freshness(report, seen);
+  }
+
+  void check_freshness(const CompletedRead& read, const SeenScns& seen) const {
+    const auto check_complete_at = [&](Duration time, std::string_view failure) {
+      const auto [scn, epoch_index] = seen.get_maximum_before(time);
+      // The read's epoch may have dropped the commit, before a forced promotion dropped that epoch instead.
+      if (read.snapshot.scn >= scn ||
+          (epoch_index < read.epoch_index && is_reported_lost(read.epoch_index, read.snapshot.scn)))
+        return;
+      throw Violation("{}: seen_scn={} {}", failure, scn, describe_read(read));
+    };
+    if (read.is_on_primary) check_complete_at(read.start_time, "stale read on a primary");
+    if (history_.wall_clock_start)
+      check_complete_at(read.snapshot.time - *history_.wall_clock_start, "reported lag is too small");
+  }
+
+  // Also across restarts and role changes of the instance.
+  void check_monotonic_reads() const {
+    std::map<Host, SeenScns> seen;
     for (const CompletedRead& read : history_.reads) {
-      if (const Scn scn = seen.get_scn_before(read.start_time);
-          read.is_on_primary && read.snapshot.scn < scn) {
-        throw Violation("stale read on a primary: seen_scn={} {}", scn, describe_read(read));
-      }
-      if (!history_.wall_clock_start) continue;
-      if (const Scn scn = seen.get_scn_before(read.snapshot.time - *history_.wall_clock_start);
-          read.snapshot.scn < scn && !is_reported_lost(read.snapshot.epoch, kMaxScn)) {
-        throw Violation("reported lag is too small: seen_scn={} {}", scn, describe_read(read));
-      }
+      if (!is_reported_lost(read.epoch_index, read.snapshot.scn))
+        seen[read.host].add_observation(read.end_time, {read.snapshot.scn, read.epoch_index});
+    }
+    for (auto& [host, scns] : seen) scns.accumulate_maximum();
+    for (const CompletedRead& read : history_.reads) {
+      const Scn scn = seen[read.host].get_maximum_before(read.start_time).first;
+      if (read.snapshot.scn < scn)
+        throw Violation("snapshot went backwards: earlier_scn={} {}", scn, describe_read(read));
     }
   }
 

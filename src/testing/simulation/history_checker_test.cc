@@ -14,7 +14,7 @@ class HistoryCheckerTest : public testing::Test {
                                    .start_time = 1s * (index + 1),
                                    .end_time = 1s * (index + 1) + 1ms,
                                    .outcome = CommitOutcome::kCommitted,
-                                   .epoch = {1},
+
                                    .scn = {10 * (index + 1)},
                                    .output = make_state(index + 1)});
     }
@@ -60,11 +60,37 @@ TEST_F(HistoryCheckerTest, DetectsALostCommit) {
 }
 
 TEST_F(HistoryCheckerTest, AcceptsExactlyTheReportedLoss) {
-  history_.losses.push_back({{1}, {25}});
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}, .is_exact = true});
+  history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {25}});
   EXPECT_NO_THROW(check_history(history_, make_state(2)));
   expect_violation("commit reported lost exists");
   final_state_ = make_state(1);
   expect_violation("acknowledged commit lost");
+}
+
+TEST_F(HistoryCheckerTest, DetectsALossThatIsNotExportedOrPrecedesTheReportedTime) {
+  final_state_ = make_state(2);
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}, .complete_time = WallTime(4s)});
+  history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {30}});
+  expect_violation("dropped commit was not exported");
+  history_.wall_clock_start = WallTime{};
+  expect_violation("lost commit precedes the reported time");
+}
+
+TEST_F(HistoryCheckerTest, DetectsASnapshotThatGoesBackwardsOnOneInstance) {
+  add_read(25, 2).end_time = 8s;
+  add_read(15, 1).host = {"b", {2}};
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  add_read(15, 1);
+  expect_violation("snapshot went backwards");
+}
+
+TEST_F(HistoryCheckerTest, DetectsAnUnderstatedLagBehindADeposedPrimary) {
+  history_.wall_clock_start = WallTime{};
+  history_.attempts[2].epoch_index = 1;
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {22}});
+  history_.reported_lags.push_back({.snapshot = {{25}, WallTime(4s)}});
+  expect_violation("reported lag is too small");
 }
 
 TEST_F(HistoryCheckerTest, DetectsARefusedCommitThatExists) {
@@ -118,7 +144,7 @@ TEST_F(HistoryCheckerTest, DetectsScnsAgainstRealTime) {
 }
 
 TEST_F(HistoryCheckerTest, DetectsTwoPrimaries) {
-  history_.attempts[1].epoch = {2};
+  history_.attempts[1].epoch_index = 1;
   expect_violation("two primaries");
 }
 

@@ -2,8 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "testing/simulation/fault_injector.h"
 #include "testing/simulation/seed_runner.h"
-#include "testing/simulation/simulated_cluster.h"
 
 namespace redoguard {
 namespace {
@@ -47,6 +47,8 @@ int run_simulator(int argument_count, char** arguments) {
   };
   app.add_option_function<size_t>("--max-epochs", set_max_epoch_count, "The epochs that the history keeps")
       ->check(CLI::Range(2, 700));
+  app.add_option("--fault", options.fault_names, "Draw only these kinds of faults")
+      ->check(CLI::IsMember(FaultInjector::list_fault_names()));
   app.add_option("--mutation", options.mutation, "Enable a deliberate protocol bug")
       ->transform(CLI::CheckedTransformer(get_mutation_names()));
   app.add_flag_function(

@@ -49,9 +49,9 @@ std::string encode_log_entry(uint64_t attempt_index) {
 
 // `text` starts with the entry of `version`, and continues with earlier ones.
 AccountLog parse_log(std::string_view text, uint64_t version) {
-  AccountLog log(kLogEntryCount);
+  AccountLog log(text.size() / kLogEntrySize);
   for (size_t index = 0; index < std::min(text.size(), version * kLogEntrySize); ++index) {
-    uint32_t& entry = log[(version - index / kLogEntrySize) % kLogEntryCount];
+    uint32_t& entry = log[(version - index / kLogEntrySize) % log.size()];
     entry = entry * 64 + (text[index] - '0');
   }
   return log;
@@ -81,10 +81,12 @@ std::vector<SqlStatement> make_schema_statements(uint64_t account_count) {
 
 SqlStatement make_balance_change(const Program& program, uint32_t account, int64_t amount) {
   return {
-      fmt::format("UPDATE accounts SET balance = balance + $2, version = version + 1, last_payment = $3, "
-                  "log = $4 || substr(log, 1, {}) WHERE id = $1 RETURNING {}, log",
-                  (kLogEntryCount - 1) * kLogEntrySize, kAccountColumns),
-      {account, static_cast<uint64_t>(amount), program.payment.id, encode_log_entry(program.attempt_index)}};
+      fmt::format(
+          "UPDATE accounts SET balance = balance + $2, version = version + 1, last_payment = $3, "
+          "log = $4 || substr(log, 1, greatest({}, {} * version - $5)::int) WHERE id = $1 RETURNING {}, log",
+          (kLogEntryCount - 1) * kLogEntrySize, kLogEntrySize, kAccountColumns),
+      {account, static_cast<uint64_t>(amount), program.payment.id, encode_log_entry(program.attempt_index),
+       kLogEntrySize * program.acknowledged_versions[amount < 0 ? 0 : 1]}};
 }
 
 // The balances change first, so a duplicate key rolls writes back.

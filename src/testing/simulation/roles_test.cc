@@ -58,7 +58,7 @@ TEST(RolesTest, ReturningCityStaysClosedWhileThePromotedSiteIsUnreachable) {
     set_isolation(scenario, "c", true);
     set_site_power(scenario, {"a", "b"}, true);
     expect_no_service(scenario, {"a", "b"}, 6s);
-    scenario.cluster_operator.interrupt_command();
+    scenario.cluster_operator.interrupt_commands();
     scenario.cluster_operator.start_failover("a", {.accepts_data_loss = true});
     expect_no_service(scenario, {"a", "b"}, 4s);
     set_isolation(scenario, "c", false);
@@ -83,7 +83,7 @@ TEST(RolesTest, SitesOffIsRefusedForASiteThatOnlyTheCommandReaches) {
       scenario.cluster.start_host(host);
       if (try_forced_promotion(scenario, "c", {"a", "b"}))
         throw Violation("host {} was ignored", host.get_name());
-      scenario.cluster_operator.interrupt_command();
+      scenario.cluster_operator.interrupt_commands();
       scenario.cluster.stop_host(host);
     }
     set_site_power(scenario, {"a", "b"}, true);

@@ -88,6 +88,7 @@ const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
       {"write-unprotected-page", Mutation::kWriteUnprotectedPage},
       {"ship-partial-record", Mutation::kShipPartialRecord},
       {"recompute-cut", Mutation::kRecomputeCut},
+      {"vote-with-old-store-member", Mutation::kVoteWithOldStoreMember},
   };
   return kNames;
 }

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/protocol/storage_messages.h"
 #include "testing/simulation/history.h"
 
 namespace redoguard {
@@ -29,13 +28,28 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
   applier.idle_checkpoint_interval = applier.checkpoint_interval;
   applier.handoff_log_size = applier.batch_size * applier.slice_change_count * 16;
   applier.change_buffer_size = 2 * applier.handoff_log_size;
-  applier.tick_interval = 25ms;
   applier.storage_timeout = 5s;
+}
+
+void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
+  WriterSettings& writer = settings.writer;
+  ShippingSettings& shipping = settings.shipping;
+  writer.tick_interval = 20ms;
+  writer.gossip_interval = writer.heartbeat_interval = 50ms;
+  writer.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
+  writer.lazy_heartbeat_delay = std::max<Duration>(writer.heartbeat_delay, 10ms);
+  writer.max_pending_frame_count = scheduler.draw_element({1, 1, 3});
+  writer.pipelined_frame_size = 1;
+  writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
+  shipping.stall_threshold = 60ms;
+  shipping.keepalive_interval = 50ms;
+  shipping.idle_probe_interval = 100ms;
+  settings.applier.tick_interval = 25ms;
 }
 
 }  // namespace
 
-ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
+ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_production_timing) {
   const uint32_t instance_count =
       scheduler.draw_percent(2) ? kMaxStreamCount : scheduler.draw_element({1U, 2U, 2U, 3U, 3U, 3U, 4U});
   ClusterSettings settings{{{"a", instance_count},
@@ -46,16 +60,8 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
   settings.storage.max_spare_redo_size = 8 * settings.storage.segment_size;
   settings.storage.max_retained_redo_size = scheduler.draw_element({4, 256, 256, 256}) * kMebibyte;
 
-  // Periodic work is less frequent than in production, because it dominates the cost of a run.
   WriterSettings& writer = settings.instance.writer;
   writer.cache_size = scheduler.draw_element({12, 64, 4096}) * kPageSize;
-  writer.tick_interval = 20ms;
-  writer.gossip_interval = writer.heartbeat_interval = 50ms;
-  writer.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
-  writer.lazy_heartbeat_delay = std::max<Duration>(writer.heartbeat_delay, 10ms);
-  writer.max_pending_frame_count = scheduler.draw_element({1, 1, 3});
-  writer.pipelined_frame_size = 1;
-  writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
   writer.commit_timeout = 4s;
   writer.contention_interval = scheduler.draw_element({1ms, 10ms, 200ms});
   writer.sharing_interval = scheduler.draw_element({0ms, 0ms, 20ms, 100ms});
@@ -66,9 +72,6 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);
-  shipping.stall_threshold = 60ms;
-  shipping.keepalive_interval = 50ms;
-  shipping.idle_probe_interval = 100ms;
   shipping.window_size = scheduler.draw_element({256, 4096}) * kKibibyte;
   shipping.recent_frames_size = scheduler.draw_element({32, 4096}) * kKibibyte;
   shipping.read_size = scheduler.draw_element({64, 1024}) * kKibibyte;
@@ -77,17 +80,17 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler) {
   settings.instance.snapshot.cache_size = scheduler.draw_element({16, 4096}) * kPageSize;
   settings.instance.snapshot.fetch_page_count = scheduler.draw_element({3, 256});
   settings.instance.snapshot.idle_timeout = scheduler.draw_element({300ms, 10000ms});
+  settings.has_production_timing = has_production_timing;
+  if (!has_production_timing) draw_slow_timing(scheduler, settings.instance);
   return settings;
 }
 
 SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSettings settings)
-    : environment_(environment), settings_(std::move(settings)), store_(environment, list_sites()) {
+    : environment_(environment),
+      settings_(std::move(settings)),
+      store_(environment, list_sites()),
+      epoch_tracker_(environment.get_network()) {
   set_link_delays();
-  environment_.get_network().add_observer([this](const Host& source, const Host&, const Message& message) {
-    if (message.type != AppendFrames::kType || message.payload.empty()) return;
-    Epoch& epoch = appended_epochs_[source.site];
-    epoch = std::max(epoch, load_unaligned<FrameHeader>(message.payload.data()).epoch);
-  });
   for (const std::string& site : list_sites()) {
     disks_.emplace(site, environment_.get_scheduler());
     for (const Host& host : list_processes(site)) create_process(nodes_[host] = {host});

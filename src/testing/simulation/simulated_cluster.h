@@ -4,6 +4,7 @@
 #include "cluster/storage/storage_service.h"
 #include "testing/simulated_environment/memory_store.h"
 #include "testing/simulated_environment/simulated_disk.h"
+#include "testing/simulation/epoch_tracker.h"
 #include "testing/simulation/sql_adapter.h"
 
 namespace redoguard {
@@ -13,8 +14,10 @@ struct ClusterSettings {
   std::vector<SiteTopology> sites;  // The first is the primary, the second the synchronous standby.
   StorageSettings storage;
   InstanceSettings instance;
+  // Otherwise periodic work is less frequent, because it dominates the cost of a run.
+  bool has_production_timing = false;
 
-  [[nodiscard]] static ClusterSettings draw_settings(Scheduler& scheduler);
+  [[nodiscard]] static ClusterSettings draw_settings(Scheduler& scheduler, bool has_production_timing);
 };
 
 // The processes, disks and configuration store of all sites. A process that terminates itself is restarted.
@@ -47,8 +50,7 @@ class SimulatedCluster {
   [[nodiscard]] Node& get_node(const Host& host) { return nodes_.at(host); }
   [[nodiscard]] SimulatedDisk& get_disk(const std::string& site) { return disks_.at(site); }
   [[nodiscard]] MemoryStore& get_store() { return store_; }
-  // The highest in any frame that was sent to the storage of `site`.
-  [[nodiscard]] Epoch get_appended_epoch(const std::string& site) { return appended_epochs_[site]; }
+  [[nodiscard]] EpochTracker& get_epoch_tracker() { return epoch_tracker_; }
 
   // Stops and pauses nest: each needs one start or resume.
   void stop_host(const Host& host);
@@ -71,7 +73,7 @@ class SimulatedCluster {
   MemoryStore store_;
   std::map<std::string, SimulatedDisk> disks_;
   std::map<Host, Node> nodes_;
-  std::map<std::string, Epoch> appended_epochs_;
+  EpochTracker epoch_tracker_;
   std::set<std::string> sites_with_disk_errors_;
 };
 

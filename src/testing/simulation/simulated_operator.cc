@@ -1,6 +1,9 @@
 #include "testing/simulation/simulated_operator.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
+
+#include "cluster/control/record_order.h"
 
 namespace redoguard {
 namespace {
@@ -10,9 +13,10 @@ constexpr Duration kStatusTimeout = 300ms;
 
 }  // namespace
 
-SimulatedOperator::SimulatedOperator(Environment& environment, SimulatedCluster& cluster)
+SimulatedOperator::SimulatedOperator(Environment& environment, SimulatedCluster& cluster, History& history)
     : scheduler_(environment.get_scheduler()),
       cluster_(cluster),
+      history_(history),
       process_(environment.create_process({kSite, {1}})),
       loop_(process_.create_loop("main")),
       create_store_([&cluster](EventLoop& loop) { return cluster.get_store().create_client(loop); }),
@@ -50,20 +54,52 @@ void SimulatedOperator::start_protection_change(ProtectionMode mode, const std::
                 });
 }
 
-void SimulatedOperator::start_forced_recovery() {
+std::optional<std::string> SimulatedOperator::find_newest_site() const {
   std::optional<std::tuple<bool, Scn, std::string>> best;
   for (const auto& [site, status] : status_.state.statuses) {
     const bool is_promotable = check_promotable(record_, site, status_.state.statuses).has_value();
     if (!is_promotable && !is_deposed(record_, site, status_.state.statuses)) continue;
     best = std::max(best, std::optional(std::tuple(is_promotable, status.get_watermark(), site)));
   }
-  if (best) start_failover(std::get<std::string>(*best), {.accepts_data_loss = true});
+  return best ? std::optional(std::get<std::string>(*best)) : std::nullopt;
 }
 
-void SimulatedOperator::interrupt_command() {
-  if (command_) spdlog::info("operator interrupted");
-  command_.reset();
+std::optional<SimulatedOperator::AdvisedFailover> SimulatedOperator::find_advised_failover() const {
+  const std::string text = describe_status();
+  const size_t start = text.find("redoguard failover --to ");
+  if (start == std::string::npos) return std::nullopt;
+  const std::vector<std::string> words =
+      absl::StrSplit(text.substr(start, text.find('`', start) - start), ' ');
+  AdvisedFailover advice{words[3] == "SITE" ? find_newest_site().value_or(record_.configuration.primary_site)
+                                            : words[3]};
+  if (const auto option = std::ranges::find(words, "--sites-off"); option != words.end()) {
+    advice.sites_off = absl::StrSplit(*std::next(option), ',');
+  }
+  return advice;
+}
+
+void SimulatedOperator::start_forced_recovery() {
+  const std::optional<AdvisedFailover> advice = find_advised_failover();
+  const std::optional<std::string> site = advice ? advice->site : find_newest_site();
+  if (site && commands_.empty()) start_failover(*site, {.accepts_data_loss = true});
+}
+
+void SimulatedOperator::interrupt_commands() {
+  if (!commands_.empty()) spdlog::info("operator interrupted");
+  commands_.clear();
   command_end_time_ = scheduler_.get_time();
+}
+
+void SimulatedOperator::wait_for_commands() {
+  const uint64_t repair_percent = std::exchange(repair_percent_, 0);
+  if (!scheduler_.run_until([&] { return commands_.empty(); }, 10s)) interrupt_commands();
+  repair_percent_ = repair_percent;
+}
+
+void SimulatedOperator::wait_for_status() {
+  if (!scheduler_.run_until([this, time = scheduler_.get_time()] { return status_time_ > time; }, 10s)) {
+    throw Violation("no progress: the collection of the status does not end");
+  }
 }
 
 bool SimulatedOperator::has_copy_outside(const std::string& site) const {
@@ -85,7 +121,8 @@ bool SimulatedOperator::is_synchronous_standby_empty() const {
 
 bool SimulatedOperator::is_complete_since(Duration time) const {
   const ClusterConfiguration& configuration = record_.configuration;
-  if (command_ || status_time_ <= std::max(time, command_end_time_) || status_.accepts_commits != true ||
+  if (!commands_.empty() || record_.is_detached || status_time_ <= std::max(time, command_end_time_) ||
+      status_.accepts_commits != true ||
       status_.actual_protection != get_protection_mode_name(configuration.protection_mode)) {
     return false;
   }
@@ -111,26 +148,46 @@ std::string SimulatedOperator::describe_status() const {
   return text;
 }
 
-std::vector<ReportedLoss> SimulatedOperator::list_reported_losses() const {
-  std::vector<ReportedLoss> losses;
+std::vector<PermittedLoss> SimulatedOperator::list_reported_losses() const {
+  const EpochTracker& tracker = cluster_.get_epoch_tracker();
+  std::vector<PermittedLoss> losses;
+  std::set<size_t> ancestor_indexes;
   for (const auto& [number, epoch] : epochs_) {
-    if (epoch.promotion.is_lossless) continue;
-    if (!sites_accepting_loss_.contains(epoch.promotion.target)) {
-      throw Violation("data loss without consent: epoch={} site={}", number, epoch.promotion.target);
+    const Promotion& promotion = epoch.promotion;
+    const size_t epoch_index = tracker.find_epoch_index(promotion.id);
+    ancestor_indexes.insert(epoch_index);
+    // An entry without a target stands for an epoch of which only the identifier is known.
+    if (promotion.is_lossless || promotion.target.empty()) continue;
+    if (!sites_accepting_loss_.contains(promotion.target)) {
+      throw Violation("data loss without consent: epoch={} site={}", number, promotion.target);
     }
-    losses.push_back({{number.value - 1}, epoch.complete_scn, !epoch.promotion.keeps_durable_vector});
-  }
-  if (has_rewound_site_ && losses.empty() && !has_lowered_protection_) {
-    throw Violation("unprotected page in a data file: a rejoin copied pages after a lossless failover");
+    losses.push_back(
+        {0, epoch_index, epoch.complete_scn, epoch.complete_time, !promotion.keeps_durable_vector});
+    // A promotion cannot report the epochs of a fork whose primary was off.
+    for (size_t index = 0; index < epoch_index; ++index) {
+      const EpochTracker::OpenedEpoch& other = tracker.get_epochs()[index];
+      if (other.forced_epoch_id != 0 &&
+          !ancestor_indexes.contains(tracker.find_epoch_index(other.forced_epoch_id)) &&
+          std::ranges::count(promotion.sites_off, other.site) != 0) {
+        losses.push_back({index, index + 1});
+      }
+    }
   }
   return losses;
 }
 
+void SimulatedOperator::check_rewinds() const {
+  if (has_rewound_site_ && history_.losses.empty() && !has_lowered_protection_) {
+    throw Violation("unprotected page in a data file: a rejoin copied pages after a lossless failover");
+  }
+}
+
 void SimulatedOperator::start_command(const std::string& name, const std::string& site,
                                       const Procedure& procedure) {
-  if (command_) return;
+  if (commands_.size() >= max_command_count_) return;
   spdlog::info("operator {}: site={}", name, site);
-  command_ = std::make_unique<OperatorClient>(
+  const uint64_t id = ++last_command_id_;
+  commands_[id] = std::make_unique<OperatorClient>(
       loop_, cluster_.get_settings().sites, create_store_,
       OperatorSettings{.timeout = 3s,
                        .status_timeout = kStatusTimeout,
@@ -138,13 +195,12 @@ void SimulatedOperator::start_command(const std::string& name, const std::string
                        .poll_interval = 50ms,
                        .copy_batch_page_count = scheduler_.draw_element({16U, 128U}),
                        .copy_progress_page_count = scheduler_.draw_element({64U, 4096U})});
-  procedure(*command_, [this, name, site, id = ++command_id_](const Result<std::string>& result) {
-    if (id != command_id_) return;
+  procedure(*commands_[id], [this, name, site, id](const Result<std::string>& result) {
+    if (commands_.erase(id) == 0) return;
     spdlog::info("operator {} {}: {}", name, result ? "finished" : "failed",
                  result ? *result : result.error().message);
     if (!result && result.error().message.find("--discard-data") != std::string::npos)
       sites_to_discard_.insert(site);
-    command_.reset();
     command_end_time_ = scheduler_.get_time();
   });
 }
@@ -155,38 +211,64 @@ void SimulatedOperator::poll_status() {
     status_time_ = start_time;
     poll_timer_->start_after(kPollInterval);
     const std::optional<ClusterRecord>& record = status_.state.record;
-    if (record && record->configuration.version > record_.configuration.version) {
+    if (record && !includes_record(record_, *record)) {
       record_ = *record;
       epochs_.erase(epochs_.lower_bound(record_.get_first_epoch()), epochs_.end());
       for (Epoch epoch = record_.get_first_epoch(); epoch <= record_.configuration.epoch; ++epoch.value) {
         epochs_[epoch] = record_.get_epoch(epoch);
       }
     }
+    record_lags();
     spdlog::debug("status: {}", describe_status());
-    if (record_.is_initialized && !command_ && is_primary_open() &&
+    if (record_.is_initialized && commands_.empty() && is_primary_open() &&
         scheduler_.draw_percent(repair_percent_)) {
       for (const SiteReport& report : status_.sites) repair_site(report);
     }
   });
 }
 
+// The lag was measured after `status_time_`, so the commit point's time is at least the one recorded here.
+void SimulatedOperator::record_lags() {
+  for (const SiteReport& report : status_.sites) {
+    if (!report.published_scn || !report.apply_lag) continue;
+    const CommitPoint point{*report.published_scn, kWallClockStart + std::chrono::floor<WallTime::duration>(
+                                                                         status_time_ - *report.apply_lag)};
+    history_.reported_lags.push_back({{report.name},
+                                      false,
+                                      status_time_,
+                                      scheduler_.get_time(),
+                                      point,
+                                      cluster_.get_epoch_tracker().find_epoch_index(point)});
+  }
+}
+
 void SimulatedOperator::repair_site(const SiteReport& report) {
   const SiteStatus* status = find_site_status(status_.state.statuses, report.name);
-  if (command_ || status == nullptr || report.name == record_.configuration.primary_site) return;
+  if (commands_.size() >= max_command_count_ || status == nullptr ||
+      report.name == record_.configuration.primary_site)
+    return;
   const auto is_advised = [&](std::string_view text) {
     return std::ranges::any_of(
         report.reasons, [&](const std::string& reason) { return reason.find(text) != std::string::npos; });
   };
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
+  const auto export_transactions = [this, site = report.name](const std::optional<EpochCut>& limit, Epoch) {
+    history_.removed_tails.push_back(
+        {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}});
+    spdlog::info("operator exports transactions: site={} last_kept_scn={}", site,
+                 history_.removed_tails.back().last_kept_scn);
+    return Result<std::string>("exported");
+  };
   if (!discards_data && is_advised("`redoguard rejoin")) {
     start_command("rejoin", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
       client.rejoin_site(report.name,
-                         {.on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
+                         {.export_transactions = export_transactions,
+                          .on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
                          std::move(callback));
     });
   } else if (discards_data || is_advised("`redoguard seed")) {
     start_command("seed", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
-      client.seed_site(report.name, {.discards_data = discards_data}, std::move(callback));
+      client.seed_site(report.name, {discards_data, export_transactions}, std::move(callback));
     });
   }
 }

@@ -6,14 +6,19 @@
 
 namespace redoguard {
 
-// Runs the production operator procedures, one at a time, from a host that reaches every site. It watches the
-// status, and rejoins and seeds sites when the status asks for that. A start_ method does nothing while a
-// command runs.
+// Runs the production operator procedures from a host that reaches every site. It watches the status, and
+// rejoins and seeds sites when the status asks for that. A start_ method does nothing while the maximum
+// number of commands runs, which is initially one.
 class SimulatedOperator {
  public:
   static constexpr const char* kSite = "operator";
 
-  SimulatedOperator(Environment& environment, SimulatedCluster& cluster);
+  struct AdvisedFailover {
+    std::string site;
+    std::vector<std::string> sites_off;
+  };
+
+  SimulatedOperator(Environment& environment, SimulatedCluster& cluster, History& history);
   ~SimulatedOperator() { process_.crash_process(); }
 
   void start_initialization();
@@ -22,8 +27,13 @@ class SimulatedOperator {
   void start_protection_change(ProtectionMode mode, const std::string& synchronous_site);
   // Accepts data loss to open the site with the newest copy, as the runbook does when no site is eligible.
   void start_forced_recovery();
-  void interrupt_command();
+  void interrupt_commands();
+  void set_max_command_count(size_t count) { max_command_count_ = count; }
   void set_repair_percent(uint64_t percent) { repair_percent_ = percent; }
+
+  // These run the simulation: until no command runs, and until a status has been collected after the call.
+  void wait_for_commands();
+  void wait_for_status();
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   [[nodiscard]] const ClusterStatus& get_status() const { return status_; }
@@ -36,20 +46,26 @@ class SimulatedOperator {
   [[nodiscard]] bool is_synchronous_standby_empty() const;
   // A status from after `time` and the last command shows all sites following one primary with all instances.
   [[nodiscard]] bool is_complete_since(Duration time) const;
+  // The `redoguard failover` command that the status asks for.
+  [[nodiscard]] std::optional<AdvisedFailover> find_advised_failover() const;
   [[nodiscard]] std::string describe_status() const;
-  // Throws Violation if data may have been lost without the operator's consent, or if a site had to copy
-  // pages although every commit was protected.
-  [[nodiscard]] std::vector<ReportedLoss> list_reported_losses() const;
+  // Throws Violation if data may have been lost without the operator's consent.
+  [[nodiscard]] std::vector<PermittedLoss> list_reported_losses() const;
+  // Throws Violation if a site had to copy pages although every commit was protected.
+  void check_rewinds() const;
 
  private:
   using Procedure = std::function<void(OperatorClient&, OperatorClient::Callback)>;
 
   void start_command(const std::string& name, const std::string& site, const Procedure& procedure);
   void poll_status();
+  void record_lags();
+  [[nodiscard]] std::optional<std::string> find_newest_site() const;
   void repair_site(const SiteReport& report);
 
   Scheduler& scheduler_;
   SimulatedCluster& cluster_;
+  History& history_;
   SimulatedProcess& process_;
   EventLoop& loop_;
   ConfigurationStoreFactory create_store_;
@@ -59,8 +75,9 @@ class SimulatedOperator {
   ClusterRecord record_;
   std::map<Epoch, EpochRecord> epochs_;  // Also those that the record has dropped.
   Duration status_time_{};               // When the collection of `status_` started.
-  std::unique_ptr<OperatorClient> command_;
-  uint64_t command_id_ = 0;
+  std::map<uint64_t, std::unique_ptr<OperatorClient>> commands_;
+  size_t max_command_count_ = 1;
+  uint64_t last_command_id_ = 0;
   Duration command_end_time_{};
   uint64_t repair_percent_ = 100;  // The chance per status that a due repair starts.
   bool has_lowered_protection_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/check.h"
+#include "common/protocol/failure_timing.h"
 #include "testing/simulation/fault_injector.h"
 #include "testing/simulation/history_checker.h"
 #include "testing/simulation/simulation_log.h"
@@ -11,14 +12,15 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kProgressTimeout = 40s;
-// After a lost disk or an unfinished copy, a restart can leave no site that is known to hold every commit.
-// The operator waits this long before forcing one.
-constexpr Duration kForcedRecoveryDelay = 10s;
 // Per request. A long run can have more than kMaxRequestPageCount pages.
 constexpr uint64_t kDigestPageCount = 16384;
 
-ClusterSettings draw_settings(Scheduler& scheduler, const SimulationOptions& options) {
-  ClusterSettings settings = ClusterSettings::draw_settings(scheduler);
+ClusterSettings draw_settings(Environment& environment, const SimulationOptions& options) {
+  Scheduler& scheduler = environment.get_scheduler();
+  ClusterSettings settings =
+      ClusterSettings::draw_settings(scheduler, !options.run_scenario && scheduler.draw_percent(10));
+  if (!options.run_scenario && !settings.has_production_timing && scheduler.draw_percent(20))
+    environment.set_clock_slew(failure_timing::kClockSlewDivisor);
   if (options.adjust_settings) options.adjust_settings(settings);
   return settings;
 }
@@ -29,10 +31,10 @@ class Simulation {
       : environment_(options.seed),
         scheduler_(environment_.get_scheduler()),
         log_(environment_, options.trace_level),
-        cluster_(environment_, draw_settings(scheduler_, options)),
-        operator_(environment_, cluster_),
+        cluster_(environment_, draw_settings(environment_, options)),
+        operator_(environment_, cluster_, history_),
         workload_(scheduler_, cluster_, history_),
-        faults_(environment_, cluster_, operator_, workload_, history_),
+        faults_(environment_, cluster_, operator_, workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
     environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
@@ -41,7 +43,7 @@ class Simulation {
 
   void run_phases(const SimulationOptions& options) {
     operator_.start_initialization();
-    wait_for_complete_cluster();
+    faults_.wait_for_complete_cluster();
     create_schema();
 
     workload_.start_clients();
@@ -50,21 +52,23 @@ class Simulation {
     } else {
       faults_.run_faults(scheduler_.draw_duration(1s, scheduler_.draw_percent(10) ? 30s : 8s));
     }
-    wait_for_complete_cluster();
+    faults_.wait_for_complete_cluster();
     workload_.stop_clients();
 
     if (scheduler_.draw_percent(25)) {
       faults_.restart_all_sites();
-      wait_for_complete_cluster();
+      faults_.wait_for_complete_cluster();
     }
     // A role change that was under way may take the primary away again.
     std::optional<QueryResult> final_state;
     wait_for("every instance to serve clients",
              [&] { return (final_state = read_final_state()).has_value(); });
-    history_.losses = operator_.list_reported_losses();
+    std::ranges::copy(operator_.list_reported_losses(), std::back_inserter(history_.losses));
     check_damage_reports();
     compare_pages();
     check_history(history_, *final_state);
+    cluster_.get_epoch_tracker().check_scn_ranges();
+    operator_.check_rewinds();
   }
 
   void describe_run(SimulationResult& result) const {
@@ -87,19 +91,6 @@ class Simulation {
       }
       scheduler_.run_for(20ms);
     }
-  }
-
-  void wait_for_complete_cluster() {
-    const Duration start_time = scheduler_.get_time();
-    wait_for("all sites", [&] {
-      if ((faults_.has_lost_disk() || operator_.is_synchronous_standby_empty()) &&
-          !operator_.is_primary_open() && scheduler_.get_time() > start_time + kForcedRecoveryDelay) {
-        operator_.start_forced_recovery();
-      }
-      // With a tiny retention limit, a seed cannot outrun a heavy load.
-      if (scheduler_.get_time() > start_time + kProgressTimeout / 2) workload_.stop_clients();
-      return operator_.is_complete_since(start_time);
-    });
   }
 
   // Runs the simulation until `start` has called back, for at most 6 s.

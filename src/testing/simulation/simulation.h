@@ -34,6 +34,7 @@ struct SimulationOptions {
   Mutation mutation = Mutation::kNone;
   TraceLevel trace_level = TraceLevel::kNone;             // The trace goes to standard output.
   std::function<void(ClusterSettings&)> adjust_settings;  // Changes what the seed has drawn.
+  std::vector<std::string> fault_names;  // The kinds of random faults. If empty, the seed picks them.
   // Replaces the random faults. It ends its own faults, and may throw Violation.
   std::function<void(const ScenarioContext&)> run_scenario;
 };

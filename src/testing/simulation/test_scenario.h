@@ -112,7 +112,12 @@ inline void check_scenario(const std::function<void(Scenario&)>& script, Simulat
   const auto run_scenario = [&](const ScenarioContext& context) {
     Scenario scenario(context);
     scenario.run_load(50ms);
+    const testing::TestResult& test_result = *testing::UnitTest::GetInstance()->current_test_info()->result();
+    const int failure_count = test_result.total_part_count();
     script(scenario);
+    // The script runs in a child process, whose failures the test would not see.
+    if (test_result.total_part_count() != failure_count)
+      throw Violation("an expectation of the script failed");
   };
   const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
   options.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone;

@@ -44,6 +44,8 @@ void Workload::submit_program(const Host& host, Program program,
                               std::function<void(const CommitAttempt&)> callback) {
   SimulatedCluster::Node& node = cluster_.get_node(host);
   program.attempt_index = history_.attempts.size();
+  program.acknowledged_versions = {account_versions_[program.payment.source],
+                                   account_versions_[program.payment.destination]};
   CommitAttempt& attempt =
       history_.attempts.emplace_back(CommitAttempt{host, program, scheduler_.get_time()});
   attempt.process = node.process;
@@ -51,7 +53,7 @@ void Workload::submit_program(const Host& host, Program program,
                               callback = std::move(callback)](const CommitResult& result) {
     attempt.end_time = scheduler_.get_time();
     attempt.outcome = result.outcome;
-    attempt.epoch = cluster_.get_appended_epoch(node.host.site);
+    attempt.epoch_index = cluster_.get_epoch_tracker().get_written_epoch_index(node.host.site);
     attempt.scn = result.scn;
     const bool has_output = result.outcome <= CommitOutcome::kRolledBack;
     if (has_output) {
@@ -61,6 +63,9 @@ void Workload::submit_program(const Host& host, Program program,
       } else {
         attempt.output = parse_program_result(attempt.program, sql_result);
       }
+    }
+    if (attempt.outcome == CommitOutcome::kCommitted) {
+      for (const auto& [account, row] : attempt.output.accounts) account_versions_[account] = row.version;
     }
     spdlog::debug("commit answered: attempt={} payment={:x} outcome={} scn={} {}",
                   attempt.program.attempt_index, attempt.program.payment.id, static_cast<int>(result.outcome),
@@ -91,12 +96,39 @@ void Workload::submit_query(const Host& host, Query query,
       }
       floor = std::max(floor, read->snapshot.scn);
       read->host = node.host;
+      read->epoch_index = cluster_.get_epoch_tracker().find_epoch_index(read->snapshot);
       read->start_time = start_time;
       read->end_time = scheduler_.get_time();
       callback(&history_.reads.emplace_back(std::move(*read)));
     };
     start_snapshot_query(*node.instance, *node.session_loop, node.reader, query, record_result);
   });
+}
+
+bool Workload::wait_for_commit(Duration timeout) {
+  const Duration deadline = scheduler_.get_time() + timeout;
+  const auto is_committed = std::make_shared<bool>();
+  const auto pending_counts = std::make_shared<std::map<const SimulatedProcess*, int>>();
+  const Payment accounts = draw_payment(scheduler_.draw_below(clients_.size())).payment;
+  while (!*is_committed && scheduler_.get_time() < deadline) {
+    for (const Host& host : instances_) {
+      int& pending_count = (*pending_counts)[cluster_.get_node(host).process];
+      if (get_access_mode(host) != AccessMode::kReadWrite || pending_count != 0) continue;
+      ++pending_count;
+      Program program = draw_payment(0);
+      program.payment.source = accounts.source;
+      program.payment.destination = accounts.destination;
+      program.message_size = 100;
+      submit_program(host, program,
+                     [is_committed, pending_counts, &pending_count](const CommitAttempt& attempt) {
+                       --pending_count;
+                       *is_committed |= attempt.outcome == CommitOutcome::kCommitted;
+                     });
+    }
+    scheduler_.run_until([&] { return *is_committed; },
+                         std::min<Duration>(40ms, deadline - scheduler_.get_time()));
+  }
+  return *is_committed;
 }
 
 Program Workload::draw_payment(uint64_t client_index) {

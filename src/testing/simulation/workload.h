@@ -13,6 +13,7 @@ class Workload {
 
   [[nodiscard]] uint32_t get_account_count() const { return account_count_; }
   void start_clients();
+  [[nodiscard]] bool is_running() const { return is_running_; }
   void stop_clients() { is_running_ = false; }
   // The clients stop pausing between operations for this long. Load is most useful just before a fault.
   void start_burst(Duration duration);
@@ -21,6 +22,9 @@ class Workload {
   void submit_program(const Host& host, Program program, std::function<void(const CommitAttempt&)> callback);
   // `callback` gets nullptr after an error. `host` is running.
   void submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback);
+  // Runs the simulation, and repeats payments between two accounts on every writable instance. Returns
+  // whether one was acknowledged within `timeout`.
+  bool wait_for_commit(Duration timeout);
   [[nodiscard]] Program draw_payment(uint64_t client_index);
   [[nodiscard]] AccessMode get_access_mode(const Host& host);
 
@@ -60,6 +64,7 @@ class Workload {
   bool is_running_ = false;
   Duration burst_end_time_{};
   std::vector<Payment> payments_;
+  std::map<uint32_t, uint64_t> account_versions_;  // That the last acknowledged payment returned.
   std::set<PaymentId> retried_payments_;
   // Acknowledged, and without a retry that could insert the payment again after its deletion.
   std::vector<Program> revisable_payments_;

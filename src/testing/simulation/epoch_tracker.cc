@@ -1,0 +1,76 @@
+#include "testing/simulation/epoch_tracker.h"
+
+#include "cluster/control/site_status.h"
+
+namespace redoguard {
+
+EpochTracker::EpochTracker(Network& network) {
+  network.add_observer([this](const Host&, const Host& destination, const Message& message) {
+    if (message.type == AppendFrames::kType && !message.payload.empty()) {
+      observe_frame(destination.site, load_unaligned<FrameHeader>(message.payload.data()));
+    } else if (message.type == UpdateSiteRecord::kType && destination.instance == InstanceId{}) {
+      observe_site_record(destination.site, decode_value<UpdateSiteRecord>(message.header).value().record);
+    }
+  });
+}
+
+size_t EpochTracker::find_epoch_index(uint64_t epoch_id) const {
+  const auto get_id = [](const OpenedEpoch& epoch) { return epoch.epoch_ids.back(); };
+  return std::ranges::find(epochs_, epoch_id, get_id) - epochs_.begin();
+}
+
+size_t EpochTracker::find_epoch_index(const CommitPoint& point) const {
+  const auto get_distance = [&](const OpenedEpoch& epoch) {
+    const uint64_t distance =
+        std::max(point.scn, epoch.first_scn).value - std::min(point.scn, epoch.last_scn).value;
+    return std::pair(distance, epoch.number != point.epoch);
+  };
+  return std::ranges::min_element(epochs_, {}, get_distance) - epochs_.begin();
+}
+
+void EpochTracker::check_scn_ranges() const {
+  for (const OpenedEpoch& later : epochs_) {
+    for (const OpenedEpoch& earlier : std::span(epochs_.data(), &later)) {
+      if (later.first_scn > earlier.last_scn) continue;
+      const bool is_overlapping = later.last_scn >= earlier.first_scn;
+      if (!is_overlapping && earlier.forced_epoch_id != 0 &&
+          std::ranges::count(later.epoch_ids, earlier.forced_epoch_id) == 0)
+        continue;
+      throw Violation("{}: site={} epoch={} scns={}..{} earlier_site={} earlier_epoch={} earlier_scns={}..{}",
+                      is_overlapping ? "SCNs issued twice" : "SCNs below an earlier epoch", later.site,
+                      later.number, later.first_scn, later.last_scn, earlier.site, earlier.number,
+                      earlier.first_scn, earlier.last_scn);
+    }
+  }
+}
+
+void EpochTracker::observe_site_record(const std::string& site, const SiteRecord& record) {
+  const SiteControlState control = decode_control_state(record).value();
+  const std::vector<uint64_t>& epoch_ids = control.epoch_ids;
+  if (epoch_ids.empty() || !control.newest_record) return;
+  // A request for an ancestor is outdated, and storage refuses it.
+  if (const auto current = primary_indexes_.find(site); current != primary_indexes_.end()) {
+    if (std::ranges::count(epochs_[current->second].epoch_ids, epoch_ids.back()) != 0) return;
+    primary_indexes_.erase(current);
+  }
+  if (record.role != SiteRole::kPrimary) return;
+  for (auto id = epoch_ids.begin(); id != epoch_ids.end(); ++id) {
+    if (find_epoch_index(*id) == epochs_.size()) epochs_.push_back({{epoch_ids.begin(), id + 1}});
+  }
+  OpenedEpoch& epoch = epochs_[primary_indexes_[site] = find_epoch_index(epoch_ids.back())];
+  epoch.number = record.configuration.epoch;
+  epoch.site = site;
+  for (const EpochRecord& ancestor : control.newest_record->history) {
+    if (!ancestor.promotion.is_lossless) epoch.forced_epoch_id = ancestor.promotion.id;
+  }
+}
+
+void EpochTracker::observe_frame(const std::string& site, const FrameHeader& header) {
+  const auto current = primary_indexes_.find(site);
+  if (current == primary_indexes_.end() || epochs_[current->second].number != header.epoch) return;
+  OpenedEpoch& epoch = epochs_[written_indexes_[site] = current->second];
+  epoch.first_scn = std::min(epoch.first_scn, header.last_scn);
+  epoch.last_scn = std::max(epoch.last_scn, header.last_scn);
+}
+
+}  // namespace redoguard

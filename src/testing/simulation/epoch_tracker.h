@@ -1,0 +1,43 @@
+#pragma once
+
+#include "common/protocol/storage_messages.h"
+#include "testing/simulation/history.h"
+
+namespace redoguard {
+
+// Lists the epochs that primaries really opened, from the requests to their storage. Epoch numbers repeat
+// when the history forks, so the checks identify an epoch by its index in this list.
+class EpochTracker {
+ public:
+  struct OpenedEpoch {
+    std::vector<uint64_t> epoch_ids;  // Of its ancestors, and then its own.
+    Epoch number;
+    std::string site;              // Empty if only a descendant was opened.
+    uint64_t forced_epoch_id = 0;  // The last of `epoch_ids` whose promotion accepted data loss.
+    Scn first_scn = kMaxScn;       // Of its frames.
+    Scn last_scn;
+  };
+
+  explicit EpochTracker(Network& network);
+
+  [[nodiscard]] const std::vector<OpenedEpoch>& get_epochs() const { return epochs_; }
+  // The number of epochs if `epoch_id` is unknown.
+  [[nodiscard]] size_t find_epoch_index(uint64_t epoch_id) const;
+  // The epoch that issued the SCN of `point`.
+  [[nodiscard]] size_t find_epoch_index(const CommitPoint& point) const;
+  // The last epoch in which `site` wrote redo as the primary.
+  [[nodiscard]] size_t get_written_epoch_index(const std::string& site) { return written_indexes_[site]; }
+  // Throws Violation if two epochs issued the same SCN, or if an epoch started below an earlier one that no
+  // other forced promotion had hidden from it.
+  void check_scn_ranges() const;
+
+ private:
+  void observe_site_record(const std::string& site, const SiteRecord& record);
+  void observe_frame(const std::string& site, const FrameHeader& header);
+
+  std::vector<OpenedEpoch> epochs_;
+  std::map<std::string, size_t> primary_indexes_;  // Of each site that has followed no other site since.
+  std::map<std::string, size_t> written_indexes_;
+};
+
+}  // namespace redoguard
