@@ -58,6 +58,7 @@ SimulatedDisk::Image SimulatedDisk::copy_image() const {
 }
 
 void SimulatedDisk::restore_image(const Image& image) {
+  restore_time_ = scheduler_.get_time();
   files_.clear();
   for (const auto& [name, file] : image) files_.emplace(name, std::make_shared<SimulatedFile>(file));
 }

@@ -43,6 +43,8 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] Image copy_image() const;
   // Crash the process first. An empty image wipes the disk.
   void restore_image(const Image& image);
+  // Of the last restore_image.
+  [[nodiscard]] Duration get_restore_time() const { return restore_time_; }
   // Durably inverts the lowest bit of one byte.
   void flip_bit(const std::string& file_name, uint64_t offset);
 
@@ -58,6 +60,7 @@ class SimulatedDisk final : public Disk {
 
   Scheduler& scheduler_;
   std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
+  Duration restore_time_{};
   uint64_t last_operation_id_ = 0;
   std::set<uint64_t> pending_operation_ids_;
   bool is_hanging_ = false;

@@ -341,7 +341,6 @@ void FaultInjector::restore_disk(const std::string& site, const SimulatedDisk::I
   stop_hosts(scheduler_.draw_percent(50) ? cluster_.list_processes(site) : std::vector{Host{site}});
   cluster_.get_disk(site).restore_image(image);
   cluster_.get_disk(site).lose_unsynced_writes();
-  history_.removed_tails.push_back({site, scheduler_.get_time()});
   has_lost_disk_ = true;
   disk_return_time_ = scheduler_.get_time() + fault_duration_;
 }

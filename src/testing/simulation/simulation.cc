@@ -64,6 +64,9 @@ class Simulation {
     wait_for("every instance to serve clients",
              [&] { return (final_state = read_final_state()).has_value(); });
     std::ranges::copy(operator_.list_reported_losses(), std::back_inserter(history_.losses));
+    for (const std::string& site : cluster_.list_sites()) {
+      history_.removed_tails.push_back({site, cluster_.get_disk(site).get_restore_time()});
+    }
     check_damage_reports();
     compare_pages();
     check_history(history_, *final_state);
