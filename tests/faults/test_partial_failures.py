@@ -9,8 +9,8 @@ import pytest
 
 from harness import wait_until
 
-# kMaxRecoveryTime in src/common/protocol/failure_timing.h, which the simulator enforces, plus the same again for
-# a machine whose few cores are shared by all processes.
+# kMaxRecoveryTime in src/common/protocol/failure_timing.h, which the simulator enforces, plus the same
+# again for a machine whose few cores are shared by all processes.
 MAX_COMMIT_GAP = 3.0
 EVICTION_MESSAGE = "member evicted"
 
@@ -102,7 +102,8 @@ def test_only_instance_stays_a_member_while_its_writer_stalls(start_scenario):
 
 def test_one_end_of_a_failed_link_is_evicted_until_the_link_heals(start_scenario):
     scenario = start_scenario(arguments=["--proxy-local-links"])
-    for source, destinations, options in (("a.1", ["a.2", "a.3", "a.4"], []), ("a.3", ["a.1"], ["--one-way"])):
+    cuts = [("a.1", ["a.2", "a.3", "a.4"], []), ("a.3", ["a.1"], ["--one-way"])]
+    for source, destinations, options in cuts:
         eviction_count = count_evictions(scenario, "a")
         since = time.monotonic()
         for destination in destinations:
