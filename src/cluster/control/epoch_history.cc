@@ -177,12 +177,13 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   }
   if (common_epoch == Epoch{}) return make_history_refusal(record, site);
 
-  const bool has_diverged = common_epoch < own.epoch;
   const EpochCut* cut = record.configuration.find_cut(common_epoch);
+  const EpochCut* own_cut = own.find_cut(common_epoch);
+  const bool has_diverged = own_cut != nullptr;
   if (!has_diverged && cut == nullptr) {
     return make_error(ErrorCode::kConflict, "site {} is in epoch {} already", site, own.epoch);
   }
-  FollowPlan plan{has_diverged ? *own.find_cut(common_epoch) : *cut};
+  FollowPlan plan{has_diverged ? *own_cut : *cut};
   if (cut != nullptr) clamp_cut(plan.limit, *cut);
   // Its applier would need the cuts of dropped epochs to tell which records are void.
   if (std::min(status.storage.checkpoint.scn, plan.limit.kept.get_minimum(own.stream_count)) <
