@@ -4,6 +4,7 @@
 
 #include "cluster/snapshot/commit_point_register.h"
 #include "cluster/snapshot/page_fetcher.h"
+#include "cluster/snapshot/value_fetcher.h"
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard {
@@ -11,6 +12,8 @@ namespace {
 
 // Deadlines of fetches and the idle timeout are checked this many times per timeout.
 constexpr int kChecksPerTimeout = 8;
+// Values get this fraction of `cache_size`, and pages the rest.
+constexpr uint64_t kValueCacheDivisor = 8;
 
 std::optional<Assignment> find_membership(const std::optional<SiteView>& view, InstanceId instance) {
   if (!view) return std::nullopt;
@@ -26,8 +29,10 @@ class SnapshotReader::Implementation {
       : identity_(std::move(identity)),
         settings_(settings),
         loop_(runtime.create_loop("snapshot")),
-        cache_(settings.cache_size),
+        cache_(settings.cache_size - settings.cache_size / kValueCacheDivisor),
+        value_cache_(settings.cache_size / kValueCacheDivisor),
         fetcher_(loop_, settings_, cache_),
+        value_fetcher_(loop_, identity_.site, settings_, value_cache_),
         subscribe_timer_(loop_.create_timer([this] { open_subscription(); })),
         waiter_timer_(loop_.create_timer([this] { check_waiters(); })),
         activity_timer_(loop_.create_timer([this] { check_activity(); })) {}
@@ -64,6 +69,25 @@ class SnapshotReader::Implementation {
           if (snapshot.epoch < first_valid_epoch_.load()) return callback(tl::unexpected(make_reset_error()));
           fetcher_.fetch_pages(page_ids, snapshot.scn, std::move(callback));
           start_listing();
+        });
+  }
+
+  void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
+                    ValueFetcher::Callback callback) {
+    record_activity();
+    std::vector<SharedBytes> values;
+    for (const ValueReference& reference : references) {
+      std::optional<SharedBytes> value = value_cache_.find_value(reference);
+      if (!value) break;
+      values.push_back(std::move(*value));
+    }
+    // Checked last, as in find_cached_page.
+    if (values.size() == references.size() && snapshot.epoch >= first_valid_epoch_.load())
+      return callback(std::move(values));
+    loop_.post_task(
+        [this, references = std::move(references), snapshot, callback = std::move(callback)]() mutable {
+          if (snapshot.epoch < first_valid_epoch_.load()) return callback(tl::unexpected(make_reset_error()));
+          value_fetcher_.fetch_values(std::move(references), snapshot.scn, std::move(callback));
         });
   }
 
@@ -104,6 +128,7 @@ class SnapshotReader::Implementation {
     }
     lists_pages_ = false;
     cache_.remove_all_versions();
+    value_cache_.remove_all_values();
     send_subscription();
   }
 
@@ -139,6 +164,7 @@ class SnapshotReader::Implementation {
   void adopt_configuration(const ClusterConfiguration& configuration) {
     const DatabaseId previous_database_id = std::exchange(database_id_, configuration.database_id);
     const std::vector<EpochCut> previous_cuts = std::exchange(cuts_, configuration.cuts);
+    value_fetcher_.set_epoch(configuration.epoch);
     if (!point_) return;
     if (database_id_ != previous_database_id) return reset_history(Epoch{});
     const Epoch first_epoch = configuration.has_dropped_cuts() ? cuts_.front().epoch : Epoch{};
@@ -174,6 +200,8 @@ class SnapshotReader::Implementation {
     cache_.remove_all_versions();
     cache_.set_listed_scn({});
     fetcher_.fail_all_requests(make_reset_error());
+    value_cache_.remove_all_values();
+    value_fetcher_.fail_all_requests(make_reset_error());
   }
 
   void close_subscription() {
@@ -265,12 +293,14 @@ class SnapshotReader::Implementation {
 
   // Shared with the sessions' threads.
   VersionCache cache_;
+  ValueCache value_cache_;
   CommitPointRegister register_;
   std::atomic<bool> has_activity_ = false;  // Since the last check_activity.
   std::atomic<Epoch> first_valid_epoch_;
   std::atomic<uint64_t> reset_count_ = 0;
 
   PageFetcher fetcher_;
+  ValueFetcher value_fetcher_;
   std::optional<Assignment> membership_;
   DatabaseId database_id_;
   std::vector<EpochCut> cuts_;
@@ -315,9 +345,9 @@ void SnapshotReader::fetch_pages(std::vector<PageId> page_ids, const CommitPoint
   implementation_->fetch_pages(std::move(page_ids), snapshot, std::move(callback));
 }
 
-void SnapshotReader::fetch_values(std::vector<ValueReference> /*references*/, const CommitPoint& /*snapshot*/,
+void SnapshotReader::fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                                   std::function<void(Result<std::vector<SharedBytes>>)> callback) {
-  callback(make_error(ErrorCode::kUnavailable, "this instance does not read referenced values"));
+  implementation_->fetch_values(std::move(references), snapshot, std::move(callback));
 }
 
 uint64_t SnapshotReader::get_reset_count() const { return implementation_->get_reset_count(); }
