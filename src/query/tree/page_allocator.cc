@@ -157,6 +157,9 @@ void release_extents(const RunContext& run, const TreeId& tree) {
     if (state != nullptr)
       extents[stream] = PageStack(run.pages, state_id, *state, kOwnedExtentsOffset).list_pages();
   }
+  // For is_tree_dropped.
+  if (const PageId state_id = get_tree_allocation_page(tree, 0); run.pages.open_page_for_write(state_id))
+    write_field(run.pages, state_id, 0, PageType::kUnused);
   for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     const PageId state_id = get_stream_allocation_page(stream);
     const Page* state = extents[stream].empty() ? nullptr : run.pages.open_page_for_write(state_id);
@@ -188,6 +191,12 @@ void free_tree(const RunContext& run, const TreeId& tree) {
   // After all deferred releases of the tree's pages.
   run.control.defer_action(std::nullopt,
                            [tree](const RunContext& current) { release_extents(current, tree); });
+}
+
+bool is_tree_dropped(const RunContext& run, const TreeId& tree) {
+  const PageId state_id = get_tree_allocation_page(tree, 0);
+  const Page* state = run.pages.read_page(state_id);
+  return state != nullptr && !is_page_of_tree(*state, state_id, PageType::kAllocation, tree);
 }
 
 void free_node(const RunContext& run, const TreeId& tree, PageId page_id) {

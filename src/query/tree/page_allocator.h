@@ -16,6 +16,8 @@ class PageAllocator;
 [[nodiscard]] std::optional<TreeId> allocate_tree(const RunContext& run);
 // Returns every extent of `tree` to its home stream.
 void free_tree(const RunContext& run, const TreeId& tree);
+// `tree` must have existed. False if a page is missing.
+[[nodiscard]] bool is_tree_dropped(const RunContext& run, const TreeId& tree);
 
 // Returns a node that is open for writing to its home stream. Clears its type, so that an outdated hint
 // cannot lead to its old content.
