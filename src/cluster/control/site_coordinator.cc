@@ -308,9 +308,11 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
 
   // Any site can become the primary, so each keeps what every other one may still need. A site of unknown
   // state or of an earlier epoch holds back all redo, up to storage's retention limit.
-  ReleaseRedo request{std::vector(record.configuration.stream_count, RedoOffset{UINT64_MAX})};
+  ReleaseRedo request{std::vector(record.configuration.stream_count, RedoOffset{UINT64_MAX}), kMaxScn};
   for (const auto& [site, peer] : context_.observer.get_peers()) {
     const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
+    request.checkpoint_scn =
+        std::min(request.checkpoint_scn, is_known ? peer.last_status->storage.checkpoint.scn : Scn{});
     for (StreamIndex stream = 0; stream < request.offsets.size(); ++stream) {
       request.offsets[stream] =
           std::min(request.offsets[stream],

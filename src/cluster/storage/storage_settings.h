@@ -2,6 +2,7 @@
 
 #include "common/base/bytes.h"
 #include "common/protocol/failure_timing.h"
+#include "common/redo/value_reference.h"
 
 namespace redoguard {
 
@@ -23,6 +24,8 @@ struct StorageSettings {
   uint64_t data_file_growth_size = 16 * kMebibyte;
   uint64_t max_control_record_size = kMebibyte;
 
+  // At least the horizon of the writers. Otherwise a commit could reference a deleted value.
+  uint64_t reference_horizon = kReferenceHorizon;
   // Redo is not recycled while the site retains less than this.
   uint64_t min_retained_redo_size = 256 * kMebibyte;
   // Above this, redo before the checkpoint is recycled even if another site still needs it.

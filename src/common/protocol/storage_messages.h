@@ -1,6 +1,7 @@
 #pragma once
 
-// Requests to Service::kStorage. A response to a write means that the write is durable.
+// Requests to Service::kStorage. A response to a write means that the write is durable. Service::kPageStorage
+// also serves ReadFrames, ReadPages and WritePages, and keeps their bytes off the loop that appends.
 
 #include "common/protocol/line_mask.h"
 #include "common/protocol/member_health.h"
@@ -68,10 +69,14 @@ struct StorageStatus {
   Checkpoint checkpoint;
   PageId page_limit;  // No page at or above it was written.
   uint64_t free_disk_size = 0;
-  std::string damage;  // Names the first damaged frame or page that was found; empty if none.
+  std::string damage;  // Names a damaged frame or page that could not be repaired; empty if none.
   // The highest ReleaseValues::scn that has deleted a segment; durable before the deletion. Pages as of a
   // lower SCN may reference deleted values, so a rewind below it needs a seed.
   Scn deletion_scn;
+  // Since storage started: damaged values and ranges of frames that were read from another site, and those
+  // for which that failed.
+  uint64_t repair_count = 0;
+  uint64_t failed_repair_count = 0;
 };
 
 struct GetStorageStatus {
@@ -125,7 +130,7 @@ struct FramesAccepted {
   StreamPosition end;
 };
 
-// Sent after each flush to the connections that have opened a stream with reports_durable_vector.
+// Sent to a connection after it has opened a stream with reports_durable_vector, and then after each flush.
 struct DurableVector {
   static constexpr uint16_t kType = 116;
   Epoch epoch;     // Of the site's record. Within one epoch, no element of `scns` decreases.
@@ -163,6 +168,7 @@ struct ReleaseRedo {
   static constexpr uint16_t kType = 114;
   using Response = EmptyResponse;
   std::vector<RedoOffset> offsets;
+  Scn checkpoint_scn;  // The lowest among the other sites; 0 if one is unknown or in another epoch.
 };
 
 struct PageImages {
@@ -212,14 +218,16 @@ struct WriteCheckpoint {
   Epoch epoch;
 };
 
-// For init, seed and rewind, while the role is kEmpty and the record has `record_revision`: discards all
-// redo, stores `checkpoint`, and continues each stream at `checkpoint.starts`.
+// For init, seed and rewind, while the role is kEmpty and the record has `record_revision`: stores
+// `checkpoint`, and lets the retained redo of each stream start and end at `checkpoint.starts`. The values
+// before those positions stay, unless `discards_pages` is set.
 struct ResetStreams {
   static constexpr uint16_t kType = 124;
   using Response = EmptyResponse;
   uint64_t record_revision = 0;
   Checkpoint checkpoint;
   bool discards_pages = false;
+  Scn deletion_scn;  // Raises StorageStatus::deletion_scn. A seed passes the source's from after the copy.
 };
 
 }  // namespace redoguard

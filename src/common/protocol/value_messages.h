@@ -1,7 +1,8 @@
 #pragma once
 
-// Requests to Service::kStorage about the segments of the streams as the store of referenced values. A
-// segment outlives the retained redo, which starts at StreamExtent::start, while rows reference its values.
+// Requests about the segments of the streams as the store of referenced values. A segment outlives the
+// retained redo, which starts at StreamExtent::start, while rows reference its values. Service::kStorage and
+// Service::kPageStorage both serve them; the latter keeps their bytes off the loop that appends.
 
 #include "common/protocol/storage_messages.h"
 #include "common/redo/value_reference.h"
@@ -17,9 +18,10 @@ struct StoredRanges {
 };
 
 // Returns the values concatenated in the order of `references`, each verified against its checksum. It also
-// serves accepted frames that are not yet durable. Fails as a whole: kNotFound if a value is in a deleted
-// segment or past the accepted frames, kCorruption for a checksum mismatch, kLimitExceeded if the sizes add
-// up to more than kMaxPayloadSize.
+// serves accepted frames that are not yet durable. A damaged value is read from another site and rewritten.
+// Fails as a whole: kNotFound if a value is in a deleted segment or past the accepted frames, kCorruption if
+// no site has it intact, kUnavailable if only an unreachable site may have it, kLimitExceeded if the sizes
+// add up to more than kMaxPayloadSize.
 struct ReadValues {
   static constexpr uint16_t kType = 140;
   using Response = StreamBytes;
@@ -29,8 +31,9 @@ struct ReadValues {
 // As of the commit point (`epoch`, `scn`), rows reference only bytes within `referenced_ranges`. Storage
 // deletes a segment only if it lies before the retained redo, no range overlaps it, all its frames are at
 // least kReferenceHorizon below `scn`, and the site's retention SCN has reached `scn` in the same history.
-// Returns the ranges before the retained redo that are still stored. kFenced unless `applier_token` is
-// current, and kConflict if the site has another epoch.
+// Storage keeps the request until then, and applies it also to segments that leave the retained redo later.
+// Returns the whole segments before the retained redo that are still stored. kFenced unless `applier_token`
+// is current, and kConflict if the site has another epoch.
 struct ReleaseValues {
   static constexpr uint16_t kType = 141;
   using Response = StoredRanges;
@@ -55,8 +58,8 @@ struct ReadSegment {
   StreamRange range;
 };
 
-// For a seed: durably stores the result of a ReadSegment at the same position. Only while the role is kEmpty
-// and the record has `record_revision`.
+// For a seed: durably stores the result of a ReadSegment at the same position, except for bytes past the
+// stream's tail, which arrive as redo. Only while the role is kEmpty and the record has `record_revision`.
 struct WriteSegment {
   static constexpr uint16_t kType = 144;
   using Response = EmptyResponse;

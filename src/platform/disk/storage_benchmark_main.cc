@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <random>
 
 #include "cluster/storage/storage_service.h"
@@ -21,18 +22,20 @@ constexpr Duration kTimeout = 30s;
 constexpr Duration kCheckpointInterval = 200ms;
 constexpr uint64_t kRandomPageCount = 40000;
 constexpr size_t kMaxPendingPageWriteCount = 32;
+constexpr double kRedoSizePerPayment = 3600;
 
 struct BenchmarkOptions {
   std::filesystem::path directory;
   int site_count = 3;
   double seconds = 3;
   double warmup_seconds = 1;
-  double redo_rate = 250;  // MB/s per site, as is page_rate.
-  double page_rate = 250;
+  double redo_rate = 430;  // MB/s per site, as is page_rate.
+  double page_rate = 20;
   double random_page_rate = 0;  // Pages per second and site, with double writes.
   int append_interval_us = 500;
   uint64_t max_data_size = kGibibyte;
   bool uses_threads = false;
+  bool recycles_segments = false;
   StorageSettings settings;
 };
 
@@ -92,7 +95,9 @@ class BenchmarkSite {
     for (; start_time_ + append_count_ * spacing <= now; ++append_count_) {
       const TimePoint scheduled_time = start_time_ + append_count_ * spacing;
       const StreamIndex stream = append_count_ % kStreamCount;
-      Bytes frame(frame_size, 'r');
+      while (random_bytes_.size() < frame_size)
+        random_bytes_ += get_object_bytes(redo_loop_.generate_random());
+      Bytes frame = random_bytes_;
       ends_[stream] =
           seal_frame(frame, {.database_id = kDatabaseId, .epoch = {1}, .stream = stream}, ends_[stream]);
       const AppendFrames request{stream, view_.stream_writers[stream].token, SharedBytes(std::move(frame))};
@@ -108,8 +113,8 @@ class BenchmarkSite {
       checkpoint_time_ = now;
       RpcClient& client = redo_clients_.front();
       client.send_request(WriteCheckpoint{view_.applier.token, {{}, tails_}}, kTimeout, check_response);
-      client.send_request(ReleaseRedo{std::vector(kStreamCount, RedoOffset{kMaxScn.value})}, kTimeout,
-                          check_response);
+      const RedoOffset released_offset{options_.recycles_segments ? UINT64_MAX : 0};
+      client.send_request(ReleaseRedo{std::vector(kStreamCount, released_offset)}, kTimeout, check_response);
     }
     redo_timer_->start_after(start_time_ + append_count_ * spacing - now);
   }
@@ -160,11 +165,25 @@ class BenchmarkSite {
   TimePoint checkpoint_time_;
   std::array<StreamPosition, kStreamCount> ends_;
   std::vector<StreamPosition> tails_{kStreamCount};
+  Bytes random_bytes_;
   int64_t append_count_ = 0;
   uint64_t new_page_count_ = 0;
   uint64_t random_page_count_ = 0;
   size_t pending_page_write_count_ = 0;
 };
+
+// Of all threads except those that generate the load.
+Duration get_storage_cpu_time() {
+  Duration cpu_time{};
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    int64_t nanoseconds = 0;
+    std::ifstream(task.path() / "comm") >> name;
+    std::ifstream(task.path() / "schedstat") >> nanoseconds;
+    if (!name.starts_with("load-")) cpu_time += nanoseconds * 1ns;
+  }
+  return cpu_time;
+}
 
 void run_benchmark(const BenchmarkOptions& options) {
   std::deque<BenchmarkSite> sites;
@@ -172,7 +191,10 @@ void run_benchmark(const BenchmarkOptions& options) {
     sites.emplace_back(options, options.directory / std::to_string(index));
   }
   for (BenchmarkSite& site : sites) site.start_load();
-  std::this_thread::sleep_for((options.warmup_seconds + options.seconds) * 1s);
+  std::this_thread::sleep_for(options.warmup_seconds * 1s);
+  const Duration warmup_cpu_time = get_storage_cpu_time();
+  std::this_thread::sleep_for(options.seconds * 1s);
+  const Duration cpu_time = get_storage_cpu_time() - warmup_cpu_time;
   std::vector<Duration> latencies;
   double redo_size = 0;
   double page_size = 0;
@@ -188,9 +210,9 @@ void run_benchmark(const BenchmarkOptions& options) {
   const double divisor = 1e6 * options.seconds * options.site_count;
   fmt::print(
       "per site: redo {:.0f} MB/s, pages {:.0f} MB/s; append ms: p50 {:.2f} p90 {:.2f} p99 {:.2f} max "
-      "{:.1f}\n",
+      "{:.1f}; CPU per payment and site: {:.1f} us\n",
       redo_size / divisor, page_size / divisor, get_percentile(0.5), get_percentile(0.9),
-      get_percentile(0.99), get_percentile(1));
+      get_percentile(0.99), get_percentile(1), cpu_time / 1.0us / (redo_size / kRedoSizePerPayment));
 }
 
 }  // namespace
@@ -212,6 +234,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--page-rate", options.page_rate, "MB/s of new pages per site");
   application.add_option("--random-page-rate", options.random_page_rate, "Overwritten pages/s per site");
   application.add_option("--append-interval-us", options.append_interval_us)->check(CLI::PositiveNumber);
+  application.add_flag("--recycle", options.recycles_segments,
+                       "Reuse segments instead of writing new blocks");
   application.add_flag("--blocking-calls", options.uses_threads, "Use threads instead of io_uring");
   application.add_option("--min-retained-redo-size", settings.min_retained_redo_size);
   application.add_option("--page-write-quantum-size", settings.page_write_quantum_size);
