@@ -69,7 +69,7 @@ void Instance::confirm_read(const CommitPoint& snapshot, const ScnVector& depend
 
 void Instance::submit_commit(CommitRequest request, CommitCallback callback) {
   REDOGUARD_CHECK(request.values.empty(), "the writer stores no values: size={}", request.values.size());
-  writer_.submit_commit(std::move(request.program), std::move(callback));
+  writer_.submit_commit(std::move(request.program), request.placement, std::move(callback));
 }
 
 }  // namespace redoguard

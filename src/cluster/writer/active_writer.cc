@@ -123,8 +123,9 @@ void ActiveWriter::open_if_ready() {
   announced_scn_ = clock_.get_scn();
 }
 
-void ActiveWriter::submit_program(SharedBytes program, CommitCallback callback) {
-  scheduler_.submit_program(std::move(program), std::move(callback));
+void ActiveWriter::submit_program(SharedBytes program, const ProgramPlacement& placement,
+                                  CommitCallback callback) {
+  scheduler_.submit_program(std::move(program), placement, std::move(callback));
   schedule_batch();
 }
 

@@ -34,7 +34,7 @@ class ActiveWriter final : private ShipperHost {
   // Answers every transaction; call it before destruction.
   void stop_writer(CommitOutcome refusal, const std::string& reason);
 
-  void submit_program(SharedBytes program, CommitCallback callback);
+  void submit_program(SharedBytes program, const ProgramPlacement& placement, CommitCallback callback);
   template <typename T>
   void process_message(T message);
   [[nodiscard]] WriterStatus get_status() const;

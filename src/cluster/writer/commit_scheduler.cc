@@ -34,8 +34,8 @@ CommitScheduler::CommitScheduler(EventLoop& loop, const WriterSettings& settings
       // Random, so that a result for an earlier incarnation matches no program of this one.
       last_forward_id_(loop.generate_random() / 2) {}
 
-WriterTransaction& CommitScheduler::add_transaction(SharedBytes program, CommitCallback callback,
-                                                    InstanceId origin) {
+WriterTransaction& CommitScheduler::add_transaction(SharedBytes program, const ProgramPlacement& placement,
+                                                    CommitCallback callback, InstanceId origin) {
   WriterTransaction& transaction = transactions_.emplace_back();
   transaction.position = std::prev(transactions_.end());
   transaction.deadline = loop_.get_time() + settings_.commit_timeout + get_size_allowance(program.size());
@@ -43,12 +43,14 @@ WriterTransaction& CommitScheduler::add_transaction(SharedBytes program, CommitC
   transaction.program = std::move(program);
   transaction.callback = std::move(callback);
   transaction.origin = origin;
+  transaction.placement = placement;
   ready_queue_.push_back(&transaction);
   return transaction;
 }
 
-void CommitScheduler::submit_program(SharedBytes program, CommitCallback callback) {
-  add_transaction(std::move(program), std::move(callback), peers_.get_instance());
+void CommitScheduler::submit_program(SharedBytes program, const ProgramPlacement& placement,
+                                     CommitCallback callback) {
+  add_transaction(std::move(program), placement, std::move(callback), peers_.get_instance());
 }
 
 void CommitScheduler::change_membership() {
@@ -150,7 +152,7 @@ void CommitScheduler::prefetch_batch(PageOwnership& ownership) {
     programs.push_back(program);
   }
   execution_.start_run(ownership, settings_.max_unsliced_work_count, false);
-  executor_.prefetch_programs(programs, execution_.get_context());
+  executor_.prepare_batch(programs, execution_.get_context());
 }
 
 void CommitScheduler::release_transaction(WriterTransaction& transaction, const WriterPageAccess& execution,
@@ -164,22 +166,22 @@ void CommitScheduler::release_transaction(WriterTransaction& transaction, const 
 
 void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwnership& ownership,
                                       StreamWriter& stream) {
-  const ProgramPlacement placement = executor_.get_placement(transaction.program.get_span());
-  if (placement.prefers_forwarding_target && may_forward(transaction)) return forward_program(transaction);
+  const ProgramPlacement placement = transaction.placement;
+  if (placement.has_reservations && may_forward(transaction)) return forward_program(transaction);
   transaction.is_sliced |= transaction.program.size() > settings_.max_unsliced_size;
   if (transaction.is_sliced) return;
   if (contention_.are_all_pages_contended() && may_forward(transaction)) return forward_program(transaction);
   ++transaction.run_count;
   output_.clear();
   // A program that reserves rows must not read a version which the sliced run is about to replace.
-  execution_.start_run(ownership, settings_.max_unsliced_work_count, placement.prefers_forwarding_target);
-  const bool should_commit =
-      executor_.execute_program(transaction.program.get_span(), execution_.get_context(), output_);
+  execution_.start_run(ownership, settings_.max_unsliced_work_count, placement.has_reservations);
+  const ProgramOutcome outcome =
+      executor_.execute_program(transaction.program.get_span(), {}, execution_.get_context(), output_);
   if (execution_.is_incomplete()) {
     execution_.roll_back_changes();
     transaction.is_sliced = execution_.exceeds_work_limit();
     // Its slices and its record would delay the writer that runs most other programs.
-    if (transaction.is_sliced && transaction.forward_id != 0 && !placement.prefers_forwarding_target) {
+    if (transaction.is_sliced && transaction.forward_id != 0 && !placement.has_reservations) {
       return abandon_transaction(transaction, std::nullopt);
     }
     if (!transaction.is_sliced && !execution_.needs_locked_page() && may_forward(transaction) &&
@@ -188,11 +190,11 @@ void CommitScheduler::run_transaction(WriterTransaction& transaction, PageOwners
     }
     return;
   }
-  answer_program(transaction, execution_, should_commit, executor_.get_wait_id(), ownership, stream);
+  answer_program(transaction, execution_, outcome.should_commit, outcome.wait_id, ownership, stream);
   contention_.record_use(execution_.get_used_pages(), transaction.origin, batch_time_);
-  if (placement.contention_lifetime == 0s) return;
+  if (placement.reservation_lifetime == 0s) return;
   for (const WriterPage* page : execution_.get_used_pages())
-    contention_.announce_page(page->page_id, batch_time_, placement.contention_lifetime);
+    contention_.announce_page(page->page_id, batch_time_, placement.reservation_lifetime);
 }
 
 void CommitScheduler::answer_program(WriterTransaction& transaction, WriterPageAccess& execution,

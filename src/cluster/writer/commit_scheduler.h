@@ -28,7 +28,7 @@ class CommitScheduler {
   CommitScheduler(EventLoop& loop, const WriterSettings& settings, StreamIndex stream_count,
                   ProgramExecutor& executor, PeerGroup& peers, ScnClock& clock, WriterStatus& statistics);
 
-  void submit_program(SharedBytes program, CommitCallback callback);
+  void submit_program(SharedBytes program, const ProgramPlacement& placement, CommitCallback callback);
   void process_message(ForwardProgram message);
   void process_message(ForwardedResult message);
   void process_message(const AnnounceContention& message);
@@ -73,6 +73,7 @@ class CommitScheduler {
   struct ForwardedProgram {
     Assignment executor;
     SharedBytes program;
+    ProgramPlacement placement;
     CommitCallback callback;
     TimePoint deadline;
   };
@@ -80,11 +81,13 @@ class CommitScheduler {
   // A program that waits for another one; see ProgramExecutor::get_wait_id.
   struct SuspendedProgram {
     SharedBytes program;
+    ProgramPlacement placement;
     Reply reply;
     TimePoint deadline;
   };
 
-  WriterTransaction& add_transaction(SharedBytes program, CommitCallback callback, InstanceId origin);
+  WriterTransaction& add_transaction(SharedBytes program, const ProgramPlacement& placement,
+                                     CommitCallback callback, InstanceId origin);
   bool pin_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void unpin_pages(WriterTransaction& transaction, PageOwnership& ownership);
   static void clear_needed_pages(WriterTransaction& transaction, PageOwnership& ownership);

@@ -5,7 +5,8 @@
 namespace redoguard {
 
 void CommitScheduler::process_message(ForwardProgram message) {
-  WriterTransaction& transaction = add_transaction(std::move(message.program), {}, message.origin);
+  WriterTransaction& transaction =
+      add_transaction(std::move(message.program), message.placement, {}, message.origin);
   transaction.forward_id = message.forward_id;
   transaction.may_forward = false;
   if (message.executor_incarnation != peers_.get_incarnation(peers_.get_instance())) {
@@ -27,7 +28,8 @@ void CommitScheduler::process_message(ForwardedResult message) {
     return replies_.add_reply({}, forwarded.deadline,
                               {{std::move(forwarded.callback)}, std::move(*message.result)});
   }
-  add_transaction(std::move(forwarded.program), std::move(forwarded.callback), peers_.get_instance())
+  add_transaction(std::move(forwarded.program), forwarded.placement, std::move(forwarded.callback),
+                  peers_.get_instance())
       .may_forward = false;
 }
 
@@ -63,12 +65,13 @@ void CommitScheduler::forward_waiting_programs(PageOwnership& ownership) {
 void CommitScheduler::forward_program(WriterTransaction& transaction) {
   const InstanceId target = peers_.get_forwarding_target();
   const Assignment executor{target, peers_.get_incarnation(target)};
-  peers_.find_client(target)->send_notification(
-      ForwardProgram{transaction.origin, executor.token, ++last_forward_id_, transaction.program});
+  peers_.find_client(target)->send_notification(ForwardProgram{
+      transaction.origin, executor.token, ++last_forward_id_, transaction.program, transaction.placement});
   // The executor answers after at most one timeout for pages and one for protection.
-  forwarded_.emplace(last_forward_id_, ForwardedProgram{executor, std::move(transaction.program),
-                                                        std::move(transaction.callback),
-                                                        transaction.deadline + 2 * settings_.commit_timeout});
+  forwarded_.emplace(
+      last_forward_id_,
+      ForwardedProgram{executor, std::move(transaction.program), transaction.placement,
+                       std::move(transaction.callback), transaction.deadline + 2 * settings_.commit_timeout});
   ++statistics_.forwarded_count;
   transaction.is_finished = true;
 }

@@ -13,8 +13,8 @@ constexpr Duration kSuspensionTimeout = 1s;
 void CommitScheduler::suspend_program(WriterTransaction& transaction, uint64_t wait_id) {
   Reply reply{{std::move(transaction.callback), transaction.origin, transaction.forward_id},
               {CommitOutcome::kRolledBack, {}, std::move(output_)}};
-  suspended_.emplace(wait_id, SuspendedProgram{std::move(transaction.program), std::move(reply),
-                                               batch_time_ + kSuspensionTimeout});
+  suspended_.emplace(wait_id, SuspendedProgram{std::move(transaction.program), transaction.placement,
+                                               std::move(reply), batch_time_ + kSuspensionTimeout});
 }
 
 void CommitScheduler::resume_programs() {
@@ -23,7 +23,8 @@ void CommitScheduler::resume_programs() {
     if (node.empty()) continue;
     Recipient& recipient = node.mapped().reply.recipient;
     WriterTransaction& transaction =
-        add_transaction(std::move(node.mapped().program), std::move(recipient.callback), recipient.origin);
+        add_transaction(std::move(node.mapped().program), node.mapped().placement,
+                        std::move(recipient.callback), recipient.origin);
     transaction.forward_id = recipient.forward_id;
     transaction.may_forward = false;
     // Ahead of new transactions, because further programs wait for this one.

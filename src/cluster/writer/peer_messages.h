@@ -91,6 +91,7 @@ struct ForwardProgram {
   FencingToken executor_incarnation;
   uint64_t forward_id = 0;
   SharedBytes program;
+  ProgramPlacement placement;
 };
 
 struct ForwardedResult {

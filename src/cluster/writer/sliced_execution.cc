@@ -37,10 +37,11 @@ void SlicedExecution::count_work(size_t unit_count) {
 }
 
 void SlicedExecution::run_program() {
-  outcome_.should_commit =
-      shared_.executor.execute_program(program_.get_span(), get_context(), outcome_.output);
+  const ProgramOutcome outcome =
+      shared_.executor.execute_program(program_.get_span(), {}, get_context(), outcome_.output);
   if (is_incomplete()) return;
-  outcome_.wait_id = shared_.executor.get_wait_id();
+  outcome_.should_commit = outcome.should_commit;
+  outcome_.wait_id = outcome.wait_id;
   if (outcome_.should_commit) run_deferred_actions();
   if (outcome_.should_commit && !is_incomplete()) build_record();
 }

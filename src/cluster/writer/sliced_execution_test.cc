@@ -18,16 +18,17 @@ constexpr std::string_view kReadAllQuery = "SELECT * FROM t; SELECT * FROM u";
 // A program is a simple query, and its output is the rows of all its statements.
 class QueryExecutor final : public ProgramExecutor {
  public:
-  bool execute_program(ByteSpan program, const RunContext& run, Bytes& output) override try {
+  ProgramOutcome execute_program(ByteSpan program, std::optional<size_t> /*batch_index*/,
+                                 const RunContext& run, Bytes& output) override try {
     sql::TestDatabase& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
     sql::ExecutionContext context;
     for (const sql::ParsedStatement& parsed : runner.parser.parse_simple_query(program)) {
       for (const std::string& row : runner.run_statement(parsed, {}, run, context)) output += row + '\n';
     }
-    return true;
+    return {true};
   } catch (const sql::SqlError& error) {
     EXPECT_TRUE(run.control.is_incomplete() || error.code == sql::sqlstate::kDivisionByZero) << error.what();
-    return false;
+    return {};
   }
 
  private:
@@ -61,7 +62,7 @@ class SlicedExecutionTest : public testing::TestWithParam<uint32_t> {
   }
 
   void submit_query(const std::string& query) {
-    scheduler_.submit_program(SharedBytes(Bytes(query)), [this, query](CommitResult result) {
+    scheduler_.submit_program(SharedBytes(Bytes(query)), {}, [this, query](CommitResult result) {
       last_output_ = result.output;
       if (result.scn != Scn{}) commits_[result.scn] = {query, std::move(result.output)};
     });
@@ -172,7 +173,9 @@ TEST_P(SlicedExecutionTest, MatchesSerialExecutionInScnOrder) {
   for (const auto& entry : commits_) {
     Bytes expected_output;
     serial_pages.run_transaction(0, [&] {
-      EXPECT_TRUE(executor_.execute_program(entry.second.query, serial_pages.get_context(), expected_output));
+      EXPECT_TRUE(
+          executor_.execute_program(entry.second.query, {}, serial_pages.get_context(), expected_output)
+              .should_commit);
     });
     ASSERT_TRUE(entry.second.output == expected_output) << "scn=" << entry.first.value;
   }

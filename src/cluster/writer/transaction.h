@@ -11,6 +11,7 @@ namespace redoguard {
 // A submitted program that has not run to its end yet.
 struct WriterTransaction {
   SharedBytes program;
+  ProgramPlacement placement;
   CommitCallback callback;  // Empty once answered, and if another instance forwarded the program.
   InstanceId origin;        // The instance of the client.
   uint64_t forward_id = 0;  // Not 0 if another instance forwarded it.

@@ -77,9 +77,9 @@ CommitResult Writer::get_refusal() const {
                       identity_.site)};
 }
 
-void Writer::submit_commit(SharedBytes program, CommitCallback callback) {
+void Writer::submit_commit(SharedBytes program, const ProgramPlacement& placement, CommitCallback callback) {
   std::unique_lock lock(submission_mutex_);
-  submissions_.push_back({std::move(program), std::move(callback)});
+  submissions_.push_back({std::move(program), placement, std::move(callback)});
   if (submissions_.size() > 1) return;
   lock.unlock();
   loop_.post_task([this] { take_submissions(); });
@@ -96,7 +96,8 @@ void Writer::take_submissions() {
     } else if (state_.is_draining) {
       submission.callback({CommitOutcome::kUnavailable, {}, "this instance is shutting down"});
     } else {
-      active_->submit_program(std::move(submission.program), std::move(submission.callback));
+      active_->submit_program(std::move(submission.program), submission.placement,
+                              std::move(submission.callback));
     }
   }
   taken_submissions_.clear();

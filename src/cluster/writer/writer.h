@@ -23,7 +23,7 @@ class Writer {
   ~Writer();
 
   void update_state(const InstanceState& state);
-  void submit_commit(SharedBytes program, CommitCallback callback);
+  void submit_commit(SharedBytes program, const ProgramPlacement& placement, CommitCallback callback);
   [[nodiscard]] ReadGate& get_read_gate() { return read_gate_; }
   // The read gate still follows the rules of a standby, whatever newer state is on its way.
   [[nodiscard]] bool is_standby() const { return is_standby_; }
@@ -32,6 +32,7 @@ class Writer {
  private:
   struct Submission {
     SharedBytes program;
+    ProgramPlacement placement;
     CommitCallback callback;
   };
 

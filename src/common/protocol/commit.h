@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "common/base/time.h"
@@ -11,17 +12,54 @@
 
 namespace redoguard {
 
+// A position in the order of all rows: the tree, and the first bytes of the key.
+struct KeyPosition {
+  uint64_t tree_stamp = 0;               // 0 is no position.
+  std::array<uint64_t, 2> key_prefix{};  // Big-endian and zero-padded.
+
+  [[nodiscard]] static KeyPosition from_key(uint64_t tree_stamp, ByteSpan key) {
+    KeyPosition position{tree_stamp};
+    key.copy(reinterpret_cast<char*>(position.key_prefix.data()), sizeof(position.key_prefix));
+    for (uint64_t& word : position.key_prefix) word = __builtin_bswap64(word);
+    return position;
+  }
+  friend auto operator<=>(const KeyPosition&, const KeyPosition&) = default;
+};
+
+// Decides where and when a program runs. No result depends on it.
+struct ProgramPlacement {
+  std::array<KeyPosition, 3> rows{};  // The first row of each of the program's first trees.
+  bool has_reservations = false;      // The program must run on the instance that keeps the reservations.
+  // For this long, that instance also runs the other programs that need the pages which this one uses.
+  Duration reservation_lifetime{};
+  bool frees_space = false;  // It only drops or truncates tables, so it is admitted on a full disk.
+
+  // Call it in the order of the statements. `key` may be a prefix, or empty if it is unknown.
+  void add_row(uint64_t tree_stamp, ByteSpan key) {
+    for (KeyPosition& row : rows) {
+      if (row.tree_stamp == 0) row = KeyPosition::from_key(tree_stamp, key);
+      if (row.tree_stamp == tree_stamp) return;
+    }
+  }
+};
+
 struct CommitRequest {
   SharedBytes program;
   // One opaque block, possibly empty, that is stored in a stream before the program runs. The program names
   // parts of it by offset, size and checksum, and its run gets the start as RunContext::request_values.
   SharedBytes values;
+  ProgramPlacement placement;
+  // A stop request ends the program with kCancelled unless it has already run to its end. The caller must
+  // still wait for the outcome.
+  std::stop_token cancellation;
 };
 
-struct ProgramPlacement {
-  bool prefers_forwarding_target = false;
-  // For this long, other instances also forward the programs that need the pages which this one uses.
-  Duration contention_lifetime{};
+struct ProgramOutcome {
+  bool should_commit = false;
+  // Not 0 if the run was complete, rolled back, and must wait. The program runs again when
+  // take_resumed_wait_ids returns this value, unless the writer calls cancel_wait and answers with the
+  // output.
+  uint64_t wait_id = 0;
 };
 
 // Runs transaction programs on the writer's loop, on any instance and any number of times. Page pointers stay
@@ -29,18 +67,19 @@ struct ProgramPlacement {
 // context, while other programs run on the same executor, and may end it with an exception that must pass.
 class ProgramExecutor {
  public:
-  virtual ~ProgramExecutor() = default;
-  // Appends the answer for the client to `output`. Returns false to roll back.
-  virtual bool execute_program(ByteSpan program, const RunContext& run, Bytes& output) = 0;
-  // A hint that `programs` run next, in this order. It may read pages, to overlap the programs' cache
-  // misses.
-  virtual void prefetch_programs(std::span<const ByteSpan> /*programs*/, const RunContext& /*run*/) {}
+  static constexpr size_t kMaxBatchProgramCount = 16;
 
-  // The following methods let programs wait for each other. They affect only where and when a program runs.
-  [[nodiscard]] virtual ProgramPlacement get_placement(ByteSpan /*program*/) const { return {}; }
-  // Not 0 if the last execution was complete, rolled back, and must wait. The program runs again when
-  // take_resumed_wait_ids returns this value, unless the writer calls cancel_wait and answers with `output`.
-  [[nodiscard]] virtual uint64_t get_wait_id() const { return 0; }
+  virtual ~ProgramExecutor() = default;
+  // A hint that `programs` run next, in this order. It may read pages, to overlap the programs' cache misses.
+  // Each program then has a run of its own, and any of them may be skipped.
+  virtual void prepare_batch(std::span<const ByteSpan> /*programs*/, const RunContext& /*run*/) {}
+  // Writes the answer for the client to `output`, which is empty. `batch_index` is the program's index in the
+  // last prepare_batch, if only programs of that batch have run since.
+  virtual ProgramOutcome execute_program(ByteSpan program, std::optional<size_t> batch_index,
+                                         const RunContext& run, Bytes& output) = 0;
+  // The lowest position that `page` can hold, if it is a leaf of a table.
+  [[nodiscard]] virtual std::optional<KeyPosition> locate_leaf(const Page& /*page*/) const { return {}; }
+
   virtual void cancel_wait(uint64_t /*wait_id*/) {}
   [[nodiscard]] virtual std::vector<uint64_t> take_resumed_wait_ids(TimePoint /*now*/) { return {}; }
 };
@@ -50,11 +89,12 @@ enum class CommitOutcome : uint8_t {
   kRolledBack,   // `output` is valid: the program asked for the rollback.
   kUnavailable,  // Not committed: no standby, no space or overload (57P03).
   kNotPrimary,   // Not committed (25006).
-  kTooLarge,     // Not committed: the record would exceed kMaxRecordSize (54000).
+  kTooLarge,     // Not committed: the record or the memory of the run would exceed its limit (54000).
   kUnknown,      // Possibly committed (08007).
   kDamaged,      // Not committed: a page that it needs is damaged (XX001).
   // Not committed: CommitRequest::values may no longer be referenced. Submit a program that contains them.
   kValuesExpired,
+  kCancelled,  // Not committed: CommitRequest::cancellation was requested.
 };
 
 struct CommitResult {

@@ -65,7 +65,7 @@ class Engine {
   // protected in time or a lease has expired.
   virtual void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                             std::function<void(Result<>)> callback) = 0;
-  // Runs `request` atomically on current pages through the instance's ProgramExecutor. Cannot be cancelled.
+  // Runs `request` atomically on current pages through the instance's ProgramExecutor.
   virtual void submit_commit(CommitRequest request, CommitCallback callback) = 0;
 };
 

@@ -24,7 +24,8 @@ enum class Service : uint8_t {
   kReceiver = 4,
   kApplier = 5,
   kPageStorage = 6,
-  kProcess = 7
+  kProcess = 7,
+  kLog = 8
 };
 
 struct Address {

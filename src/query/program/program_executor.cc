@@ -2,21 +2,19 @@
 
 #include "common/base/serialization.h"
 #include "query/program/program_runner.h"
+#include "query/tree/node.h"
 
 namespace redoguard {
 namespace {
 
-// Covers the time between the announcement of a page and the grant of its reservation.
-constexpr Duration kContentionMargin = 1s;
-
 class SqlProgramExecutor final : public ProgramExecutor {
  public:
-  bool execute_program(ByteSpan encoded_program, const RunContext& run, Bytes& output) override {
+  ProgramOutcome execute_program(ByteSpan encoded_program, std::optional<size_t> batch_index,
+                                 const RunContext& run, Bytes& output) override {
     const std::optional<DecodedProgram> program = decode_program(encoded_program);
     if (!program) {
-      wait_id_ = 0;
       Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
-      return false;
+      return {};
     }
     const ReservationRequest& request = program->header.reservation;
     RecordingPageAccess recorder(run, reservations_, request);
@@ -26,41 +24,38 @@ class SqlProgramExecutor final : public ProgramExecutor {
       recorder.get_needed_keys().push_back(get_leaf_key(page_id));
     }
     ProgramRunner& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
-    const bool is_prefetched = std::erase(prefetched_programs_, encoded_program.data()) != 0;
+    const bool is_prefetched = batch_index && prefetched_programs_[*batch_index];
     if (!run.control.is_sliced() && !is_prefetched && runner.add_rows(*program, run) &&
         runner.request_row_leaves(run.pages) && run.control.is_incomplete()) {
-      return false;
+      return {};
     }
     ProgramRunner::Outcome outcome = runner.run_statements(*program, run, recorder);
-    if (run.control.is_incomplete()) return false;
-    wait_id_ = 0;
+    if (run.control.is_incomplete()) return {};
     if (outcome.status == ProgramStatus::kCompleted) {
       outcome.status = acquire_keys(request, recorder.get_needed_keys());
     }
-    if (request.kind == ProgramKind::kCommit && wait_id_ == 0) reservations_.release_keys(request.owner_id);
+    const uint64_t wait_id = outcome.status == ProgramStatus::kQueued ? request.owner_id : 0;
+    if (request.kind == ProgramKind::kCommit && wait_id == 0) reservations_.release_keys(request.owner_id);
     append_output(outcome, runner, recorder, output);
-    return request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
+    return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
   }
 
-  void prefetch_programs(std::span<const ByteSpan> encoded_programs, const RunContext& run) override {
-    prefetched_programs_.clear();
-    for (const ByteSpan encoded_program : encoded_programs) {
-      const std::optional<DecodedProgram> program = decode_program(encoded_program);
-      if (program && runner_.add_rows(*program, run)) prefetched_programs_.push_back(encoded_program.data());
+  void prepare_batch(std::span<const ByteSpan> encoded_programs, const RunContext& run) override {
+    for (size_t index = 0; index < encoded_programs.size(); ++index) {
+      const std::optional<DecodedProgram> program = decode_program(encoded_programs[index]);
+      prefetched_programs_[index] = program && runner_.add_rows(*program, run);
     }
     runner_.request_row_leaves(run.pages);
-    if (run.control.is_incomplete()) prefetched_programs_.clear();
+    if (run.control.is_incomplete()) prefetched_programs_ = {};
   }
 
-  [[nodiscard]] ProgramPlacement get_placement(ByteSpan encoded_program) const override {
-    const std::optional<DecodedProgram> program = decode_program(encoded_program);
-    if (!program) return {};
-    const ReservationRequest& request = program->header.reservation;
-    const bool announces_pages = request.kind == ProgramKind::kPreview && request.is_retry;
-    return {request.has_reservations, announces_pages ? request.duration + kContentionMargin : 0s};
+  [[nodiscard]] std::optional<KeyPosition> locate_leaf(const Page& page) const override {
+    const auto header = load_field<NodeHeader>(page, 0);
+    if (header.type != PageType::kNode || header.level != 0 || header.tree_stamp == kCatalogTree.stamp)
+      return {};
+    return KeyPosition::from_key(header.tree_stamp, Node(page).get_lower_fence());
   }
 
-  [[nodiscard]] uint64_t get_wait_id() const override { return wait_id_; }
   void cancel_wait(uint64_t wait_id) override { reservations_.withdraw_request(wait_id); }
 
   [[nodiscard]] std::vector<uint64_t> take_resumed_wait_ids(TimePoint now) override {
@@ -76,7 +71,6 @@ class SqlProgramExecutor final : public ProgramExecutor {
         reservations_.acquire_keys({request.owner_id, request.priority, request.duration, is_commit}, keys)) {
       return ProgramStatus::kCompleted;
     }
-    wait_id_ = request.owner_id;
     return ProgramStatus::kQueued;
   }
 
@@ -101,9 +95,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
   sql::PlanCache plans_;
   ProgramRunner runner_{plans_};
   ProgramRunner sliced_runner_{plans_};
-  std::vector<const char*> prefetched_programs_;  // Those for which prefetch_programs missed no page.
+  std::array<bool, kMaxBatchProgramCount> prefetched_programs_{};  // Those for which no page was missing.
   ReservationTable reservations_;
-  uint64_t wait_id_ = 0;
 };
 
 }  // namespace

@@ -19,6 +19,14 @@ constexpr Duration kMaxCommitDelay = 5s;
 // Limits the load of the waiters while the writer answers them early, as it does when it shuts down.
 constexpr Duration kMinResubmissionInterval = 10ms;
 
+ProgramPlacement make_placement(const ReservationRequest& request) {
+  // Covers the time between the announcement of a page and the grant of its reservation.
+  constexpr Duration kGrantMargin = 1s;
+  const bool reserves_pages = request.kind == ProgramKind::kPreview && request.is_retry;
+  return {.has_reservations = request.has_reservations,
+          .reservation_lifetime = reserves_pages ? request.duration + kGrantMargin : 0s};
+}
+
 bool has_output(const CommitResult& result) {
   return result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack;
 }
@@ -62,7 +70,10 @@ ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& bui
     SharedBytes program =
         builder.build_program(transaction_time, context_.environment.settings.origin, request);
     auto result = await_callback<CommitResult>(
-        [&](auto callback) { context_.environment.engine.submit_commit({program}, std::move(callback)); },
+        [&](auto callback) {
+          context_.environment.engine.submit_commit({program, {}, make_placement(request)},
+                                                    std::move(callback));
+        },
         [] { return kNoDeadline; });
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (has_output(result)) has_reservations_ = false;
@@ -85,7 +96,10 @@ std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, W
   while (true) {
     const TimePoint submission_time = TimePoint::clock::now();
     auto result = await_callback<CommitResult>(
-        [&](auto callback) { context_.environment.engine.submit_commit({program}, std::move(callback)); },
+        [&](auto callback) {
+          context_.environment.engine.submit_commit({program, {}, make_placement(request)},
+                                                    std::move(callback));
+        },
         [this] {
           if (context_.client.is_disconnected()) throw ConnectionClosed{};
           return context_.check_for_cancellation();
@@ -134,7 +148,9 @@ void ProgramSubmitter::release_reservations() {
   if (!has_reservations_) return;
   // A commit without statements.
   context_.environment.engine.submit_commit(
-      {ProgramBuilder(0).build_program({}, 0, make_request(ProgramKind::kCommit, {}))},
+      {ProgramBuilder(0).build_program({}, 0, make_request(ProgramKind::kCommit, {})),
+       {},
+       {.has_reservations = true}},
       [](const CommitResult&) {});
   has_reservations_ = false;
 }

@@ -229,6 +229,7 @@ bool TransactionCoordinator::commit_transaction() {
       return handle_program_output(result.output, program);
     case CommitOutcome::kUnavailable:
     case CommitOutcome::kValuesExpired:
+    case CommitOutcome::kCancelled:
       fail_commit(counters.refused_commit_count,
                   {sqlstate::kCannotConnectNow, "the transaction was not committed: " + result.output});
     case CommitOutcome::kNotPrimary:

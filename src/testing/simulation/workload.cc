@@ -73,8 +73,11 @@ void Workload::submit_program(const Host& host, Program program,
     callback(attempt);
   };
   node.session_loop->post_task([&node, program, record_result] {
+    const SqlTransaction transaction = make_transaction(program);
     node.instance->submit_commit(
-        {build_sql_program(make_transaction(program), node.session_loop->get_wall_time())}, record_result);
+        {.program = build_sql_program(transaction, node.session_loop->get_wall_time()),
+         .placement = {.has_reservations = transaction.has_reservations}},
+        record_result);
   });
 }
 

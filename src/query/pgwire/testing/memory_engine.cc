@@ -24,8 +24,8 @@ void MemoryEngine::answer_suspended_programs() {
 }
 
 void MemoryEngine::run_submission(Submission submission) {
-  CommitResult result = run_program(submission);
-  const uint64_t wait_id = result.outcome == CommitOutcome::kRolledBack ? executor_->get_wait_id() : 0;
+  uint64_t wait_id = 0;
+  CommitResult result = run_program(submission, wait_id);
   if (wait_id == 0) {
     submission.callback(std::move(result));
   } else {
@@ -78,7 +78,7 @@ void MemoryEngine::submit_commit(CommitRequest request, CommitCallback callback)
   }
 }
 
-CommitResult MemoryEngine::run_program(const Submission& submission) {
+CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& wait_id) {
   struct RolledBack {};
   if (behavior_.commit_outcome != CommitOutcome::kCommitted)
     return {behavior_.commit_outcome, {}, "injected"};
@@ -86,9 +86,10 @@ CommitResult MemoryEngine::run_program(const Submission& submission) {
   Bytes record;
   const auto execute_program = [&] {
     output.clear();
-    const bool should_commit =
-        executor_->execute_program(submission.program.get_span(), pages_.get_context(), output);
-    if (!should_commit && !pages_.is_incomplete()) throw RolledBack{};
+    const ProgramOutcome outcome =
+        executor_->execute_program(submission.program.get_span(), {}, pages_.get_context(), output);
+    wait_id = outcome.wait_id;
+    if (!outcome.should_commit && !pages_.is_incomplete()) throw RolledBack{};
   };
   try {
     record = pages_.run_transaction(scn_.value % behavior_.access.stream_count, execute_program,

@@ -64,7 +64,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
 
   void run_submission(Submission submission);
   void resume_programs();
-  CommitResult run_program(const Submission& submission);
+  CommitResult run_program(const Submission& submission, uint64_t& wait_id);
 
   mutable std::recursive_mutex mutex_;
   Behavior behavior_;
