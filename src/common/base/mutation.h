@@ -18,6 +18,11 @@ enum class Mutation {
   kShipPartialRecord,
   kRecomputeCut,
   kVoteWithOldStoreMember,
+  kSkipHorizonCheck,
+  kDeleteBeforeRetention,
+  kSeedWithoutSegments,
+  kRewindIgnoresDeletion,
+  kRelocateWithoutComparison,
 };
 
 #ifdef REDOGUARD_MUTATIONS
