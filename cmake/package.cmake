@@ -12,7 +12,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
   "Ships and merges the redo of several writers, and fails over without losing an acknowledged commit.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4), tzdata")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4), etcd-server (<< 3.6), tzdata")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS postgresql-client)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst)

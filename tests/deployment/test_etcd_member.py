@@ -86,6 +86,25 @@ def test_a_majority_of_old_copies_waits_for_the_current_member(start_cluster, wi
     assert all(member.has_marker() for member in members.values())
 
 
+def test_the_copy_of_a_replaced_member_does_not_block_a_restart_of_all(start_cluster):
+    cluster, members = start_members(start_cluster)
+    images = {}
+    for name in "ab":
+        cluster.run_dev("kill", f"{name}.etcd")
+        images[name] = save_image(cluster, f"{name}.etcd")
+        if name == "b":
+            cluster.run_dev("destroy", "b.etcd")
+        members[name].start_process()
+        members[name].write_marker()
+    cluster.run_dev("down")
+    cluster.run_dev("start", "proxy")
+    for name, image in images.items():
+        restore_image(cluster, f"{name}.etcd", image)
+    for member in members.values():
+        member.start_process()
+    assert all(member.has_marker() for member in members.values())
+
+
 def test_a_rebooted_member_starts_without_a_lost_one_only_after_the_statement(start_cluster):
     cluster, members = start_members(start_cluster)
     members["c"].write_marker()

@@ -44,9 +44,9 @@ def test_old_member_forms_no_majority_with_an_outdated_one(start_scenario, old_p
 def start_failing_etcd(scenario, member):
     """The program passes the launcher's checks and exits when it should serve."""
     program = scenario.cluster.directory / "etcd"
-    real_program = shutil.which("etcd")
+    real_etcd = shutil.which("etcd")
     program.write_text(
-        f'#!/bin/sh\ncase "$*" in *--version) exec {real_program} "$@";; esac\necho injected failure\nexit 1\n'
+        f'#!/bin/sh\ncase "$*" in *--version) exec {real_etcd} "$@";; esac\necho injected failure\nexit 1\n'
     )
     program.chmod(0o700)
     scenario.cluster.environment["PATH"] = f"{program.parent}:{os.environ['PATH']}"
@@ -68,3 +68,13 @@ def test_standby_takes_over_when_the_primary_is_lost_during_a_member_restart(sta
     scenario.run_dev("destroy", "a")
     member.start_process()
     scenario.check_promises("b", "c")
+
+
+def test_new_etcd_cluster_receives_the_record_from_the_sites(start_scenario):
+    scenario = start_scenario(instance_count=1)
+    for site in "abc":
+        scenario.run_dev("destroy", f"{site}.etcd")
+    for site in "abc":
+        scenario.run_command("etcd", "--site", site, "--bootstrap")
+        scenario.run_dev("start", f"{site}.etcd")
+    scenario.check_recovery()

@@ -84,7 +84,8 @@ class Launcher {
  private:
   Result<> consult_peers() {
     if (!server_) {
-      server_.emplace(config_.credentials, facts_.log.value_or(RaftLogSummary{}).last_entry);
+      server_.emplace(config_.credentials,
+                      facts_.log && !facts_.is_removed ? facts_.log->last_entry : RaftPosition{});
       if (auto result = server_->start_listening({address_, self_.peer_port}); !result) return result;
     }
     server_->set_peers(facts_.peers);
@@ -111,7 +112,13 @@ class Launcher {
         return make_error(ErrorCode::kConflict, "etcd member {} cannot start: {}", self_.name,
                           decision.reason);
       case Action::kStartFromData:
-        start_from_data(decision.reason);
+        // etcd would exit, and members with older logs would wait for this one forever.
+        facts_.is_removed = facts_.log && client_.is_member_removed(*facts_.log, facts_.peers);
+        if (facts_.is_removed) {
+          server_.reset();
+        } else {
+          start_from_data(decision.reason);
+        }
         break;
       case Action::kRemoveEntry:
         // Otherwise a replaced machine that boots with its old configuration file would remove its successor.

@@ -101,16 +101,20 @@ std::vector<std::string> make_etcd_arguments(const Config& config, const EtcdMem
   return arguments;
 }
 
+void promote_until_voter(const Config& config, const EtcdMemberConfig& member) {
+  const EtcdMemberClient client(config, member);
+  for (; !client.is_voter(); std::this_thread::sleep_for(kPromotionRetryInterval)) {
+    if (client.promote_learner())
+      return spdlog::info("etcd member {} has caught up and rejoins as a new member", member.name);
+  }
+}
+
 // `etcd_pipe` closes when etcd has exited. This process shares etcd's lock on the data directory, so the next
 // launcher waits for the record.
 [[noreturn]] void run_monitor_process(const Config& config, const EtcdMemberConfig& member, int etcd_pipe) {
   // systemd and a terminal signal both processes.
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) std::signal(signal_number, SIG_IGN);
-  std::thread([&] {
-    while (!EtcdMemberClient(config, member).promote_learner())
-      std::this_thread::sleep_for(kPromotionRetryInterval);
-    spdlog::info("etcd member {} is a current voter", member.name);
-  }).detach();
+  std::thread([&] { promote_until_voter(config, member); }).detach();
   read_until_closed(etcd_pipe);
   try {
     // The working directory stays the one that etcd used, also if a copy has replaced it at its path.

@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <httplib.h>
-#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -12,6 +11,17 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* kProbeKey = "redoguard-launcher-probe";
+
+httplib::Client create_client(const std::string& url, const CredentialFiles& credentials) {
+  httplib::Client client(url, credentials.certificate, credentials.key);
+  client.set_ca_cert_path(credentials.authority_certificate.c_str());
+  client.enable_server_certificate_verification(true);
+  client.set_connection_timeout(kEtcdMemberRequestTimeout);
+  client.set_read_timeout(kEtcdMemberRequestTimeout);
+  client.set_write_timeout(kEtcdMemberRequestTimeout);
+  client.set_tcp_nodelay(true);
+  return client;
+}
 
 bool is_leader(const Json& raft_status) { return raft_status.at("raftState") == "StateLeader"; }
 
@@ -26,13 +36,7 @@ void ignore_response(const Json& /*response*/) {}
 
 Result<Json> EtcdMemberClient::send_request(const std::string& url, const std::string& path,
                                             const Json& request) const {
-  httplib::Client client(url, config_.credentials.certificate, config_.credentials.key);
-  client.set_ca_cert_path(config_.credentials.authority_certificate.c_str());
-  client.enable_server_certificate_verification(true);
-  client.set_connection_timeout(kEtcdMemberRequestTimeout);
-  client.set_read_timeout(kEtcdMemberRequestTimeout);
-  client.set_write_timeout(kEtcdMemberRequestTimeout);
-  client.set_tcp_nodelay(true);
+  httplib::Client client = create_client(url, config_.credentials);
   const httplib::Result response =
       request.is_null() ? client.Get(path) : client.Post(path, request.dump(), "application/json");
   if (!response)
@@ -59,6 +63,16 @@ Result<EtcdMembership> EtcdMemberClient::get_membership(const std::string& peer_
     for (const Json& entry : entries) membership.push_back(parse_entry(entry.at("id"), entry));
     return membership;
   });
+}
+
+Result<EtcdMembership> EtcdMemberClient::list_members(const std::string& name) const {
+  return send_request(get_client_url(name), "/v3/cluster/member/list", Json::object())
+      .map([](const Json& list) {
+        EtcdMembership membership;
+        for (const Json& entry : list.at("members"))
+          membership.push_back(parse_entry(std::stoull(entry.at("ID").get<std::string>()), entry));
+        return membership;
+      });
 }
 
 EtcdPeer EtcdMemberClient::query_peer(const EtcdMemberConfig& member) const {
@@ -95,14 +109,12 @@ Result<EtcdLeader> EtcdMemberClient::confirm_leader(const std::string& name) con
   // A write, because etcd 3.4.23 can answer a read from an earlier state.
   if (const auto write = send_request(url, "/v3/kv/put", {{"key", absl::Base64Escape(kProbeKey)}}); !write)
     return tl::unexpected(write.error());
-  const Result<Json> list = send_request(url, "/v3/cluster/member/list", Json::object());
-  if (!list) return tl::unexpected(list.error());
+  const Result<EtcdMembership> membership = list_members(name);
+  if (!membership) return tl::unexpected(membership.error());
   const Result<Json> status = get_raft_status(name);
   if (!status || !is_leader(*status))
     return make_error(ErrorCode::kUnavailable, "member {} is no longer the leader", name);
-  EtcdLeader leader{name, status->at("term")};
-  for (const Json& entry : list->at("members"))
-    leader.membership.push_back(parse_entry(std::stoull(entry.at("ID").get<std::string>()), entry));
+  EtcdLeader leader{name, status->at("term"), *membership};
   for (const auto& [id, progress] : status->at("progress").items())
     leader.match_indexes[std::stoull(id, nullptr, 16)] = progress.at("match");
   return leader;
@@ -142,23 +154,35 @@ Result<> EtcdMemberClient::add_learner(const EtcdLeader& leader) const {
       .map(ignore_response);
 }
 
-Result<> EtcdMemberClient::promote_learner() const {
-  // etcd answers only after it has applied an entry that it proposed after its start, so it has caught up.
+bool EtcdMemberClient::is_voter() const {
   const Result<Json> status =
       send_request(get_client_url(self_.name), "/v3/maintenance/status", Json::object());
-  if (!status) return tl::unexpected(status.error());
-  if (!status->value("isLearner", false)) return {};
-  const Json request = {{"ID", status->at("header").at("member_id")}};
-  Result<> result;
-  for (const EtcdMemberConfig& member : config_.etcd_members) {
-    if (member.name == self_.name) continue;
-    result =
-        send_request(get_client_url(member.name), "/v3/cluster/member/promote", request).map(ignore_response);
-    if (!result) continue;
-    spdlog::info("etcd member {} has caught up and rejoins as a new member", self_.name);
-    break;
-  }
-  return result;
+  return status && !status->value("isLearner", false);
+}
+
+// The learner itself is not asked, because it serves no client for 6 s after it has installed a snapshot.
+bool EtcdMemberClient::promote_learner() const {
+  return std::ranges::any_of(config_.etcd_members, [&](const EtcdMemberConfig& member) {
+    if (member.name == self_.name) return false;
+    const EtcdMembership membership = list_members(member.name).value_or(EtcdMembership{});
+    const auto entry = std::ranges::find(membership, self_.get_peer_url(), &EtcdMembershipEntry::peer_url);
+    return entry != membership.end() && entry->is_learner && entry->has_run &&
+           send_request(get_client_url(member.name), "/v3/cluster/member/promote",
+                        {{"ID", std::to_string(entry->id)}});
+  });
+}
+
+// etcd refuses the Raft stream of a removed member with 410. It refuses any other for lack of X-Raft-To.
+bool EtcdMemberClient::is_member_removed(const RaftLogSummary& log,
+                                         const std::vector<EtcdPeer>& peers) const {
+  const std::string path = fmt::format("/raft/stream/message/{:x}", log.member_id);
+  const httplib::Headers headers = {{"X-Etcd-Cluster-ID", fmt::format("{:x}", log.cluster_id)},
+                                    {"X-Server-Version", "3.4.0"}};
+  return std::ranges::any_of(peers, [&](const EtcdPeer& peer) {
+    if (peer.state != EtcdPeer::State::kRunning) return false;
+    const httplib::Result response = create_client(peer.peer_url, config_.credentials).Get(path, headers);
+    return response && response->status == 410;
+  });
 }
 
 Result<> EtcdMemberClient::send_members_off(const std::vector<std::string>& names) const {

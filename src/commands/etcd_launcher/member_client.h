@@ -22,11 +22,16 @@ class EtcdMemberClient {
   [[nodiscard]] Result<std::optional<EtcdLeader>> find_leader(const std::vector<std::string>& names) const;
   // As applied by the etcd process at `peer_url`. It answers also without a majority.
   [[nodiscard]] Result<EtcdMembership> get_membership(const std::string& peer_url) const;
+  // Whether `self` serves clients and is no learner.
+  [[nodiscard]] bool is_voter() const;
+  // Whether one of `peers` has applied the removal of the member that wrote `log`. A membership without that
+  // member does not show this, because it may be older than `log`.
+  [[nodiscard]] bool is_member_removed(const RaftLogSummary& log, const std::vector<EtcdPeer>& peers) const;
 
   [[nodiscard]] Result<> remove_entry(const EtcdLeader& leader, uint64_t member_id) const;
   [[nodiscard]] Result<> add_learner(const EtcdLeader& leader) const;
-  // Succeeds once the running member `self` is a voter.
-  [[nodiscard]] Result<> promote_learner() const;
+  // Fails unless `self` is a learner that has caught up.
+  [[nodiscard]] bool promote_learner() const;
   // To the waiting launcher of `self`.
   [[nodiscard]] Result<> send_members_off(const std::vector<std::string>& names) const;
 
@@ -36,6 +41,8 @@ class EtcdMemberClient {
                                                     const nlohmann::json& request = {}) const;
   [[nodiscard]] std::string get_client_url(const std::string& name) const;
   [[nodiscard]] Result<nlohmann::json> get_raft_status(const std::string& name) const;
+  // Through the client port of member `name`.
+  [[nodiscard]] Result<EtcdMembership> list_members(const std::string& name) const;
   [[nodiscard]] EtcdPeer query_peer(const EtcdMemberConfig& member) const;
   [[nodiscard]] Result<EtcdLeader> confirm_leader(const std::string& name) const;
 

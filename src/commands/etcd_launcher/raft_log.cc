@@ -60,7 +60,10 @@ bool summarize_record(ByteSpan bytes, RaftLogSummary& summary) {
   if (!payload) return false;
   const auto& fields = payload->integers;
   summary.checksum = checksum;
-  if (type == kMetadata) summary.member_id = fields[1];
+  if (type == kMetadata) {
+    summary.member_id = fields[1];
+    summary.cluster_id = fields[2];
+  }
   // An entry replaces all entries from its index on. A snapshot record may follow entries that are newer.
   if (type == kEntry) summary.last_entry = {.term = fields[2], .index = fields[3]};
   if (type == kSnapshot)

@@ -25,6 +25,7 @@ struct RaftLogSummary {
   RaftPosition last_entry;
   uint32_t checksum = 0;    // Of all valid records since the member was created, including its votes.
   bool is_damaged = false;  // A torn or corrupt record follows the valid ones.
+  uint64_t cluster_id = 0;
 };
 
 // Extends `summary`, which describes the preceding files, by the `content` of one log file.

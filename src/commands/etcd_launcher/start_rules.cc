@@ -117,6 +117,8 @@ EtcdStartDecision decide_start_without_leader(const EtcdStartFacts& facts) {
                         "new, run `redoguard etcd --site {} --bootstrap` once",
                         facts.name)};
   }
+  if (facts.is_removed)
+    return {Action::kWait, "its data is that of a removed member; it waits for a majority of the others"};
   std::vector<std::string> missing_names;
   for (const EtcdPeer& peer : facts.peers) {
     if (has_running_majority(peer.membership, facts.peers))

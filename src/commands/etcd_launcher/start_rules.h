@@ -44,6 +44,7 @@ struct EtcdStartFacts {
   std::optional<RaftLogSummary> log;
   std::vector<EtcdPeer> peers;
   std::vector<std::string> members_off;  // The operator's statement.
+  bool is_removed = false;               // A peer has applied the removal of the member that wrote `log`.
 };
 
 struct EtcdStartDecision {
