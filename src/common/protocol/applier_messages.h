@@ -4,6 +4,7 @@
 // instance that is not that applier, not in `epoch` or closed, ignores notifications and answers requests
 // with kUnavailable.
 
+#include "common/protocol/apply_credit.h"
 #include "common/protocol/cluster.h"
 #include "common/runtime/rpc.h"
 
@@ -22,6 +23,17 @@ struct OfferFrames {
   SharedBytes frames;  // In FrameLayout::kWithoutValues. May be empty.
 };
 
+// From the senders of OfferFrames: at `time` the primary held the write lease, and `stream` had no record
+// above `scn`. It advances the commit point's time as a heartbeat would, once `scn` is applied.
+struct OfferLeasedTime {
+  static constexpr uint16_t kType = 208;
+  FencingToken applier_token;
+  Epoch epoch;
+  StreamIndex stream = 0;
+  Scn scn;
+  WallTime time{};
+};
+
 // Sent about every 10 ms, while it changes, on each connection that offered frames.
 struct ApplyProgress {
   static constexpr uint16_t kType = 201;
@@ -34,6 +46,7 @@ struct ApplyProgress {
   uint64_t checkpoint_age_size = 0;   // Durable redo bytes after the checkpoint.
   bool should_pause_commits = false;  // Applying the backlog would take too long.
   bool may_delay_offers = false;      // No reader waits for the newest commit. A change is reported at once.
+  ApplyCredit credit;
 
   friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
 };
@@ -74,6 +87,8 @@ struct ApplierStatus {
   uint64_t applied_record_count = 0;  // Since the role was assigned.
   Duration backlog_time{};            // The estimated time to apply the backlog.
   std::string failure;                // Why apply has stopped; empty if it runs.
+  // The oldest snapshot that a reader of this site has registered. Its values must not be deleted.
+  Scn oldest_snapshot_scn = kMaxScn;
 };
 
 struct GetApplierStatus {

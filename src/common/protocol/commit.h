@@ -33,6 +33,9 @@ struct ProgramPlacement {
   // For this long, that instance also runs the other programs that need the pages which this one uses.
   Duration reservation_lifetime{};
   bool frees_space = false;  // It only drops or truncates tables, so it is admitted on a full disk.
+  // It only looks up a few rows, so it needs no credit and no disk space. Any other obstacle to admission
+  // refuses it at once, because the session can read a snapshot instead.
+  bool is_short_read = false;
 
   // Call it in the order of the statements. `key` may be a prefix, or empty if it is unknown.
   void add_row(uint64_t tree_stamp, ByteSpan key) {

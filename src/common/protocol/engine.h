@@ -41,6 +41,11 @@ class SnapshotSource {
   // kSnapshotTooOld, kCorruption or kUnavailable.
   virtual void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                             std::function<void(Result<std::vector<SharedBytes>>)> callback) = 0;
+  // While a copy of the result exists, the site keeps the page versions and values that `snapshot` needs,
+  // within its limits. The result may outlive this object.
+  [[nodiscard]] virtual std::shared_ptr<const void> register_snapshot(const CommitPoint& /*snapshot*/) {
+    return nullptr;
+  }
 };
 
 // An instance as its client sessions see it. Thread safety and callbacks as in SnapshotSource.
@@ -60,6 +65,8 @@ class Engine {
   // On a primary, a commit point that includes every commit that any client has seen; on a standby, the
   // newest.
   virtual void open_snapshot(std::function<void(Result<CommitPoint>)> callback) = 0;
+  // Whether open_snapshot would now wait for the primary's applier. Advisory.
+  [[nodiscard]] virtual bool is_commit_point_behind() const { return false; }
   // Must succeed before anything derived from snapshot pages goes to a client, errors included.
   // `dependencies` is the merge of the vectors of those pages. Fails with kUnavailable if they are not
   // protected in time or a lease has expired.
