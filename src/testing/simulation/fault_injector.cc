@@ -59,7 +59,11 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"lose-city", &Self::lose_city, 3},
       {"depose-running-primary", &Self::depose_running_primary, 2, false},
       {"restart-without-one-site", &Self::restart_without_one_site, 1},
+      {"form-outdated-majority", &Self::form_outdated_majority, 2},
+      {"restore-old-disks", &Self::restore_old_disks, 3},
       {"restart-standby-during-takeover", &Self::restart_standby_during_takeover, 2},
+      {"check-progress-during-fault", &Self::check_progress_during_fault, 3},
+      {"check-reported-readiness", &Self::check_reported_readiness, 2},
   };
   return kKinds;
 }
