@@ -198,7 +198,8 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   }
   const std::span missed_epochs = record.get_epochs_after(common_epoch);
   const Promotion& first_missed = missed_epochs.front().promotion;
-  if (first_missed.target == site && missed_epochs.size() == 1) return FollowPlan{plan.limit};
+  // An old disk of the promoted site may have applied more redo of the deposed primary than the cut keeps.
+  if (first_missed.target == site && missed_epochs.size() == 1 && !plan.needs_rewind) return plan;
 
   // A site is ahead of a restart's cut only if the primary had an old disk that the comparison did not
   // reveal.

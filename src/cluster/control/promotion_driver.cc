@@ -136,7 +136,11 @@ Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& 
     const std::string& site = entry.first;
     if (site == inputs.site) continue;
     Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
-    if (!status || status->is_empty() || status->is_foreign_to(record)) continue;
+    if (!status) continue;
+    if (status->is_empty() || status->is_foreign_to(record)) {
+      statuses.emplace(site, std::move(*status));
+      continue;
+    }
     const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
     if (!includes_record(record, *status->control.newest_record)) {
       co_return make_error(ErrorCode::kUnavailable, "site {} has a newer or forked configuration record",

@@ -144,8 +144,10 @@ void supersede_fork(ClusterRecord& record, const ClusterRecord& fork) {
 
 std::string describe_unresolved_fork(const ClusterRecord& record, const ClusterRecord& fork) {
   return fmt::format(
-      "the history has forked: site {} is the primary of epoch {} in one branch, and site {} of epoch {} in "
-      "another; if neither is serving, keep one with `redoguard failover --to SITE --accept-data-loss`",
+      "the history has forked: site {0} is the primary of epoch {1} in one branch, and site {2} of epoch {3} "
+      "in "
+      "another; if neither is serving, keep one with `redoguard failover --to {0} --accept-data-loss` or "
+      "`redoguard failover --to {2} --accept-data-loss`",
       record.configuration.primary_site, record.configuration.epoch, fork.configuration.primary_site,
       fork.configuration.epoch);
 }
