@@ -3,10 +3,10 @@
 #include "cluster/control/drain_controller.h"
 #include "cluster/control/instance_prober.h"
 #include "cluster/control/link_reporter.h"
-#include "cluster/control/loop_monitor.h"
 #include "cluster/control/messages.h"
 #include "cluster/control/renewal_combiner.h"
 #include "cluster/control/site_coordinator.h"
+#include "common/protocol/loop_monitor.h"
 
 namespace redoguard {
 
@@ -86,7 +86,8 @@ class Agent::Implementation {
                         member_.get_evicted_lease_deadline(),
                         lease_holder_.get_deadline(),
                         drain_controller_.is_draining(),
-                        has_stalled_loop()};
+                        has_stalled_loop(),
+                        observer_.get_left_fork_count()};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();

@@ -74,7 +74,11 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
     newest_record_.reset();
   }
   const Result<SiteControlState> control = decode_control_state(site_record);
-  if (control && !control->epoch_ids.empty()) storage_epoch_id_ = control->epoch_ids.back();
+  if (control && !control->epoch_ids.empty()) {
+    if (storage_epoch_id_ != 0 && std::ranges::count(control->epoch_ids, storage_epoch_id_) == 0)
+      ++left_fork_count_;
+    storage_epoch_id_ = control->epoch_ids.back();
+  }
   if (control && control->newest_record) {
     // Of two forks, an agent belongs to the one on its site's storage.
     if (!newest_record_ || !includes_record(*newest_record_, *control->newest_record)) {

@@ -54,6 +54,7 @@ class ClusterObserver {
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] uint64_t get_storage_epoch_id() const { return storage_epoch_id_; }
+  [[nodiscard]] uint64_t get_left_fork_count() const { return left_fork_count_; }
   // The records, in the store or last seen on another site, that the newest one does not include.
   [[nodiscard]] std::vector<ClusterRecord> list_forks() const;
   // This agent has seen the primary renew a lease, and has had the store without a long gap
@@ -90,6 +91,7 @@ class ClusterObserver {
 
   DatabaseId own_database_id_;
   Bytes own_control_state_;
+  uint64_t left_fork_count_ = 0;
   uint64_t storage_epoch_id_ = 0;
   bool is_own_site_open_primary_ = false;
   std::optional<ClusterRecord> newest_record_;

@@ -1,1 +1,1 @@
-redoguard_add_component(protocol DEPENDS redoguard_redo redoguard_runtime)
+redoguard_add_component(protocol DEPENDS redoguard_redo redoguard_runtime TEST_DEPENDS redoguard_simulated_environment)

@@ -66,6 +66,9 @@ struct InstanceState {
   // The instance is about to leave: it finishes its commits and takes no new ones.
   bool is_draining = false;
   bool has_stalled_loop = false;
+  // Grows when the site adopts an epoch that does not descend from its own. Epoch numbers and cuts cannot
+  // show that, because two forks may have equal ones.
+  uint64_t left_fork_count = 0;
 };
 
 }  // namespace redoguard

@@ -1,4 +1,4 @@
-#include "cluster/control/loop_monitor.h"
+#include "common/protocol/loop_monitor.h"
 
 #include <gtest/gtest.h>
 
