@@ -6,51 +6,6 @@
 namespace redoguard {
 namespace {
 
-// Includes the site's member of the configuration store.
-void set_site_power(Scenario& scenario, const std::vector<std::string>& sites, bool is_on) {
-  for (const std::string& site : sites) {
-    is_on ? scenario.start_site(site) : scenario.stop_site(site);
-    scenario.cluster.get_store().change_down_count(site, is_on ? -1 : 1);
-  }
-}
-
-void set_isolation(Scenario& scenario, const std::string& site, bool is_isolated) {
-  for (const std::string& other : scenario.cluster.list_sites()) {
-    if (other != site) scenario.set_cut(site, other, is_isolated);
-  }
-}
-
-bool is_writable(Scenario& scenario, const std::string& site) {
-  return scenario.workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite;
-}
-
-bool try_forced_promotion(Scenario& scenario, const std::string& site,
-                          const std::vector<std::string>& sites_off) {
-  for (int attempt = 0; attempt < 30 && !is_writable(scenario, site); ++attempt) {
-    scenario.cluster_operator.start_failover(site, {true, sites_off, ProtectionMode::kMaximumPerformance});
-    scenario.run_for(400ms);
-  }
-  return is_writable(scenario, site);
-}
-
-void force_promotion(Scenario& scenario, const std::string& site, const std::vector<std::string>& sites_off) {
-  if (!try_forced_promotion(scenario, site, sites_off)) {
-    throw Violation("site {} was not promoted: {}", site, scenario.cluster_operator.describe_status());
-  }
-  scenario.run_load(100ms);
-}
-
-void expect_no_service(Scenario& scenario, const std::vector<std::string>& sites, Duration duration) {
-  const auto is_any_site_serving = [&] {
-    return std::ranges::any_of(sites, [&](const std::string& site) {
-      return scenario.workload.get_access_mode({site, {1}}) != AccessMode::kUnavailable;
-    });
-  };
-  if (scenario.environment.get_scheduler().run_until(is_any_site_serving, duration)) {
-    throw Violation("a site opened without evidence: {}", scenario.cluster_operator.describe_status());
-  }
-}
-
 TEST(RolesTest, ReturningCityStaysClosedWhileThePromotedSiteIsUnreachable) {
   check_scenario([](Scenario& scenario) {
     set_site_power(scenario, {"a", "b"}, false);
@@ -88,6 +43,33 @@ TEST(RolesTest, SitesOffIsRefusedForASiteThatOnlyTheCommandReaches) {
     }
     set_site_power(scenario, {"a", "b"}, true);
     set_isolation(scenario, "c", false);
+  });
+}
+
+TEST(RolesTest, ServingSiteOutlastsAForkWithAHigherVersion) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"a", "b"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"c"}, false);
+    set_site_power(scenario, {"b"}, true);
+    force_promotion(scenario, "b", {"a", "c"});
+    set_site_power(scenario, {"a", "c"}, true);
+    scenario.run_for(5s);
+    scenario.expect_primary("b", true);
+  });
+}
+
+TEST(RolesTest, PromotedSiteKeepsItsRoleAcrossARestartAfterMissedEpochs) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"c"}, false);
+    scenario.run_switchovers(2);
+    scenario.run_load(300ms);
+    set_site_power(scenario, {"a", "b"}, false);
+    set_site_power(scenario, {"c"}, true);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"c"}, false);
+    set_site_power(scenario, {"a", "b", "c"}, true);
+    scenario.run_until_primary("c");
   });
 }
 

@@ -49,7 +49,7 @@ void SimulatedOperator::start_switchover(const std::string& site) {
 void SimulatedOperator::start_protection_change(ProtectionMode mode, const std::string& synchronous_site) {
   start_command(fmt::format("set-protection {}", get_protection_mode_name(mode)), synchronous_site,
                 [&](OperatorClient& client, OperatorClient::Callback callback) {
-                  has_lowered_protection_ |= mode != ProtectionMode::kMaximumProtection;
+                  is_rewind_expected_ |= mode != ProtectionMode::kMaximumProtection;
                   client.set_protection(mode, synchronous_site, std::move(callback));
                 });
 }
@@ -65,13 +65,12 @@ std::optional<std::string> SimulatedOperator::find_newest_site() const {
 }
 
 std::optional<SimulatedOperator::AdvisedFailover> SimulatedOperator::find_advised_failover() const {
-  const std::string text = describe_status();
-  const size_t start = text.find("redoguard failover --to ");
-  if (start == std::string::npos) return std::nullopt;
-  const std::vector<std::string> words =
-      absl::StrSplit(text.substr(start, text.find('`', start) - start), ' ');
-  AdvisedFailover advice{words[3] == "SITE" ? find_newest_site().value_or(record_.configuration.primary_site)
-                                            : words[3]};
+  std::vector<std::string> commands = absl::StrSplit(describe_status(), '`');
+  std::erase_if(commands,
+                [](const std::string& text) { return !text.starts_with("redoguard failover --to "); });
+  if (commands.empty()) return std::nullopt;
+  const std::vector<std::string> words = absl::StrSplit(scheduler_.draw_element(commands), ' ');
+  AdvisedFailover advice{words[3]};
   if (const auto option = std::ranges::find(words, "--sites-off"); option != words.end()) {
     advice.sites_off = absl::StrSplit(*std::next(option), ',');
   }
@@ -177,7 +176,7 @@ std::vector<PermittedLoss> SimulatedOperator::list_reported_losses() const {
 }
 
 void SimulatedOperator::check_rewinds() const {
-  if (has_rewound_site_ && history_.losses.empty() && !has_lowered_protection_) {
+  if (has_rewound_site_ && history_.losses.empty() && !is_rewind_expected_) {
     throw Violation("unprotected page in a data file: a rejoin copied pages after a lossless failover");
   }
 }

@@ -29,6 +29,8 @@ class SimulatedOperator {
   void start_forced_recovery();
   void interrupt_commands();
   void set_max_command_count(size_t count) { max_command_count_ = count; }
+  // A site may apply redo that is not protected, so check_rewinds does not apply.
+  void expect_rewind() { is_rewind_expected_ = true; }
   void set_repair_percent(uint64_t percent) { repair_percent_ = percent; }
 
   // These run the simulation: until no command runs, and until a status has been collected after the call.
@@ -46,7 +48,7 @@ class SimulatedOperator {
   [[nodiscard]] bool is_synchronous_standby_empty() const;
   // A status from after `time` and the last command shows all sites following one primary with all instances.
   [[nodiscard]] bool is_complete_since(Duration time) const;
-  // The `redoguard failover` command that the status asks for.
+  // One of the `redoguard failover` commands that the status advises.
   [[nodiscard]] std::optional<AdvisedFailover> find_advised_failover() const;
   [[nodiscard]] std::string describe_status() const;
   // Throws Violation if data may have been lost without the operator's consent.
@@ -80,7 +82,7 @@ class SimulatedOperator {
   uint64_t last_command_id_ = 0;
   Duration command_end_time_{};
   uint64_t repair_percent_ = 100;  // The chance per status that a due repair starts.
-  bool has_lowered_protection_ = false;
+  bool is_rewind_expected_ = false;
   bool has_rewound_site_ = false;
   std::set<std::string> sites_accepting_loss_;
   std::set<std::string> sites_to_discard_;  // A refusal has advised `seed --discard-data`.

@@ -108,6 +108,52 @@ class Scenario : public ScenarioContext {
   }
 };
 
+// Includes the site's member of the configuration store.
+inline void set_site_power(Scenario& scenario, const std::vector<std::string>& sites, bool is_on) {
+  for (const std::string& site : sites) {
+    is_on ? scenario.start_site(site) : scenario.stop_site(site);
+    scenario.cluster.get_store().change_down_count(site, is_on ? -1 : 1);
+  }
+}
+
+inline void set_isolation(Scenario& scenario, const std::string& site, bool is_isolated) {
+  for (const std::string& other : scenario.cluster.list_sites()) {
+    if (other != site) scenario.set_cut(site, other, is_isolated);
+  }
+}
+
+inline bool is_writable(Scenario& scenario, const std::string& site) {
+  return scenario.workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite;
+}
+
+inline bool try_forced_promotion(Scenario& scenario, const std::string& site,
+                                 const std::vector<std::string>& sites_off) {
+  for (int attempt = 0; attempt < 30 && !is_writable(scenario, site); ++attempt) {
+    scenario.cluster_operator.start_failover(site, {true, sites_off, ProtectionMode::kMaximumPerformance});
+    scenario.run_for(400ms);
+  }
+  return is_writable(scenario, site);
+}
+
+inline void force_promotion(Scenario& scenario, const std::string& site,
+                            const std::vector<std::string>& sites_off) {
+  if (!try_forced_promotion(scenario, site, sites_off)) {
+    throw Violation("site {} was not promoted: {}", site, scenario.cluster_operator.describe_status());
+  }
+  scenario.run_load(100ms);
+}
+
+inline void expect_no_service(Scenario& scenario, const std::vector<std::string>& sites, Duration duration) {
+  const auto is_any_site_serving = [&] {
+    return std::ranges::any_of(sites, [&](const std::string& site) {
+      return scenario.workload.get_access_mode({site, {1}}) != AccessMode::kUnavailable;
+    });
+  };
+  if (scenario.environment.get_scheduler().run_until(is_any_site_serving, duration)) {
+    throw Violation("a site opened without evidence: {}", scenario.cluster_operator.describe_status());
+  }
+}
+
 inline void check_scenario(const std::function<void(Scenario&)>& script, SimulationOptions options = {}) {
   const auto run_scenario = [&](const ScenarioContext& context) {
     Scenario scenario(context);
