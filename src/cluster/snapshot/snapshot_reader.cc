@@ -37,8 +37,13 @@ class SnapshotReader::Implementation {
         waiter_timer_(loop_.create_timer([this] { check_waiters(); })),
         activity_timer_(loop_.create_timer([this] { check_activity(); })) {}
 
-  void post_view(const std::optional<SiteView>& view) {
-    loop_.post_task([this, view] { update_view(view); });
+  void post_state(const InstanceState& state) {
+    loop_.post_task([this, state] {
+      if (std::exchange(left_fork_count_, state.left_fork_count) != state.left_fork_count && point_) {
+        reset_history(Epoch{point_->epoch.value + 1});
+      }
+      update_view(state.view);
+    });
   }
 
   [[nodiscard]] std::optional<CommitPoint> get_commit_point() const { return register_.get_commit_point(); }
@@ -313,6 +318,7 @@ class SnapshotReader::Implementation {
   std::unique_ptr<RpcClient> storage_client_;
   std::optional<CommitPoint> start_watermark_;
   bool has_passed_start_watermark_ = false;
+  uint64_t left_fork_count_ = 0;
   bool lists_pages_ = false;
   int idle_check_count_ = 0;
   std::unique_ptr<Timer> subscribe_timer_;
@@ -325,7 +331,7 @@ SnapshotReader::SnapshotReader(Runtime& runtime, InstanceIdentity identity, Snap
 
 SnapshotReader::~SnapshotReader() = default;
 
-void SnapshotReader::update_state(const InstanceState& state) { implementation_->post_view(state.view); }
+void SnapshotReader::update_state(const InstanceState& state) { implementation_->post_state(state); }
 
 std::optional<CommitPoint> SnapshotReader::get_commit_point() const {
   return implementation_->get_commit_point();

@@ -1,0 +1,110 @@
+// Failures that the random sequences of stale_state_faults.cc found.
+
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+// Site b passed the barrier of the deposed primary and served its dropped redo. Later it adopted its own
+// epoch with the pages of that redo.
+TEST(StaleStateTest, PromotedSiteWithAnOldDiskReachesOnlyTheDeposedPrimary) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.run_for(1s);
+        set_isolation(scenario, "a", true);
+        scenario.run_load(50ms);
+        const SimulatedDisk::Image image = scenario.cluster.get_disk("b").copy_image();
+        scenario.run_until_primary("b");
+        scenario.run_load(200ms);
+        set_site_power(scenario, {"b"}, false);
+        scenario.cluster.get_disk("b").restore_image(image);
+        set_isolation(scenario, "c", true);
+        set_isolation(scenario, "a", false);
+        // Notifications of the promotion are still on their way to site a.
+        for (const Host& source : scenario.cluster.list_processes("b")) {
+          for (const Host& destination : scenario.cluster.list_instances("a"))
+            scenario.environment.get_network().reset_connections(source, destination);
+        }
+        scenario.cluster_operator.expect_rewind();
+        scenario.start_site("b");
+        expect_no_service(scenario, {"b"}, 3s);
+        scenario.cluster.get_store().change_down_count("b", -1);
+        set_isolation(scenario, "c", false);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.applier.checkpoint_interval = settings.instance.applier.idle_checkpoint_interval =
+            200ms;
+      }});
+}
+
+// Both branches have the same epoch number and the same cut, so the readers of c kept their commit point.
+TEST(StaleStateTest, ReadersLeaveAForkThatBeganAtTheSameCut) {
+  check_scenario([](Scenario& scenario) {
+    scenario.workload.stop_clients();
+    scenario.run_for(1s);
+    set_site_power(scenario, {"a", "b"}, false);
+    scenario.workload.start_clients();
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"c"}, false);
+    set_isolation(scenario, "c", true);
+    set_site_power(scenario, {"a"}, true);
+    force_promotion(scenario, "a", {"b", "c"});
+    scenario.cluster_operator.set_repair_percent(0);
+    set_site_power(scenario, {"b", "c"}, true);
+    scenario.run_for(1s);
+    set_isolation(scenario, "c", false);
+    scenario.cluster_operator.set_repair_percent(100);
+  });
+}
+
+// The restart took the empty site for an unreachable one, and was cancelled again and again.
+TEST(StaleStateTest, PrimaryRestartsWhileTheThirdSiteIsEmpty) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"a", "b", "c"}, false);
+    scenario.cluster.get_disk("c").restore_image({});
+    for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.stop_host(host);
+    set_site_power(scenario, {"a", "b", "c"}, true);
+    scenario.run_until_primary("a");
+    for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.start_host(host);
+  });
+}
+
+// The instances of site c confirmed the record, so site b was promoted without the commits on the disk of c.
+TEST(StaleStateTest, TwoOldDisksWaitForTheStorageOfTheThirdSite) {
+  check_scenario([](Scenario& scenario) {
+    scenario.run_for(1s);
+    std::map<std::string, SimulatedDisk::Image> images;
+    for (const char* site : {"b", "a"}) {
+      images[site] = scenario.cluster.get_disk(site).copy_image();
+      scenario.run_load(100ms);
+    }
+    scenario.cluster.stop_host({"c"});
+    for (const auto& [site, image] : images) {
+      scenario.cluster.stop_host({site});
+      scenario.cluster.get_disk(site).restore_image(image);
+      scenario.cluster.start_host({site});
+    }
+    if (scenario.workload.wait_for_commit(4s)) throw Violation("an old disk accepts commits");
+    scenario.cluster.start_host({"c"});
+    force_promotion(scenario, "c", {});
+  });
+}
+
+// The loss report began at the watermark of the kept branch, which may be above all SCNs of the other.
+TEST(StaleStateTest, AdvisedChoiceBetweenTwoForksReportsTheDroppedOne) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"a", "b"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"c"}, false);
+    set_site_power(scenario, {"b"}, true);
+    force_promotion(scenario, "b", {"a", "c"});
+    set_site_power(scenario, {"b"}, false);
+    set_site_power(scenario, {"a", "b", "c"}, true);
+    if (scenario.workload.wait_for_commit(3s)) throw Violation("a fork opened without the operator");
+    EXPECT_TRUE(scenario.cluster_operator.find_advised_failover());
+    scenario.cluster_operator.start_forced_recovery();
+  });
+}
+
+}  // namespace
+}  // namespace redoguard
