@@ -65,6 +65,7 @@ class RpcClient {
   void handle_close(std::function<void()> handler) { state_->close_handler = std::move(handler); }
   [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
   [[nodiscard]] size_t get_queued_size() const { return connection_ ? connection_->get_queued_size() : 0; }
+  [[nodiscard]] uint64_t get_read_count() const { return connection_ ? connection_->get_read_count() : 0; }
 
   ~RpcClient() { state_->is_destroyed = true; }
   RpcClient(const RpcClient&) = delete;

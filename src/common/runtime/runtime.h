@@ -25,7 +25,9 @@ enum class Service : uint8_t {
   kApplier = 5,
   kPageStorage = 6,
   kProcess = 7,
-  kLog = 8
+  kLog = 8,
+  kIngest = 9,
+  kRelay = 10
 };
 
 struct Address {
