@@ -1,6 +1,8 @@
 """Copies, damages and fills data directories."""
 
+import os
 import random
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -25,15 +27,32 @@ def restore_image(cluster: Cluster, process: str, image: Path) -> None:
     copy_directory(image, cluster.directory / process)
 
 
+def replace_bytes(directory: Path, file_pattern: str, old_bytes: bytes, new_bytes: bytes) -> list[str]:
+    """Overwrites every occurrence of `old_bytes` in place, and returns the names of the changed files."""
+    changed_files = []
+    for path in sorted(directory.glob(file_pattern)):
+        offsets = [match.start() for match in re.finditer(re.escape(old_bytes), path.read_bytes())]
+        with path.open("r+b") as file:
+            for offset in offsets:
+                os.pwrite(file.fileno(), new_bytes, offset)
+            os.fsync(file.fileno())
+        if offsets:
+            changed_files.append(path.name)
+    return changed_files
+
+
+def flip_first_bit(marker: bytes) -> bytes:
+    return bytes([marker[0] ^ 1]) + marker[1:]
+
+
 def flip_bit(directory: Path, file_pattern: str, marker: bytes) -> list[str]:
     """Flips one bit in every occurrence of `marker`, and returns the names of the changed files."""
-    changed_files = []
-    for file in sorted(directory.glob(file_pattern)):
-        content = file.read_bytes()
-        if marker in content:
-            file.write_bytes(content.replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
-            changed_files.append(file.name)
-    return changed_files
+    return replace_bytes(directory, file_pattern, marker, flip_first_bit(marker))
+
+
+def restore_bit(directory: Path, file_pattern: str, marker: bytes) -> list[str]:
+    """Reverts `flip_bit`."""
+    return replace_bytes(directory, file_pattern, flip_first_bit(marker), marker)
 
 
 def write_bulk_redo(cluster: Cluster, size_mib: int) -> None:

@@ -7,7 +7,7 @@ import time
 import psycopg
 import pytest
 
-from faults.disk_images import flip_bit, restore_image, save_image
+from faults.disk_images import flip_bit, restore_bit, restore_image, save_image
 from harness import wait_until
 
 FREQUENT_CHECKPOINTS = {"checkpoint_interval": "500ms"}
@@ -142,12 +142,15 @@ def test_15_torn_writes_are_repaired(start_scenario):
     scenario.check_recovery()
 
 
-def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed(start_scenario):
+def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed_until_repaired(start_scenario):
     scenario = start_scenario(settings={"checkpoint_interval": "1h"})
     insert_marker(scenario)
     scenario.wait_for_commits("a", count=20)
+    scenario.wait_for_current_reads("c")
     scenario.run_dev("kill", "b")
-    assert flip_bit(scenario.cluster.directory / "b.storage", "redo-*", MARKER.encode())
+    # With an intact copy on another site, storage would repair the frame at once.
+    for site in "abc":
+        assert flip_bit(scenario.cluster.directory / f"{site}.storage", "redo-*", MARKER.encode())
     scenario.run_dev("start", "b")
     status = scenario.wait_for_status(
         lambda status: "damaged" in get_reasons(status, "b"), "the damage in status"
@@ -159,7 +162,9 @@ def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed(start_sce
     blocked_time = time.monotonic()
     scenario.keep_fault(1)
     assert not scenario.get_acknowledged("a", since=blocked_time)
-    scenario.run_command("seed", "b")
+    assert restore_bit(scenario.cluster.directory / "c.storage", "redo-*", MARKER.encode())
+    scenario.wait_for_status(lambda status: status["sites"]["b"]["holds_all_commits"], "the repair")
+    scenario.wait_for_commits("a")
     scenario.wait_for_current_reads("b")
     assert read_marker(scenario, "b.2") == [(MARKER,)]
     scenario.check_promises("a", "bc")

@@ -1,12 +1,6 @@
 #include "cluster/storage/control_record.h"
 
 namespace redoguard::storage {
-namespace {
-
-// Keeps offset arithmetic from overflowing.
-constexpr RedoOffset kMaxRedoOffset{uint64_t{1} << 62};
-
-}  // namespace
 
 StreamIndex ControlRecord::get_stream_count() const {
   return std::max<StreamIndex>(site.configuration.stream_count, checkpoint.starts.size());
@@ -74,14 +68,20 @@ Result<> ControlRecord::check_site_update(const SiteRecord& record, uint64_t max
 }
 
 Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files) {
-  const std::optional<Envelope> envelope = co_await file_.load_record();
+  std::optional<Envelope> envelope = co_await file_.load_record();
   if (envelope) {
+    const bool is_version_1 = envelope->header.format_version == 1;
+    if (is_version_1) {
+      envelope->body +=
+          encode_value(settings_.container_slot_count) + encode_value(uint32_t{0}) + encode_value(Scn{});
+    }
     Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
     if (!record || record->boundaries.size() != kMaxStreamCount || record->segment_size == 0 ||
-        record->data_file_size < kPageSize ||
+        record->data_file_size < kPageSize || record->container_slot_count == 0 ||
         std::ranges::any_of(record->boundaries, &std::vector<StreamPosition>::empty)) {
       disk_.terminate_process("malformed control record");
     }
+    if (is_version_1) co_await write_record(*record);
     co_return std::move(*record);
   }
   for (const DiskFile& file : files) {
@@ -92,6 +92,7 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
   ControlRecord record;
   record.segment_size = settings_.segment_size;
   record.data_file_size = settings_.data_file_size;
+  record.container_slot_count = settings_.container_slot_count;
   record.boundaries.assign(kMaxStreamCount, std::vector<StreamPosition>(1));
   co_return record;
 }

@@ -6,9 +6,13 @@
 
 namespace redoguard::storage {
 
-// A truncation or reset. It is in the control record while its files are erased, so recovery can repeat it.
+// Keeps offset arithmetic from overflowing.
+inline constexpr RedoOffset kMaxRedoOffset{uint64_t{1} << 62};
+
+// A truncation or reset. It is in the control record while its segments are erased, so recovery can repeat
+// it.
 struct Erasure {
-  // Per stream, where it ends. Its files are erased from there, or entirely if that is also its start.
+  // Per stream, where it ends. Its segments are erased from there, or entirely with `discards_pages`.
   std::vector<std::optional<StreamPosition>> ends;
   bool discards_pages = false;
 };
@@ -20,6 +24,10 @@ struct ControlRecord {
   Checkpoint checkpoint;
   std::vector<std::vector<StreamPosition>> boundaries;  // RedoStream::get_boundaries of all 8 streams.
   std::optional<Erasure> erasure;
+  // Version 1 ends here.
+  uint32_t container_slot_count = 0;
+  uint32_t slot_count = 0;  // The slot table has at least this many durable entries.
+  Scn deletion_scn;         // See StorageStatus.
 
   [[nodiscard]] std::optional<StreamPosition> find_erasure_end(StreamIndex stream) const {
     return erasure && stream < erasure->ends.size() ? erasure->ends[stream] : std::nullopt;
@@ -38,16 +46,20 @@ struct ControlRecord {
 class ControlFile {
  public:
   ControlFile(DiskClient& disk, const StorageSettings& settings)
-      : disk_(disk), settings_(settings), file_(disk, "control", settings.max_control_record_size) {}
+      : disk_(disk),
+        settings_(settings),
+        file_(disk, "control", settings.max_control_record_size, kFormatVersion) {}
 
   // `files` lists the directory. Returns the record of an empty site if the directory is new, and ends the
-  // process if the record is damaged or lost.
+  // process if the record is damaged or lost. Stores a record of version 1 in the current version.
   Task<ControlRecord> load_record(const std::vector<DiskFile>& files);
   // Writes both copies durably. Removes boundaries from `record` if it does not fit otherwise.
   Task<> write_record(ControlRecord& record);
   [[nodiscard]] uint64_t get_max_site_record_size() const { return file_.get_max_body_size() / 2; }
 
  private:
+  static constexpr uint32_t kFormatVersion = 2;
+
   DiskClient& disk_;
   const StorageSettings& settings_;
   RecordFile file_;

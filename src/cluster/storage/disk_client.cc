@@ -8,8 +8,7 @@ template <typename T>
 Future<T> DiskClient::submit_request(DiskRequest request, std::optional<ErrorCode> returned_error,
                                      T DiskResponse::*field) {
   Future<T> future;
-  const bool is_write =
-      request.operation == kWrite || request.operation == kWriteDurable || request.operation == kSync;
+  const bool is_write = request.operation >= kWrite && request.operation <= kSync;
   disk_.submit_request(loop_, std::move(request), [=, this](Result<DiskResponse> response) {
     if (!response && response.error().code != returned_error) {
       terminate_process(fmt::format("disk operation failed: {}", response.error().message));
@@ -32,6 +31,11 @@ Future<std::vector<DiskFile>> DiskClient::list_files() {
   return submit_request({kListFiles}, {}, &DiskResponse::files);
 }
 
+Future<std::vector<DiskRange>> DiskClient::list_data_ranges(const std::string& name, uint64_t offset,
+                                                            uint64_t size) {
+  return submit_request({kListDataRanges, name, offset, size}, ErrorCode::kNotFound, &DiskResponse::ranges);
+}
+
 Future<uint64_t> DiskClient::get_free_size() {
   return submit_request({kGetFreeSize}, {}, &DiskResponse::free_size);
 }
@@ -48,16 +52,24 @@ Future<bool> DiskClient::allocate_file(const std::string& name, uint64_t size) {
   return submit_request<bool>({kAllocate, name, 0, size}, ErrorCode::kDiskFull);
 }
 
+Future<bool> DiskClient::allocate_range(const std::string& name, uint64_t offset, uint64_t size) {
+  return submit_request<bool>({kAllocateRange, name, offset, size}, ErrorCode::kDiskFull);
+}
+
+Future<bool> DiskClient::deallocate_range(const std::string& name, uint64_t offset, uint64_t size) {
+  return submit_request<bool>({kDeallocateRange, name, offset, size}, ErrorCode::kDiskFull);
+}
+
+Future<bool> DiskClient::write_in_group(const std::string& name, uint64_t offset, SharedBytes data) {
+  return submit_request<bool>({kWriteGrouped, name, offset, data.size(), data}, {});
+}
+
 Future<bool> DiskClient::write_durably(const std::string& name, uint64_t offset, SharedBytes data) {
   return submit_request<bool>({kWriteDurable, name, offset, data.size(), data}, {});
 }
 
 Future<bool> DiskClient::sync_file(const std::string& name) {
   return submit_request<bool>({kSync, name}, {});
-}
-
-Future<bool> DiskClient::rename_file(const std::string& name, const std::string& new_name) {
-  return submit_request<bool>({.operation = kRename, .file_name = name, .new_file_name = new_name}, {});
 }
 
 Future<bool> DiskClient::remove_file(const std::string& name) {

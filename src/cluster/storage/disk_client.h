@@ -18,17 +18,20 @@ class DiskClient {
   // Empty if the file is absent.
   Future<SharedBytes> read_range(const std::string& name, uint64_t offset, uint64_t size);
   Future<std::vector<DiskFile>> list_files();
+  Future<std::vector<DiskRange>> list_data_ranges(const std::string& name, uint64_t offset, uint64_t size);
   Future<uint64_t> get_free_size();
 
   // These return false if the disk is full.
   Future<bool> write_range(const std::string& name, uint64_t offset, SharedBytes data);
   Future<bool> resize_file(const std::string& name, uint64_t size);
   Future<bool> allocate_file(const std::string& name, uint64_t size);
+  Future<bool> allocate_range(const std::string& name, uint64_t offset, uint64_t size);
+  Future<bool> deallocate_range(const std::string& name, uint64_t offset, uint64_t size);
 
-  // These always return true. The range of write_durably must be reserved.
+  // These always return true. The written ranges must be reserved.
   Future<bool> write_durably(const std::string& name, uint64_t offset, SharedBytes data);
+  Future<bool> write_in_group(const std::string& name, uint64_t offset, SharedBytes data);
   Future<bool> sync_file(const std::string& name);
-  Future<bool> rename_file(const std::string& name, const std::string& new_name);
   // Returns false if the file is absent.
   Future<bool> remove_file(const std::string& name);
 

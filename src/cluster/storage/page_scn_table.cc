@@ -1,11 +1,11 @@
 #include "cluster/storage/page_scn_table.h"
 
-#include "cluster/storage/record_file.h"
 #include "common/base/checksum.h"
 
 namespace redoguard::storage {
 namespace {
 
+constexpr uint32_t kFormatVersion = 1;
 constexpr const char* kFileName = "page-scns";
 constexpr size_t kMaxReadCount = 32;  // In flight per call.
 constexpr size_t kBlockPageCount = PageScnTable::kBlockPageCount;
@@ -26,7 +26,7 @@ static_assert(sizeof(Sector) == 512);
 void decode_sectors(ByteSpan bytes, uint64_t offset, std::span<Scn> scns) {
   for (size_t index = 0; index < bytes.size() / sizeof(Sector); ++index) {
     const auto sector = load_unaligned<Sector>(bytes.data() + index * sizeof(Sector));
-    if (sector.format_version == kStorageFormatVersion &&
+    if (sector.format_version == kFormatVersion &&
         sector.checksum == sector.compute_checksum(offset + index * sizeof(Sector))) {
       std::ranges::copy(sector.scns, &scns[index * sector.scns.size()]);
     }
@@ -35,7 +35,7 @@ void decode_sectors(ByteSpan bytes, uint64_t offset, std::span<Scn> scns) {
 
 Bytes encode_sectors(std::span<const Scn> scns, uint64_t offset) {
   Bytes bytes;
-  for (Sector sector{0, kStorageFormatVersion, {}}; !scns.empty(); scns = scns.subspan(sector.scns.size())) {
+  for (Sector sector{0, kFormatVersion, {}}; !scns.empty(); scns = scns.subspan(sector.scns.size())) {
     std::ranges::copy(scns.first(sector.scns.size()), sector.scns.begin());
     sector.checksum = sector.compute_checksum(offset + bytes.size());
     bytes.append(get_object_bytes(sector));

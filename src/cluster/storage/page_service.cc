@@ -45,41 +45,22 @@ void PageService::set_writer(std::optional<FencingToken> token, DatabaseId datab
 }
 
 template <typename Request>
-void PageService::serve_requests() {
-  server_->handle_request<Request>([this](Request request, Responder<Request> responder) {
-    store_.serve_request(std::move(request), [this, responder](Result<typename Request::Response> response) {
-      server_->send_response(responder, response);
-    });
+void PageService::route_request(RequestRouter& router) {
+  router.route_request<Request>(page_loop_, [this](Request request, auto respond) {
+    store_.serve_request(std::move(request), std::move(respond));
   });
 }
 
-template <typename Request>
-void PageService::forward_requests(RpcServer& main_server) {
-  main_server.handle_request<Request>([this, &main_server](Request request, Responder<Request> responder) {
-    const auto respond = [this, &main_server, responder](Result<typename Request::Response> response) {
-      main_loop_.post_task([&main_server, responder, response = std::move(response)] {
-        main_server.send_response(responder, response);
-      });
-    };
-    page_loop_.post_task([this, respond, request = std::move(request)]() mutable {
-      store_.serve_request(std::move(request), respond);
-    });
-  });
-}
-
-void PageService::start_serving(RpcServer& main_server) {
-  page_loop_.post_task([this] {
-    server_.emplace(page_loop_, Service::kPageStorage);
-    serve_requests<ReadPages>();
-    serve_requests<WritePages>();
-    serve_requests<OpenHandoffLog>();
-    serve_requests<ReadHandoffSegment>();
-    server_->handle_notification<AppendHandoffSegment>([this](AppendHandoffSegment message, PeerId /*peer*/) {
+void PageService::route_requests(RequestRouter& router) {
+  route_request<ReadPages>(router);
+  route_request<WritePages>(router);
+  route_request<OpenHandoffLog>(router);
+  route_request<ReadHandoffSegment>(router);
+  router.configure_page_server([this](RpcServer& server) {
+    server.handle_notification<AppendHandoffSegment>([this](AppendHandoffSegment message, PeerId /*peer*/) {
       store_.append_handoff_segment(std::move(message));
     });
   });
-  forward_requests<ReadPages>(main_server);
-  forward_requests<WritePages>(main_server);
 }
 
 }  // namespace redoguard::storage

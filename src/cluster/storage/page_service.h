@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/storage/page_store.h"
+#include "cluster/storage/request_router.h"
 
 namespace redoguard::storage {
 
@@ -11,8 +12,7 @@ class PageService {
   PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings);
 
   Future<bool> recover_pages(uint64_t data_file_size, DatabaseId database_id);
-  // Serves the page requests on Service::kPageStorage, and forwards those that `main_server` receives.
-  void start_serving(RpcServer& main_server);
+  void route_requests(RequestRouter& router);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
   void set_checkpoint_scn(Scn scn);
   Future<bool> flush_page_scns();
@@ -22,9 +22,7 @@ class PageService {
 
  private:
   template <typename Request>
-  void serve_requests();
-  template <typename Request>
-  void forward_requests(RpcServer& main_server);
+  void route_request(RequestRouter& router);
   Future<bool> run_on_page_loop(std::function<Task<>()> create_task);
   Task<> report_completion(Task<> task, Future<bool> completion);
 
@@ -34,7 +32,6 @@ class PageService {
 
   // Used on the page loop.
   PageStore store_;
-  std::optional<RpcServer> server_;
   TaskScope tasks_;
 };
 

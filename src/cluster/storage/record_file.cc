@@ -13,15 +13,15 @@ uint32_t compute_envelope_checksum(ByteSpan bytes, uint64_t body_size) {
 
 }  // namespace
 
-Bytes seal_envelope(DatabaseId database_id, uint64_t sequence, ByteSpan body) {
-  Bytes bytes(get_object_bytes(EnvelopeHeader{0, kStorageFormatVersion, database_id, sequence, body.size()}));
+Bytes seal_envelope(DatabaseId database_id, uint64_t sequence, ByteSpan body, uint32_t format_version) {
+  Bytes bytes(get_object_bytes(EnvelopeHeader{0, format_version, database_id, sequence, body.size()}));
   bytes.append(body);
   store_unaligned(bytes.data(), compute_envelope_checksum(bytes, body.size()));
   bytes.resize(round_up(bytes.size(), kDiskBlockSize));
   return bytes;
 }
 
-Result<Envelope> parse_envelope(ByteSpan bytes) {
+Result<Envelope> parse_envelope(ByteSpan bytes, uint32_t max_format_version) {
   if (bytes.size() < sizeof(EnvelopeHeader) || bytes.starts_with(get_object_bytes(EnvelopeHeader{}))) {
     return make_error(ErrorCode::kNotFound, "no record");
   }
@@ -30,9 +30,9 @@ Result<Envelope> parse_envelope(ByteSpan bytes) {
       header.checksum != compute_envelope_checksum(bytes, header.body_size)) {
     return make_error(ErrorCode::kCorruption, "checksum mismatch");
   }
-  if (header.format_version != kStorageFormatVersion) {
+  if (header.format_version == 0 || header.format_version > max_format_version) {
     return make_error(ErrorCode::kInvalidArgument, "unsupported format_version={} supported_version={}",
-                      header.format_version, kStorageFormatVersion);
+                      header.format_version, max_format_version);
   }
   return Envelope{header, Bytes(bytes.substr(sizeof(header), header.body_size))};
 }
@@ -52,7 +52,7 @@ Task<std::optional<Envelope>> RecordFile::load_record() {
     // while the other copy is overwritten.
     co_await disk_.sync_file(name);
     const SharedBytes bytes = co_await disk_.read_range(name, 0, file_size_);
-    Result<Envelope> envelope = parse_envelope(bytes.get_span());
+    Result<Envelope> envelope = parse_envelope(bytes.get_span(), format_version_);
     if (envelope) {
       if (!newest || envelope->header.sequence > newest->header.sequence) newest = std::move(*envelope);
     } else if (envelope.error().code == ErrorCode::kInvalidArgument) {
@@ -69,12 +69,23 @@ Task<std::optional<Envelope>> RecordFile::load_record() {
   co_return newest;
 }
 
-Task<> RecordFile::write_one_copy(DatabaseId database_id, Bytes body) {
+SharedBytes RecordFile::seal_record(DatabaseId database_id, ByteSpan body) {
   REDOGUARD_CHECK(body.size() <= get_max_body_size(), "name={} size={}", name_, body.size());
-  const uint64_t sequence = next_sequence_++;
-  const std::string name = get_file_name(sequence);
-  const SharedBytes data = disk_.gather_bytes(seal_envelope(database_id, sequence, body));
+  return disk_.gather_bytes(seal_envelope(database_id, next_sequence_++, body, format_version_));
+}
+
+Task<> RecordFile::write_one_copy(DatabaseId database_id, Bytes body) {
+  const std::string name = get_file_name(next_sequence_);
+  const SharedBytes data = seal_record(database_id, body);
   co_await disk_.write_durably(name, 0, data);
+}
+
+Task<> RecordFile::write_unflushed_copy(DatabaseId database_id, Bytes body) {
+  const std::string name = get_file_name(next_sequence_);
+  const SharedBytes data = seal_record(database_id, body);
+  // The next write goes to the same file, so the other one always holds a durable record.
+  ++next_sequence_;
+  co_await disk_.write_range(name, 0, data);
 }
 
 Task<> RecordFile::write_both_copies(DatabaseId database_id, Bytes body) {

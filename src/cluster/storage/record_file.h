@@ -4,8 +4,6 @@
 
 namespace redoguard::storage {
 
-inline constexpr uint32_t kStorageFormatVersion = 1;
-
 // Precedes the control record, the tail record and the double-write file.
 struct EnvelopeHeader {
   uint32_t checksum;  // CRC32C of the rest of the header and the body.
@@ -22,32 +20,38 @@ struct Envelope {
 };
 
 // The result is padded to whole blocks.
-[[nodiscard]] Bytes seal_envelope(DatabaseId database_id, uint64_t sequence, ByteSpan body);
-// kNotFound if the header is all zero, kCorruption if it is torn or damaged, and kInvalidArgument for another
-// format version.
-[[nodiscard]] Result<Envelope> parse_envelope(ByteSpan bytes);
+[[nodiscard]] Bytes seal_envelope(DatabaseId database_id, uint64_t sequence, ByteSpan body,
+                                  uint32_t format_version = 1);
+// kNotFound if the header is all zero, kCorruption if it is torn or damaged, and kInvalidArgument for a
+// format version above `max_format_version`.
+[[nodiscard]] Result<Envelope> parse_envelope(ByteSpan bytes, uint32_t max_format_version = 1);
 
 // A record in the files NAME-0 and NAME-1. They are written alternately, so a crash tears at most one.
 // Calls must not overlap.
 class RecordFile {
  public:
-  RecordFile(DiskClient& disk, std::string name, uint64_t file_size)
-      : disk_(disk), name_(std::move(name)), file_size_(file_size) {}
+  RecordFile(DiskClient& disk, std::string name, uint64_t file_size, uint32_t format_version = 1)
+      : disk_(disk), name_(std::move(name)), file_size_(file_size), format_version_(format_version) {}
 
   // Creates absent files and returns the newest valid copy, or nothing if no write ever completed. Ends the
   // process if both copies are damaged.
   Task<std::optional<Envelope>> load_record();
   // Damage to the written copy would bring back the previous record.
   Task<> write_one_copy(DatabaseId database_id, Bytes body);
+  // Without a flush, so a crash may bring back earlier records.
+  Task<> write_unflushed_copy(DatabaseId database_id, Bytes body);
   Task<> write_both_copies(DatabaseId database_id, Bytes body);
   [[nodiscard]] uint64_t get_max_body_size() const { return file_size_ - sizeof(EnvelopeHeader); }
 
  private:
   [[nodiscard]] std::string get_file_name(uint64_t sequence) const;
+  // Takes the next sequence number.
+  [[nodiscard]] SharedBytes seal_record(DatabaseId database_id, ByteSpan body);
 
   DiskClient& disk_;
   std::string name_;
   uint64_t file_size_;
+  uint32_t format_version_;
   uint64_t next_sequence_ = 0;
 };
 

@@ -2,6 +2,21 @@
 
 namespace redoguard::storage {
 
+void RedoRetention::set_release(ReleaseRedo release) {
+  release.offsets.resize(kMaxStreamCount);
+  std::ranges::copy(release.offsets, released_offsets_.begin());
+  released_scn_ = release.checkpoint_scn;
+  const auto is_retained = [](RedoOffset offset, const RedoStream& stream) {
+    return offset >= stream.get_start().offset;
+  };
+  if (std::ranges::equal(released_offsets_, streams_, is_retained)) has_dropped_needed_redo_ = false;
+}
+
+Scn RedoRetention::get_retention_scn(const ControlRecord& control, uint64_t missing_size) const {
+  if (has_dropped_needed_redo_ || missing_size > 0) return control.checkpoint.scn;
+  return std::min(control.checkpoint.scn, released_scn_);
+}
+
 bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missing_size) {
   // A closed site writes no redo, and may hold the only copy of commits that a promotion dropped.
   if (control.site.role == SiteRole::kClosed) return false;
@@ -29,6 +44,7 @@ bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missin
     RedoStream& stream = streams_[std::get<2>(*best)];
     retained_size -= stream.get_boundaries()[1].offset.value - stream.get_start().offset.value;
     stream.advance_start();
+    has_dropped_needed_redo_ = has_dropped_needed_redo_ || std::get<0>(*best);
   }
 }
 

@@ -5,22 +5,27 @@
 
 namespace redoguard::storage {
 
-// Decides how much redo before the checkpoint the streams retain for other sites.
+// Decides how much history before the checkpoint the site retains for other sites.
 class RedoRetention {
  public:
   RedoRetention(const StorageSettings& settings, std::deque<RedoStream>& streams)
       : settings_(settings), streams_(streams) {}
 
-  // No other site needs the redo of `stream` before `offset`.
-  void set_released_offset(StreamIndex stream, RedoOffset offset) { released_offsets_[stream] = offset; }
+  // `release` has at most one offset per stream; an empty one withdraws the previous.
+  void set_release(ReleaseRedo release);
   // Returns whether the start of any stream moved. The caller stores the new starts before it recycles the
   // segments before them. `missing_size` is the disk space that the site must regain.
   bool advance_starts(const ControlRecord& control, uint64_t missing_size);
+  // The site retains the values that rows reference as of this SCN or a later one. It is the lowest
+  // checkpoint of all sites, or the site's own once the others have lost their claim in advance_starts.
+  [[nodiscard]] Scn get_retention_scn(const ControlRecord& control, uint64_t missing_size) const;
 
  private:
   const StorageSettings& settings_;
   std::deque<RedoStream>& streams_;
   std::array<RedoOffset, kMaxStreamCount> released_offsets_{};
+  Scn released_scn_;
+  bool has_dropped_needed_redo_ = false;
 };
 
 }  // namespace redoguard::storage

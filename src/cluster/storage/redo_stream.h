@@ -1,21 +1,12 @@
 #pragma once
 
-#include "cluster/storage/segment_store.h"
-#include "cluster/storage/storage_settings.h"
-#include "common/protocol/storage_messages.h"
+#include "cluster/storage/frame_index.h"
 
 namespace redoguard::storage {
 
-// What all streams of a site share.
-struct RedoContext {
-  const StorageSettings& settings;
-  EventLoop& loop;
-  EventLoop& checksum_loop;  // Verifies large ranges, which would delay appends and lease renewals.
-  DiskClient& disk;
-  SegmentStore& segments;
-  const SiteView& view;
-  bool are_appends_suspended = false;  // The role or epoch is changing.
-  std::string damage;                  // The first damaged frame that was found.
+struct AppendCallbacks {
+  std::function<void(const StreamPosition&)> on_acceptance;  // May be empty.
+  ResultCallback<StreamPosition> on_completion;              // The frames are durable or refused.
 };
 
 // One redo stream: its writer, its append pipeline and its readable extent.
@@ -35,13 +26,23 @@ class RedoStream {
   [[nodiscard]] const StreamPosition& get_tail() const { return tail_; }
   // The start, and then at most one frame boundary per segment.
   [[nodiscard]] const std::vector<StreamPosition>& get_boundaries() const { return boundaries_; }
+  // Changes whenever durable frames may have been erased.
+  [[nodiscard]] uint64_t get_truncation_count() const { return truncation_count_; }
+  [[nodiscard]] const FrameIndex& get_frame_index() const { return frame_index_; }
+  // No applier reads before `offset` any more.
+  void trim_frame_index(RedoOffset offset) { frame_index_.remove_frames_before(offset); }
 
   void open_stream(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
-  void append_frames(AppendFrames request, PeerId peer, ResultCallback<StreamPosition> callback);
+  void append_frames(AppendFrames request, PeerId peer, AppendCallbacks callbacks);
+  // The size of the accepted frames that wait for write_accepted_frames.
+  [[nodiscard]] uint64_t get_unscheduled_size() const {
+    return accepted_end_.offset.value - scheduled_end_.value;
+  }
+  void write_accepted_frames();
   // Completes when every earlier append has ended and the stream has no disk write in progress.
   Future<bool> wait_for_appends();
-  Task<Result<FrameRange>> read_frames(RedoOffset offset, uint64_t max_size,
-                                       FrameLayout layout = FrameLayout::kStored);
+  // Returns at once if `end` is past the accepted frames.
+  Task<> wait_until_durable(RedoOffset end);
 
  private:
   struct PendingAppend {
@@ -53,21 +54,12 @@ class RedoStream {
     RedoOffset end;
     Future<bool> completion;
   };
-  struct ValidFrames {
-    SharedBytes frames;
-    StreamPosition end;
-  };
-  struct ReadAhead {
-    RedoOffset offset;
-    uint64_t max_size = 0;
-    Future<ValidFrames> frames;
-  };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] bool is_writer(FencingToken token, PeerId peer) const;
   Task<> run_open(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
-  Task<> run_append(AppendFrames request, PeerId peer, bool is_overloaded,
-                    ResultCallback<StreamPosition> callback);
+  Task<> run_append(AppendFrames request, PeerId peer, bool is_overloaded, AppendCallbacks callbacks);
+  void accept_frames(ByteSpan frames, const StreamPosition& end);
   Task<> run_barrier(Future<bool> completion);
   Task<> prepare_segments();
   void start_writes();
@@ -75,26 +67,18 @@ class RedoStream {
   void finish_appends();
   void set_tail(const StreamPosition& tail);
 
-  // The valid frames that begin at `offset` and end by `limit`; empty if the first one is invalid.
-  Task<ValidFrames> read_valid_frames(RedoOffset offset, RedoOffset limit, uint64_t max_size);
-  // A reader learns its next offset only from a response, so it cannot overlap its reads by itself.
-  void start_read_ahead(RedoOffset offset, uint64_t max_size);
-  Task<> run_read_ahead();
-  // Follows the checksum chain from `start` until it breaks or reaches `target`.
-  Task<StreamPosition> scan_frames(StreamPosition start, RedoOffset target, RedoOffset limit);
-  template <typename Function>
-  auto run_checksum_function(size_t size, Function function);
-
   RedoContext& context_;
+  const SegmentMap& map_;
   const StreamIndex stream_;
   std::vector<StreamPosition> boundaries_{StreamPosition{}};
   uint64_t truncation_count_ = 0;
-  std::optional<ReadAhead> read_ahead_;
-  std::unique_ptr<Timer> read_ahead_timer_;  // Releases an unused one, which holds at least a whole frame.
+  FrameIndex frame_index_;
+  RedoOffset values_end_;  // No accepted frame has values past it.
 
-  // tail_ <= written_end_ <= the ends of writes_ <= accepted_end_ <= prepared_end_
+  // tail_ <= written_end_ <= the ends of writes_ <= scheduled_end_ <= accepted_end_ <= prepared_end_
   StreamPosition tail_;
   RedoOffset written_end_;
+  RedoOffset scheduled_end_;
   StreamPosition accepted_end_;
   RedoOffset prepared_end_;
   RedoOffset required_end_;  // Segments are prepared up to here.

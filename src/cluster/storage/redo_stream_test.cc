@@ -6,13 +6,6 @@ namespace {
 using RedoTest = StandbyTest;
 using testing::HasSubstr;
 
-constexpr const char* kFirstSegment = "redo-1-000000000000";
-
-size_t count_segments(const SimulatedDisk& disk) {
-  return std::ranges::count_if(disk.copy_image(),
-                               [](const auto& file) { return file.first.starts_with("redo-"); });
-}
-
 TEST_F(RedoTest, KeepsFramesThatSpanSegmentsAcrossRestart) {
   append_frames(3);
   append_frames(1, 3 * kMebibyte);
@@ -44,7 +37,7 @@ TEST_F(RedoTest, DurableWriteAfterALostOneIsNeitherAcknowledgedNorRecovered) {
   const StreamPosition tail = append_frames(1);
   std::array<Bytes, 2> frames;
   std::vector<TestSite::PendingResponse<AppendFrames>> responses;
-  site.stalled_files.insert(kFirstSegment);
+  site.stalled_files.insert(kFirstContainer);
   for (Bytes& frame : frames) {
     append_test_frame(frame, 0, tails[0], 100);
     responses.push_back(
@@ -53,7 +46,7 @@ TEST_F(RedoTest, DurableWriteAfterALostOneIsNeitherAcknowledgedNorRecovered) {
     site.stalled_files.clear();
   }
   Bytes stored(tails[0].offset.value, '\0');
-  site.disk.copy_image().at(kFirstSegment).read_range(0, stored);
+  site.disk.copy_image().at(kFirstContainer).read_range(0, stored);
   ASSERT_TRUE(stored.ends_with(frames[1]));
   for (const auto& response : responses) EXPECT_FALSE(response->has_value());
   restart_and_open();
@@ -102,7 +95,7 @@ TEST_F(RedoTest, RoleChangeReturnsFinalTails) {
   const auto append = site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frames)});
   bool is_writing = false;
   site.on_disk_request = [&](const DiskRequest& request) {
-    is_writing = is_writing || (request.file_name == kFirstSegment && !request.data.empty());
+    is_writing = is_writing || (request.file_name == kFirstContainer && !request.data.empty());
   };
   ASSERT_TRUE(site.scheduler.run_until([&] { return is_writing; }, 5s));
   ASSERT_FALSE(append->has_value());
@@ -118,22 +111,22 @@ TEST_F(RedoTest, ReportsFlippedBitInsteadOfEndingStream) {
   // Each is the last acknowledged frame: its checksum, offset, size and records.
   for (const uint64_t offset : {0, 25, 59, 5000}) {
     site.crash_storage();
-    site.disk.flip_bit(kFirstSegment, 3 * 8192 + offset);
+    site.disk.flip_bit(kFirstContainer, 3 * 8192 + offset);
     ASSERT_TRUE(site.start_storage());
     EXPECT_EQ(site.get_status().streams[0].tail, tail);
     EXPECT_EQ(site.send_request(ReadFrames{0, {}, kMebibyte})->frames.size(), 3 * 8192);
     EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kCorruption);
     EXPECT_THAT(site.get_status().damage, HasSubstr("thread=1 offset=24576"));
-    site.disk.flip_bit(kFirstSegment, 3 * 8192 + offset);
+    site.disk.flip_bit(kFirstContainer, 3 * 8192 + offset);
   }
 }
 
-TEST_F(RedoTest, ReportsMissingSegment) {
+TEST_F(RedoTest, ReportsMissingContainerFile) {
   const StreamPosition tail = append_frames(20);
   site.scheduler.run_for(200ms);
   site.crash_storage();
   SimulatedDisk::Image image = site.disk.copy_image();
-  image.erase("redo-1-000000000001");
+  image.erase(kFirstContainer);
   site.disk.restore_image(image);
   ASSERT_TRUE(site.start_storage());
   EXPECT_EQ(site.get_status().streams[0].tail, tail);
@@ -155,9 +148,9 @@ TEST_F(RedoTest, FrameAfterTornFrameDoesNotComeBack) {
   append_frames(2);
   site.crash_storage();
   SimulatedDisk::Image image = old_image;
-  image[kFirstSegment] = site.disk.copy_image()[kFirstSegment];
+  image[kFirstContainer] = site.disk.copy_image()[kFirstContainer];
   site.disk.restore_image(image);
-  site.disk.flip_bit(kFirstSegment, 8192 + 100);
+  site.disk.flip_bit(kFirstContainer, 8192 + 100);
   ASSERT_TRUE(site.start_storage());
   join_and_open();
   EXPECT_EQ(tails[0].offset.value, 8192);
@@ -242,9 +235,9 @@ TEST_F(RedoTest, RecyclesOnlyCheckpointedAndReleasedRedo) {
   EXPECT_EQ(get_start(), checkpoint);
   EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kNotFound);
 
-  const size_t segment_count = count_segments(site.disk);
+  const uint64_t container_size = get_container_size();
   const StreamPosition tail = append_frames(25);
-  EXPECT_EQ(count_segments(site.disk), segment_count);
+  EXPECT_EQ(get_container_size(), container_size);
   restart_and_open();
   EXPECT_EQ(tails[0], tail);
   EXPECT_EQ(site.read_stream(0, checkpoint.offset).value(), expected_frames.substr(checkpoint.offset.value));
@@ -359,10 +352,92 @@ TEST_F(RedoTest, SurvivesDamageToOneControlCopyButNotBoth) {
   EXPECT_THAT(site.process->get_termination_reason(), HasSubstr("both copies are damaged"));
 }
 
+TEST_F(RedoTest, SurvivesDamageToOneSlotTableCopyButNotBoth) {
+  ASSERT_TRUE(write_checkpoint(append_frames(20)));
+  for (const char* name : {"slots-0", "slots-1"}) {
+    site.crash_storage();
+    site.disk.flip_bit(name, 48);
+    ASSERT_TRUE(site.start_storage());
+    site.crash_storage();
+    SimulatedDisk::Image image = site.disk.copy_image();
+    image.erase(name);
+    site.disk.restore_image(image);
+    ASSERT_TRUE(site.start_storage());
+    EXPECT_EQ(site.read_stream(0).value(), expected_frames);
+  }
+  site.crash_storage();
+  for (const char* name : {"slots-0", "slots-1"}) site.disk.flip_bit(name, 48);
+  EXPECT_FALSE(site.start_storage());
+  EXPECT_THAT(site.process->get_termination_reason(), HasSubstr("files=slots-0,slots-1 slot=1"));
+}
+
+TEST_F(RedoTest, ReportsAcceptanceBeforeDurabilityAndKeepsAcceptedFramesOfFencedWriter) {
+  std::vector<StreamPosition> accepted_ends;
+  std::optional<DurableVector> durable;
+  RpcClient& client = site.get_client(0);
+  client.handle_notification<FramesAccepted>(
+      [&](FramesAccepted message) { accepted_ends.push_back(message.end); });
+  client.handle_notification<DurableVector>([&](DurableVector message) { durable = message; });
+  const StreamPosition first_tail = append_frames(1);
+  ASSERT_TRUE(site.send_request(OpenStream{1, view.stream_writers[1].token, true}));
+  site.disk.set_hanging(true, "redo-");
+  Bytes frame;
+  append_test_frame(frame, 0, tails[0], 100);
+  const auto append =
+      site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frame), true});
+  site.scheduler.run_for(20ms);
+  EXPECT_THAT(accepted_ends, testing::ElementsAre(tails[0]));
+  EXPECT_FALSE(append->has_value());
+  EXPECT_EQ(durable.value().scns[0], first_tail.scn);
+
+  site.close_connection(1);
+  view = site.join_site(2).value().view;
+  const auto adoption = site.start_request(OpenStream{0, view.stream_writers[0].token}, 2);
+  site.scheduler.run_for(20ms);
+  site.disk.set_hanging(false);
+  EXPECT_EQ(site.wait_for_response(adoption).value(), tails[0]);
+  site.scheduler.run_for(20ms);
+  EXPECT_EQ(durable->scns[0], tails[0].scn);
+}
+
+TEST_F(RedoTest, AsynchronousStandbyWritesSmallAppendsTogether) {
+  site.is_synchronous = false;
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+  append_frames(1, 0);
+  size_t write_count = 0;
+  site.on_disk_request = [&](const DiskRequest& request) {
+    write_count += request.operation == DiskOperation::kWriteGrouped ? 1 : 0;
+  };
+  TestSite::PendingResponse<AppendFrames> append;
+  for (int index = 0; index < 4; ++index) {
+    Bytes frame;
+    append_test_frame(frame, 0, tails[0], 100);
+    append = site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frame)});
+    site.scheduler.run_for(site.settings.lazy_flush_delay / 8);
+  }
+  EXPECT_EQ(site.wait_for_response(append).value(), tails[0]);
+  EXPECT_EQ(write_count, 1);
+}
+
+TEST_F(RedoTest, RecycledFramesDoNotComeBackAfterReset) {
+  ASSERT_TRUE(write_checkpoint(append_frames(8)));
+  ASSERT_TRUE(site.send_request(ReleaseRedo{{tails[0].offset, {}}}));
+  site.scheduler.run_for(200ms);
+  ASSERT_EQ(site.get_status().streams[0].start, tails[0]);
+  const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
+  ASSERT_TRUE(site.send_request(ResetStreams{revision, {{}, {{}, {}}}}));
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+  join_and_open();
+  // The frame is the same as before, so the former second one would continue it.
+  const StreamPosition tail = append_frames(1);
+  restart_and_open();
+  EXPECT_EQ(tails[0], tail);
+}
+
 TEST_F(RedoTest, RefusesRedoWithoutControlRecord) {
   append_frames(1);
   site.crash_storage();
-  site.disk.restore_image({{kFirstSegment, site.disk.copy_image()[kFirstSegment]}});
+  site.disk.restore_image({{kFirstContainer, site.disk.copy_image()[kFirstContainer]}});
   EXPECT_FALSE(site.start_storage());
   EXPECT_THAT(site.process->get_termination_reason(), HasSubstr("control record is missing"));
 }

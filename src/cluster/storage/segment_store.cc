@@ -1,125 +1,155 @@
 #include "cluster/storage/segment_store.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
+#include "common/base/check.h"
 
 namespace redoguard::storage {
 namespace {
 
-// Bounds the time for which the loop copies bytes of a frame that spans segments.
+// Bounds the time for which the loop copies bytes.
 constexpr uint64_t kMaxCopySize = kMebibyte;
 
 }  // namespace
 
-std::string SegmentStore::get_file_name(StreamIndex stream, RedoOffset offset) const {
-  return fmt::format("redo-{}-{:012}", stream + 1, offset.value / segment_size_);
-}
-
-void SegmentStore::load_segments(const std::vector<DiskFile>& files, uint64_t segment_size) {
-  segment_size_ = segment_size;
-  for (const DiskFile& file : files) {
-    const std::vector<std::string> fields = absl::StrSplit(file.name, '-');
-    StreamIndex stream_number = 0;
-    uint64_t index = 0;
-    if (fields.size() == 3 && absl::SimpleAtoi(fields[1], &stream_number) && stream_number >= 1 &&
-        stream_number <= kMaxStreamCount && absl::SimpleAtoi(fields[2], &index) &&
-        file.name == get_file_name(stream_number - 1, {index * segment_size})) {
-      segments_[stream_number - 1][{index * segment_size}] = file;
+Task<> SegmentStore::load_segments(const std::vector<DiskFile>& files, const ControlRecord& control) {
+  map_.set_sizes(control.segment_size, control.container_slot_count);
+  co_await table_.load_table(files, control.slot_count);
+  for (SlotIndex index = 0; index < table_.get_slot_count(); ++index) {
+    const Slot slot = table_.get_slot(index);
+    if (slot.state != SlotState::kSegment && slot.state != SlotState::kSegmentWithoutValues) {
+      allocator_.add_slot(index);
+    } else if (!map_.add_segment(slot.stream, slot.start, index)) {
+      disk_.terminate_process(
+          fmt::format("two slots hold one segment: thread={} offset={}", slot.stream + 1, slot.start));
     }
   }
-}
-
-RedoOffset SegmentStore::get_files_end(StreamIndex stream) const {
-  return {segments_[stream].empty() ? 0 : get_segment_end(segments_[stream].rbegin()->first)};
+  for (SlotIndex first = 0; first < table_.get_slot_count(); first += control.container_slot_count) {
+    const std::string name = map_.get_slot_position(first).file_name;
+    const uint64_t size =
+        std::min(control.container_slot_count, table_.get_slot_count() - first) * control.segment_size;
+    const auto file = std::ranges::find(files, name, &DiskFile::name);
+    if (file == files.end() || file->size < size) {
+      // Lost segments become holes, which are repaired from other sites as they are read.
+      const bool is_resized = co_await disk_.resize_file(name, size);
+      if (!is_resized) disk_.terminate_process(fmt::format("disk full: cannot resize file={}", name));
+    }
+    // A killed process leaves frames that are readable but not durable.
+    co_await disk_.sync_file(name);
+  }
 }
 
 Task<bool> SegmentStore::prepare_segment(StreamIndex stream, RedoOffset offset) {
-  const RedoOffset start{get_segment_end(offset) - segment_size_};
-  DiskFile file{get_file_name(stream, offset)};
-  if (const auto existing = segments_[stream].find(start); existing != segments_[stream].end()) {
-    file = existing->second;
-  } else if (!spares_.empty()) {
-    const DiskFile spare = std::move(spares_.back());
-    spares_.pop_back();
-    co_await disk_.rename_file(spare.name, file.name);
-    file.size = spare.size;
+  const RedoOffset start = map_.get_segment_start(offset);
+  if (const std::optional<FilePosition> position = map_.find_position(stream, start)) {
+    // Only a sparse copy of the directory lacks the reservation. A full XFS refuses the call even with it.
+    co_await disk_.allocate_range(position->file_name, position->offset, map_.get_segment_size());
+    co_return true;
   }
-  if (file.size < segment_size_) {
-    const bool is_allocated = co_await disk_.allocate_file(file.name, segment_size_);
-    if (!is_allocated) {
-      if (!segments_[stream].contains(start)) co_await disk_.remove_file(file.name);
-      co_return false;
-    }
-    file.size = segment_size_;
-  }
-  segments_[stream][start] = file;
+  const std::optional<SlotIndex> slot = co_await allocator_.acquire_slot();
+  if (!slot) co_return false;
+  table_.set_slot(*slot, {SlotState::kSegment, stream, start});
+  co_await table_.flush_changes();
+  const bool is_new = map_.add_segment(stream, start, *slot);
+  REDOGUARD_CHECK(is_new, "thread={} start={}", stream + 1, start);
   co_return true;
 }
 
-Future<bool> SegmentStore::write_range(StreamIndex stream, RedoOffset offset, SharedBytes data) {
-  return disk_.write_durably(get_file_name(stream, offset), offset.value % segment_size_, std::move(data));
+void SegmentStore::mark_without_values(StreamIndex stream, RedoOffset start) {
+  if (const std::optional<SlotIndex> slot = map_.find_slot(stream, start)) {
+    table_.set_slot(*slot, {SlotState::kSegmentWithoutValues, stream, start});
+  }
+}
+
+Future<bool> SegmentStore::append_range(StreamIndex stream, RedoOffset offset, SharedBytes data) {
+  const std::optional<FilePosition> position = map_.find_position(stream, offset);
+  REDOGUARD_CHECK(position, "thread={} offset={}", stream + 1, offset);
+  return disk_.write_in_group(position->file_name, position->offset, std::move(data));
+}
+
+Task<bool> SegmentStore::overwrite_range(StreamIndex stream, RedoOffset offset, ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const std::optional<FilePosition> position = map_.find_position(stream, offset);
+    REDOGUARD_CHECK(position, "thread={} offset={}", stream + 1, offset);
+    const ByteSpan part = bytes.substr(0, map_.get_segment_end(offset).value - offset.value);
+    for (size_t written_size = 0; written_size < part.size(); written_size += kMaxCopySize) {
+      const SharedBytes data = disk_.gather_bytes(part.substr(written_size, kMaxCopySize));
+      const bool is_written =
+          co_await disk_.write_range(position->file_name, position->offset + written_size, data);
+      if (!is_written) co_return false;
+    }
+    co_await disk_.sync_file(position->file_name);
+    offset.value += part.size();
+    bytes.remove_prefix(part.size());
+  }
+  co_return true;
 }
 
 Task<SharedBytes> SegmentStore::read_range(StreamIndex stream, RedoOffset offset, uint64_t size) {
-  const bool spans_segments = offset.value + size > get_segment_end(offset);
+  const bool spans_segments = offset.value + size > map_.get_segment_end(offset).value;
   Bytes bytes;
   if (spans_segments) bytes.reserve(size);
   while (bytes.size() < size) {
     const RedoOffset part_offset{offset.value + bytes.size()};
     const uint64_t part_size = std::min({size - bytes.size(), spans_segments ? kMaxCopySize : size,
-                                         get_segment_end(part_offset) - part_offset.value});
-    const std::string name = get_file_name(stream, part_offset);
-    SharedBytes part = co_await disk_.read_range(name, part_offset.value % segment_size_, part_size);
+                                         map_.get_segment_end(part_offset).value - part_offset.value});
+    SharedBytes part;
+    if (const std::optional<FilePosition> position = map_.find_position(stream, part_offset)) {
+      part = co_await disk_.read_range(position->file_name, position->offset, part_size);
+    }
     if (part.size() == size) co_return part;
     bytes.append(part.get_span()).append(part_size - part.size(), '\0');
   }
   co_return SharedBytes(std::move(bytes));
 }
 
-Task<> SegmentStore::sync_range(StreamIndex stream, RedoOffset start, RedoOffset end) {
-  for (RedoOffset offset = start; offset < end; offset.value = get_segment_end(offset)) {
-    const std::string name = get_file_name(stream, offset);
-    co_await disk_.sync_file(name);
-  }
+void SegmentStore::remove_segment(const StreamRange& segment, SlotState new_state) {
+  const SlotIndex slot = map_.remove_segment(segment.stream, segment.start);
+  table_.set_slot(slot, {new_state});
+  allocator_.add_slot(slot);
 }
 
-void SegmentStore::release_segments(StreamIndex stream, RedoOffset start) {
-  auto& segments = segments_[stream];
-  while (!segments.empty() && get_segment_end(segments.begin()->first) <= start.value) {
-    spares_.push_back(std::move(segments.begin()->second));
-    segments.erase(segments.begin());
-  }
+Task<> SegmentStore::delete_segments(const std::vector<StreamRange>& segments) {
+  for (const StreamRange& segment : segments) remove_segment(segment, SlotState::kSpare);
+  if (!segments.empty()) co_await table_.flush_changes();
 }
 
-Task<> SegmentStore::remove_spare(uint64_t max_spare_size) {
-  if (get_spare_size() > max_spare_size) {
-    const DiskFile spare = std::move(spares_.back());
-    spares_.pop_back();
-    co_await disk_.remove_file(spare.name);
-  }
+Task<> SegmentStore::delete_segments_without_values(StreamRange range) {
+  range.start = map_.get_segment_start(range.start);
+  std::vector<StreamRange> segments = map_.list_segments(range);
+  std::erase_if(segments, [this](const StreamRange& segment) {
+    return table_.get_slot(*map_.find_slot(segment.stream, segment.start)).state == SlotState::kSegment;
+  });
+  co_await delete_segments(segments);
 }
 
 Task<> SegmentStore::erase_from(StreamIndex stream, RedoOffset end) {
-  auto& segments = segments_[stream];
-  while (get_files_end(stream) > end) {
-    const RedoOffset start = segments.rbegin()->first;
-    const std::string name = segments[start].name;
-    if (start >= end) {
-      segments.erase(start);
-      co_await disk_.remove_file(name);
-      continue;
-    }
-    segments[start].size = end.value - start.value;
-    const bool is_resized = co_await disk_.resize_file(name, end.value - start.value);
-    if (!is_resized) disk_.terminate_process(fmt::format("disk full: cannot truncate file={}", name));
-    break;
+  for (const StreamRange& segment : map_.list_segments({stream, end, {UINT64_MAX}})) {
+    remove_segment(segment, SlotState::kDiscarded);
   }
+  if (const std::optional<SlotIndex> slot = map_.find_slot(stream, end)) {
+    if (table_.get_slot(*slot).state != SlotState::kSegment) {
+      table_.set_slot(*slot, {SlotState::kSegment, stream, map_.get_segment_start(end)});
+    }
+    const RedoOffset segment_end = map_.get_segment_end(end);
+    co_await erase_frame_headers(stream, end, segment_end);
+  }
+  co_await table_.flush_changes();
 }
 
-Task<> SegmentStore::erase_stream(StreamIndex stream) {
-  const RedoOffset stream_start;
-  co_await erase_from(stream, stream_start);
-  while (!spares_.empty()) co_await remove_spare(0);
+// Unlike a deallocation, this keeps the space reserved and works on a full file system.
+Task<> SegmentStore::erase_frame_headers(StreamIndex stream, RedoOffset start, RedoOffset end) {
+  const SharedBytes bytes = co_await read_range(stream, start, end.value - start.value);
+  const auto has_header = [&](uint64_t index) {
+    const auto header = load_unaligned<FrameHeader>(bytes.data() + index);
+    return header.stream == stream && header.offset.value == start.value + index &&
+           header.format_version != 0;
+  };
+  uint64_t erased_size = bytes.size();
+  while (erased_size > 0 && !has_header(erased_size - kFrameAlignment)) erased_size -= kFrameAlignment;
+  const Bytes zeros(erased_size, '\0');
+  const bool is_erased = co_await overwrite_range(stream, start, zeros);
+  if (!is_erased) {
+    disk_.terminate_process(fmt::format("disk full: cannot erase thread={} offset={}", stream + 1, start));
+  }
 }
 
 }  // namespace redoguard::storage

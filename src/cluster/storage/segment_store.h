@@ -1,51 +1,49 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include "cluster/storage/disk_client.h"
+#include "cluster/storage/control_record.h"
+#include "cluster/storage/slot_allocator.h"
 
 namespace redoguard::storage {
 
-// The segment files of all streams. Segment n of a stream holds its bytes from n * segment_size, with no
-// header. A segment before its stream's start is a spare, which any stream reuses by renaming it: the stale
-// frames in it name another offset or stream, so they are never valid.
+// The segments of all streams, in the slots of container files. One flush of such a file covers all streams.
 class SegmentStore {
  public:
-  explicit SegmentStore(DiskClient& disk) : disk_(disk) {}
+  SegmentStore(DiskClient& disk, const StorageSettings& settings)
+      : disk_(disk), table_(disk), allocator_(disk, table_, map_, settings) {}
 
-  void load_segments(const std::vector<DiskFile>& files, uint64_t segment_size);
-  [[nodiscard]] uint64_t get_segment_size() const { return segment_size_; }
-  [[nodiscard]] uint64_t get_segment_end(RedoOffset offset) const {
-    return round_up(offset.value + 1, segment_size_);
-  }
-  [[nodiscard]] uint64_t get_spare_size() const { return spares_.size() * segment_size_; }
-  // The end of the stream's last segment, or 0.
-  [[nodiscard]] RedoOffset get_files_end(StreamIndex stream) const;
+  Task<> load_segments(const std::vector<DiskFile>& files, const ControlRecord& control);
+  [[nodiscard]] const SegmentMap& get_map() const { return map_; }
+  [[nodiscard]] SlotAllocator& get_allocator() { return allocator_; }
+  [[nodiscard]] SlotIndex get_durable_slot_count() const { return table_.get_durable_slot_count(); }
+  void set_durable_end(StreamIndex stream, RedoOffset end) { map_.set_durable_end(stream, end); }
 
-  // Reserves the space of the segment that holds `offset`. Returns false if the disk is full.
+  // Gives the segment that holds `offset` a slot with reserved space, durably. Returns false if the disk is
+  // full.
   Task<bool> prepare_segment(StreamIndex stream, RedoOffset offset);
-  // The range lies in one prepared segment.
-  Future<bool> write_range(StreamIndex stream, RedoOffset offset, SharedBytes data);
+  // The complete segment at `start` has no byte of any value, so it needs no ReleaseValues.
+  void mark_without_values(StreamIndex stream, RedoOffset start);
+
+  // Durably writes `data`, which is aligned and lies in one prepared segment.
+  Future<bool> append_range(StreamIndex stream, RedoOffset offset, SharedBytes data);
+  // Durably writes whole blocks of present segments. Returns false if the disk is full.
+  Task<bool> overwrite_range(StreamIndex stream, RedoOffset offset, ByteSpan bytes);
   // Bytes of absent segments are zero.
   Task<SharedBytes> read_range(StreamIndex stream, RedoOffset offset, uint64_t size);
-  Task<> sync_range(StreamIndex stream, RedoOffset start, RedoOffset end);
 
-  // Makes spares of the segments that end at or before `start`, which the control record must hold already.
-  void release_segments(StreamIndex stream, RedoOffset start);
-  // Removes one spare if all of them together exceed `max_spare_size`.
-  Task<> remove_spare(uint64_t max_spare_size);
-  // Destroys every byte of the stream from `end` on.
+  // These remove segments that lie before the start of their stream in the stored control record.
+  Task<> delete_segments(const std::vector<StreamRange>& segments);
+  Task<> delete_segments_without_values(StreamRange range);
+  // Destroys every frame of the stream from `end` on, so that none is valid after later appends.
   Task<> erase_from(StreamIndex stream, RedoOffset end);
-  // Removes the spares too, because the stream may write their offsets again with another history.
-  Task<> erase_stream(StreamIndex stream);
 
  private:
-  [[nodiscard]] std::string get_file_name(StreamIndex stream, RedoOffset offset) const;
+  void remove_segment(const StreamRange& segment, SlotState new_state);
+  Task<> erase_frame_headers(StreamIndex stream, RedoOffset start, RedoOffset end);
 
   DiskClient& disk_;
-  uint64_t segment_size_ = 0;
-  std::array<absl::btree_map<RedoOffset, DiskFile>, kMaxStreamCount> segments_;  // By first offset.
-  std::vector<DiskFile> spares_;
+  SlotTable table_;
+  SegmentMap map_;
+  SlotAllocator allocator_;
 };
 
 }  // namespace redoguard::storage

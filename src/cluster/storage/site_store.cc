@@ -1,34 +1,62 @@
 #include "cluster/storage/site_store.h"
 
+#include "cluster/storage/segment_migration.h"
+
 namespace redoguard::storage {
+namespace {
+
+// Forked histories can have equal epoch numbers, but not equal start SCNs and cuts.
+bool has_same_history(const SiteRecord& first, const SiteRecord& second) {
+  const auto get_identity = [](const ClusterConfiguration& configuration) {
+    return std::tuple(
+        configuration.database_id, configuration.epoch, configuration.primary_site,
+        configuration.get_start_scn(),
+        configuration.cuts.empty() ? std::vector<StreamPosition>() : configuration.cuts.back().ends);
+  };
+  return first.role != SiteRole::kEmpty && second.role != SiteRole::kEmpty &&
+         get_identity(first.configuration) == get_identity(second.configuration);
+}
+
+}  // namespace
 
 SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
-                     const StorageSettings& settings)
+                     const StorageSettings& settings, std::function<void()> on_tail_change)
     : settings_(settings),
       disk_(disk),
       pages_(pages),
       membership_(membership),
       control_file_(disk, settings),
-      segments_(disk),
-      redo_context_{settings, disk.get_loop(), checksum_loop, disk, segments_, membership.get_view()},
+      segments_(disk, settings),
+      redo_context_{settings,
+                    disk.get_loop(),
+                    checksum_loop,
+                    disk,
+                    segments_,
+                    membership.get_view(),
+                    [this] { flush_scheduler_.schedule_writes(); },
+                    std::move(on_tail_change)},
+      flush_scheduler_(redo_context_, streams_),
       retention_(settings, streams_),
+      value_retention_(settings, segments_.get_map()),
       tail_recorder_(disk, control_.site.configuration.database_id, [this] {
         std::vector<StreamPosition> tails;
         tails.reserve(streams_.size());
         for (const RedoStream& stream : streams_) tails.push_back(stream.get_tail());
         return tails;
       }) {
-  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream)
-    streams_.emplace_back(redo_context_, stream);
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    readers_.emplace_back(redo_context_, streams_.emplace_back(redo_context_, stream));
+  }
 }
 
 Task<> SiteStore::recover_site() {
   const std::vector<DiskFile> files = co_await disk_.list_files();
   control_ = co_await control_file_.load_record(files);
-  segments_.load_segments(files, control_.segment_size);
   std::vector<StreamPosition> tails = co_await tail_recorder_.load_tails();
   if (tails.empty() && control_.site.revision != 0) disk_.terminate_process("the tail record is missing");
   tails.resize(kMaxStreamCount);
+  co_await segments_.load_segments(files, control_);
+  co_await migrate_segment_files(disk_, segments_, control_, files);
   membership_.start_serving(control_.site);
   const Future<bool> page_recovery =
       pages_.recover_pages(control_.data_file_size, control_.site.configuration.database_id);
@@ -44,12 +72,21 @@ Task<> SiteStore::recover_site() {
     }
     streams_[stream].set_extent(boundaries, known_tail);
     co_await streams_[stream].recover_tail(known_tail);
-    segments_.release_segments(stream, boundaries.front().offset);
+    co_await replace_missing_segments(stream);
   }
   co_await page_recovery;
   co_await finish_erasure();
   co_await reclaim_space();
   update_page_writer();
+}
+
+// An absent segment counts as deleted, whereas an empty one is repaired from another site.
+Task<> SiteStore::replace_missing_segments(StreamIndex stream) {
+  const SegmentMap& map = segments_.get_map();
+  for (RedoOffset offset = streams_[stream].get_start().offset; offset < streams_[stream].get_tail().offset;
+       offset = map.get_segment_end(offset)) {
+    if (!map.find_slot(stream, offset)) co_await segments_.prepare_segment(stream, offset);
+  }
 }
 
 Task<> SiteStore::store_control_record(ControlRecord record) {
@@ -60,6 +97,7 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     if (!record.find_erasure_end(stream)) record.boundaries[stream] = streams_[stream].get_boundaries();
   }
+  record.slot_count = segments_.get_durable_slot_count();
   co_await control_file_.write_record(record);
   control_ = std::move(record);
   // A rewind writes older versions of pages from before the checkpoint.
@@ -74,17 +112,16 @@ Task<> SiteStore::finish_erasure() {
     const std::optional<StreamPosition> end = control_.find_erasure_end(stream);
     if (!end) continue;
     streams_[stream].set_extent(control_.boundaries[stream], *end);
-    retention_.set_released_offset(stream, {});
-    redo_context_.damage.clear();
+    if (*end == streams_[stream].get_start()) segments_.get_allocator().discard_spares();
+    retention_.set_release({});
+    value_retention_.forget_releases();
+    recycled_ends_[stream] = {};
   }
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     if (!control_.find_erasure_end(stream)) continue;
-    const RedoOffset end = streams_[stream].get_tail().offset;
-    if (end == streams_[stream].get_start().offset) {
-      co_await segments_.erase_stream(stream);
-    } else {
-      co_await segments_.erase_from(stream, end);
-    }
+    const RedoOffset end =
+        control_.erasure->discards_pages ? RedoOffset{} : streams_[stream].get_tail().offset;
+    co_await segments_.erase_from(stream, end);
   }
   if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();
   co_await tail_recorder_.overwrite_tails();
@@ -93,14 +130,22 @@ Task<> SiteStore::finish_erasure() {
 
 StorageStatus SiteStore::get_status() const {
   const PageStatus& page_status = pages_.get_status();
-  StorageStatus status{
-      membership_.get_view(),    {},
-      control_.get_checkpoint(), page_status.page_limit,
-      free_disk_size_,           redo_context_.damage.empty() ? page_status.damage : redo_context_.damage};
+  StorageStatus status{membership_.get_view(),    {},
+                       control_.get_checkpoint(), page_status.page_limit,
+                       free_disk_size_,           page_status.damage,
+                       control_.deletion_scn};
   for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
     status.streams.push_back({streams_[stream].get_start(), streams_[stream].get_tail()});
   }
   return status;
+}
+
+DurableVector SiteStore::get_durable_vector() const {
+  DurableVector vector{membership_.get_view().record.configuration.epoch};
+  for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
+    vector.scns[stream] = streams_[stream].get_tail().scn;
+  }
+  return vector;
 }
 
 Result<RedoStream*> SiteStore::find_stream(StreamIndex stream) {
@@ -146,6 +191,7 @@ Task<Result<StorageStatus>> SiteStore::execute_request(UpdateSiteRecord request)
       record.site.configuration.epoch != control_.site.configuration.epoch) {
     redo_context_.are_appends_suspended = true;
     co_await wait_for_appends();
+    value_retention_.forget_releases();
   }
   co_await store_control_record(record);
   redo_context_.are_appends_suspended = false;
@@ -164,7 +210,9 @@ Task<Result<>> SiteStore::check_truncation(StreamIndex stream, StreamPosition en
                          stream + 1, end.scn, checkpoint.scn);
   }
   // Recycled or damaged redo cannot be compared.
-  const Result<FrameRange> next = co_await streams_[stream].read_frames(end.offset, 1);
+  const ReadFrames read{stream, end.offset, 1, FrameLayout::kWithoutValues};
+  StreamPosition damage_start;
+  const Result<FrameRange> next = co_await readers_[stream].read_frames(read, damage_start);
   if (next ? load_unaligned<FrameHeader>(next->frames.data()).previous_checksum != end.checksum
            : next.error().code == ErrorCode::kInvalidArgument) {
     co_return make_error(ErrorCode::kCorruption,
@@ -205,6 +253,7 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {
   ControlRecord record = control_;
   record.checkpoint = request.checkpoint;
   record.erasure.emplace().discards_pages = request.discards_pages;
+  record.deletion_scn = std::max(request.deletion_scn, request.discards_pages ? Scn{} : record.deletion_scn);
   request.checkpoint.starts.resize(kMaxStreamCount);
   record.erasure->ends.assign(request.checkpoint.starts.begin(), request.checkpoint.starts.end());
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
@@ -245,6 +294,9 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(WriteCheckpoint request) 
   ControlRecord record = control_;
   record.checkpoint = std::move(request.checkpoint);
   co_await store_control_record(record);
+  for (StreamIndex stream = 0; stream < record.checkpoint.starts.size(); ++stream) {
+    streams_[stream].trim_frame_index(record.checkpoint.starts[stream].offset);
+  }
   co_return EmptyResponse{};
 }
 
@@ -255,36 +307,120 @@ Task<Result<Checkpoint>> SiteStore::execute_request(ReadCheckpoint request) {
   co_return control_.get_checkpoint();
 }
 
-Result<EmptyResponse> SiteStore::release_redo(const std::vector<RedoOffset>& offsets) {
-  if (offsets.size() != control_.get_stream_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "offset_count={} does not match thread_count={}",
-                      offsets.size(), control_.get_stream_count());
+Task<Result<StoredRanges>> SiteStore::execute_request(ReleaseValues request) {
+  const SiteRecord& site = control_.site;
+  Result<> validity = check_page_token(request.applier_token);
+  if (validity && (site.role < SiteRole::kStandby || request.epoch != site.configuration.epoch ||
+                   request.record_revision != site.revision)) {
+    validity = make_error(
+        ErrorCode::kConflict,
+        "the site is closed or its record has changed: epoch={} site_epoch={} record_revision={} revision={}",
+        request.epoch, site.configuration.epoch, request.record_revision, site.revision);
   }
-  for (StreamIndex stream = 0; stream < offsets.size(); ++stream)
-    retention_.set_released_offset(stream, offsets[stream]);
+  if (validity) validity = value_retention_.add_release(std::move(request));
+  if (!validity) co_return tl::unexpected(validity.error());
+  co_await reclaim_space();
+  StoredRanges stored;
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    std::ranges::copy(segments_.get_map().list_segments({stream, {}, streams_[stream].get_start().offset}),
+                      std::back_inserter(stored.ranges));
+  }
+  co_return stored;
+}
+
+Task<Result<EmptyResponse>> SiteStore::execute_request(WriteSegment request) {
+  const StreamIndex stream = request.position.stream;
+  const RedoOffset start = request.position.offset;
+  Result<> validity = control_.check_revision(request.record_revision, false);
+  if (validity &&
+      (stream >= kMaxStreamCount || (start.value | request.bytes.size()) % kFrameAlignment != 0)) {
+    validity = make_error(ErrorCode::kInvalidArgument, "invalid range: thread={} offset={} size={}",
+                          uint64_t{stream} + 1, start, request.bytes.size());
+  }
+  if (!validity) co_return tl::unexpected(validity.error());
+  const RedoOffset tail = streams_[stream].get_tail().offset;
+  const ByteSpan bytes = request.bytes.get_span().substr(0, tail.value - std::min(tail, start).value);
+  const SegmentMap& map = segments_.get_map();
+  bool has_space = true;
+  for (RedoOffset offset = start; has_space && offset.value < start.value + bytes.size();
+       offset = map.get_segment_end(offset)) {
+    if (!map.find_slot(stream, offset)) has_space = co_await segments_.prepare_segment(stream, offset);
+  }
+  if (has_space) has_space = co_await segments_.overwrite_range(stream, start, bytes);
+  if (has_space) co_return EmptyResponse{};
+  co_return make_error(ErrorCode::kDiskFull, "no space for a segment: thread={} offset={}", stream + 1,
+                       start);
+}
+
+Task<Result<>> SiteStore::rewrite_bytes(const SiteRecord& source, ValuePosition position, ByteSpan bytes) {
+  if (!has_same_history(source, control_.site)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the sites may have different histories: epoch={} source_epoch={}",
+                         control_.site.configuration.epoch, source.configuration.epoch);
+  }
+  while (!bytes.empty()) {
+    const ByteSpan part = bytes.substr(0, kMebibyte);
+    const StreamRange range =
+        align_range({position.stream, position.offset, {position.offset.value + part.size()}});
+    if (!segments_.get_map().is_stored(range))
+      co_return make_error(ErrorCode::kNotFound, "the segment is deleted");
+    // The source's bytes beside `part` are unverified, so the site keeps its own.
+    const SharedBytes stored =
+        co_await segments_.read_range(range.stream, range.start, range.end.value - range.start.value);
+    Bytes blocks(stored.get_span());
+    blocks.replace(position.offset.value - range.start.value, part.size(), part);
+    const bool is_written = co_await segments_.overwrite_range(range.stream, range.start, blocks);
+    if (!is_written) co_return make_error(ErrorCode::kDiskFull, "the disk is full");
+    position.offset.value += part.size();
+    bytes.remove_prefix(part.size());
+  }
+  co_return Result<>();
+}
+
+Result<EmptyResponse> SiteStore::release_redo(ReleaseRedo request) {
+  if (request.offsets.size() != control_.get_stream_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "offset_count={} does not match thread_count={}",
+                      request.offsets.size(), control_.get_stream_count());
+  }
+  retention_.set_release(std::move(request));
   return EmptyResponse{};
 }
 
+Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
+  if (retention_.advance_starts(control_, missing_size)) co_await store_control_record(control_);
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    const RedoOffset start = control_.boundaries[stream].front().offset;
+    const StreamRange range{stream, std::exchange(recycled_ends_[stream], start), start};
+    co_await segments_.delete_segments_without_values(range);
+  }
+  const ValueRetention::Deletion deletion =
+      value_retention_.select_segments(control_, retention_.get_retention_scn(control_, missing_size));
+  if (deletion.segments.empty()) co_return;
+  // Stored first, or a rewind after a crash could bring back rows whose values are gone.
+  if (deletion.scn > control_.deletion_scn) {
+    ControlRecord record = control_;
+    record.deletion_scn = deletion.scn;
+    co_await store_control_record(record);
+  }
+  co_await segments_.delete_segments(deletion.segments);
+}
+
 Task<> SiteStore::reclaim_space() {
+  SlotAllocator& allocator = segments_.get_allocator();
+  // Read first, so that a slot that is deallocated meanwhile is not left out of both sizes.
+  const uint64_t unused_size = allocator.get_unused_size();
   free_disk_size_ = co_await disk_.get_free_size();
   // The margin keeps the flag from changing with every segment.
   const uint64_t margin = membership_.get_view().is_disk_full ? settings_.reserved_disk_size / 8 : 0;
   membership_.set_disk_full(free_disk_size_ < settings_.reserved_disk_size + margin);
   const uint64_t target_free_size = settings_.reserved_disk_size + settings_.disk_headroom_size;
-  const uint64_t available_size = free_disk_size_ + segments_.get_spare_size();
-  if (retention_.advance_starts(control_, target_free_size - std::min(target_free_size, available_size))) {
-    co_await store_control_record(control_);
-    for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
-      segments_.release_segments(stream, control_.boundaries[stream].front().offset);
-    }
-  }
-  // Pages cannot use the space of spare segments.
-  const uint64_t max_spare_size = free_disk_size_ < target_free_size
-                                      ? control_.get_stream_count() * control_.segment_size
-                                      : settings_.max_spare_redo_size;
-  // Few segments per call, because a role change waits for this task.
-  const int max_removal_count = free_disk_size_ < target_free_size ? 4 : 1;
-  for (int count = 0; count < max_removal_count; ++count) co_await segments_.remove_spare(max_spare_size);
+  const uint64_t available_size = free_disk_size_ + unused_size;
+  co_await delete_unneeded_segments(target_free_size - std::min(target_free_size, available_size));
+  // Pages cannot use the space of spare slots.
+  const bool lacks_space = free_disk_size_ < target_free_size;
+  allocator.return_space(
+      lacks_space ? control_.get_stream_count() * control_.segment_size : settings_.max_spare_redo_size,
+      !lacks_space && control_.site.role >= SiteRole::kStandby);
 }
 
 }  // namespace redoguard::storage

@@ -1,17 +1,21 @@
 #pragma once
 
+#include "cluster/storage/flush_scheduler.h"
+#include "cluster/storage/frame_reader.h"
 #include "cluster/storage/membership.h"
 #include "cluster/storage/page_service.h"
 #include "cluster/storage/redo_retention.h"
 #include "cluster/storage/tail_recorder.h"
+#include "cluster/storage/value_retention.h"
 
 namespace redoguard::storage {
 
 // The durable state of a site, and the operations that change its control record.
 class SiteStore {
  public:
+  // `on_tail_change` runs whenever a stream has more durable frames.
   SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
-            const StorageSettings& settings);
+            const StorageSettings& settings, std::function<void()> on_tail_change);
 
   // Calls of the methods that return a task must not overlap.
   Task<> recover_site();
@@ -20,13 +24,24 @@ class SiteStore {
   Task<Result<EmptyResponse>> execute_request(ResetStreams request);
   Task<Result<EmptyResponse>> execute_request(WriteCheckpoint request);
   Task<Result<Checkpoint>> execute_request(ReadCheckpoint request);
-  // Measures the free space and recycles redo.
+  Task<Result<StoredRanges>> execute_request(ReleaseValues request);
+  Task<Result<EmptyResponse>> execute_request(WriteSegment request);
+  // Replaces damaged bytes with `bytes` from the site whose record is `source`. kConflict if that site may
+  // have another history, in which the same position holds other bytes.
+  Task<Result<>> rewrite_bytes(const SiteRecord& source, ValuePosition position, ByteSpan bytes);
+  // Measures the free space and deletes the segments that nobody needs.
   Task<> reclaim_space();
 
-  Result<EmptyResponse> release_redo(const std::vector<RedoOffset>& offsets);
+  Result<EmptyResponse> release_redo(ReleaseRedo request);
   // Passes the current token to the page loop.
   void update_page_writer();
   [[nodiscard]] Result<RedoStream*> find_stream(StreamIndex stream);
+  // These require `stream` < kMaxStreamCount.
+  [[nodiscard]] RedoStream& get_stream(StreamIndex stream) { return streams_[stream]; }
+  [[nodiscard]] FrameReader& get_reader(StreamIndex stream) { return readers_[stream]; }
+  [[nodiscard]] const RedoContext& get_redo_context() const { return redo_context_; }
+  [[nodiscard]] DurableVector get_durable_vector() const;
+  // Without the fields of StreamReadService.
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] TailRecorder& get_tail_recorder() { return tail_recorder_; }
 
@@ -38,6 +53,9 @@ class SiteStore {
   Task<> wait_for_appends();
   Task<> run_erasure(ControlRecord record);
   Task<> finish_erasure();
+  Task<> replace_missing_segments(StreamIndex stream);
+  // `missing_size` is the disk space that the site must regain.
+  Task<> delete_unneeded_segments(uint64_t missing_size);
 
   const StorageSettings& settings_;
   DiskClient& disk_;
@@ -48,7 +66,12 @@ class SiteStore {
   SegmentStore segments_;
   RedoContext redo_context_;
   std::deque<RedoStream> streams_;
+  std::deque<FrameReader> readers_;
+  FlushScheduler flush_scheduler_;
   RedoRetention retention_;
+  ValueRetention value_retention_;
+  // Per stream, the segments before this offset are deleted or may hold values.
+  std::array<RedoOffset, kMaxStreamCount> recycled_ends_{};
   TailRecorder tail_recorder_;
   uint64_t free_disk_size_ = 0;
 };

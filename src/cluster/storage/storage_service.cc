@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/storage/site_store.h"
+#include "cluster/storage/stream_read_service.h"
 
 namespace redoguard {
 
@@ -22,7 +22,9 @@ class StorageServer {
             loop_, settings_,
             [this](PeerId peer, const ViewChanged& view) { server_->send_notification(peer, view); },
             [this] { store_.update_page_writer(); }),
-        store_(disk_, page_loop_, pages_, membership_, settings_),
+        store_(disk_, page_loop_, pages_, membership_, settings_, [this] { schedule_durable_vector(); }),
+        stream_reads_(store_, page_disk_, control_queue_),
+        durable_vector_timer_(loop_.create_timer([this] { send_durable_vector(); })),
         timer_(loop_.create_timer([this] { run_periodic_checks(); })) {
     loop_.post_task([this] { control_queue_.enqueue_task(start_serving()); });
   }
@@ -33,7 +35,9 @@ class StorageServer {
   Task<> start_serving() {
     co_await store_.recover_site();
     server_.emplace(loop_, Service::kStorage);
-    pages_.start_serving(*server_);
+    router_.emplace(loop_, page_loop_, *server_);
+    pages_.route_requests(*router_);
+    stream_reads_.route_requests(*router_);
     register_membership_handlers();
     register_redo_handlers();
     register_control_handler<UpdateSiteRecord>();
@@ -41,8 +45,14 @@ class StorageServer {
     register_control_handler<ResetStreams>();
     register_control_handler<ReadCheckpoint>();
     register_control_handler<WriteCheckpoint>();
-    server_->handle_request<GetStorageStatus>(
-        [this](GetStorageStatus, auto responder) { server_->send_response(responder, store_.get_status()); });
+    register_control_handler<ReleaseValues>();
+    register_control_handler<WriteSegment>();
+    server_->handle_request<GetStorageStatus>([this](GetStorageStatus, auto responder) {
+      StorageStatus status = store_.get_status();
+      stream_reads_.add_status(status);
+      server_->send_response(responder, status);
+    });
+    router_->start_page_server();
     last_maintenance_time_ = loop_.get_time();
     run_periodic_checks();
     spdlog::info("storage recovered: epoch={} checkpoint_scn={}",
@@ -73,35 +83,43 @@ class StorageServer {
     });
     server_->handle_close([this](PeerId peer) {
       std::erase_if(withheld_answers_, [&](const auto& answer) { return answer.first == peer; });
+      durable_vector_peers_.erase(peer);
       membership_.evict_peer(peer);
     });
   }
 
   void register_redo_handlers() {
     register_stream_handler<OpenStream>(
-        [](RedoStream& stream, OpenStream request, PeerId peer, auto respond) {
-          stream.open_stream(request.token, peer, respond);
+        [this](RedoStream& stream, OpenStream request, PeerId peer, auto respond) {
+          if (request.reports_durable_vector) durable_vector_peers_.insert(peer);
+          stream.open_stream(request.token, peer, [this, respond](const Result<StreamPosition>& tail) {
+            respond(tail);
+            if (tail) schedule_durable_vector();
+          });
         });
     register_stream_handler<AppendFrames>(
-        [](RedoStream& stream, AppendFrames request, PeerId peer, auto respond) {
-          stream.append_frames(std::move(request), peer, respond);
+        [this](RedoStream& stream, AppendFrames request, PeerId peer, auto respond) {
+          AppendCallbacks callbacks{{}, respond};
+          if (request.reports_acceptance) {
+            callbacks.on_acceptance = [this, peer, index = request.stream](const StreamPosition& end) {
+              server_->send_notification(peer, FramesAccepted{index, end});
+            };
+          }
+          stream.append_frames(std::move(request), peer, std::move(callbacks));
         });
-    register_stream_handler<ReadFrames>([this](RedoStream& stream, ReadFrames request, PeerId, auto respond) {
-      if (read_count_ >= kMaxQueuedRequestCount) {
-        return respond(
-            make_error(ErrorCode::kUnavailable, "too many redo reads: read_count={}", read_count_));
-      }
-      ++read_count_;
-      reads_.start_task(
-          forward_result<FrameRange>(stream.read_frames(request.offset, request.max_size, request.layout),
-                                     [this, respond](Result<FrameRange> range) {
-                                       --read_count_;
-                                       respond(range);
-                                     }));
-    });
     server_->handle_request<ReleaseRedo>([this](ReleaseRedo request, auto responder) {
-      server_->send_response(responder, store_.release_redo(request.offsets));
+      server_->send_response(responder, store_.release_redo(std::move(request)));
     });
+  }
+
+  // One notification covers all streams of a flush.
+  void schedule_durable_vector() {
+    if (!durable_vector_peers_.empty()) durable_vector_timer_->start_after(Duration::zero());
+  }
+
+  void send_durable_vector() {
+    const DurableVector vector = store_.get_durable_vector();
+    for (const PeerId peer : durable_vector_peers_) server_->send_notification(peer, vector);
   }
 
   template <typename Request>
@@ -122,21 +140,21 @@ class StorageServer {
 
   template <typename Request>
   void register_control_handler() {
-    server_->handle_request<Request>([this](Request request, Responder<Request> responder) {
+    using Response = typename Request::Response;
+    router_->route_request<Request>(loop_, [this](Request request, const ResultCallback<Response>& respond) {
       if (control_queue_.get_task_count() >= kMaxQueuedRequestCount) {
-        return server_->send_response(responder,
-                                      make_error(ErrorCode::kUnavailable, "control queue is full"));
+        return respond(make_error(ErrorCode::kUnavailable, "control queue is full"));
       }
-      control_queue_.enqueue_task(forward_result<typename Request::Response>(
-          store_.execute_request(std::move(request)), make_callback(responder)));
+      control_queue_.enqueue_task(forward_result<Response>(store_.execute_request(std::move(request)),
+                                                           [this, respond](Result<Response> response) {
+                                                             if (response) complete_response(*response);
+                                                             respond(std::move(response));
+                                                           }));
     });
   }
 
-  template <typename T>
-  static Task<> forward_result(Task<Result<T>> task, ResultCallback<T> callback) {
-    Result<T> result = co_await task;
-    callback(std::move(result));
-  }
+  void complete_response(StorageStatus& status) const { stream_reads_.add_status(status); }
+  void complete_response(auto& /*response*/) const {}
 
   // A busy disk keeps completing writes, however long the probe waits in its queue.
   [[nodiscard]] bool is_disk_hung() {
@@ -183,14 +201,16 @@ class StorageServer {
   PageService pages_;
   Membership membership_;
   SiteStore store_;
+  SerialQueue control_queue_;
+  StreamReadService stream_reads_;
   std::optional<RpcServer> server_;
+  std::optional<RequestRouter> router_;
+  absl::btree_set<PeerId> durable_vector_peers_;
+  std::unique_ptr<Timer> durable_vector_timer_;
   std::unique_ptr<Timer> timer_;
   TimePoint last_maintenance_time_;
   std::vector<std::pair<PeerId, std::function<void()>>> withheld_answers_;
-  size_t read_count_ = 0;
   bool is_reclaim_queued_ = false;
-  SerialQueue control_queue_;
-  TaskScope reads_;
 };
 
 StorageService::StorageService(Runtime& runtime, Disk& disk, const StorageSettings& settings)

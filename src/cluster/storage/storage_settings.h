@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/base/bytes.h"
 #include "common/protocol/failure_timing.h"
 #include "common/redo/value_reference.h"
@@ -8,6 +10,9 @@ namespace redoguard {
 
 // Sizes of files and writes are multiples of kPageSize.
 struct StorageSettings {
+  std::string site;
+  std::vector<std::string> sites;  // Damage is repaired from the others.
+
   Duration lease_duration = failure_timing::kMembershipLeaseDuration;
   // A member that sends nothing for this long, while storage itself runs, is evicted.
   Duration eviction_timeout = failure_timing::kEvictionTimeout;
@@ -18,8 +23,10 @@ struct StorageSettings {
   // While redo is appended, the durable tails are recorded this often.
   Duration tail_record_interval = 10ms;
 
-  // segment_size and data_file_size apply to a new directory; an existing one keeps its values.
+  // The next three apply to a new directory; an existing one keeps its values.
   uint64_t segment_size = 32 * kMebibyte;
+  // A container file of 8 TiB is within the limit of ext4. Streams in two such files need two flushes.
+  uint32_t container_slot_count = 1 << 18;
   uint64_t data_file_size = 16 * kGibibyte;
   uint64_t data_file_growth_size = 16 * kMebibyte;
   uint64_t max_control_record_size = kMebibyte;
@@ -30,8 +37,11 @@ struct StorageSettings {
   uint64_t min_retained_redo_size = 256 * kMebibyte;
   // Above this, redo before the checkpoint is recycled even if another site still needs it.
   uint64_t max_retained_redo_size = UINT64_MAX;
-  // Recycled segments are kept for reuse up to this size.
+  // The space of deleted segments is kept for reuse up to this size and for this time.
   uint64_t max_spare_redo_size = 4 * kGibibyte;
+  Duration spare_lifetime = 10s;
+  // Space returns to the file system in steps of this size, each of which may block appends.
+  uint64_t deallocation_step_size = 4 * kMebibyte;
   // is_disk_full is set while the free space is below this.
   uint64_t reserved_disk_size = kGibibyte;
   // Redo that only other sites need is recycled to keep this much free beyond reserved_disk_size. It covers
@@ -40,6 +50,11 @@ struct StorageSettings {
 
   uint64_t max_redo_write_size = 2 * kMebibyte;
   uint32_t max_redo_write_count = 4;  // In flight per stream.
+  // An asynchronous standby writes its frames once they have this size or have waited this long.
+  uint64_t lazy_flush_size = kMebibyte;
+  Duration lazy_flush_delay = 5ms;
+  // Memory per stream for the headers of the frames after the checkpoint, at 72 bytes per frame.
+  uint64_t max_frame_index_size = 32 * kMebibyte;
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
   // The writes of a batch are spread over this time, unless there is a backlog.
@@ -65,6 +80,7 @@ struct StorageSettings {
     StorageSettings settings;
     settings.tail_record_interval = 50ms;
     settings.segment_size = 64 * kKibibyte;
+    settings.container_slot_count = 32;
     settings.data_file_size = 4 * kMebibyte;
     settings.data_file_growth_size = 64 * kKibibyte;
     settings.max_control_record_size = 64 * kKibibyte;
@@ -74,6 +90,8 @@ struct StorageSettings {
     settings.reserved_disk_size = kMebibyte;
     settings.disk_headroom_size = kMebibyte;
     settings.max_redo_write_size = 32 * kKibibyte;
+    settings.spare_lifetime = 2s;
+    settings.max_frame_index_size = 2 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;
     settings.page_scn_log_size = 16 * kKibibyte;
     settings.page_scn_cache_size = 8 * kKibibyte;

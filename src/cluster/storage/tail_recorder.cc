@@ -23,17 +23,29 @@ Future<bool> TailRecorder::overwrite_tails() {
   return completion;
 }
 
-void TailRecorder::refresh_tails(Duration max_age) {
+void TailRecorder::refresh_tails(Duration probe_interval) {
   if (writes_.get_task_count() != 0) return;
-  if (disk_.get_loop().get_time() - write_time_ >= max_age || get_tails_() != recorded_tails_) {
+  if (disk_.get_loop().get_time() - durable_write_time_ >= probe_interval) {
     writes_.enqueue_task(write_tails(1, {}));
+  } else if (get_tails_() != recorded_tails_) {
+    writes_.enqueue_task(write_unflushed_tails());
   }
 }
 
-Task<> TailRecorder::write_tails(int copy_count, Future<bool> completion) {
+Bytes TailRecorder::capture_tails() {
   write_time_ = disk_.get_loop().get_time();
   recorded_tails_ = get_tails_();
-  const Bytes body = encode_value(recorded_tails_);
+  return encode_value(recorded_tails_);
+}
+
+Task<> TailRecorder::write_unflushed_tails() {
+  const Bytes body = capture_tails();
+  co_await file_.write_unflushed_copy(database_id_, body);
+}
+
+Task<> TailRecorder::write_tails(int copy_count, Future<bool> completion) {
+  const Bytes body = capture_tails();
+  durable_write_time_ = write_time_;
   for (int copy = 0; copy < copy_count; ++copy) co_await file_.write_one_copy(database_id_, body);
   completion.set_value(true);
 }

@@ -20,8 +20,10 @@ class TailRecorder {
   Task<std::vector<StreamPosition>> load_tails();
   // Replaces both copies, so that no tail from before a truncation survives.
   Future<bool> overwrite_tails();
-  // Starts a write if none is pending, and the tails have moved or `max_age` has passed since the last one.
-  void refresh_tails(Duration max_age);
+  // Unless a write is pending, starts a durable one if `probe_interval` has passed since the last, and
+  // otherwise one without a flush if the tails have moved. The flushes of the redo then empty the device's
+  // cache anyway.
+  void refresh_tails(Duration probe_interval);
   // When the pending write started.
   [[nodiscard]] std::optional<TimePoint> get_pending_write_time() const {
     return writes_.get_task_count() == 0 ? std::nullopt : std::optional(write_time_);
@@ -29,6 +31,9 @@ class TailRecorder {
 
  private:
   Task<> write_tails(int copy_count, Future<bool> completion);
+  Task<> write_unflushed_tails();
+  // Marks the start of a write and returns its body.
+  Bytes capture_tails();
 
   DiskClient& disk_;
   RecordFile file_;
@@ -36,6 +41,7 @@ class TailRecorder {
   std::function<std::vector<StreamPosition>()> get_tails_;
   std::vector<StreamPosition> recorded_tails_;
   TimePoint write_time_;
+  TimePoint durable_write_time_;
   SerialQueue writes_;
 };
 

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/storage/test_site.h"
+#include "common/base/checksum.h"
+#include "common/protocol/value_messages.h"
 
 namespace redoguard::storage {
 
@@ -12,10 +14,12 @@ std::optional<ErrorCode> get_error_code(const Result<T>& result) {
   return result ? std::nullopt : std::optional(result.error().code);
 }
 
+// The container file of the first slots.
+inline constexpr const char* kFirstContainer = "redo-000000";
+
 // A standby site whose only member writes both streams and the pages.
-class StandbyTest : public testing::Test {
- protected:
-  void SetUp() override {
+struct TestStandby {
+  void start_standby() {
     spdlog::set_level(spdlog::level::off);
     site.settings.eviction_timeout = 1h;
     ASSERT_TRUE(site.start_storage());
@@ -46,6 +50,44 @@ class StandbyTest : public testing::Test {
     }
     return tails[0];
   }
+  // A frame that continues `tails[stream]` with `values`. Appends their references to `references`.
+  Bytes make_value_frame(const std::vector<Bytes>& values, size_t records_size = 0, StreamIndex stream = 0) {
+    Bytes frame(sizeof(FrameHeader) + records_size, 'r');
+    const std::vector<ByteSpan> blocks(values.begin(), values.end());
+    tails[stream] = seal_frame(frame,
+                               {.database_id = kTestDatabaseId,
+                                .epoch = {1},
+                                .last_scn = {tails[stream].scn.value + 1},
+                                .stream = stream},
+                               tails[stream], blocks);
+    RedoOffset offset = load_unaligned<FrameHeader>(frame.data()).get_values_offset();
+    for (const Bytes& value : values) {
+      references.push_back({{stream, offset}, static_cast<uint32_t>(value.size()), compute_crc32c(value)});
+      offset.value += value.size();
+    }
+    return frame;
+  }
+  // Appends one frame per value, and adds the values to `expected_values`.
+  StreamPosition append_values(size_t count, size_t size, size_t records_size = 0, StreamIndex stream = 0) {
+    for (size_t index = 0; index < count; ++index) {
+      Bytes& value = expected_values.emplace_back(size, '\0');
+      std::ranges::generate(value, std::minstd_rand(expected_values.size()));
+      const Bytes frame = make_value_frame({value}, records_size, stream);
+      EXPECT_EQ(send_frames(frame, stream).value(), tails[stream]);
+      if (stream == 0) expected_frames += frame;
+    }
+    return tails[stream];
+  }
+  Result<Bytes> read_value(size_t index) {
+    return site.send_request(ReadValues{{references[index]}}, 0, Service::kPageStorage)
+        .map([](const StreamBytes& response) { return Bytes(response.bytes.get_span()); });
+  }
+  [[nodiscard]] uint64_t get_container_size() const {
+    uint64_t size = 0;
+    for (const auto& [name, file] : site.disk.copy_image())
+      size += name.starts_with("redo-") ? file.get_used_size() : 0;
+    return size;
+  }
   Result<EmptyResponse> write_checkpoint(const StreamPosition& start) {
     return site.send_request(WriteCheckpoint{view.applier.token, {start.scn, {start, {}}, start.scn}});
   }
@@ -62,6 +104,13 @@ class StandbyTest : public testing::Test {
   SiteView view;
   std::array<StreamPosition, 2> tails;
   Bytes expected_frames;
+  std::vector<ValueReference> references;
+  std::vector<Bytes> expected_values;
+};
+
+class StandbyTest : public testing::Test, public TestStandby {
+ protected:
+  void SetUp() override { start_standby(); }
 };
 
 }  // namespace redoguard::storage

@@ -40,15 +40,13 @@ class TestSite : private Disk {
   template <typename Request>
   using PendingResponse = std::shared_ptr<std::optional<Result<typename Request::Response>>>;
 
-  explicit TestSite(uint64_t seed = 1)
-      : environment(seed),
-        scheduler(environment.get_scheduler()),
-        disk(scheduler),
-        client_loop_(environment.create_process({"a", {1}}).create_loop("client")) {}
+  explicit TestSite(uint64_t seed = 1) : TestSite(std::make_shared<Environment>(seed), "a") {}
+  // Another site in the environment of `first`.
+  TestSite(const TestSite& first, const std::string& name) : TestSite(first.environment, name) {}
 
   // Returns false if the process ends during recovery.
   bool start_storage() {
-    process = &environment.create_process({"a", {}});
+    process = &environment->create_process({settings.site, {}});
     service_.emplace(*process, static_cast<Disk&>(*this), settings);
     while (process->is_alive() && !send_request(GetStorageStatus{})) scheduler.run_for(1ms);
     return process->is_alive();
@@ -87,7 +85,8 @@ class TestSite : private Disk {
     return wait_for_response(start_request(std::move(request), connection, service));
   }
   RpcClient& get_client(int connection, Service service = Service::kStorage) {
-    return clients_.try_emplace({connection, service}, client_loop_, Address{"a", {}, service}).first->second;
+    return clients_.try_emplace({connection, service}, client_loop_, Address{settings.site, {}, service})
+        .first->second;
   }
   void close_connection(int connection) {
     client_loop_.post_task([=, this] { clients_.erase({connection, Service::kStorage}); });
@@ -105,6 +104,7 @@ class TestSite : private Disk {
       SiteRecord& record = status.view.record;
       record.role = role;
       record.configuration = {record.configuration.version + 1, kTestDatabaseId, stream_count, epoch};
+      if (is_synchronous) record.configuration.synchronous_site = settings.site;
       return send_request(UpdateSiteRecord{record});
     });
   }
@@ -119,17 +119,26 @@ class TestSite : private Disk {
     }
   }
 
-  Environment environment;
+  std::shared_ptr<Environment> environment;
   Scheduler& scheduler;
   SimulatedDisk disk;
   StorageSettings settings = StorageSettings::make_small();
   StreamIndex stream_count = 2;
+  bool is_synchronous = true;
   SimulatedProcess* process = nullptr;
   std::function<void(const DiskRequest&)> on_disk_request;
   std::set<std::string> stalled_files;  // Requests for these never run.
   std::weak_ptr<SharedBytes> last_read_buffer;
 
  private:
+  TestSite(std::shared_ptr<Environment> shared_environment, const std::string& name)
+      : environment(std::move(shared_environment)),
+        scheduler(environment->get_scheduler()),
+        disk(scheduler),
+        client_loop_(environment->create_process({name, {1}}).create_loop("client")) {
+    settings.site = name;
+  }
+
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
     if (on_disk_request) on_disk_request(request);
     if (stalled_files.contains(request.file_name)) return;

@@ -30,7 +30,10 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
     spdlog::warn("the next start waits for the volume only if /etc/fstab lists it: {}",
                  result.error().message);
   }
-  const StorageService service(**runtime, **disk, make_storage_settings(config));
+  StorageSettings settings = make_storage_settings(config);
+  settings.site = site.name;
+  for (const SiteConfig& other_site : config.sites) settings.sites.push_back(other_site.name);
+  const StorageService service(**runtime, **disk, settings);
   const ProcessDescriber describer(**runtime, config);
   (*runtime)->start_threads();
   spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,

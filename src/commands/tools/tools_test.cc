@@ -252,7 +252,7 @@ TEST_F(RedoExportTest, ExportsEverythingWithoutLimit) {
 }
 
 TEST_F(RedoExportTest, ExportsReadableTransactionsAndNamesDamagedRange) {
-  std::fstream(config.credentials.directory.parent_path() / "a" / "redo-1-000000000000")
+  std::fstream(config.credentials.directory.parent_path() / "a" / "redo-000000")
           .seekp(static_cast<std::streamoff>(ends[2].offset.value))
       << "damage";
   const EpochCut cut{{1}, {ends[2], ends[3]}, {{Scn{2}, Scn{3}}}};

@@ -26,6 +26,7 @@ struct ReadValues {
   static constexpr uint16_t kType = 140;
   using Response = StreamBytes;
   std::vector<ValueReference> references;
+  bool omits_bytes = false;  // Only verifies and repairs the values.
 };
 
 // As of the commit point (`epoch`, `scn`), rows reference only bytes within `referenced_ranges`. Storage
@@ -33,7 +34,7 @@ struct ReadValues {
 // least kReferenceHorizon below `scn`, and the site's retention SCN has reached `scn` in the same history.
 // Storage keeps the request until then, and applies it also to segments that leave the retained redo later.
 // Returns the whole segments before the retained redo that are still stored. kFenced unless `applier_token`
-// is current, and kConflict if the site has another epoch.
+// is current, and kConflict if the site has another epoch or record revision.
 struct ReleaseValues {
   static constexpr uint16_t kType = 141;
   using Response = StoredRanges;
@@ -41,6 +42,7 @@ struct ReleaseValues {
   Epoch epoch;
   Scn scn;
   std::vector<StreamRange> referenced_ranges;  // Ascending and disjoint.
+  uint64_t record_revision = 0;  // Of the site's record, because forked histories can have equal epochs.
 };
 
 // Returns all durable ranges, those of the retained redo included.

@@ -6,7 +6,7 @@
 
 #include "common/base/thread_setup.h"
 #include "platform/disk/buffer_pool.h"
-#include "platform/disk/ring.h"
+#include "platform/disk/group_writer.h"
 #include "platform/disk/uring_disk.h"
 
 namespace redoguard {
@@ -14,13 +14,20 @@ namespace {
 
 // Enough for a batch of page writes, and the operations on names and sizes.
 constexpr size_t kBlockingThreadCount = 20;
-// Two for each redo stream, and one each for the tail record and the control record.
+// Two for each redo stream if there is no GroupWriter, and one each for the tail record and the control
+// record.
 constexpr size_t kDurableWriteThreadCount = 2 * kMaxStreamCount + 2;
 
 class DirectDisk final : public Disk {
  public:
   DirectDisk(std::unique_ptr<Directory> directory, DiskBackend backend)
-      : directory_(std::move(directory)), backend_(backend) {}
+      : directory_(std::move(directory)), backend_(backend) {
+    if (backend == DiskBackend::kUring) {
+      group_writer_ = GroupWriter::create_writer(*directory_, [this](auto job) {
+                        write_durably(std::move(job));
+                      }).value_or(nullptr);
+    }
+  }
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {
     const DiskOperation operation = request.operation;
@@ -28,7 +35,9 @@ class DirectDisk final : public Disk {
     auto job =
         std::make_unique<DiskJob>(loop, std::move(request), std::move(callback), std::move(read_buffer));
 
-    if (operation == DiskOperation::kWriteDurable) return write_durably(std::move(job));
+    const bool is_grouped = operation == DiskOperation::kWriteGrouped;
+    if (is_grouped && group_writer_) return group_writer_->submit_job(std::move(job));
+    if (is_grouped || operation == DiskOperation::kWriteDurable) return write_durably(std::move(job));
     Ring* ring = operation <= DiskOperation::kSync ? find_ring(loop) : nullptr;
     if (ring != nullptr) return ring->submit_job(std::move(job));
     run_blocking(std::move(job));
@@ -71,6 +80,7 @@ class DirectDisk final : public Disk {
   const std::shared_ptr<BufferPool> buffers_ = std::make_shared<BufferPool>();
   asio::thread_pool threads_{kBlockingThreadCount};
   asio::thread_pool durable_write_threads_{kDurableWriteThreadCount};
+  std::unique_ptr<GroupWriter> group_writer_;  // Needs io_uring.
   std::mutex mutex_;
   std::map<const EventLoop*, std::unique_ptr<Ring>> rings_;
 };

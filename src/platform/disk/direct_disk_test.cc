@@ -62,12 +62,50 @@ TEST_P(DirectDiskTest, ShrinkingAndAllocatingErasesBytes) {
   EXPECT_EQ(read_range("file", 0, 8192), Bytes(4096, 'x') + Bytes(4096, '\0'));
 }
 
-TEST_P(DirectDiskTest, RenamesListsAndRemovesOpenFiles) {
-  ASSERT_TRUE(execute_request({kAllocate, "old", 0, 4096}));
-  ASSERT_TRUE(execute_request({kWriteDurable, "old", 0, 0, make_data(4096, 'x')}));
-  ASSERT_TRUE(execute_request({.operation = kRename, .file_name = "old", .new_file_name = "new"}));
-  EXPECT_EQ(execute_request({kRead, "old", 0, 4096}).error().code, ErrorCode::kNotFound);
-  EXPECT_EQ(read_range("new", 0, 4096), Bytes(4096, 'x'));
+TEST_P(DirectDiskTest, GroupedWritesReachTheirFilesAndOffsets) {
+  constexpr size_t kBlockCount = 1500;
+  const std::array<std::string, 2> names = {"first", "second"};
+  for (const std::string& name : names)
+    ASSERT_TRUE(execute_request({kAllocate, name, 0, kBlockCount * 4096}));
+  std::vector<std::future<Result<DiskResponse>>> writes;
+  std::array<Bytes, 2> expected_bytes;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    const size_t file_index = index / 3 % 2;
+    const auto value = static_cast<char>(index | 1);
+    writes.push_back(
+        start_request({kWriteGrouped, names[file_index], index * 4096, 0, make_data(4096, value)}));
+    expected_bytes[file_index].append(4096, value);
+    expected_bytes[1 - file_index].append(4096, '\0');
+  }
+  EXPECT_EQ(execute_request({kWriteGrouped, "absent", 0, 0, make_data(4096, 'x')}).error().code,
+            ErrorCode::kNotFound);
+  for (auto& write : writes) ASSERT_TRUE(write.get());
+  for (size_t index = 0; index < names.size(); ++index) {
+    EXPECT_TRUE(read_range(names[index], 0, kBlockCount * 4096) == expected_bytes[index]);
+  }
+}
+
+TEST_P(DirectDiskTest, AllocatesAndDeallocatesRanges) {
+  const auto get_allocated_size = [&] {
+    struct stat status {};
+    EXPECT_EQ(stat((directory / "file").c_str(), &status), 0);
+    return status.st_blocks * S_BLKSIZE / kMebibyte * kMebibyte;
+  };
+  ASSERT_TRUE(execute_request({kAllocateRange, "file", 8 * kMebibyte, 3 * kMebibyte}));
+  EXPECT_EQ(get_allocated_size(), 3 * kMebibyte);
+  ASSERT_TRUE(execute_request({kWriteDurable, "file", 8 * kMebibyte, 0, make_data(3 * kMebibyte, 'x')}));
+  ASSERT_TRUE(execute_request({kDeallocateRange, "file", 9 * kMebibyte, kMebibyte}));
+  EXPECT_EQ(get_allocated_size(), 2 * kMebibyte);
+  EXPECT_EQ(read_range("file", 9 * kMebibyte - 4096, 8192), Bytes(4096, 'x') + Bytes(4096, '\0'));
+  const auto ranges = execute_request({kListDataRanges, "file", 0, 10 * kMebibyte + 4096}).value().ranges;
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_EQ(std::pair(ranges[0].start, ranges[0].end), std::pair(8 * kMebibyte, 9 * kMebibyte));
+  EXPECT_EQ(std::pair(ranges[1].start, ranges[1].end), std::pair(10 * kMebibyte, 10 * kMebibyte + 4096));
+}
+
+TEST_P(DirectDiskTest, ListsAndRemovesOpenFiles) {
+  ASSERT_TRUE(execute_request({kAllocate, "new", 0, 4096}));
+  ASSERT_TRUE(execute_request({kWriteDurable, "new", 0, 0, make_data(4096, 'x')}));
   const std::vector<DiskFile> files = execute_request({kListFiles}).value().files;
   ASSERT_EQ(files.size(), 1);
   EXPECT_EQ(files[0].name, "new");

@@ -18,15 +18,19 @@ constexpr Duration kLockTimeout = 3s;
 constexpr Duration kLockRetryInterval = 5ms;
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 
-// Returns an error number, or 0. Allocated bytes are left out, because XFS needs free space for the whole
-// range of the call.
-int allocate_space(int descriptor, off_t size) {
+// Returns an error number, or 0.
+int allocate_range(int descriptor, off_t start, off_t end) {
+  int error_number = start < end ? EINTR : 0;
+  while (error_number == EINTR) error_number = posix_fallocate(descriptor, start, end - start);
+  return error_number;
+}
+
+// Allocated bytes are left out, because XFS needs free space for the whole range of the call.
+int allocate_file(int descriptor, off_t size) {
   struct stat status {};
   if (fstat(descriptor, &status) != 0) return errno;
-  const off_t start = status.st_blocks * S_BLKSIZE >= status.st_size ? status.st_size : 0;
-  int error_number = start < size ? EINTR : 0;
-  while (error_number == EINTR) error_number = posix_fallocate(descriptor, start, size - start);
-  return error_number;
+  return allocate_range(descriptor, status.st_blocks * S_BLKSIZE >= status.st_size ? status.st_size : 0,
+                        size);
 }
 
 }  // namespace
@@ -90,10 +94,14 @@ Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char
   switch (request.operation) {
     case kResize:
     case kAllocate:
+    case kAllocateRange:
       return change_size(request);
-    case kRename:
+    case kDeallocateRange:
+      return deallocate_range(request);
+    case kListDataRanges:
+      return list_data_ranges(request);
     case kRemove:
-      return change_name(request);
+      return remove_file(request.file_name);
     case kListFiles:
       return list_files();
     case kGetFreeSize: {
@@ -135,7 +143,7 @@ Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char*
   for (uint64_t offset = request.offset; rest.iov_len != 0;) {
     const ssize_t size =
         is_read ? preadv(descriptor, &rest, 1, offset)
-                : pwritev2(descriptor, &rest, 1, offset, request.operation == kWriteDurable ? RWF_DSYNC : 0);
+                : pwritev2(descriptor, &rest, 1, offset, request.operation == kWrite ? 0 : RWF_DSYNC);
     if (size < 0 && errno == EINTR) continue;
     if (size < 0) return make_system_error(is_read ? "read" : "write", request.file_name, errno);
     offset += size;
@@ -157,8 +165,11 @@ Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
   if (is_new) {
     if (Result<DiskResponse> result = sync_directory(); !result) return result;
   }
-  if (request.operation == kAllocate) {
-    const int error_number = allocate_space(file.get_value(), static_cast<off_t>(request.size));
+  if (request.operation != kResize) {
+    const auto end = static_cast<off_t>(request.offset + request.size);
+    const int error_number = request.operation == kAllocate
+                                 ? allocate_file(file.get_value(), end)
+                                 : allocate_range(file.get_value(), static_cast<off_t>(request.offset), end);
     if (error_number != 0) return make_system_error("fallocate", name, error_number);
   } else if (ftruncate(file.get_value(), request.size) != 0) {
     return make_system_error("truncate", name, errno);
@@ -167,17 +178,40 @@ Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
   return {};
 }
 
-Result<DiskResponse> Directory::change_name(const DiskRequest& request) {
-  const int directory = descriptor_.get_value();
-  const char* name = request.file_name.c_str();
-  if (request.operation == kRemove) {
-    if (unlinkat(directory, name, 0) != 0) return make_system_error("unlink", request.file_name, errno);
-  } else if (renameat(directory, name, directory, request.new_file_name.c_str()) != 0) {
-    return make_system_error("rename", request.file_name, errno);
+Result<DiskResponse> Directory::deallocate_range(const DiskRequest& request) {
+  const auto file = open_file(request.file_name);
+  if (!file) return tl::unexpected(file.error());
+  const int descriptor = (*file)->get_value();
+  while (fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(request.offset),
+                   static_cast<off_t>(request.size)) != 0) {
+    if (errno != EINTR) return make_system_error("hole punching", request.file_name, errno);
   }
+  if (fsync(descriptor) != 0) return make_system_error("fsync", request.file_name, errno);
+  return {};
+}
+
+Result<DiskResponse> Directory::list_data_ranges(const DiskRequest& request) {
+  const auto file = open_file(request.file_name);
+  if (!file) return tl::unexpected(file.error());
+  const int descriptor = (*file)->get_value();
+  const auto limit = static_cast<off_t>(request.offset + request.size);
+  DiskResponse response;
+  for (auto offset = static_cast<off_t>(request.offset); offset < limit;) {
+    const off_t start = lseek(descriptor, offset, SEEK_DATA);
+    if (start >= limit || (start < 0 && errno == ENXIO)) break;
+    offset = start < 0 ? start : lseek(descriptor, start, SEEK_HOLE);
+    if (offset < 0) return make_system_error("lseek", request.file_name, errno);
+    response.ranges.push_back({static_cast<uint64_t>(start), static_cast<uint64_t>(std::min(offset, limit))});
+  }
+  return response;
+}
+
+Result<DiskResponse> Directory::remove_file(const std::string& name) {
+  if (unlinkat(descriptor_.get_value(), name.c_str(), 0) != 0)
+    return make_system_error("unlink", name, errno);
   std::unique_lock lock(mutex_);
   // Closing a removed file frees its blocks, which is too slow to do under the lock.
-  const auto closed_file = open_files_.extract(request.file_name);
+  const auto closed_file = open_files_.extract(name);
   lock.unlock();
   return sync_directory();
 }

@@ -42,7 +42,9 @@ class Directory {
   Result<> check_path() const;
   Result<DiskResponse> transfer_bytes(const DiskRequest& request, char* read_buffer);
   Result<DiskResponse> change_size(const DiskRequest& request);
-  Result<DiskResponse> change_name(const DiskRequest& request);
+  Result<DiskResponse> deallocate_range(const DiskRequest& request);
+  Result<DiskResponse> list_data_ranges(const DiskRequest& request);
+  Result<DiskResponse> remove_file(const std::string& name);
   Result<DiskResponse> list_files() const;
   Result<DiskResponse> sync_directory() const;
 

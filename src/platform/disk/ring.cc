@@ -9,11 +9,6 @@
 #include "common/base/check.h"
 
 namespace redoguard {
-namespace {
-
-constexpr unsigned kRingEntryCount = 512;
-
-}  // namespace
 
 using enum DiskOperation;
 
@@ -25,26 +20,28 @@ void DiskJob::complete_job(Result<DiskResponse> response) {
   });
 }
 
-Ring::Ring(Directory& directory, JobHandler run_blocking)
+Result<> initialize_ring(io_uring& ring, const Directory& directory) {
+  int error_number = -io_uring_queue_init(kRingEntryCount, &ring, 0);
+  if (error_number == 0) {
+    const int lock_descriptor = directory.get_lock_descriptor();
+    error_number = -io_uring_register_files(&ring, &lock_descriptor, 1);
+    if (error_number == 0) return {};
+    io_uring_queue_exit(&ring);
+  }
+  return make_error(ErrorCode::kUnavailable, "io_uring is unavailable: {}",
+                    std::system_category().message(error_number));
+}
+
+Ring::Ring(Directory& directory, DiskJobHandler run_blocking)
     : directory_(directory),
       run_blocking_(std::move(run_blocking)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
-Result<std::unique_ptr<Ring>> Ring::create_ring(Directory& directory, JobHandler run_blocking) {
+Result<std::unique_ptr<Ring>> Ring::create_ring(Directory& directory, DiskJobHandler run_blocking) {
   auto ring = std::make_unique<Ring>(directory, std::move(run_blocking));
-  int error_number =
-      ring->wakeup_.get_value() < 0 ? errno : -io_uring_queue_init(kRingEntryCount, &ring->ring_, 0);
-  if (error_number == 0) {
-    // Submitted writes outlive a killed process. The ring keeps the directory locked until they have ended;
-    // otherwise one could overwrite what the next process has written.
-    const int lock_descriptor = directory.get_lock_descriptor();
-    error_number = -io_uring_register_files(&ring->ring_, &lock_descriptor, 1);
-    if (error_number != 0) io_uring_queue_exit(&ring->ring_);
-  }
-  if (error_number != 0) {
-    return make_error(ErrorCode::kUnavailable, "io_uring is unavailable: {}",
-                      std::system_category().message(error_number));
-  }
+  REDOGUARD_CHECK(ring->wakeup_.get_value() >= 0, "eventfd failed: errno={}", errno);
+  if (Result<> result = initialize_ring(ring->ring_, directory); !result)
+    return tl::unexpected(result.error());
   ring->thread_ = std::thread(&Ring::run_thread, ring.get());
   return ring;
 }

@@ -19,16 +19,22 @@ struct DiskJob {
   void complete_job(Result<DiskResponse> response);
 };
 
+using DiskJobHandler = std::function<void(std::unique_ptr<DiskJob>)>;
+
+inline constexpr unsigned kRingEntryCount = 512;
+
+// Submitted writes outlive a killed process. `ring` keeps `directory` locked until they have ended; otherwise
+// one could overwrite what the next process has written.
+[[nodiscard]] Result<> initialize_ring(io_uring& ring, const Directory& directory);
+
 // An io_uring and the thread that drives it, for reads, writes and flushes. Submitting pins pages and
 // notifies the device, which the event loops thus do not pay for.
 class Ring {
  public:
-  using JobHandler = std::function<void(std::unique_ptr<DiskJob>)>;
-
   // `run_blocking` takes the transfers that the kernel completed only in part.
   [[nodiscard]] static Result<std::unique_ptr<Ring>> create_ring(Directory& directory,
-                                                                 JobHandler run_blocking);
-  Ring(Directory& directory, JobHandler run_blocking);
+                                                                 DiskJobHandler run_blocking);
+  Ring(Directory& directory, DiskJobHandler run_blocking);
   // Waits for the jobs in flight.
   ~Ring();
 
@@ -42,7 +48,7 @@ class Ring {
   void finish_job(std::unique_ptr<DiskJob> job, int result);
 
   Directory& directory_;
-  JobHandler run_blocking_;
+  DiskJobHandler run_blocking_;
   FileDescriptor wakeup_;
   io_uring ring_{};
   size_t in_flight_count_ = 0;

@@ -22,6 +22,8 @@ constexpr Duration kTimeout = 30s;
 constexpr Duration kCheckpointInterval = 200ms;
 constexpr uint64_t kRandomPageCount = 40000;
 constexpr size_t kMaxPendingPageWriteCount = 32;
+constexpr int kCommitPathSiteCount =
+    2;  // Further sites are asynchronous standbys, whose latency is left out.
 constexpr double kRedoSizePerPayment = 3600;
 
 struct BenchmarkOptions {
@@ -41,7 +43,7 @@ struct BenchmarkOptions {
 
 class BenchmarkSite {
  public:
-  BenchmarkSite(const BenchmarkOptions& options, const std::filesystem::path& directory)
+  BenchmarkSite(const BenchmarkOptions& options, const std::filesystem::path& directory, bool is_asynchronous)
       : options_(options),
         server_runtime_(IoRuntime::create_for_process(cluster_.get_config(), {"a"}).value()),
         disk_(open_direct_disk(directory, options.uses_threads ? DiskBackend::kThreads : DiskBackend::kUring)
@@ -53,7 +55,8 @@ class BenchmarkSite {
         page_loop_(client_runtime_->create_loop("load-pages")),
         page_client_(page_loop_, {"a", {}, Service::kPageStorage}) {
     server_runtime_->start_threads();
-    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kStreamCount, {1}}};
+    SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kStreamCount, {1}}};
+    if (is_asynchronous) record.configuration.synchronous_site = "b";
     while (!control_->send_request({"a"}, UpdateSiteRecord{record}, kTimeout))
       std::this_thread::sleep_for(10ms);
     view_ = control_->send_request({"a"}, JoinSite{{1}}, kTimeout).value().view;
@@ -188,7 +191,7 @@ Duration get_storage_cpu_time() {
 void run_benchmark(const BenchmarkOptions& options) {
   std::deque<BenchmarkSite> sites;
   for (int index = 0; index < options.site_count; ++index) {
-    sites.emplace_back(options, options.directory / std::to_string(index));
+    sites.emplace_back(options, options.directory / std::to_string(index), index >= kCommitPathSiteCount);
   }
   for (BenchmarkSite& site : sites) site.start_load();
   std::this_thread::sleep_for(options.warmup_seconds * 1s);
@@ -198,9 +201,10 @@ void run_benchmark(const BenchmarkOptions& options) {
   std::vector<Duration> latencies;
   double redo_size = 0;
   double page_size = 0;
-  for (BenchmarkSite& site : sites) {
+  for (int index = 0; BenchmarkSite & site : sites) {
     site.stop_load();
-    latencies.insert(latencies.end(), site.latencies.begin(), site.latencies.end());
+    if (index++ < kCommitPathSiteCount)
+      latencies.insert(latencies.end(), site.latencies.begin(), site.latencies.end());
     redo_size += site.written_redo_size;
     page_size += site.written_page_size;
   }

@@ -12,6 +12,7 @@
 #include <sstream>
 #include <thread>
 
+#include "common/redo/frame.h"
 #include "platform/disk/uring_disk.h"
 
 namespace redoguard {
@@ -55,8 +56,10 @@ class FaultyDisk final : public Disk {
       int first_argument = 0;
       int second_argument = 0;
       std::istringstream(line) >> name >> first_argument >> second_argument;
-      if (name == "slow-redo" && request.operation == kWriteDurable &&
-          request.file_name.starts_with(fmt::format("redo-{}-", first_argument))) {
+      // Every append starts with a write that begins with a frame header, and completes after it.
+      if (name == "slow-redo" && request.operation == kWriteGrouped &&
+          load_unaligned<FrameHeader>(request.data.data()).stream + 1 ==
+              static_cast<StreamIndex>(first_argument)) {
         return now + second_argument * 1ms;
       }
       if (name == "slow-data" && first_argument > 0 && request.operation <= kWrite &&
@@ -114,20 +117,30 @@ class FaultyDisk final : public Disk {
     _exit(1);
   }
 
+  void drop_overwritten_writes(const DiskRequest& write) {
+    for (auto [entry, end] = unsynced_writes_.equal_range(write.file_name); entry != end;) {
+      const DiskRequest& earlier = entry->second;
+      const bool is_overwritten = earlier.offset >= write.offset &&
+                                  earlier.offset + earlier.data.size() <= write.offset + write.data.size();
+      entry = is_overwritten ? unsynced_writes_.erase(entry) : std::next(entry);
+    }
+  }
+
   void execute_request(EventLoop& loop, DiskRequest request, DiskCallback callback) {
     const auto complete = [&](Result<DiskResponse> response) {
       loop.post_task([callback, response = std::move(response)] { callback(response); });
     };
     const DiskOperation operation = request.operation;
     const std::string name = request.file_name;
+    const bool is_durable_write = operation == kWriteDurable || operation == kWriteGrouped;
     const bool is_page_write = operation == kWrite && name.starts_with("data-");
     if (faults_.contains("io-error") ||
-        (faults_.contains("sync-error") && (operation == kSync || operation == kWriteDurable))) {
+        (faults_.contains("sync-error") && (operation == kSync || is_durable_write))) {
       return complete(make_error(ErrorCode::kIoError, "injected I/O error: file={}", name));
     }
     if (faults_.contains("full")) {
       if (operation == kGetFreeSize) return complete({});
-      if (is_page_write || (operation == kAllocate && name.starts_with("redo-"))) {
+      if (is_page_write || operation == kAllocateRange) {
         return complete(make_error(ErrorCode::kDiskFull, "injected full disk: file={}", name));
       }
     }
@@ -141,6 +154,7 @@ class FaultyDisk final : public Disk {
       return complete({});
     }
     if (operation == kRemove) unsynced_writes_.erase(name);
+    if (is_durable_write) drop_overwritten_writes(request);
     const auto write = unsynced_writes_.lower_bound(name);
     if (operation != kSync || write == unsynced_writes_.end() || write->first != name) {
       return disk_->submit_request(loop, std::move(request), std::move(callback));

@@ -90,9 +90,10 @@ void SimulatedDisk::start_operation(const OperationPointer& operation) {
 void SimulatedDisk::complete_operation(const OperationPointer& operation) {
   pending_operation_ids_.erase(operation->id);
   if (!operation->loop.get_process().is_alive()) return;
-  if (operation->response && operation->request.operation == DiskOperation::kWriteDurable) {
+  const DiskOperation type = operation->request.operation;
+  if (operation->response && (type == DiskOperation::kWriteDurable || type == DiskOperation::kWriteGrouped)) {
     operation->file->make_writes_durable([&](uint64_t write_id) { return write_id == operation->id; });
-  } else if (operation->response && operation->request.operation == DiskOperation::kSync) {
+  } else if (operation->response && type == DiskOperation::kSync) {
     operation->file->make_writes_durable([&](uint64_t write_id) {
       return write_id < operation->id && !operation->concurrent_ids.contains(write_id);
     });
@@ -113,25 +114,21 @@ Result<DiskResponse> SimulatedDisk::execute_request(Operation& operation) {
       response.free_size = get_free_size();
       return response;
     case DiskOperation::kResize:
-    case DiskOperation::kAllocate: {
+    case DiskOperation::kAllocate:
+    case DiskOperation::kAllocateRange: {
       std::shared_ptr<SimulatedFile>& file = files_[request.file_name];
       if (!file) file = std::make_shared<SimulatedFile>();
       if (request.operation == DiskOperation::kResize) {
         file->resize_file(request.size);
-      } else if (file->get_unreserved_size(0, request.size) <= get_free_size()) {
-        file->reserve_space(request.size);
+      } else if (file->get_unreserved_size(request.offset, request.size) <= get_free_size()) {
+        file->reserve_space(request.offset, request.size);
       } else {
         return make_error(ErrorCode::kDiskFull, "no space: file={} size={}", request.file_name, request.size);
       }
       return response;
     }
-    case DiskOperation::kRename:
     case DiskOperation::kRemove:
       if (found == files_.end()) break;
-      if (request.operation == DiskOperation::kRename) {
-        const bool is_new = files_.emplace(request.new_file_name, found->second).second;
-        REDOGUARD_CHECK(is_new, "rename target exists: new_file_name={}", request.new_file_name);
-      }
       files_.erase(found);
       return response;
     default:
@@ -144,6 +141,13 @@ Result<DiskResponse> SimulatedDisk::execute_file_request(Operation& operation) {
   const DiskRequest& request = operation.request;
   SimulatedFile& file = *operation.file;
   if (request.operation == DiskOperation::kSync) return DiskResponse{};
+  if (request.operation == DiskOperation::kListDataRanges) {
+    return DiskResponse{.ranges = file.list_data_ranges(request.offset, request.size)};
+  }
+  if (request.operation == DiskOperation::kDeallocateRange) {
+    file.deallocate_range(request.offset, request.size);
+    return DiskResponse{};
+  }
   const uint64_t size = request.operation == DiskOperation::kRead ? request.size : request.data.size();
   REDOGUARD_CHECK(
       (request.offset | size | reinterpret_cast<uintptr_t>(request.data.data())) % kDiskBlockSize == 0,

@@ -7,16 +7,9 @@ constexpr size_t kSectorSize = 512;
 
 }  // namespace
 
-uint64_t SimulatedFile::get_used_size() const {
-  if (reserved_size_ == 0) return blocks_.size() * kDiskBlockSize;
-  const auto first_unreserved = blocks_.lower_bound(reserved_size_ / kDiskBlockSize);
-  return reserved_size_ + std::distance(first_unreserved, blocks_.end()) * kDiskBlockSize;
-}
-
 uint64_t SimulatedFile::get_unreserved_size(uint64_t offset, uint64_t size) const {
   uint64_t unreserved_size = 0;
-  for (uint64_t position = std::max(offset, reserved_size_); position < offset + size;
-       position += kDiskBlockSize) {
+  for (uint64_t position = offset; position < offset + size; position += kDiskBlockSize) {
     if (!blocks_.contains(position / kDiskBlockSize)) unreserved_size += kDiskBlockSize;
   }
   return unreserved_size;
@@ -30,17 +23,35 @@ std::vector<uint64_t> SimulatedFile::list_nonzero_blocks() const {
   return offsets;
 }
 
-void SimulatedFile::resize_file(uint64_t size) {
-  size_ = size;
-  reserved_size_ = std::min(reserved_size_, size);
-  const uint64_t block_count = round_up(size, kDiskBlockSize) / kDiskBlockSize;
-  blocks_.erase(blocks_.lower_bound(block_count), blocks_.end());
-  unsynced_blocks_.erase(unsynced_blocks_.lower_bound(block_count), unsynced_blocks_.end());
+std::vector<DiskRange> SimulatedFile::list_data_ranges(uint64_t offset, uint64_t size) const {
+  std::vector<DiskRange> ranges;
+  for (auto entry = blocks_.lower_bound(offset / kDiskBlockSize);
+       entry != blocks_.end() && entry->first * kDiskBlockSize < offset + size; ++entry) {
+    const uint64_t start = entry->first * kDiskBlockSize;
+    if (ranges.empty() || ranges.back().end != start) ranges.push_back({start});
+    ranges.back().end = start + kDiskBlockSize;
+  }
+  return ranges;
 }
 
-void SimulatedFile::reserve_space(uint64_t size) {
-  size_ = std::max(size_, size);
-  reserved_size_ = size_;
+void SimulatedFile::resize_file(uint64_t size) {
+  if (size < size_) deallocate_range(size, size_ - size);
+  size_ = size;
+}
+
+void SimulatedFile::reserve_space(uint64_t offset, uint64_t size) {
+  size_ = std::max(size_, offset + size);
+  auto next = blocks_.lower_bound(offset / kDiskBlockSize);
+  for (uint64_t index = offset / kDiskBlockSize; index * kDiskBlockSize < offset + size; ++index) {
+    next = std::next(blocks_.try_emplace(next, index));
+  }
+}
+
+void SimulatedFile::deallocate_range(uint64_t offset, uint64_t size) {
+  const uint64_t first_index = round_up(offset, kDiskBlockSize) / kDiskBlockSize;
+  const uint64_t end_index = round_up(offset + size, kDiskBlockSize) / kDiskBlockSize;
+  blocks_.erase(blocks_.lower_bound(first_index), blocks_.lower_bound(end_index));
+  unsynced_blocks_.erase(unsynced_blocks_.lower_bound(first_index), unsynced_blocks_.lower_bound(end_index));
 }
 
 void SimulatedFile::read_range(uint64_t offset, std::span<char> output) const {

@@ -11,13 +11,15 @@ namespace redoguard {
 class SimulatedFile {
  public:
   [[nodiscard]] uint64_t get_size() const { return size_; }
-  [[nodiscard]] uint64_t get_used_size() const;
+  [[nodiscard]] uint64_t get_used_size() const { return blocks_.size() * kDiskBlockSize; }
   // The disk space that a write of this range would take in addition.
   [[nodiscard]] uint64_t get_unreserved_size(uint64_t offset, uint64_t size) const;
   // Returns their offsets.
   [[nodiscard]] std::vector<uint64_t> list_nonzero_blocks() const;
+  [[nodiscard]] std::vector<DiskRange> list_data_ranges(uint64_t offset, uint64_t size) const;
   void resize_file(uint64_t size);
-  void reserve_space(uint64_t size);
+  void reserve_space(uint64_t offset, uint64_t size);
+  void deallocate_range(uint64_t offset, uint64_t size);
 
   // `output` is zeroed.
   void read_range(uint64_t offset, std::span<char> output) const;
@@ -35,8 +37,7 @@ class SimulatedFile {
   };
 
   uint64_t size_ = 0;
-  uint64_t reserved_size_ = 0;
-  absl::btree_map<uint64_t, BlockPointer> blocks_;
+  absl::btree_map<uint64_t, BlockPointer> blocks_;  // Those that are reserved or written.
   // Per block with unsynced writes: the durable version, then the later ones.
   absl::btree_map<uint64_t, std::vector<BlockVersion>> unsynced_blocks_;
 };

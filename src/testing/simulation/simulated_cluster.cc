@@ -184,7 +184,10 @@ void SimulatedCluster::create_process(Node& node) {
     if (node.process == &process) restart_after_termination(node.host, reason);
   });
   if (node.host.instance == InstanceId{}) {
-    node.storage = std::make_unique<StorageService>(process, get_disk(node.host.site), settings_.storage);
+    StorageSettings storage = settings_.storage;
+    storage.site = node.host.site;
+    storage.sites = list_sites();
+    node.storage = std::make_unique<StorageService>(process, get_disk(node.host.site), storage);
     return;
   }
   node.session_loop = &process.create_loop("session");

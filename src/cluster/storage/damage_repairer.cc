@@ -1,0 +1,135 @@
+#include "cluster/storage/damage_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/storage/request_router.h"
+
+namespace redoguard::storage {
+namespace {
+
+constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kReadTimeout = 30s;
+constexpr uint64_t kFrameRepairSize = kMebibyte;
+
+Task<SharedBytes> wait_for_bytes(Future<SharedBytes> bytes) { co_return co_await bytes; }
+
+}  // namespace
+
+DamageRepairer::DamageRepairer(SiteStore& store, SerialQueue& control_queue)
+    : store_(store), context_(store.get_redo_context()), control_queue_(control_queue) {}
+
+std::vector<DamageRepairer::Source> DamageRepairer::list_sources() const {
+  std::vector<Source> sources;
+  for (const std::string& site : context_.settings.sites) {
+    if (site != context_.settings.site) sources.push_back({site});
+  }
+  const ClusterConfiguration& configuration = context_.view.record.configuration;
+  std::ranges::stable_partition(sources, [&](const Source& source) {
+    return source.site == configuration.primary_site || source.site == configuration.synchronous_site;
+  });
+  return sources;
+}
+
+RpcClient& DamageRepairer::get_client(const std::string& site, Service service) {
+  const Address address{site, {}, service};
+  return clients_.try_emplace(address, context_.loop, address).first->second;
+}
+
+Future<bool> DamageRepairer::fetch_status(Source& source) {
+  Future<bool> completion;
+  get_client(source.site, Service::kStorage)
+      .send_request(GetStorageStatus{}, kStatusTimeout, [&source, completion](Result<StorageStatus> status) {
+        source.is_reachable = status.has_value();
+        if (status) source.status = std::move(*status);
+        completion.set_value(true);
+      });
+  return completion;
+}
+
+// ReadSegment repairs nothing, so two damaged sites never wait for each other.
+Future<SharedBytes> DamageRepairer::fetch_blocks(Source& source, const StreamRange& range) {
+  Future<SharedBytes> blocks;
+  get_client(source.site, Service::kPageStorage)
+      .send_request(ReadSegment{range}, kReadTimeout, [&source, range, blocks](Result<StreamBytes> response) {
+        if (!response && response.error().code != ErrorCode::kNotFound) source.is_reachable = false;
+        const bool is_complete = response && response->bytes.size() == range.end.value - range.start.value;
+        blocks.set_value(is_complete ? std::move(response->bytes) : SharedBytes());
+      });
+  return blocks;
+}
+
+Task<bool> DamageRepairer::rewrite_bytes(const Source& source, ValuePosition position, ByteSpan bytes) {
+  const Future<Result<>> completion;
+  control_queue_.enqueue_task(
+      forward_result<void>(store_.rewrite_bytes(source.status.view.record, position, bytes),
+                           [this, completion](const Result<>& result) {
+                             context_.loop.post_task([completion, result] { completion.set_value(result); });
+                           }));
+  const Result<> outcome = co_await completion;
+  spdlog::warn("read damaged bytes from site {}: thread={} offset={} size={}; {}", source.site,
+               position.stream + 1, position.offset, bytes.size(),
+               outcome ? "they are repaired" : "they are not rewritten: " + outcome.error().message);
+  co_return outcome.has_value();
+}
+
+Task<Result<>> DamageRepairer::repair_values(std::vector<VerifiedRead> reads) {
+  std::string unreachable_site;
+  std::vector<Source> sources = list_sources();
+  for (Source& source : sources) {
+    co_await fetch_status(source);
+    if (source.is_reachable) {
+      const BlockSource blocks{[&](const StreamRange& range) { return fetch_blocks(source, range); }};
+      std::vector<VerifiedRead> failed_reads = co_await execute_reads(blocks, reads);
+      auto failed_read = failed_reads.begin();
+      for (const VerifiedRead& read : reads) {
+        if (failed_read != failed_reads.end() && failed_read->destination == read.destination &&
+            failed_read->reference == read.reference) {
+          ++failed_read;
+          continue;
+        }
+        ++repair_count_;
+        const ByteSpan value(read.destination, read.reference.size);
+        co_await rewrite_bytes(source, read.reference.position, value);
+      }
+      reads = std::move(failed_reads);
+      if (reads.empty()) co_return Result<>();
+    }
+    if (!source.is_reachable) unreachable_site = source.site;
+  }
+  failed_repair_count_ += reads.size();
+  const ValueReference& reference = reads.front().reference;
+  const auto error =
+      make_error(unreachable_site.empty() ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
+                 "damaged value: thread={} offset={} size={}; {}", reference.position.stream + 1,
+                 reference.position.offset, reference.size,
+                 unreachable_site.empty()
+                     ? "no site has an intact copy"
+                     : fmt::format("site {} may have an intact copy, but is unreachable", unreachable_site));
+  spdlog::error("{}", error.value().message);
+  co_return error;
+}
+
+Task<bool> DamageRepairer::repair_frames(StreamIndex stream, StreamPosition start) {
+  std::vector<Source> sources = list_sources();
+  for (Source& source : sources) {
+    co_await fetch_status(source);
+    if (stream >= source.status.streams.size()) continue;
+    const RedoOffset limit =
+        std::min(source.status.streams[stream].tail.offset, store_.get_stream(stream).get_tail().offset);
+    if (limit <= start.offset) continue;
+    const FrameScanner scanner(context_, stream, FrameLayout::kStored, [&](RedoOffset offset, uint64_t size) {
+      return wait_for_bytes(fetch_blocks(source, {stream, offset, {offset.value + size}}));
+    });
+    const ValidFrames valid = co_await scanner.read_next_frames(start, limit, kFrameRepairSize);
+    if (valid.frames.empty()) continue;
+    const ValuePosition position{stream, start.offset};
+    const bool is_rewritten = co_await rewrite_bytes(source, position, valid.frames.get_span());
+    if (!is_rewritten) continue;
+    ++repair_count_;
+    co_return true;
+  }
+  ++failed_repair_count_;
+  co_return false;
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/storage/site_store.h"
+
+namespace redoguard::storage {
+
+// Reads damaged values and frames from the storage of the other sites, and rewrites them.
+class DamageRepairer {
+ public:
+  // `control_queue` runs the tasks of `store`.
+  DamageRepairer(SiteStore& store, SerialQueue& control_queue);
+
+  // Completes `reads`, which have failed locally. kCorruption if no site has one of the values, and
+  // kUnavailable if only an unreachable site may have it.
+  Task<Result<>> repair_values(std::vector<VerifiedRead> reads);
+  // Returns whether the frame at `start`, and possibly later ones, have been rewritten.
+  Task<bool> repair_frames(StreamIndex stream, StreamPosition start);
+
+  [[nodiscard]] uint64_t get_repair_count() const { return repair_count_; }
+  [[nodiscard]] uint64_t get_failed_repair_count() const { return failed_repair_count_; }
+
+ private:
+  // One use of another site.
+  struct Source {
+    std::string site;
+    bool is_reachable = true;
+    StorageStatus status;
+  };
+
+  // The other sites, with those that the commits pass through first.
+  [[nodiscard]] std::vector<Source> list_sources() const;
+  RpcClient& get_client(const std::string& site, Service service);
+  // These clear `source.is_reachable` if it does not answer. The bytes are empty if it lacks them.
+  Future<bool> fetch_status(Source& source);
+  Future<SharedBytes> fetch_blocks(Source& source, const StreamRange& range);
+  // Replaces the site's bytes at `position` with `bytes` from `source`, if both sites have one history.
+  Task<bool> rewrite_bytes(const Source& source, ValuePosition position, ByteSpan bytes);
+
+  SiteStore& store_;
+  const RedoContext& context_;
+  SerialQueue& control_queue_;
+  std::map<Address, RpcClient> clients_;
+  uint64_t repair_count_ = 0;
+  uint64_t failed_repair_count_ = 0;
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,193 @@
+#include "cluster/storage/stream_read_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace redoguard::storage {
+namespace {
+
+constexpr size_t kMaxReadCount = 4096;  // In progress per loop.
+constexpr Duration kRepairRetryInterval = 1s;
+
+Result<> check_range(const StreamRange& range) {
+  if (range.stream < kMaxStreamCount && range.start <= range.end && range.end <= kMaxRedoOffset) return {};
+  return make_error(ErrorCode::kInvalidArgument, "invalid range: thread={} start={} end={}",
+                    uint64_t{range.stream} + 1, range.start, range.end);
+}
+
+}  // namespace
+
+StreamReadService::StreamReadService(SiteStore& store, DiskClient& page_disk, SerialQueue& control_queue)
+    : store_(store),
+      context_(store.get_redo_context()),
+      map_(context_.segments.get_map()),
+      page_disk_(page_disk),
+      repairer_(store, control_queue) {}
+
+template <typename Request>
+void StreamReadService::route_request(RequestRouter& router, EventLoop& loop, ReadScope& scope) {
+  using Response = typename Request::Response;
+  router.route_request<Request>(loop, [this, &scope](Request request, ResultCallback<Response> respond) {
+    if (scope.read_count >= kMaxReadCount) {
+      return respond(make_error(ErrorCode::kUnavailable, "too many reads: read_count={}", scope.read_count));
+    }
+    ++scope.read_count;
+    scope.tasks.start_task(
+        forward_result<Response>(execute_request(std::move(request)),
+                                 [&scope, respond = std::move(respond)](Result<Response> response) {
+                                   --scope.read_count;
+                                   respond(std::move(response));
+                                 }));
+  });
+}
+
+void StreamReadService::route_requests(RequestRouter& router) {
+  route_request<ReadFrames>(router, context_.loop, main_scope_);
+  route_request<ListSegments>(router, context_.loop, main_scope_);
+  route_request<ReadSegment>(router, context_.loop, main_scope_);
+  route_request<ReadValues>(router, page_disk_.get_loop(), page_scope_);
+}
+
+bool StreamReadService::has_damage() const {
+  if (!damage_) return false;
+  const RedoStream& stream = store_.get_stream(damage_->stream);
+  return stream.get_truncation_count() == damage_->truncation_count &&
+         stream.get_start().offset <= damage_->offset;
+}
+
+void StreamReadService::add_status(StorageStatus& status) const {
+  if (has_damage()) status.damage = damage_->message;
+  status.repair_count = repairer_.get_repair_count();
+  status.failed_repair_count = repairer_.get_failed_repair_count();
+}
+
+Task<Result<FrameRange>> StreamReadService::execute_request(ReadFrames request) {
+  if (const auto stream = store_.find_stream(request.stream); !stream)
+    co_return tl::unexpected(stream.error());
+  if (request.layout > FrameLayout::kWithoutValues) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown layout={}", static_cast<int>(request.layout));
+  }
+  for (RedoOffset repaired_end;;) {
+    StreamPosition damage_start;
+    Result<FrameRange> range = co_await store_.get_reader(request.stream).read_frames(request, damage_start);
+    if (range || range.error().code != ErrorCode::kCorruption) co_return range;
+    const uint64_t truncation_count = store_.get_stream(request.stream).get_truncation_count();
+    bool is_repaired = false;
+    if (damage_start.offset >= repaired_end)
+      is_repaired = co_await repairer_.repair_frames(request.stream, damage_start);
+    if (is_repaired) {
+      repaired_end.value = damage_start.offset.value + 1;
+      continue;
+    }
+    if (!has_damage()) {
+      damage_ = {range.error().message, request.stream, damage_start.offset, truncation_count};
+      spdlog::error("{}", damage_->message);
+      if (!is_retrying_repair_) main_scope_.tasks.start_task(retry_repair());
+    }
+    co_return range;
+  }
+}
+
+// The only site with an intact copy may have been unreachable.
+Task<> StreamReadService::retry_repair() {
+  is_retrying_repair_ = true;
+  while (has_damage()) {
+    const ReadFrames request{damage_->stream, damage_->offset, 1};
+    co_await sleep_until(context_.loop, context_.loop.get_time() + kRepairRetryInterval);
+    const Result<FrameRange> range = co_await execute_request(request);
+    if (range && damage_->stream == request.stream && damage_->offset == request.offset) damage_.reset();
+  }
+  is_retrying_repair_ = false;
+}
+
+Task<Result<StoredRanges>> StreamReadService::execute_request(ListSegments /*request*/) {
+  StoredRanges stored;
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    const RedoOffset tail = store_.get_stream(stream).get_tail().offset;
+    for (const StreamRange& segment :
+         map_.list_segments({stream, {}, {round_up(tail.value, map_.get_segment_size())}})) {
+      stored.ranges.push_back({stream, segment.start, std::min(segment.end, tail)});
+    }
+  }
+  co_return stored;
+}
+
+Result<> StreamReadService::check_stored(const StreamRange& range) const {
+  if (map_.is_stored(range)) return {};
+  return make_error(
+      ErrorCode::kNotFound, "the range is deleted or past the tail: thread={} start={} end={} tail_offset={}",
+      range.stream + 1, range.start, range.end, store_.get_stream(range.stream).get_tail().offset);
+}
+
+Task<Result<StreamBytes>> StreamReadService::execute_request(ReadSegment request) {
+  const StreamRange& range = request.range;
+  const uint64_t size = range.end.value - range.start.value;
+  Result<> validity = check_range(range).and_then([&] { return check_stored(range); });
+  if (validity && (range != align_range(range) || size > kMaxPayloadSize)) {
+    validity = make_error(ErrorCode::kInvalidArgument, "unaligned or oversized range: start={} end={}",
+                          range.start, range.end);
+  }
+  if (!validity) co_return tl::unexpected(validity.error());
+  const RedoStream& stream = store_.get_stream(range.stream);
+  const uint64_t truncation_count = stream.get_truncation_count();
+  SharedBytes bytes = co_await context_.segments.read_range(range.stream, range.start, size);
+  // The slot of a deleted segment may have been reused during the read.
+  validity = check_stored(range);
+  if (!validity) co_return tl::unexpected(validity.error());
+  if (truncation_count != stream.get_truncation_count()) {
+    co_return make_error(ErrorCode::kUnavailable, "thread was truncated during the read: thread={}",
+                         range.stream + 1);
+  }
+  co_return StreamBytes{std::move(bytes)};
+}
+
+Task<Result<StreamBytes>> StreamReadService::execute_request(ReadValues request) {
+  std::vector<VerifiedRead> reads;
+  reads.reserve(request.references.size());
+  uint64_t total_size = 0;
+  for (const ValueReference& reference : request.references) {
+    const Result<> validity = check_range(reads.emplace_back(VerifiedRead{reference}).get_range());
+    if (!validity) co_return tl::unexpected(validity.error());
+    total_size += reference.size;
+  }
+  if (total_size > kMaxPayloadSize) {
+    co_return make_error(ErrorCode::kLimitExceeded, "values of total_size={} exceed {}", total_size,
+                         kMaxPayloadSize);
+  }
+  const auto buffer = std::make_shared_for_overwrite<char[]>(total_size);
+  char* destination = buffer.get();
+  for (VerifiedRead& read : reads)
+    read.destination = std::exchange(destination, destination + read.reference.size);
+
+  const BlockSource source = make_local_source(page_disk_, map_);
+  const std::vector<VerifiedRead> failed_reads = co_await execute_reads(source, std::move(reads));
+  if (!failed_reads.empty()) {
+    const Future<Result<>> completion;
+    const auto report_outcome = [this, completion](const Result<>& outcome) {
+      page_disk_.get_loop().post_task([completion, outcome] { completion.set_value(outcome); });
+    };
+    context_.loop.post_task([this, failed_reads, report_outcome] {
+      main_scope_.tasks.start_task(forward_result<void>(complete_failed_reads(failed_reads), report_outcome));
+    });
+    const Result<> outcome = co_await completion;
+    if (!outcome) co_return tl::unexpected(outcome.error());
+  }
+  if (request.omits_bytes) co_return StreamBytes{};
+  co_return StreamBytes{{buffer, {buffer.get(), total_size}}};
+}
+
+Task<Result<>> StreamReadService::complete_failed_reads(std::vector<VerifiedRead> reads) {
+  for (const VerifiedRead& read : reads) {
+    const StreamRange range = read.get_range();
+    co_await store_.get_stream(range.stream).wait_until_durable(range.end);
+    if (Result<> presence = check_stored(range); !presence) co_return presence;
+  }
+  const BlockSource source = make_local_source(context_.disk, map_);
+  const std::vector<VerifiedRead> failed_reads = co_await execute_reads(source, std::move(reads));
+  for (const VerifiedRead& read : failed_reads) {
+    if (Result<> presence = check_stored(read.get_range()); !presence) co_return presence;
+  }
+  if (failed_reads.empty()) co_return Result<>();
+  co_return co_await repairer_.repair_values(failed_reads);
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "cluster/storage/damage_repairer.h"
+#include "cluster/storage/request_router.h"
+
+namespace redoguard::storage {
+
+// Serves the reads of frames, values and segments, and has the damage that they find repaired.
+class StreamReadService {
+ public:
+  // `page_disk` belongs to the page loop, and `control_queue` runs the tasks of `store`.
+  StreamReadService(SiteStore& store, DiskClient& page_disk, SerialQueue& control_queue);
+
+  void route_requests(RequestRouter& router);
+  // Adds the repair counts, and names a damaged frame that could not be repaired.
+  void add_status(StorageStatus& status) const;
+
+ private:
+  // The reads in progress on one loop.
+  struct ReadScope {
+    size_t read_count = 0;
+    TaskScope tasks;
+  };
+  struct FrameDamage {
+    std::string message;
+    StreamIndex stream = 0;
+    RedoOffset offset;
+    uint64_t truncation_count = 0;
+  };
+
+  template <typename Request>
+  void route_request(RequestRouter& router, EventLoop& loop, ReadScope& scope);
+  Task<Result<FrameRange>> execute_request(ReadFrames request);
+  Task<Result<StoredRanges>> execute_request(ListSegments request);
+  Task<Result<StreamBytes>> execute_request(ReadSegment request);
+  // Runs on the page loop. Only values that it does not find intact involve the main loop.
+  Task<Result<StreamBytes>> execute_request(ReadValues request);
+  Task<Result<>> complete_failed_reads(std::vector<VerifiedRead> reads);
+  [[nodiscard]] Result<> check_stored(const StreamRange& range) const;
+  // Whether `damage_` is set, and its frame is still part of the retained redo.
+  [[nodiscard]] bool has_damage() const;
+  Task<> retry_repair();
+
+  SiteStore& store_;
+  const RedoContext& context_;
+  const SegmentMap& map_;
+  DiskClient& page_disk_;
+  DamageRepairer repairer_;
+  std::optional<FrameDamage> damage_;
+  bool is_retrying_repair_ = false;
+  ReadScope main_scope_;
+  ReadScope page_scope_;
+};
+
+}  // namespace redoguard::storage

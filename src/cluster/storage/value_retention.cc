@@ -1,0 +1,69 @@
+#include "cluster/storage/value_retention.h"
+
+#include "common/base/mutation.h"
+
+namespace redoguard::storage {
+
+Result<> ValueRetention::add_release(ReleaseValues release) {
+  ValuePosition previous_end;
+  for (const StreamRange& range : release.referenced_ranges) {
+    if (range.end < range.start || ValuePosition{range.stream, range.start} < previous_end) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "referenced_ranges are not ascending and disjoint: thread={} start={} end={}",
+                        uint64_t{range.stream} + 1, range.start, range.end);
+    }
+    previous_end = {range.stream, range.end};
+  }
+  std::erase_if(pending_releases_, [&](const ReleaseValues& other) { return other.scn >= release.scn; });
+  if (pending_releases_.size() > 1) pending_releases_.pop_back();
+  pending_releases_.push_back(std::move(release));
+  return {};
+}
+
+void ValueRetention::forget_releases() {
+  release_.reset();
+  pending_releases_.clear();
+  streams_ = {};
+}
+
+void ValueRetention::activate_release(Scn retention_scn) {
+  while (!pending_releases_.empty() && pending_releases_.front().scn <= retention_scn) {
+    release_ = std::move(pending_releases_.front());
+    pending_releases_.erase(pending_releases_.begin());
+    for (StreamState& state : streams_) state.checked_end = {};
+  }
+}
+
+bool ValueRetention::is_referenced(const StreamRange& segment) const {
+  const std::vector<StreamRange>& ranges = release_->referenced_ranges;
+  const auto range = std::ranges::upper_bound(ranges, ValuePosition{segment.stream, segment.start}, {},
+                                              [](const StreamRange& other) {
+                                                return ValuePosition{other.stream, other.end};
+                                              });
+  return range != ranges.end() && range->stream == segment.stream && range->start < segment.end;
+}
+
+ValueRetention::Deletion ValueRetention::select_segments(const ControlRecord& control, Scn retention_scn) {
+  activate_release(is_mutation_enabled(Mutation::kDeleteBeforeRetention) ? kMaxScn : retention_scn);
+  // A commit after the release may still introduce a reference to a newer frame.
+  const auto is_past_horizon = [&](const StreamPosition& start) {
+    return release_ && start.scn <= release_->scn &&
+           release_->scn.value - start.scn.value >= settings_.reference_horizon;
+  };
+  Deletion deletion;
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
+    auto& [starts, checked_end] = streams_[stream];
+    const StreamPosition& start = control.boundaries[stream].front();
+    if (starts.empty() || starts.back() != start) starts.push_back(start);
+    while (starts.size() > 1 && is_past_horizon(starts[1])) starts.pop_front();
+    if (!is_past_horizon(starts.front())) continue;
+    const RedoOffset end = map_.get_segment_start(starts.front().offset);
+    for (const StreamRange& segment : map_.list_segments({stream, std::exchange(checked_end, end), end})) {
+      if (!is_referenced(segment)) deletion.segments.push_back(segment);
+    }
+    deletion.scn = release_->scn;
+  }
+  return deletion;
+}
+
+}  // namespace redoguard::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cluster/storage/control_record.h"
+#include "cluster/storage/segment_map.h"
+#include "common/protocol/value_messages.h"
+
+namespace redoguard::storage {
+
+// Decides which segments before the retained redo no row can reference any more.
+class ValueRetention {
+ public:
+  struct Deletion {
+    Scn scn;  // Of the ReleaseValues that permits it.
+    std::vector<StreamRange> segments;
+  };
+
+  ValueRetention(const StorageSettings& settings, const SegmentMap& map) : settings_(settings), map_(map) {}
+
+  [[nodiscard]] Result<> add_release(ReleaseValues release);
+  // Required when the site may continue with another history, in which the released values may be referenced.
+  void forget_releases();
+  // Returns each segment once. No recovery, rewind or other site needs the rows as of an SCN below
+  // `retention_scn`.
+  [[nodiscard]] Deletion select_segments(const ControlRecord& control, Scn retention_scn);
+
+ private:
+  struct StreamState {
+    std::deque<StreamPosition> starts;  // Of the retained redo, over time. Each bounds the SCNs before it.
+    RedoOffset checked_end;             // `release_` has been applied to the segments before it.
+  };
+
+  void activate_release(Scn retention_scn);
+  [[nodiscard]] bool is_referenced(const StreamRange& segment) const;
+
+  const StorageSettings& settings_;
+  const SegmentMap& map_;
+  // The newest one that the retention SCN has reached.
+  std::optional<ReleaseValues> release_;
+  // The oldest and the newest of the others. Under load the retention SCN never reaches the newest.
+  std::vector<ReleaseValues> pending_releases_;
+  std::array<StreamState, kMaxStreamCount> streams_;
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,154 @@
+#include "platform/disk/group_writer.h"
+
+#include <utility>
+
+#include "common/base/check.h"
+#include "common/base/thread_setup.h"
+
+namespace redoguard {
+namespace {
+
+// A write that takes longer joins a later flush, so that it does not delay the other streams.
+constexpr Duration kWriteTimeout = 2ms;
+
+int get_option(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
+
+}  // namespace
+
+Result<std::unique_ptr<GroupWriter>> GroupWriter::create_writer(Directory& directory,
+                                                                DiskJobHandler write_durably) {
+  auto writer = std::make_unique<GroupWriter>(directory, std::move(write_durably));
+  for (int index = 0; index < get_option("GROUP_THREADS", 1); ++index) {
+    io_uring& ring = writer->rings_.emplace_back();
+    if (Result<> result = initialize_ring(ring, directory); !result) return tl::unexpected(result.error());
+    writer->threads_.emplace_back(&GroupWriter::run_thread, writer.get(), std::ref(ring));
+  }
+  return writer;
+}
+
+GroupWriter::~GroupWriter() {
+  if (threads_.empty()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  condition_.notify_all();
+  for (auto& thread : threads_) thread.join();
+  for (auto& ring : rings_) io_uring_queue_exit(&ring);
+}
+
+void GroupWriter::submit_job(std::unique_ptr<DiskJob> job) {
+  EventLoop& loop = job->loop;
+  std::unique_lock lock(mutex_);
+  queued_jobs_.push_back(std::move(job));
+  const bool is_first = queued_jobs_.size() == 1;
+  lock.unlock();
+  if (is_first) loop.post_task([this] { condition_.notify_one(); });
+}
+
+GroupWriter::Jobs GroupWriter::take_jobs(bool waits) {
+  std::unique_lock lock(mutex_);
+  if (waits) condition_.wait(lock, [this] { return is_stopping_ || !queued_jobs_.empty(); });
+  Jobs jobs;
+  for (; !is_stopping_ && !queued_jobs_.empty() && jobs.size() < kRingEntryCount / 2;
+       queued_jobs_.pop_front()) {
+    jobs.push_back(std::move(queued_jobs_.front()));
+  }
+  return jobs;
+}
+
+void GroupWriter::run_thread(io_uring& ring_) {
+  set_up_thread("durable-write");
+  const bool is_staged = get_option("GROUP_STAGED", 0);
+  for (unsigned in_flight_count = 0;;) {
+    std::unique_lock stage_lock(stage_mutex_, std::defer_lock);
+    if (is_staged && in_flight_count == 0) stage_lock.lock();
+    Jobs jobs = take_jobs(in_flight_count == 0);
+    if (jobs.empty() && in_flight_count == 0) return;
+    const unsigned started_count = start_writes(ring_, std::move(jobs));
+    in_flight_count += started_count;
+    io_uring_cqe* completion = nullptr;
+    __kernel_timespec timeout{0, kWriteTimeout / 1ns};
+    const int result =
+        io_uring_submit_and_wait_timeout(&ring_, &completion, std::max(started_count, 1U), &timeout, nullptr);
+    REDOGUARD_CHECK(
+        result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN || result == -EBUSY,
+        "result={}", result);
+    Jobs written_jobs;
+    for (; io_uring_peek_cqe(&ring_, &completion) == 0; --in_flight_count) {
+      const std::unique_ptr<MergedWrite> write(static_cast<MergedWrite*>(io_uring_cqe_get_data(completion)));
+      finish_write(*write, completion->res, written_jobs);
+      io_uring_cqe_seen(&ring_, completion);
+    }
+    if (stage_lock) stage_lock.unlock();
+    flush_writes(std::move(written_jobs));
+  }
+}
+
+unsigned GroupWriter::start_writes(io_uring& ring_, Jobs jobs) {
+  std::ranges::sort(jobs, {},
+                    [](const auto& job) { return std::tie(job->request.file_name, job->request.offset); });
+  unsigned started_count = 0;
+  for (auto job = jobs.begin(); job != jobs.end();) {
+    const DiskRequest& first = (*job)->request;
+    const auto file = directory_.open_file(first.file_name);
+    if (!file) {
+      (*job++)->complete_job(tl::unexpected(file.error()));
+      continue;
+    }
+    auto write = std::make_unique<MergedWrite>();
+    for (; job != jobs.end() && (*job)->request.offset == first.offset + write->size &&
+           (*job)->request.file_name == first.file_name;
+         ++job) {
+      const SharedBytes& data = (*job)->request.data;
+      write->buffers.push_back({const_cast<char*>(data.data()), data.size()});
+      write->size += data.size();
+      write->jobs.emplace_back(std::move(*job))->file = *file;
+    }
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    REDOGUARD_CHECK(entry != nullptr, "started_count={}", started_count);
+    io_uring_prep_writev(entry, (*file)->get_value(), write->buffers.data(), write->buffers.size(),
+                         first.offset);
+    io_uring_sqe_set_data(entry, write.release());
+    ++started_count;
+  }
+  return started_count;
+}
+
+void GroupWriter::finish_write(MergedWrite& write, int result, Jobs& written_jobs) {
+  for (std::unique_ptr<DiskJob>& job : write.jobs) {
+    if (std::cmp_equal(result, write.size)) {
+      written_jobs.push_back(std::move(job));
+    } else if (result >= 0 || result == -EAGAIN || result == -EINTR) {
+      write_durably_(std::move(job));
+    } else {
+      job->complete_job(directory_.make_system_error("write", job->request.file_name, -result));
+    }
+  }
+}
+
+void GroupWriter::flush_writes(Jobs jobs) {
+  while (!jobs.empty()) {
+    const DiskJob& first = *jobs.front();
+    Result<DiskResponse> response;
+    if (fdatasync(first.file->get_value()) != 0) {
+      response = directory_.make_system_error("fsync", first.request.file_name, errno);
+    }
+    // One task runs all callbacks, so the loop wakes once and sends its responses together.
+    std::vector<DiskCallback> callbacks;
+    Jobs other_jobs;
+    for (std::unique_ptr<DiskJob>& job : jobs) {
+      if (job->request.file_name == first.request.file_name && &job->loop == &first.loop) {
+        callbacks.push_back(std::move(job->callback));
+      } else {
+        other_jobs.push_back(std::move(job));
+      }
+    }
+    first.loop.post_task([callbacks = std::move(callbacks), response] {
+      for (const DiskCallback& callback : callbacks) callback(response);
+    });
+    jobs = std::move(other_jobs);
+  }
+}
+
+}  // namespace redoguard
