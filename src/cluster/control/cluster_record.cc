@@ -18,21 +18,36 @@ struct ClusterRecordVersion1 {
   std::vector<EpochRecord> history;
 };
 
+struct CopyProgressVersion1 {
+  bool is_rewind = false;
+  uint64_t source_start_id = 0;
+  Checkpoint checkpoint;
+  PageId next_page_id;
+  PageId page_limit;
+  bool are_pages_copied = false;
+};
+
 struct SiteControlStateVersion1 {
   std::optional<ClusterRecordVersion1> newest_record;
   std::vector<uint64_t> epoch_ids;
   uint64_t verified_term = 0;
   uint64_t exported_epoch_id = 0;
-  std::optional<CopyProgress> copy;
+  std::optional<CopyProgressVersion1> copy;
 };
 
 ClusterRecord migrate_value(const ClusterRecordVersion1& record) {
   return {record.configuration, record.is_initialized, record.is_detached, record.promotion, record.history};
 }
 
+CopyProgress migrate_value(const CopyProgressVersion1& copy) {
+  return {copy.is_rewind,    copy.source_start_id, copy.checkpoint,
+          copy.next_page_id, copy.page_limit,      copy.are_pages_copied};
+}
+
 SiteControlState migrate_value(const SiteControlStateVersion1& state) {
   return {state.newest_record ? std::optional(migrate_value(*state.newest_record)) : std::nullopt,
-          state.epoch_ids, state.verified_term, state.exported_epoch_id, state.copy};
+          state.epoch_ids, state.verified_term, state.exported_epoch_id,
+          state.copy ? std::optional(migrate_value(*state.copy)) : std::nullopt};
 }
 
 WriteLease migrate_value(const WriteLease& lease) { return lease; }

@@ -3,6 +3,7 @@
 // What the control plane stores in the configuration store and in each site's record.
 
 #include "common/protocol/storage_messages.h"
+#include "common/redo/value_reference.h"
 
 namespace redoguard {
 
@@ -121,7 +122,10 @@ struct CopyProgress {
   Checkpoint checkpoint;         // Where the site continues when the copy is complete.
   PageId next_page_id;
   PageId page_limit;
-  bool are_pages_copied = false;
+  bool are_pages_copied = false;  // In a seed, the segments too.
+  ValuePosition next_position;    // A seed has copied the segments before it.
+  uint64_t copied_segment_size = 0;
+  Scn deletion_scn;  // Of the source, after the copy.
 };
 
 // The content of SiteRecord::control_state.

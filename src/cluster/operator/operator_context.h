@@ -11,7 +11,7 @@ struct OperatorSettings {
   Duration request_timeout = 20s;
   Duration poll_interval = 20ms;
   uint32_t copy_batch_page_count = 512;
-  uint32_t copy_batch_count = 4;             // Batches in flight.
+  uint32_t copy_batch_count = 8;             // Batches in flight.
   uint32_t copy_progress_page_count = 8192;  // A seed stores its progress after this many pages.
 };
 

@@ -4,9 +4,32 @@
 
 #include "cluster/operator/dropped_redo.h"
 #include "cluster/operator/page_transfer.h"
+#include "cluster/operator/segment_transfer.h"
+#include "common/base/mutation.h"
 
 namespace redoguard {
 namespace {
+
+// Storing the progress empties the pipeline, and segments are most of a large database.
+constexpr uint64_t kSegmentProgressFactor = 8;
+
+uint64_t get_total_size(std::span<const StreamRange> ranges) {
+  uint64_t size = 0;
+  for (const StreamRange& range : ranges) size += range.end.value - range.start.value;
+  return size;
+}
+
+// Removes the first elements of `ranges`, about `max_size` bytes, and returns them.
+std::span<const StreamRange> take_ranges(std::span<const StreamRange>& ranges, uint64_t max_size) {
+  size_t count = 0;
+  for (uint64_t size = 0; count < ranges.size() && size < max_size; ++count)
+    size += get_total_size(ranges.subspan(count, 1));
+  return std::exchange(ranges, ranges.subspan(count)).first(count);
+}
+
+CopyProgress make_seed_progress(const StorageStatus& source) {
+  return {false, source.view.storage_start_id, source.checkpoint, {}, source.page_limit};
+}
 
 bool is_redo_retained(const SiteStatus& source, const std::vector<StreamPosition>& starts) {
   return std::ranges::equal(starts, source.storage.streams, [](const auto& start, const auto& stream) {
@@ -33,6 +56,12 @@ tl::unexpected<Error> make_seed_refusal(const std::string& site, fmt::format_str
 Result<> check_rewind(const std::string& site, const SiteStatus& status, const EpochCut& limit) {
   if (status.storage.checkpoint.page_scn_limit > status.get_watermark()) {
     return make_seed_refusal(site, "site {} holds copied pages that are newer than its redo", site);
+  }
+  // A dropped transaction may have removed the last reference to a segment.
+  if (status.storage.deletion_scn > limit.kept.get_minimum(limit.ends.size()) &&
+      !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
+    return make_seed_refusal(site, "site {} has deleted values that rows before SCN {} may reference", site,
+                             status.storage.deletion_scn);
   }
   const auto starts = find_common_starts(site, status.storage, limit);
   if (!starts) return make_seed_refusal(site, "{}", starts.error().message);
@@ -193,34 +222,62 @@ Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
   Result<> outcome = export_before_seed(copy);
   if (!outcome) co_return outcome;
   if (context_.settings.is_dry_run) {
-    copy.summary += fmt::format("{} pages would be copied from site {} to site {}",
-                                can_resume ? stored->page_limit.value - stored->next_page_id.value
-                                           : copy.source.storage.page_limit.value,
-                                copy.record.configuration.primary_site, copy.site);
-    co_return Result<>();
+    const CopyProgress progress = can_resume ? *stored : make_seed_progress(copy.source.storage);
+    co_return co_await describe_seed(copy, progress);
   }
   if (!can_resume) outcome = co_await begin_seed(copy);
   copy.has_begun_seed = target.is_empty();
-
-  while (outcome && !target.control.copy->are_pages_copied) {
-    SiteControlState control = target.control;
-    CopyProgress& progress = *control.copy;
-    if (copy.options.on_progress)
-      copy.options.on_progress(progress.next_page_id.value, progress.page_limit.value);
-    if (progress.next_page_id == progress.page_limit) {
-      outcome = co_await complete_page_copy(copy, progress);
-      continue;
-    }
-    std::vector<PageId> page_ids;
-    while (progress.next_page_id < progress.page_limit &&
-           page_ids.size() < context_.settings.copy_progress_page_count) {
-      page_ids.push_back({progress.next_page_id.value++});
-    }
-    outcome = co_await copy_pages(copy, page_ids);
-    if (outcome) outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
-  }
+  if (outcome && !target.control.copy->are_pages_copied) outcome = co_await copy_database(copy);
   if (outcome) outcome = co_await open_standby(copy);
   co_return outcome;
+}
+
+Task<Result<>> SiteCopier::describe_seed(Copy& copy, CopyProgress progress) {
+  const std::string& source_site = copy.record.configuration.primary_site;
+  const auto ranges =
+      co_await list_stored_ranges(context_, source_site, progress.next_position, progress.checkpoint.starts);
+  if (!ranges) co_return get_outcome(ranges);
+  copy.summary +=
+      fmt::format("{} MiB of segments and {} pages would be copied from site {} to site {}",
+                  get_total_size(*ranges) / kMebibyte,
+                  progress.page_limit.value - progress.next_page_id.value, source_site, copy.site);
+  co_return Result<>();
+}
+
+// Segments without a reference are copied too: a commit after the checkpoint may reference a value before it.
+Task<Result<>> SiteCopier::copy_database(Copy& copy) {
+  const std::string& source_site = copy.record.configuration.primary_site;
+  SiteControlState control = copy.target.control;
+  CopyProgress& progress = *control.copy;
+  const auto stored_ranges =
+      co_await list_stored_ranges(context_, source_site, progress.next_position, progress.checkpoint.starts);
+  if (!stored_ranges) co_return get_outcome(stored_ranges);
+  std::span<const StreamRange> ranges = *stored_ranges;
+  const uint64_t total_size =
+      progress.page_limit.value * kPageSize + progress.copied_segment_size + get_total_size(ranges);
+  const uint64_t max_page_count = context_.settings.copy_progress_page_count;
+  while (true) {
+    if (copy.options.on_progress)
+      copy.options.on_progress(progress.next_page_id.value * kPageSize + progress.copied_segment_size,
+                               total_size);
+    Result<> outcome;
+    if (progress.next_page_id < progress.page_limit) {
+      std::vector<PageId> page_ids;
+      while (progress.next_page_id < progress.page_limit && page_ids.size() < max_page_count)
+        page_ids.push_back({progress.next_page_id.value++});
+      outcome = co_await copy_pages(copy, page_ids);
+    } else if (!ranges.empty() && !is_mutation_enabled(Mutation::kSeedWithoutSegments)) {
+      const std::span batch = take_ranges(ranges, kSegmentProgressFactor * max_page_count * kPageSize);
+      const SegmentTransfer transfer{source_site, copy.site, copy.target.storage.view.record.revision};
+      outcome = co_await transfer_ranges(context_, transfer, batch);
+      progress.next_position = {batch.back().stream, batch.back().end};
+      progress.copied_segment_size += get_total_size(batch);
+    } else {
+      co_return co_await complete_page_copy(copy, progress);
+    }
+    if (outcome) outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+    if (!outcome) co_return make_retryable(outcome);
+  }
 }
 
 // The target's checkpoint is set first, because the other sites retain redo from there.
@@ -235,7 +292,7 @@ Task<Result<>> SiteCopier::begin_seed(Copy& copy) {
   const auto response =
       co_await context_.clients.send_storage_request(copy.site, request, context_.get_request_timeout());
   if (!response) co_return make_retryable(get_outcome(response));
-  control.copy = CopyProgress{false, source.view.storage_start_id, source.checkpoint, {}, source.page_limit};
+  control.copy = make_seed_progress(source);
   co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
 }
 
@@ -271,6 +328,7 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
   }
   progress.checkpoint.page_scn_limit =
       std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
+  if (!progress.is_rewind) progress.deletion_scn = source->storage.deletion_scn;
   progress.are_pages_copied = true;
   const SiteControlState control{copy.record, copy.record.get_epoch_ids(), 0, 0, std::move(progress)};
   co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
@@ -278,7 +336,8 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
 
 Task<Result<>> SiteCopier::open_standby(Copy& copy) {
   SiteControlState control = copy.target.control;
-  const ResetStreams request{copy.target.storage.view.record.revision, control.copy->checkpoint, false};
+  const ResetStreams request{copy.target.storage.view.record.revision, control.copy->checkpoint, false,
+                             control.copy->deletion_scn};
   const auto response =
       co_await context_.clients.send_storage_request(copy.site, request, context_.get_request_timeout());
   if (!response) co_return make_retryable(get_outcome(response));
@@ -386,7 +445,8 @@ Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
     const Result<> outcome = co_await copy_pages(copy, page_ids);
     if (!outcome) co_return outcome;
     page_ids.clear();
-    if (copy.options.on_progress) copy.options.on_progress(copied_page_count, dropped->page_ids.size());
+    if (copy.options.on_progress)
+      copy.options.on_progress(copied_page_count * kPageSize, dropped->page_ids.size() * kPageSize);
   }
   const Result<> outcome = co_await complete_page_copy(copy, progress);
   if (outcome) copy.summary += fmt::format("copied {} pages from the primary\n", copied_page_count);

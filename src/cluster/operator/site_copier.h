@@ -12,10 +12,11 @@ struct CopyOptions {
   // exported.
   std::function<Result<std::string>(const std::optional<EpochCut>& limit, Epoch new_epoch)>
       export_transactions;
-  std::function<void(uint64_t copied_page_count, uint64_t page_count)> on_progress;
+  std::function<void(uint64_t copied_size, uint64_t total_size)> on_progress;
 };
 
-// Turns a site into a standby of the current primary: by copying all pages, or only those that it must drop.
+// Turns a site into a standby of the current primary: by copying all pages and segments, or only the pages
+// that it must drop.
 //
 // Pages are copied while the primary changes them. Each is at least as new as the primary's checkpoint before
 // the copy and at most as new as its page_scn_limit after it, which is the state of a site after a crash, so
@@ -46,6 +47,8 @@ class SiteCopier {
   Result<> export_before_seed(Copy& copy);
   Result<> export_transactions(Copy& copy, const std::optional<EpochCut>& limit);
   Task<Result<>> begin_seed(Copy& copy);
+  Task<Result<>> describe_seed(Copy& copy, CopyProgress progress);
+  Task<Result<>> copy_database(Copy& copy);
   Task<Result<>> attempt_rejoin(Copy& copy);
   Task<Result<>> rewind_pages(Copy& copy, const EpochCut& limit);
   Task<Result<>> copy_pages(const Copy& copy, const std::vector<PageId>& page_ids);

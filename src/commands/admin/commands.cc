@@ -51,16 +51,16 @@ CLI::Option* add_protection_option(CLI::App& command, const std::string& name,
       ->check(CLI::IsMember(modes));
 }
 
-// Redraws one line on a terminal; otherwise prints a line for every tenth of the pages.
+// Redraws one line on a terminal; otherwise prints a line for every tenth of the copy.
 std::function<void(uint64_t, uint64_t)> make_progress_bar() {
-  return [printed_step = -1](uint64_t copied_page_count, uint64_t page_count) mutable {
+  return [printed_step = -1](uint64_t copied_size, uint64_t total_size) mutable {
     constexpr int kBarWidth = 40;
     const bool is_terminal = isatty(STDERR_FILENO) != 0;
-    const int percent = page_count == 0 ? 100 : static_cast<int>(copied_page_count * 100 / page_count);
+    const int percent = total_size == 0 ? 100 : static_cast<int>(copied_size * 100 / total_size);
     if (std::exchange(printed_step, percent / 10) == percent / 10 && !is_terminal) return;
     fmt::print(stderr, "[{:<{}}] {:3}% {} of {} MiB{}", std::string(percent * kBarWidth / 100, '#'),
-               kBarWidth, percent, copied_page_count * kPageSize / kMebibyte,
-               page_count * kPageSize / kMebibyte, is_terminal && percent < 100 ? '\r' : '\n');
+               kBarWidth, percent, copied_size / kMebibyte, total_size / kMebibyte,
+               is_terminal && percent < 100 ? '\r' : '\n');
   };
 }
 
