@@ -2,11 +2,14 @@
 checks fail.
 """
 
+import json
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, run_redoguard
-from harness.bench import BenchRun
+from harness import REPOSITORY_DIRECTORY, run_redoguard, wait_until
+from harness.bench import RECORD_TYPE, BenchRun
 from harness.postgres import run_postgres
 
 SMALL_RUN = ["--accounts", 500, "--rate", 300, "--connections", 8, "--warmup", "0"]
@@ -25,6 +28,7 @@ def start_bench(servers, output_directory, *arguments):
         ["--key", "text", "--style", "simple", "--lookup-ratio", 1],
         ["--key", "composite", "--style", "interactive", "--hot-account-share", 0.45],
         ["--key", "increasing", "--distribution", "uniform", "--burst-factor", 3, "--message-size", 13],
+        ["--ledgers", 4, "--key", "composite"],
         ["--rotate-tables", "500ms", "--hot-set-period", "300ms"],
     ],
     ids=str,
@@ -58,6 +62,28 @@ def test_damage_fails_verification(postgres, output_directory, damage, counter):
     assert not report["passed"]
     assert run.process.returncode == 1
     assert (report | report["verification"])[counter] == 1
+
+
+def test_several_machines_drive_one_run(postgres, output_directory):
+    def run_machine(index, number, *arguments):
+        command = ["bench", "--endpoints", postgres.endpoint.address, *SMALL_RUN, "--duration=1s", "--json"]
+        command += ["--machines", 3, "--machine", number, "--record", output_directory / f"{index}.record"]
+        return run_redoguard(*command, *arguments, environment=postgres.environment, check=False)
+
+    with ThreadPoolExecutor(3) as executor:
+        futures = [executor.submit(run_machine, index, number) for index, number in enumerate((1, 2, 2))]
+        assert "message_size=9" in run_machine(3, 3, "--message-size", 9).stderr
+        duplicate = wait_until(lambda: next((future for future in futures if future.done()), None))
+        assert "another process has --machine 2" in duplicate.result().stderr
+        futures.remove(duplicate)
+        last_result = run_machine(3, 3)
+    results = [*(future.result() for future in futures), last_result]
+    assert [result.returncode for result in results] == [0, 0, 0], results
+    report = json.loads(results[0].stdout)
+    record_sizes = sorted(file.stat().st_size for file in output_directory.glob("*.record"))
+    assert record_sizes[1] > 0
+    assert report["verification"]["checked_payments"] * RECORD_TYPE.itemsize == sum(record_sizes)
+    assert report["target_rate"] == 300
 
 
 @pytest.mark.parametrize("server_fixture", ["postgres", "shared_cluster"])
@@ -115,6 +141,8 @@ def test_load_follows_failover_and_resolves_unknown_outcomes(output_directory):
         (["--rate", "-1"], "--rate"),
         (["--key", "float"], "--key"),
         (["--duration", "0"], "--duration"),
+        (["--machine", "2"], "--machines"),
+        (["--ledgers", "4", "--key", "uuid"], "--ledgers"),
         ([], "--endpoints"),
     ],
 )

@@ -48,6 +48,31 @@ TEST(AccountSelectorTest, ReachesEveryAccountAndMovesTheHotSet) {
   EXPECT_NE(find_hottest_account(0ms), find_hottest_account(1000ms));
 }
 
+TEST(AccountSelectorTest, LedgersHaveEqualSharesAndFewPaymentsBetweenThem) {
+  const BenchSettings settings{.account_count = 403, .ledger_count = 4};
+  const AccountSelector selector(settings);
+  Random random(4);
+  std::array<int, 4> payment_counts{};
+  int cross_ledger_count = 0;
+  for (int sample = 0; sample < 100'000; ++sample) {
+    const auto [debtor_id, creditor_id] = selector.select_accounts(random, 0s);
+    ++payment_counts.at((debtor_id - 1) / 100);
+    ASSERT_LE(creditor_id, 400);
+    cross_ledger_count += selector.get_ledger_index(debtor_id) == (creditor_id - 1) / 100 ? 0 : 1;
+  }
+  for (const int payment_count : payment_counts) EXPECT_NEAR(payment_count, 25'000, 700);
+  EXPECT_NEAR(cross_ledger_count, 5000, 350);
+}
+
+TEST(PaymentIdTest, LedgersAreDisjointRangesInsideTheRun) {
+  const uint64_t first_id = make_payment_id(kFirstRunId, 0, 0);
+  const uint64_t last_id = make_payment_id(kFirstRunId, 65535, kSequenceMask / 4);
+  EXPECT_EQ(add_ledger_index(last_id, 0, 1), last_id);
+  EXPECT_EQ(add_ledger_index(first_id, 0, 4), first_id);
+  EXPECT_EQ(add_ledger_index(last_id, 0, 4) + 1, add_ledger_index(first_id, 1, 4));
+  EXPECT_EQ(add_ledger_index(last_id, 3, 4) + 1, make_payment_id(kFirstRunId + 1, 0, 0));
+}
+
 TEST(ArrivalScheduleTest, MultipliesTheRateDuringBursts) {
   const BenchSettings settings{.burst_factor = 3, .burst_duration = 1s, .burst_period = 2s};
   std::array<int, 2> counts{};

@@ -7,6 +7,7 @@
 #include <future>
 #include <random>
 
+#include "commands/bench/machine_group.h"
 #include "commands/bench/report.h"
 #include "commands/bench/schema.h"
 #include "common/base/thread_setup.h"
@@ -17,18 +18,29 @@ namespace {
 using Workers = std::deque<LoadWorker>;
 
 constexpr Duration kPollInterval = 10ms;
-// At the default count, the schedule is kept while commits take up to this long.
+// At the default count, the schedule is kept while commits take up to this long, and at the highest rates up
+// to half as long.
 constexpr double kCoveredLatencySeconds = 0.04;
-// A thread is then less than half busy. More threads cost more, because each wake-up finds less work.
-constexpr double kRatePerThread = 20'000;
+// More threads cost more, because each wake-up finds less work. So past kUsualThreadCount, a thread is added
+// only when the others are saturated.
+constexpr double kRatePerThread = 30'000;
+constexpr double kMaxRatePerThread = 75'000;
+constexpr double kUsualThreadCount = 4;
 
 std::atomic<bool> is_interrupted = false;
 
 void resolve_defaults(BenchSettings& settings) {
+  settings.rate /= settings.machine_count;
+  settings.connection_count =
+      (settings.connection_count + settings.machine_count - 1) / settings.machine_count;
+  if (settings.standby_connection_count > 0)
+    settings.standby_connection_count =
+        1 + (settings.standby_connection_count - 1) / static_cast<int>(settings.machine_count);
   const double peak_rate = settings.rate * settings.burst_factor * (1 + settings.lookup_ratio);
   if (settings.connection_count == 0) {
-    settings.connection_count =
-        static_cast<uint32_t>(std::clamp(peak_rate * kCoveredLatencySeconds, 64.0, 4000.0));
+    const double covering_count = peak_rate * kCoveredLatencySeconds;
+    settings.connection_count = static_cast<uint32_t>(
+        std::clamp(covering_count, 64.0, std::clamp(covering_count / 2, 4000.0, 10'000.0)));
   }
   if (settings.standby_connection_count < 0) {
     settings.standby_connection_count = static_cast<int>((settings.connection_count + 7) / 8);
@@ -36,8 +48,10 @@ void resolve_defaults(BenchSettings& settings) {
   if (settings.thread_count == 0)
     settings.thread_count = std::min<size_t>(settings.cores.size(), settings.connection_count);
   if (settings.thread_count == 0) {
-    const double thread_count =
-        settings.rate == 0 ? settings.connection_count / 256.0 : peak_rate / kRatePerThread;
+    const double thread_count = settings.rate == 0
+                                    ? settings.connection_count / 256.0
+                                    : std::max(std::min(peak_rate / kRatePerThread, kUsualThreadCount),
+                                               peak_rate / kMaxRatePerThread);
     settings.thread_count = static_cast<uint32_t>(std::clamp(std::ceil(thread_count), 1.0, 10.0));
   }
   settings.thread_count = std::min(settings.thread_count, settings.connection_count);
@@ -130,7 +144,7 @@ Result<> dedicate_load_cores(const BenchSettings& settings) {
   return dedicate_cores(cores);
 }
 
-RunMeasurements run_load(RunState& state) {
+Result<RunMeasurements> run_load(RunState& state, std::optional<MachineGroup>& machines) {
   const BenchSettings& settings = state.settings;
   Workers workers;
   std::vector<ConnectionPool*> pools;
@@ -148,8 +162,17 @@ RunMeasurements run_load(RunState& state) {
   for (size_t index = 0; index < settings.endpoints.size(); ++index) {
     monitors.emplace_back(state, index, heartbeat_writer, pools);
   }
-  install_interrupt_handler();
+  // Without a handler, SIGINT ends the wait for the other machines.
+  if (!machines) install_interrupt_handler();
   wait_for_connections(state, monitors);
+  if (machines) {
+    fmt::print(stderr, "waiting for {} machines\n", settings.machine_count);
+    if (const Result<> started = machines->wait_for_start(); !started) {
+      state.end_time = Clock::now();
+      return tl::unexpected(started.error());
+    }
+    install_interrupt_handler();
+  }
 
   RunMeasurements measurements;
   measurements.start_time = Clock::now() + 50ms;
@@ -173,6 +196,26 @@ RunMeasurements run_load(RunState& state) {
   return measurements;
 }
 
+struct PreparedRun {
+  uint64_t run_id = 0;
+  std::vector<int64_t> initial_balances;  // Empty unless this is the first machine.
+};
+
+Result<PreparedRun> prepare_run(const BenchSettings& settings, std::optional<MachineGroup>& machines) {
+  if (machines && !settings.is_first_machine()) {
+    fmt::print(stderr, "waiting for machine 1\n");
+    return machines->join_run().map([](uint64_t run_id) { return PreparedRun{run_id}; });
+  }
+  Result<std::vector<int64_t>> initial_balances =
+      prepare_tables(settings).and_then([&] { return read_balances(settings); });
+  if (!initial_balances) return tl::unexpected(initial_balances.error());
+  const Result<uint64_t> run_id = register_run(settings);
+  if (!run_id) return tl::unexpected(run_id.error());
+  return (machines ? machines->announce_run(*run_id) : Result<>()).map([&] {
+    return PreparedRun{*run_id, std::move(*initial_balances)};
+  });
+}
+
 }  // namespace
 
 Result<bool> run_benchmark(BenchSettings settings) {
@@ -187,29 +230,36 @@ Result<bool> run_benchmark(BenchSettings settings) {
     record_file.open(settings.record_path, std::ios::binary);
     if (!record_file) return make_record_error();
   }
-  if (const Result<> prepared = prepare_tables(settings); !prepared) return tl::unexpected(prepared.error());
-  if (settings.loads_only) return true;
-  Result<std::vector<int64_t>> initial_balances = read_balances(settings);
-  if (!initial_balances) return tl::unexpected(initial_balances.error());
-  const Result<uint64_t> run_id = register_run(settings);
-  if (!run_id) return tl::unexpected(run_id.error());
+  if (settings.loads_only) return prepare_tables(settings).map([] { return true; });
+  std::optional<MachineGroup> machines;
+  if (settings.machine_count > 1) machines.emplace(settings);
+  Result<PreparedRun> run = prepare_run(settings, machines);
+  if (!run) return tl::unexpected(run.error());
 
-  RunState state(settings, *run_id);
-  RunMeasurements measurements = run_load(state);
-  PaymentRecords& payments = measurements.load.payments;
+  RunState state(settings, run->run_id);
+  Result<RunMeasurements> measurements = run_load(state, machines);
+  if (!measurements) return tl::unexpected(measurements.error());
+  PaymentRecords& payments = measurements->load.payments;
+  // The file has only this machine's payments, because the history checker compares their times.
   if (record_file.is_open()) {
     for (const PaymentRecord& payment : payments) {
       record_file.write(reinterpret_cast<const char*>(&payment), sizeof(payment));
     }
     if (!record_file.flush()) return make_record_error();
   }
+  if (machines) {
+    if (!settings.is_first_machine()) return machines->submit_result(*measurements);
+    if (const Result<> collected = machines->collect_results(*measurements); !collected)
+      return tl::unexpected(collected.error());
+  }
   fmt::print(stderr, "verifying {} payments and {} balances\n", payments.size(), settings.account_count);
-  Report report = build_report(settings, measurements);
-  report["run_id"] = *run_id;
-  add_verification(report, verify_run(state, payments, std::move(*initial_balances)));
+  Report report = build_report(settings, *measurements);
+  report["run_id"] = run->run_id;
+  add_verification(report, verify_run(state, payments, std::move(run->initial_balances)));
   fmt::print(settings.prints_json ? stderr : stdout, "{}", format_report(report));
   if (settings.prints_json) fmt::print("{}\n", report.dump(-1, ' ', false, Report::error_handler_t::replace));
-  return report["passed"] == true;
+  const bool is_passed = report["passed"] == true;
+  return (machines ? machines->announce_verdict(is_passed) : Result<>()).map([&] { return is_passed; });
 }
 
 }  // namespace redoguard::bench

@@ -59,6 +59,15 @@ void validate_settings(const BenchSettings& settings) {
   };
   require(settings.endpoints.size() <= kMaxEndpointCount, "--endpoints",
           fmt::format("{} endpoints exceed the limit of {}", settings.endpoints.size(), kMaxEndpointCount));
+  require(settings.machine_number <= settings.machine_count, "--machine",
+          fmt::format("{} exceeds --machines {}", settings.machine_number, settings.machine_count));
+  require(settings.machine_count == 1 || settings.rotation_period == 0s, "--rotate-tables",
+          "cannot be combined with --machines");
+  require(settings.ledger_count <= settings.account_count, "--ledgers",
+          fmt::format("{} exceeds --accounts {}", settings.ledger_count, settings.account_count));
+  require(settings.ledger_count == 1 ||
+              (settings.key_kind != bench::KeyKind::kUuid && settings.key_kind != bench::KeyKind::kText),
+          "--ledgers", "a ledger is a key range, so it needs --key bigint, composite or increasing");
   require_range("--duration", settings.duration, 100ms, 24h);
   require_range("--burst-period", settings.burst_period, 1ms, 24h);
   require_range("--burst-duration", settings.burst_duration, 0s, settings.burst_period);
@@ -91,9 +100,9 @@ void add_load_options(CLI::App& command, BenchSettings& settings) {
   add_duration_option(command, "--duration", settings.duration, "Measured time; SIGINT ends it early");
   add_duration_option(command, "--warmup", settings.warmup, "Load before the measured time");
   command
-      .add_option(
-          "--connections", settings.connection_count,
-          "Connections to the primary, each with one transaction in flight; default rate/25, in 64 to 4000")
+      .add_option("--connections", settings.connection_count,
+                  "Connections to the primary, each with one transaction in flight; default rate/25 in 64 to "
+                  "4000, and at least rate/50")
       ->check(CLI::Range(1, 10'000));
   command
       .add_option("--standby-connections", settings.standby_connection_count,
@@ -101,12 +110,19 @@ void add_load_options(CLI::App& command, BenchSettings& settings) {
       ->check(CLI::Range(0, 2000));
   command
       .add_option("--threads", settings.thread_count,
-                  "Load threads; default one for each of --cores, or rate/20000 and at most 10")
+                  "Load threads; default one for each of --cores, or rate/30000 and at most 4 up to 300000/s")
       ->check(CLI::Range(1, 64));
   command.add_option("--cores", settings.cores, "Cores that only the load threads use; they then poll")
       ->delimiter(',')
       ->check(CLI::Range(0U, kMaxCoreNumber))
       ->envname("REDOGUARD_BENCH_CORES");
+  command
+      .add_option("--machines", settings.machine_count,
+                  "Processes that share the rate and the connections; start each with the same options")
+      ->check(CLI::Range(1, 32));
+  command
+      .add_option("--machine", settings.machine_number, "Which of --machines this is; 1 verifies and reports")
+      ->check(CLI::Range(1, 32));
   command.add_option("--seed", settings.seed, "Seed of arrivals, accounts and messages; default random");
   add_duration_option(command, "--transaction-timeout", settings.transaction_timeout,
                       "After this, close the connection and send the payment again under the same key");
@@ -132,6 +148,13 @@ void add_workload_options(CLI::App& command, BenchSettings& settings) {
       ->check(CLI::Range(0.0, 1.0));
   add_duration_option(command, "--hot-set-period", settings.hot_set_period,
                       "Move the hot accounts at this interval; 0 never moves them");
+  command.add_option("--ledgers", settings.ledger_count, "Separate key ranges of accounts and of payments")
+      ->check(CLI::Range(1, 16));
+  command
+      .add_option("--cross-ledger-share", settings.cross_ledger_share,
+                  "Share of payments whose creditor is in another ledger")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
   add_choice_option(
       command, "--key", settings.key_kind,
       "Primary key of payments; bigint and composite increase per connection, increasing globally",

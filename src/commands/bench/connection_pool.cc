@@ -26,7 +26,7 @@ ConnectionPool::ConnectionPool(const RunState& state)
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
       timer_descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
       endpoints_(state.roles.size()) {
-  subscribe_descriptor(epoll_descriptor_, EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN, nullptr);
+  subscribe_descriptor(epoll_descriptor_, EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN | EPOLLET, nullptr);
 }
 
 ConnectionPool::~ConnectionPool() {
@@ -118,15 +118,17 @@ void ConnectionPool::update_subscription(SessionSlot& slot) {
   }
 }
 
+void ConnectionPool::set_timer(TimePoint deadline) {
+  // A pending earlier deadline only causes an early return.
+  if (deadline >= timer_deadline_ && timer_deadline_ > Clock::now()) return;
+  timer_deadline_ = deadline;
+  const int64_t deadline_ns = deadline.time_since_epoch().count();
+  const itimerspec setting{
+      .it_value = {.tv_sec = deadline_ns / 1'000'000'000, .tv_nsec = deadline_ns % 1'000'000'000}};
+  timerfd_settime(timer_descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
 const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint deadline) {
-  // Setting the timer also clears its expiration. A pending earlier deadline only causes an early return.
-  if (deadline < timer_deadline_ || timer_deadline_ <= Clock::now()) {
-    timer_deadline_ = deadline;
-    const int64_t deadline_ns = deadline.time_since_epoch().count();
-    const itimerspec setting{
-        .it_value = {.tv_sec = deadline_ns / 1'000'000'000, .tv_nsec = deadline_ns % 1'000'000'000}};
-    timerfd_settime(timer_descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
-  }
   std::array<epoll_event, 128> events;
   int event_count = 0;
   const auto wait_for_sockets = [&](int timeout_ms) {
@@ -134,7 +136,12 @@ const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint dea
     return event_count != 0;
   };
   BusyPoller::record_commit_activity();
-  poller_.wait_for_event([&] { return wait_for_sockets(0); }, [&] { wait_for_sockets(-1); });
+  // Only a sleeping thread uses the timer: on a virtual machine, setting it exits to the host.
+  poller_.wait_for_event([&] { return wait_for_sockets(0) || Clock::now() >= deadline; },
+                         [&] {
+                           set_timer(deadline);
+                           wait_for_sockets(-1);
+                         });
   ready_slots_.clear();
   for (int index = 0; index < event_count; ++index) {
     if (events[index].data.ptr != nullptr)

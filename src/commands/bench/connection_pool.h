@@ -71,6 +71,8 @@ class ConnectionPool {
     std::vector<SessionSlot*> idle;
   };
 
+  void set_timer(TimePoint deadline);
+
   const RunState& state_;
   SessionContext context_;
   int epoll_descriptor_;

@@ -20,7 +20,7 @@ uint32_t divide_rounding_up(uint32_t dividend, uint32_t divisor) {
 
 HeartbeatWriter::HeartbeatWriter(const RunState& state)
     : state_(state), acknowledgement_times_{Clock::now()}, thread_([this](const std::stop_token& stop_token) {
-        write_heartbeats(stop_token);
+        if (state_.settings.is_first_machine()) write_heartbeats(stop_token);
       }) {}
 
 void HeartbeatWriter::write_heartbeats(const std::stop_token& stop_token) {
@@ -115,7 +115,8 @@ void EndpointMonitor::probe_endpoint(const std::stop_token& stop_token) {
     state_.probe_answer_times[endpoint_index_] = Clock::now();
     role = *is_primary ? EndpointRole::kPrimary : EndpointRole::kStandby;
     if (std::exchange(was_standby, !*is_primary) && *is_primary) state_.promotion_time = Clock::now();
-    return *is_primary ? QueryOutcome<>() : sample_lag(connection.get());
+    return *is_primary || !state_.settings.is_first_machine() ? QueryOutcome<>()
+                                                              : sample_lag(connection.get());
   };
   while (!stop_token.stop_requested()) {
     const TimePoint next_time = Clock::now() + kProbeInterval;

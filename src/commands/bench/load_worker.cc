@@ -18,6 +18,11 @@ constexpr int kMaxStartBatchSize = 64;
 constexpr size_t kRecentPaymentCount = 4096;
 constexpr uint32_t kMaxAmount = 100'000;
 
+// Makes a number that is unique on this machine unique among all machines of the run.
+uint64_t make_unique_number(const BenchSettings& settings, uint64_t number) {
+  return number * settings.machine_count + settings.machine_number - 1;
+}
+
 }  // namespace
 
 void LoadResult::merge_result(LoadResult other) {
@@ -43,7 +48,7 @@ LoadWorker::LoadWorker(RunState& state, uint32_t worker_index)
       max_unfinished_count_((settings_.connection_count + settings_.thread_count - 1 - worker_index) /
                             settings_.thread_count),
       pool_(state),
-      random_(scramble_bits(settings_.seed + worker_index)),
+      random_(scramble_bits(settings_.seed + make_unique_number(settings_, worker_index))),
       account_selector_(settings_),
       schedule_(settings_, settings_.rate * (1 + settings_.lookup_ratio) / settings_.thread_count,
                 random_.generate_bits()) {}
@@ -134,12 +139,17 @@ Transaction LoadWorker::create_transaction(SessionSlot& slot, TimePoint schedule
     transaction.is_lookup = true;
     payment = recent_payments_[random_.generate_below(recent_payments_.size())];
   } else {
-    const uint64_t sender_id = slot.index * settings_.thread_count + worker_index_;
-    payment.payment_id = settings_.key_kind == KeyKind::kIncreasing
-                             ? make_payment_id(state_.run_id, 0, state_.next_increasing_sequence++)
-                             : make_payment_id(state_.run_id, sender_id, ++slot.last_sequence);
+    const uint64_t sender_id =
+        make_unique_number(settings_, slot.index * settings_.thread_count + worker_index_);
+    payment.payment_id =
+        settings_.key_kind == KeyKind::kIncreasing
+            ? make_payment_id(state_.run_id, 0,
+                              make_unique_number(settings_, state_.next_increasing_sequence++))
+            : make_payment_id(state_.run_id, sender_id, ++slot.last_sequence);
     std::tie(payment.debtor_id, payment.creditor_id) =
         account_selector_.select_accounts(random_, scheduled_time - state_.start_time.load());
+    payment.payment_id = add_ledger_index(
+        payment.payment_id, account_selector_.get_ledger_index(payment.debtor_id), settings_.ledger_count);
     payment.amount = 1 + static_cast<uint32_t>(random_.generate_below(kMaxAmount));
     payment.generation = static_cast<uint16_t>(generation);
   }

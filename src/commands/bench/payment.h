@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <span>
 #include <string_view>
@@ -50,6 +51,13 @@ inline constexpr uint64_t kLastRunId = 8191;
 
 constexpr uint64_t make_payment_id(uint64_t run_id, uint64_t sender_id, uint64_t sequence) {
   return (run_id << kRunShift) + (sender_id << kSenderShift) + sequence;
+}
+
+// With several ledgers, the ledger's index precedes sender_id and takes its bits from the sequence number.
+constexpr uint64_t add_ledger_index(uint64_t payment_id, uint64_t ledger_index, uint32_t ledger_count) {
+  const int bit_count = std::bit_width(ledger_count - 1);
+  const uint64_t sender_bits = payment_id % (uint64_t{1} << kRunShift) & ~kSequenceMask;
+  return payment_id - sender_bits + (((ledger_index << kRunShift) + sender_bits) >> bit_count);
 }
 
 // Fills `message` with printable characters other than the apostrophe, as a function of `seed` and

@@ -163,12 +163,12 @@ Report build_report(const BenchSettings& settings, const RunMeasurements& measur
 
   const double run_seconds = to_seconds(measurements.end_time - measurements.start_time);
   Report report{
-      {"target_rate", settings.rate},
+      {"target_rate", settings.rate * settings.machine_count},
       {"duration_s", to_seconds(measurements.end_time - measured_start_time)},
       {"warmup_s", to_seconds(settings.warmup)},
       {"start_monotonic_s", to_seconds(measurements.start_time.time_since_epoch())},
       {"seed", settings.seed},
-      {"connections", settings.connection_count},
+      {"connections", settings.connection_count * settings.machine_count},
       {"threads", settings.thread_count},
       {"client_cores", run_seconds > 0 ? std::round(100 * measurements.cpu_seconds / run_seconds) / 100 : 0}};
   overall.write_statistics(report);

@@ -23,12 +23,17 @@ struct BenchSettings {
   uint32_t thread_count = 0;          // 0: derived from `rate`.
   std::vector<uint32_t> cores;        // For the load threads alone.
   uint64_t seed = 0;                  // 0: random.
+  // run_benchmark replaces `rate` and the connection counts with the share of one machine.
+  uint32_t machine_count = 1;
+  uint32_t machine_number = 1;
 
   uint32_t account_count = 10'000'000;
   AccountDistribution distribution = AccountDistribution::kZipf;
   double zipf_exponent = 0.99;
   double hot_account_share = 0;
   Duration hot_set_period{};
+  uint32_t ledger_count = 1;
+  double cross_ledger_share = 0.05;
   KeyKind key_kind = KeyKind::kBigint;
   uint32_t message_size = 4000;
   TransactionStyle style = TransactionStyle::kPipeline;
@@ -46,6 +51,8 @@ struct BenchSettings {
   bool loads_only = false;
   bool prints_json = false;
   std::string record_path;
+
+  [[nodiscard]] bool is_first_machine() const { return machine_number == 1; }
 };
 
 }  // namespace redoguard::bench

@@ -37,26 +37,33 @@ uint64_t ZipfDistribution::generate_rank(Random& random) const {
 
 AccountSelector::AccountSelector(const BenchSettings& settings)
     : settings_(settings),
-      zipf_(settings.account_count, settings.zipf_exponent),
-      stride_(static_cast<uint64_t>(settings.account_count / std::numbers::phi)) {
-  while (std::gcd(stride_, uint64_t{settings.account_count}) != 1) ++stride_;
+      ledger_size_(settings.account_count / settings.ledger_count),
+      zipf_(ledger_size_, settings.zipf_exponent),
+      stride_(static_cast<uint64_t>(ledger_size_ / std::numbers::phi)) {
+  while (std::gcd(stride_, uint64_t{ledger_size_}) != 1) ++stride_;
 }
 
 std::pair<uint32_t, uint32_t> AccountSelector::select_accounts(Random& random, Duration elapsed) const {
-  const uint64_t account_count = settings_.account_count;
   const uint64_t phase = settings_.hot_set_period > 0s ? elapsed / settings_.hot_set_period : 0;
-  const uint64_t offset = scramble_bits(phase + 1) % account_count;
+  const uint64_t offset = scramble_bits(phase + 1) % ledger_size_;
   const auto map_rank = [&](uint64_t rank) {
-    return static_cast<uint32_t>(1 + ((rank - 1) * stride_ + offset) % account_count);
+    return static_cast<uint32_t>(1 + ((rank - 1) * stride_ + offset) % ledger_size_);
   };
   const auto select_account = [&] {
     return map_rank(settings_.distribution == AccountDistribution::kZipf
                         ? zipf_.generate_rank(random)
-                        : 1 + random.generate_below(account_count));
+                        : 1 + random.generate_below(ledger_size_));
   };
   std::pair accounts{select_account(), select_account()};
   if (random.generate_fraction() < settings_.hot_account_share) {
     (random.generate_below(2) == 0 ? accounts.first : accounts.second) = map_rank(1);
+  }
+  if (const uint32_t ledger_count = settings_.ledger_count; ledger_count > 1) {
+    const uint64_t ledger_index = random.generate_below(ledger_count);
+    const bool crosses_ledgers = random.generate_fraction() < settings_.cross_ledger_share;
+    const uint64_t distance = crosses_ledgers ? 1 + random.generate_below(ledger_count - 1) : 0;
+    accounts.first += ledger_index * ledger_size_;
+    accounts.second += (ledger_index + distance) % ledger_count * ledger_size_;
   }
   return accounts;
 }

@@ -32,11 +32,15 @@ class AccountSelector {
   explicit AccountSelector(const BenchSettings& settings);
   // The debtor and the creditor, each in [1, account_count], of a payment scheduled `elapsed` into the run.
   [[nodiscard]] std::pair<uint32_t, uint32_t> select_accounts(Random& random, Duration elapsed) const;
+  [[nodiscard]] uint32_t get_ledger_index(uint32_t account_id) const {
+    return (account_id - 1) / ledger_size_;
+  }
 
  private:
   const BenchSettings& settings_;
+  uint32_t ledger_size_;  // In accounts.
   ZipfDistribution zipf_;
-  uint64_t stride_;  // Coprime to account_count, so that ranks map to accounts one to one.
+  uint64_t stride_;  // Coprime to `ledger_size_`, so that ranks map to accounts one to one.
 };
 
 // Poisson arrivals. Only the next arrival is stored, so a backlog takes no memory.
