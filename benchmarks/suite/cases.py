@@ -4,21 +4,25 @@ import dataclasses
 import functools
 from typing import Any
 
+from suite import mixed_work, operations
 from suite.backlog import measure_apply
 from suite.concurrent_work import BatchWork, measure_standby_scans
 from suite.faults import Fault, add_answer_figures, add_instance_figures, add_survivor_figures
+from suite.mixed_work import MixedWork
 from suite.model import Case
 from suite.payments import measure_bursts, measure_payments
-from suite.resources import TakeoverAtSize, measure_memory, measure_sustained_load
+from suite.resources import TakeoverAtSize, measure_idle_redo, measure_memory, measure_sustained_load
 from suite.tpcb import measure_tpcb
 
 NO_ASSISTANCE = "--set assisted_shipping=false"
+ALL_TLS = "--set client_tls=true --set tls_on_loopback=true"
 SMALL_CACHE = "--cache-size 64MiB"
 # A tenth of the accounts is several times this size.
 FULL_CACHE = "--cache-size 8MiB"
 STORAGE_KILLED = Fault(((1, "dev kill a.storage"),), moves_primary=True)
 
 make_workload_case = functools.partial(Case, measure_payments)
+make_operation_case = functools.partial(Case, account_divisor=10)
 make_isolated_case = functools.partial(Case, can_share_cluster=False, runs_on_postgresql=False, max_warmup=4)
 
 
@@ -48,6 +52,16 @@ def make_apply_case(message_size: int, cluster_options: str = "") -> Case:
     )
 
 
+def make_backlog_case(cluster_options: str = "") -> Case:
+    """At 40,000 payments/s or more, the backlog is larger than the cache."""
+    return dataclasses.replace(make_apply_case(4000, f"--cache-size 1GiB {cluster_options}"), duration=10)
+
+
+def make_concurrent_case(*preparations: Any) -> Case:
+    """Uniform accounts, because PostgreSQL commits only one payment per round trip on a hot one."""
+    return Case(MixedWork(preparations), "--distribution uniform", account_divisor=10)
+
+
 def make_size_case(factor: int, preload_size: int, cluster_options: str, bench_options: str = "") -> Case:
     """`factor` multiplies `preload_size` and the accounts.
 
@@ -66,6 +80,11 @@ def make_size_case(factor: int, preload_size: int, cluster_options: str, bench_o
 CASES: dict[str, Case] = {
     "zipf": make_workload_case(),
     "uniform": make_workload_case("--distribution uniform"),
+    "tls": make_workload_case(cluster_options=ALL_TLS, runs_on_postgresql=False),
+    "shared-cores": make_workload_case(cluster_options="--share-cores", runs_on_postgresql=False),
+    "primary-reader": Case(MixedWork((mixed_work.prepare_reader,))),
+    "ledgers": make_workload_case("--ledgers 4 --cross-ledger-share 0.05"),
+    "idle": make_isolated_case(measure_idle_redo),
     "one-client": make_workload_case(connection_count=1, duration=3),
     "sustained": Case(measure_sustained_load, "--rotate-tables 8s", duration=600, can_share_cluster=False),
     "tpcb": Case(measure_tpcb, connection_count=1000),
@@ -73,6 +92,11 @@ CASES: dict[str, Case] = {
     **{
         f"apply-{size}-workers-{count}": make_apply_case(size, f"--set apply_threads={count}")
         for size in (4000, 100)
+        for count in (1, 2, 4, 8)
+    },
+    "backlog": make_backlog_case(),
+    **{
+        f"backlog-workers-{count}": make_backlog_case(f"--set apply_threads={count}")
         for count in (1, 2, 4, 8)
     },
     "apply-small-cache": dataclasses.replace(
@@ -118,6 +142,36 @@ CASES: dict[str, Case] = {
     "copy": Case(BatchWork("copy", 100_000)),
     "large-copy": Case(BatchWork("copy", 1_000_000, period=10)),
     "standby-scans": Case(measure_standby_scans, duration=8),
+    "mixed": Case(
+        MixedWork(
+            (
+                mixed_work.prepare_status_updates,
+                mixed_work.prepare_batches,
+                mixed_work.prepare_purges,
+                *(functools.partial(mixed_work.prepare_reconciliation, site) for site in "bc"),
+            ),
+            has_balance_check=True,
+        ),
+        "--key uuid --lookup-ratio 1",
+        rate_per_connection=25,
+        can_share_cluster=False,
+    ),
+    "beside-batches": make_concurrent_case(mixed_work.prepare_batches),
+    "beside-deletes": make_concurrent_case(mixed_work.prepare_purges),
+    "primary-lookups": make_concurrent_case(functools.partial(mixed_work.prepare_lookups, "a")),
+    "standby-lookups": make_concurrent_case(functools.partial(mixed_work.prepare_lookups, "b")),
+    "multi-row-inserts": make_operation_case(operations.measure_multi_row_inserts, connection_count=32),
+    "parallel-copy": make_operation_case(operations.measure_parallel_copy),
+    "wide-scans": make_operation_case(operations.measure_wide_scans),
+    "status-updates": make_operation_case(operations.measure_status_updates, connection_count=256),
+    "cold-inserts": make_operation_case(
+        operations.measure_cold_inserts,
+        connection_count=256,
+        cluster_options="--cache-size 128MiB",
+        shared_buffers="128MB",
+    ),
+    "read-then-write": make_operation_case(operations.measure_read_then_write, connection_count=96),
+    "pipeline": make_operation_case(operations.measure_pipeline),
     "small-cache": make_isolated_case(measure_memory, "--distribution uniform", cluster_options=SMALL_CACHE),
     **{f"data-{factor}x": make_size_case(factor, 400_000_000, "--cache-size 256MiB") for factor in (1, 10)},
     **{

@@ -83,10 +83,12 @@ class BatchWork:
         return report
 
 
-def repeat_scan(run: Run, load: PaymentLoad, index: int, query: str) -> list[tuple[int | None, float]]:
+def repeat_scan(
+    run: Run, load: PaymentLoad, site: str, index: int, query: str
+) -> list[tuple[int | None, float]]:
     """Returns the value and duration of each scan. The value is None if the standby cancelled the scan."""
     results: list[tuple[int | None, float]] = []
-    with run.system.connect("b", index) as connection:
+    with run.system.connect(site, index) as connection:
         load.sleep_until(0)
         while (start_time := time.monotonic()) < load.end_time:
             try:
@@ -104,7 +106,7 @@ def measure_standby_scans(run: Run) -> Report:
     queries = ("SELECT sum(balance) FROM accounts", "SELECT count(*) FROM payments WHERE amount > 0")
     with start_load(run) as load, ThreadPoolExecutor() as executor:
         futures = [
-            executor.submit(repeat_scan, run, load, index, query) for index, query in enumerate(queries)
+            executor.submit(repeat_scan, run, load, "b", index, query) for index, query in enumerate(queries)
         ]
         results = [future.result() for future in futures]
         report = load.wait_for_report()

@@ -85,7 +85,7 @@ class Fault:
                     cluster.run_dev(*arguments)
                 else:
                     cluster.run_command(command, *arguments)
-            report = load.wait_for_report()
+            report = load.wait_for_report(reads_metrics=False)
         add_recovery_figures(report, max(self.steps[0][0], 0))
         if self.moves_primary:
             del report["figures"]["lag"]

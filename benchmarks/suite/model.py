@@ -11,6 +11,8 @@ from harness import Endpoint, open_connection
 # The report of `redoguard bench --json`, or one like it. "figures" has the texts of the summary line.
 Report = dict[str, Any]
 
+DEFAULT_ACCOUNT_COUNT = 10_000_000
+
 
 @dataclass(frozen=True)
 class Case:
@@ -30,6 +32,8 @@ class Case:
     # False if the case leaves a fault behind, or reads a figure that earlier cases would change.
     can_share_cluster: bool = True
     runs_on_postgresql: bool = True
+    # For PostgreSQL, if `cluster_options` limits the cache.
+    shared_buffers: str | None = None
 
 
 class System(abc.ABC):
@@ -52,6 +56,18 @@ class System(abc.ABC):
 
     def prepare_payment_tables(self) -> None:
         """Tunes the empty payment tables."""
+
+    def list_process_ids(self) -> dict[str, int]:
+        """The server processes whose CPU time is measured, by name."""
+        return {}
+
+    def make_client_launcher(self) -> list[str]:
+        """A command prefix that keeps a client off the cores of polling threads; empty if none polls."""
+        return []
+
+    @abc.abstractmethod
+    def list_redo_sizes(self) -> list[int]:
+        """A counter of the written bytes for each redo stream of site a."""
 
     @abc.abstractmethod
     def wait_until_idle(self) -> None:
@@ -80,6 +96,12 @@ class Run:
     connection_count: int
     bench_options: str
     output_stem: Path
+    account_count: int
+    max_disk_size: float
+
+    def scale_count(self, row_count: int) -> int:
+        """`row_count` applies to the default number of accounts."""
+        return max(row_count * self.account_count * self.case.account_divisor // DEFAULT_ACCOUNT_COUNT, 10)
 
     def get_file(self, suffix: str) -> Path:
         return self.output_stem.with_name(self.output_stem.name + suffix)

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import signal
 import subprocess
 import time
 from typing import Iterable, Iterator, Mapping
@@ -11,8 +12,8 @@ from typing import Iterable, Iterator, Mapping
 from harness import Endpoint, get_binary_path, wait_until
 from harness.program import get_clean_environment
 
-from suite.disk_monitor import DiskMonitor
 from suite.model import Report, Run
+from suite.usage_monitor import UsageMonitor
 
 # Seconds that connecting, or the last answers and the verification, may take.
 OVERHEAD_TIMEOUT = 90
@@ -35,19 +36,25 @@ def load_tables(endpoints: Iterable[Endpoint], environment: Mapping[str, str], o
 
 
 class PaymentLoad:
-    def __init__(self, run: Run, process: subprocess.Popen[bytes]) -> None:
+    def __init__(self, run: Run, process: subprocess.Popen[bytes], initial_redo_sizes: list[int]) -> None:
         self.run = run
         self.process = process
         self.measured_start_time = time.monotonic() + run.warmup
         self.end_time = self.measured_start_time + run.duration
-        self.disk_monitor = DiskMonitor(run.system.directory, self.measured_start_time, run.duration)
-        self.disk_monitor.start()
+        self.initial_redo_sizes = initial_redo_sizes
+        self.usage_monitor = UsageMonitor(run, self.measured_start_time, self.end_load)
+        self.usage_monitor.start()
+
+    def end_load(self) -> None:
+        self.end_time = time.monotonic()
+        self.process.send_signal(signal.SIGINT)
 
     def sleep_until(self, offset: float) -> None:
-        """`offset` is in seconds after the warm-up."""
-        time.sleep(max(self.measured_start_time + offset - time.monotonic(), 0))
+        """`offset` is in seconds after the warm-up. Does not sleep past the end of the load."""
+        time.sleep(max(min(self.measured_start_time + offset, self.end_time) - time.monotonic(), 0))
 
-    def wait_for_report(self) -> Report:
+    def wait_for_report(self, reads_metrics: bool = True) -> Report:
+        """`reads_metrics` requires that every instance of site a still answers."""
         self.process.wait(timeout=self.end_time + OVERHEAD_TIMEOUT + self.run.duration - time.monotonic())
         text = self.run.get_file(".json").read_text()
         if not text:
@@ -56,7 +63,11 @@ class PaymentLoad:
         names = {endpoint.address: endpoint.name for endpoint in self.run.system.endpoints}
         for endpoint in report["endpoints"]:
             endpoint["name"] = names[endpoint["address"]]
-        report["disk_mb_per_second"] = self.disk_monitor.get_rates()
+        self.usage_monitor.join()
+        report["usage"] = self.usage_monitor.usage
+        report["is_polling"] = "REDOGUARD_BENCH_CORES" in self.run.system.environment
+        final_redo_sizes = self.run.system.list_redo_sizes() if reads_metrics else []
+        report["redo_bytes"] = [end - start for start, end in zip(self.initial_redo_sizes, final_redo_sizes)]
         report["figures"] = format_common_figures(report)
         return report
 
@@ -73,9 +84,11 @@ def start_load(run: Run, options: str = "", endpoints: list[Endpoint] | None = N
     load_tables(system.get_endpoints("a"), system.environment, all_options)
     system.prepare_payment_tables()
     log_file = run.get_file(".log")
+    initial_redo_sizes = system.list_redo_sizes()
+    command = make_bench_command(endpoints or system.endpoints, all_options)
     with run.get_file(".json").open("w") as report, log_file.open("w") as log:
         process = subprocess.Popen(
-            [*make_bench_command(endpoints or system.endpoints, all_options), "--json"],
+            [*system.make_client_launcher(), *command, "--json"],
             env=get_clean_environment() | system.environment,
             stdout=report,
             stderr=log,
@@ -89,7 +102,7 @@ def start_load(run: Run, options: str = "", endpoints: list[Endpoint] | None = N
         )
         # The schedule begins this long after the message.
         time.sleep(0.05)
-        yield PaymentLoad(run, process)
+        yield PaymentLoad(run, process, initial_redo_sizes)
     finally:
         process.kill()
         process.wait()
@@ -103,8 +116,8 @@ def get_endpoint_reports(report: Report, site: str) -> list[Report]:
     return [endpoint for endpoint in report["endpoints"] if endpoint["name"].partition(".")[0] == site]
 
 
-def format_common_figures(report: Report) -> dict[str, str]:
-    latency = report["latency_ms"] or {}
+def list_worst_lags(report: Report) -> list[float]:
+    """The highest lag p99 of each standby site that has samples."""
     lags_by_site = (
         [
             entry["standby_lag_ms"]["p99"]
@@ -113,13 +126,20 @@ def format_common_figures(report: Report) -> dict[str, str]:
         ]
         for site in "bc"
     )
+    return [max(lags) for lags in lags_by_site if lags]
+
+
+def format_common_figures(report: Report) -> dict[str, str]:
+    latency = report["latency_ms"] or {}
     figures = {
         "tps": f"{report['payments_per_second']:.0f}",
         "ms": format_milliseconds(*(latency[name] for name in ("p50", "p99", "max") if latency)),
-        "lag": format_milliseconds(*(max(lags) for lags in lags_by_site if lags)),
+        "lag": format_milliseconds(*list_worst_lags(report)),
         "gap": f"{report['longest_gap_ms']:.0f}",
     }
-    if disk_rates := report["disk_mb_per_second"]:
+    if report["usage"]["reached_disk_limit"]:
+        figures["disk_limit_s"] = str(report["usage"]["seconds"])
+    if disk_rates := [size // 10**6 for size in report["usage"]["written_bytes"]]:
         figures["disk"] = f"{sum(disk_rates) // len(disk_rates)}/{min(disk_rates)}"
     counts = report["payments"]
     return figures | {name: str(counts[name]) for name in ("refused", "dropped", "unknown") if counts[name]}
@@ -146,9 +166,7 @@ def run_preload(run: Run, rate: int, duration: float, options: str) -> None:
             raise RuntimeError(f"the preload failed its checks; see {preload.get_file('.log')}")
 
 
-def measure_payments(run: Run) -> Report:
-    with start_load(run) as load:
-        report = load.wait_for_report()
+def add_load_figures(report: Report) -> None:
     figures = report["figures"]
     if report["lookups"]["count"]:
         latency = report["lookups"]["latency_ms"]
@@ -157,6 +175,12 @@ def measure_payments(run: Run) -> Report:
         figures["attempts"] = str(report["payments"]["max_attempts"])
     if report["send_delay_ms"]:
         figures["send_p99"] = format_milliseconds(report["send_delay_ms"]["p99"])
+
+
+def measure_payments(run: Run) -> Report:
+    with start_load(run) as load:
+        report = load.wait_for_report()
+    add_load_figures(report)
     return report
 
 

@@ -18,14 +18,14 @@ ROUND_TRIPS = {"b": "2ms", "c": "30ms"}
 PREALLOCATED_SEGMENT_COUNT = 128
 
 
-def get_tuned_settings() -> dict[str, object]:
+def get_tuned_settings(shared_buffers: str | None) -> dict[str, object]:
     """Durability equals RedoGuard's: a commit waits for the local flush and the synchronous standby's."""
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return {
         "fsync": "on",
         "full_page_writes": "on",
         "synchronous_commit": "on",
-        "shared_buffers": f"{memory_size // 8 // 2**20}MB",
+        "shared_buffers": shared_buffers or f"{memory_size // 8 // 2**20}MB",
         "maintenance_work_mem": "1GB",
         "max_connections": 1100,
         "wal_buffers": "256MB",
@@ -89,6 +89,9 @@ class PostgresSystem(System):
     def get_position_queries(self) -> tuple[str, str]:
         return "SELECT pg_current_wal_flush_lsn() - '0/0'", "SELECT pg_last_wal_replay_lsn() - '0/0'"
 
+    def list_redo_sizes(self) -> list[int]:
+        return [int(self.fetch_row(self.get_position_queries()[0])[0])]
+
     def get_applied_size(self) -> int:
         return int(self.fetch_row(self.get_position_queries()[1], "c")[0])
 
@@ -103,9 +106,9 @@ def run_proxy(listen_port: int, target_port: int, round_trip: str) -> Iterator[N
             proxy.kill()
 
 
-def start_primary(primary: PostgresServer, account_count: int) -> None:
+def start_primary(primary: PostgresServer, account_count: int, shared_buffers: str | None) -> None:
     primary.create_primary()
-    primary.append_settings(get_tuned_settings())
+    primary.append_settings(get_tuned_settings(shared_buffers))
     primary.start_server()
     with primary.connect() as connection:
         # The free space lets every update of a balance stay on its page.
@@ -119,7 +122,7 @@ def start_primary(primary: PostgresServer, account_count: int) -> None:
 
 @contextlib.contextmanager
 def start_postgresql(
-    bin_directory: Path, parent_directory: Path, account_count: int
+    bin_directory: Path, parent_directory: Path, account_count: int, shared_buffers: str | None
 ) -> Iterator[PostgresSystem]:
     with contextlib.ExitStack() as stack:
         base_port = stack.enter_context(reserve_ports())
@@ -131,7 +134,7 @@ def start_postgresql(
         for server in servers:
             stack.callback(server.kill_server)
         primary, *standbys = servers
-        start_primary(primary, account_count)
+        start_primary(primary, account_count, shared_buffers)
         with primary.connect() as connection:
             for standby in standbys:
                 site, proxy_port = standby.endpoint.name, standby.endpoint.port + len(servers)

@@ -47,6 +47,22 @@ class RedoGuardSystem(System):
             match = re.search(rf"^redoguard_{name} (\S+)$", response.read().decode(), re.MULTILINE)
         return float(match[1]) if match else 0
 
+    def list_process_ids(self) -> dict[str, int]:
+        processes = self.cluster.list_processes().items()
+        return {name: entry["pid"] for name, entry in processes if entry["pid"] and name[0] in SITES}
+
+    def make_client_launcher(self) -> list[str]:
+        bench_cores = self.environment.get("REDOGUARD_BENCH_CORES")
+        if not bench_cores:
+            return []
+        # etcd has no dedicated core, so it runs on all shared ones.
+        shared_cores = os.sched_getaffinity(self.list_process_ids()["c.etcd"])
+        return ["taskset", "--cpu-list", ",".join([bench_cores, *map(str, shared_cores)])]
+
+    def list_redo_sizes(self) -> list[int]:
+        names = [endpoint.name for endpoint in self.get_endpoints("a")]
+        return [int(self.read_metric(name, "writer_redo_bytes_total")) for name in names]
+
     def read_peak_resident_sizes(self, names: list[str]) -> list[int]:
         """In bytes, of those processes in `names` that are running."""
         processes = self.cluster.list_processes()
@@ -116,8 +132,12 @@ class RedoGuardLauncher:
         cluster = SilentCluster(
             self.directory / "cluster", self.base_port, {"REDOGUARD_BINARY": str(self.binary)}
         )
+        arguments = shlex.split(f"{options} {self.cluster_options}")
+        # A version without that option dedicates no cores.
+        if "--share-cores" not in cluster.run_dev("up", "--help").stdout:
+            arguments = [argument for argument in arguments if argument != "--share-cores"]
         try:
-            cluster.start_processes(*shlex.split(f"{options} {self.cluster_options}"))
+            cluster.start_processes(*arguments)
             yield RedoGuardSystem(cluster)
         finally:
             cluster.run_dev("down", check=False)

@@ -1,5 +1,6 @@
 """Payments with figures on memory, disk space and data size."""
 
+import time
 from dataclasses import dataclass
 
 from suite.faults import Fault
@@ -7,7 +8,6 @@ from suite.model import Report, Run, measure_disk_size
 from suite.payments import compute_window_rates, measure_payments, run_preload, start_load
 from suite.redoguard_system import RedoGuardSystem, get_redoguard_system
 
-DISK_SAMPLE_INTERVAL = 5
 PRELOAD_MESSAGE_SIZE = 32_000
 PRELOAD_RATE = 20_000
 SURVIVING_SITES = ("b", "c")
@@ -32,24 +32,34 @@ def measure_memory(run: Run) -> Report:
     return report
 
 
+def measure_idle_redo(run: Run) -> Report:
+    """The growth of the primary's retained redo, without the seconds in which storage releases some."""
+    cluster = get_redoguard_system(run).cluster
+    samples = []
+    for _ in range(int(run.duration) + 1):
+        time.sleep(1)
+        samples.append((time.monotonic(), cluster.get_status()["sites"]["a"]["retained_redo_bytes"]))
+    steps = [(end[0] - start[0], end[1] - start[1]) for start, end in zip(samples, samples[1:])]
+    durations, sizes = zip(*(step for step in steps if step[1] >= 0))
+    return {"passed": True, "figures": {"redo_kib_s": f"{sum(sizes) / sum(durations) / 1024:.0f}"}}
+
+
 def measure_sustained_load(run: Run) -> Report:
     """The peak memory after a quarter of the run and at its end differ if a process leaks."""
     system = run.system
-    disk_size = 0
-    memory_samples: list[str] = []
+    disk_sizes = []
+    memory_samples = []
     with start_load(run) as load:
-        for offset in range(0, int(run.duration), DISK_SAMPLE_INTERVAL):
+        for offset in (run.duration / 4, run.duration):
             load.sleep_until(offset)
-            disk_size = max(disk_size, measure_disk_size(system.directory))
-            if isinstance(system, RedoGuardSystem) and offset >= run.duration / 4 and not memory_samples:
+            disk_sizes.append(measure_disk_size(system.directory))
+            if isinstance(system, RedoGuardSystem):
                 memory_samples.append(format_memory(system))
-        load.sleep_until(run.duration)
-        if isinstance(system, RedoGuardSystem):
-            memory_samples.append(format_memory(system))
         report = load.wait_for_report()
     report["figures"] |= {
         "min_tps": str(min(compute_window_rates(report), default=0)),
-        "disk_gb": f"{disk_size / 1e9:.0f}",
+        "disk_gb": ">".join(f"{size / 1e9:.0f}" for size in disk_sizes),
+        "peak_gb": f"{report['usage']['peak_disk_bytes'] / 1e9:.0f}",
         "rss_mib": ">".join(memory_samples) or "-",
     }
     return report
