@@ -82,9 +82,10 @@ Json TransactionFormatter::describe_change(const RowChange& change) const {
                  {"table", table_name ? Json(*table_name) : Json()}};
   if (!table_name) object["tree"] = fmt::format("{:016x}", change.tree_stamp);
   if (change.operation >= RowOperation::kCreateTree) return object;
-  if (const auto row = decoder_.decode_row(change.tree_stamp, change.key, change.value)) {
+  if (const auto row = decoder_.decode_row(change)) {
     object["key"] = describe_columns(row->key);
     if (change.value) object["values"] = describe_columns(row->values);
+    if (!row->omitted_columns.empty()) object["omitted_columns"] = row->omitted_columns;
   } else {
     object["key_hex"] = absl::BytesToHexString(change.key);
     if (change.value) object["value_hex"] = absl::BytesToHexString(*change.value);

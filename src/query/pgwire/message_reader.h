@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "query/session/memory_budget.h"
+#include "common/base/memory_budget.h"
 
 namespace redoguard {
 

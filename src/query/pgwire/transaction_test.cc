@@ -176,7 +176,10 @@ TEST_F(TransactionTest, EachCommitOutcomeHasItsSqlstateAndNoSuccessTag) {
 }
 
 TEST_F(TransactionTest, CancelAndTimeoutDoNotInterruptSubmittedCommit) {
-  WireClient client = connect_client("options='-c statement_timeout=1'");
+  WireClient client = connect_client();
+  // The first statement on a table also submits a request for its definition.
+  ASSERT_EQ(client.run_query("DELETE FROM accounts"), "C(DELETE 3) Z(I)");
+  ASSERT_EQ(client.run_query("SET statement_timeout = 1"), "C(SET) Z(I)");
   const uint64_t submission_count = engine_.get_counters().submission_count;
   engine_.set_behavior({.holds_commits = true});
   client.send_bytes(make_query("DELETE FROM accounts"));

@@ -1,1 +1,5 @@
 redoguard_add_component(program DEPENDS redoguard_sql crypto TEST_DEPENDS redoguard_tree_testing)
+if(REDOGUARD_TESTS)
+  add_executable(executor_benchmark executor_benchmark_main.cc)
+  target_link_libraries(executor_benchmark PRIVATE redoguard_program)
+endif()

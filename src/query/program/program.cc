@@ -1,15 +1,59 @@
 #include "query/program/program.h"
 
-#include "common/base/serialization.h"
-
 namespace redoguard {
+namespace {
+
+// Followed by the definition and the options, if it has them.
+struct [[gnu::packed]] StatementHeader {
+  uint64_t tree_root;
+  uint64_t tree_stamp;
+  StatementId id;
+  uint32_t block_offset;
+  uint32_t block_size;
+  StatementAction action;
+  sql::BlockKind block_kind;
+  uint8_t flags;
+};
+static_assert(sizeof(StatementHeader) == 39);
+
+enum StatementFlag : uint8_t {
+  kReservesRows = 1,
+  kNeedsDescription = 2,
+  kHasDefinition = 4,
+  kHasOptions = 8
+};
+
+// A result without messages and with fewer rows is only that count, so a payment's output needs no
+// allocation.
+constexpr uint8_t kLongResultMarker = UINT8_MAX;
+
+}  // namespace
+
+void append_statement(const ProgramStatement& statement, Bytes& statements) {
+  uint8_t flags = 0;
+  if (statement.reserves_rows) flags |= kReservesRows;
+  if (statement.needs_description) flags |= kNeedsDescription;
+  if (!statement.definition.empty()) flags |= kHasDefinition;
+  if (statement.options != StatementOptions{}) flags |= kHasOptions;
+  statements.append(get_object_bytes(
+      StatementHeader{statement.tree.root.value, statement.tree.stamp, statement.id, statement.block.offset,
+                      statement.block.size, statement.action, statement.block_kind, flags}));
+  if ((flags & kHasDefinition) != 0) Encoder(statements).write_value(statement.definition);
+  if ((flags & kHasOptions) != 0) Encoder(statements).write_value(statement.options);
+}
+
+void finish_program(const ProgramHeader& header, ByteSpan statements, Bytes& program) {
+  const auto header_offset = static_cast<uint32_t>(program.size());
+  Encoder(program).write_value(header);
+  program.append(statements).append(get_object_bytes(header_offset));
+}
 
 std::optional<DecodedProgram> decode_program(ByteSpan program) {
   if (program.size() < sizeof(uint32_t)) return std::nullopt;
   program.remove_suffix(sizeof(uint32_t));
   const auto header_offset = load_unaligned<uint32_t>(program.data() + program.size());
   if (header_offset > program.size()) return std::nullopt;
-  DecodedProgram decoded{.parameters = program.substr(0, header_offset)};
+  DecodedProgram decoded{.blocks = program.substr(0, header_offset)};
   Decoder decoder(program.substr(header_offset));
   decoder.read_value(decoded.header);
   if (decoder.is_truncated()) return std::nullopt;
@@ -17,10 +61,48 @@ std::optional<DecodedProgram> decode_program(ByteSpan program) {
   return decoded;
 }
 
-void append_plan_signature(const sql::Plan& plan, Bytes& output) {
-  Encoder encoder(output);
-  encoder.write_value(get_type_bytes(plan.parameter_types));
-  for (const sql::ResultColumn& column : plan.columns) encoder.write_value(column);
+bool take_statement(const DecodedProgram& program, ByteSpan& statements, ProgramStatement& statement) {
+  if (statements.size() < sizeof(StatementHeader)) return false;
+  const auto header = load_unaligned<StatementHeader>(statements.data());
+  statement.id = header.id;
+  statement.action = header.action;
+  statement.reserves_rows = (header.flags & kReservesRows) != 0;
+  statement.needs_description = (header.flags & kNeedsDescription) != 0;
+  statement.block_kind = header.block_kind;
+  statement.block = {header.block_offset, header.block_size};
+  statement.tree = {{header.tree_root}, header.tree_stamp};
+  statement.definition = {};
+  statement.options = {};
+  Decoder decoder(statements.substr(sizeof(header)));
+  if ((header.flags & kHasDefinition) != 0) decoder.read_value(statement.definition);
+  if ((header.flags & kHasOptions) != 0) decoder.read_value(statement.options);
+  statements.remove_prefix(statements.size() - decoder.get_remaining_size());
+  return !decoder.is_truncated() &&
+         uint64_t{header.block_offset} + header.block_size <= program.blocks.size();
+}
+
+void append_statement_result(const StatementResult& result, Bytes& output) {
+  const bool is_long = !result.messages.empty() || result.row_count >= kLongResultMarker;
+  output.push_back(static_cast<char>(is_long ? kLongResultMarker : result.row_count));
+  if (is_long) Encoder(output).write_value(result);
+}
+
+StatementResult read_statement_result(Decoder& output) {
+  uint8_t short_row_count = 0;
+  output.read_value(short_row_count);
+  StatementResult result{short_row_count};
+  if (short_row_count == kLongResultMarker) output.read_value(result);
+  return result;
+}
+
+StatementFailure make_statement_failure(const sql::SqlError& error) {
+  return {error.code, error.what(), error.detail, error.context, error.source};
+}
+
+Bytes encode_plan_signature(const sql::Plan& plan) {
+  Bytes signature = encode_value(get_type_bytes(plan.parameter_types));
+  for (const sql::ResultColumn& column : plan.columns) Encoder(signature).write_value(column);
+  return signature;
 }
 
 }  // namespace redoguard

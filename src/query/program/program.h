@@ -2,7 +2,7 @@
 
 // The formats of a transaction program and of its output. Neither is stored on disk.
 //
-// Program: the parameter blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
+// Program: the statements' blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
 // Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
 //          requires.
 
@@ -11,9 +11,9 @@
 #include <string>
 #include <vector>
 
-#include "common/base/identifiers.h"
-#include "common/base/time.h"
-#include "query/sql/plan.h"
+#include "common/base/serialization.h"
+#include "common/protocol/commit.h"
+#include "query/sql/executor.h"
 #include "query/sql/sql_error.h"
 
 namespace redoguard {
@@ -24,6 +24,9 @@ inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 enum class ProgramKind : uint8_t {
   kCommit,   // Also releases the transaction's reservations.
   kPreview,  // Reserves rows, reports results from the current pages, and rolls back.
+  // See service_program.h for the other kinds.
+  kReadCatalog,     // From a list of table names to the catalog rows of those that exist.
+  kRelocateValues,  // From RelocationArguments to the number of changed rows.
 };
 
 // See ReservationTable. The fields after `kind` only decide who waits; no result depends on them.
@@ -56,21 +59,38 @@ struct ParameterRange {
   uint32_t size = 0;
 };
 
-struct ProgramStatement {
-  StatementAction action = StatementAction::kReport;
-  bool reserves_rows = false;  // In a preview.
+struct StatementDefinition {
   ByteSpan text;
   ByteSpan parameter_types;  // One sql::TypeId per byte.
-  // From append_plan_signature. If it is empty the client relies on no description, and the result includes
-  // the RowDescription.
+  // From encode_plan_signature. It is empty if the client relies on no description.
   ByteSpan signature;
-  ParameterRange parameters;
+};
+
+// The first bytes of the SHA-256 of an encoded StatementDefinition, or all zero for none.
+using StatementId = std::array<uint32_t, 3>;
+
+// What most statements leave at its default.
+struct StatementOptions {
   ByteSpan result_formats;
-  ByteSpan time_zone;
+  ByteSpan time_zone = "UTC";
   uint32_t time_zone_checksum = 0;  // See sql::NamedTimeZone.
   uint64_t row_limit = 0;           // The result is only the first rows; 0 is no limit.
   ByteSpan digest;
   ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
+
+  friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
+};
+
+struct ProgramStatement {
+  StatementId id{};
+  StatementAction action = StatementAction::kReport;
+  bool reserves_rows = false;      // In a preview.
+  bool needs_description = false;  // The result includes the RowDescription.
+  sql::BlockKind block_kind = sql::BlockKind::kParameters;
+  ParameterRange block;
+  TreeId tree;          // Of the session's plan, if it has one; always for a precomputed block.
+  ByteSpan definition;  // Encoded. Empty if the executor probably knows `id`.
+  StatementOptions options;
 };
 
 // What sql::SessionFunctions returned when the statement ran on the snapshot.
@@ -100,7 +120,9 @@ enum class ProgramStatus : uint8_t {
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
   kQueued,           // The program must wait for a reservation; submit it again.
   kMalformed,
-  kAborted,  // A statement could not be verified, because of an error that is no conflict.
+  kAborted,           // A statement could not be verified, because of an error that is no conflict.
+  kUnknownStatement,  // The executor lacks the definition of an identifier.
+  kOutdatedPlan,      // The table of a statement has another tree than the session assumes.
 };
 
 // Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
@@ -132,16 +154,39 @@ struct OutputHeader {
 };
 
 struct DecodedProgram {
+  // `statement` is from take_statement.
+  [[nodiscard]] ByteSpan get_block(const ProgramStatement& statement) const {
+    return {blocks.data() + statement.block.offset, statement.block.size};
+  }
+
   ProgramHeader header;
-  ByteSpan parameters;
+  ByteSpan blocks;
   ByteSpan statements;  // Still encoded.
 };
 
+void append_statement(const ProgramStatement& statement, Bytes& statements);
+// Appends the rest of a program to its blocks.
+void finish_program(const ProgramHeader& header, ByteSpan statements, Bytes& program);
 // nullopt if `program` is malformed.
 [[nodiscard]] std::optional<DecodedProgram> decode_program(ByteSpan program);
+// Removes the first of `statements`, which are of `program`. Returns false if it is malformed.
+[[nodiscard]] bool take_statement(const DecodedProgram& program, ByteSpan& statements,
+                                  ProgramStatement& statement);
 
-// Appends all that a client can know about `plan` without executing it: parameter types and result columns.
-void append_plan_signature(const sql::Plan& plan, Bytes& output);
+void append_statement_result(const StatementResult& result, Bytes& output);
+[[nodiscard]] StatementResult read_statement_result(Decoder& output);
+[[nodiscard]] StatementFailure make_statement_failure(const sql::SqlError& error);
+
+[[nodiscard]] inline bool has_output(const CommitResult& result) {
+  return result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack;
+}
+
+[[nodiscard]] inline bool has_status(const CommitResult& result, ProgramStatus status) {
+  return has_output(result) && result.output.starts_with(static_cast<char>(status));
+}
+
+// All that a client can know about `plan` without executing it: parameter types and result columns.
+[[nodiscard]] Bytes encode_plan_signature(const sql::Plan& plan);
 
 [[nodiscard]] inline ByteSpan get_type_bytes(std::span<const sql::TypeId> types) {
   return {reinterpret_cast<const char*>(types.data()), types.size()};

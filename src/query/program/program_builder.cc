@@ -1,7 +1,6 @@
 #include "query/program/program_builder.h"
 
 #include "common/base/reused_buffer.h"
-#include "common/base/serialization.h"
 #include "query/sql/sql_error.h"
 
 namespace redoguard {
@@ -18,6 +17,21 @@ size_t estimate_size(const LoggedStatement& statement) {
 }
 
 }  // namespace
+
+Bytes encode_definition(const LoggedStatement& logged) {
+  const Bytes signature = logged.plan ? encode_plan_signature(*logged.plan) : Bytes();
+  return encode_value(StatementDefinition{logged.statement->text, logged.parameter_types, signature});
+}
+
+ProgramStatement make_program_statement(const LoggedStatement& logged) {
+  const bool may_return_rows = logged.plan == nullptr || logged.plan->returns_rows;
+  return {.action = logged.action,
+          .reserves_rows = logged.reserves_rows,
+          .needs_description = logged.plan == nullptr,
+          .block = logged.parameters,
+          .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
+                      logged.time_zone.checksum, logged.row_limit, logged.digest, logged.session_answers}};
+}
 
 void ProgramBuilder::remove_last_description(const LoggedStatement& next_statement) {
   if (statements_.empty()) return;
@@ -52,31 +66,30 @@ void ProgramBuilder::truncate_to(const Position& position) {
 void ProgramBuilder::clear_program() {
   clear_buffer(buffer_, kMaxRetainedBufferSize);
   clear_buffer(statements_, kMaxRetainedBufferSize);
-  clear_buffer(signature_, kMaxRetainedBufferSize);
+  moved_parameters_ = {};
   statement_size_ = 0;
 }
 
 SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin,
                                           ReservationRequest reservation) {
-  const auto header_offset = static_cast<uint32_t>(buffer_.size());
-  Encoder encoder(buffer_);
-  encoder.write_value(ProgramHeader{transaction_time, origin, static_cast<uint32_t>(statements_.size()),
-                                    std::move(reservation)});
+  Bytes statements;
   for (const LoggedStatement& logged : statements_) {
-    signature_.clear();
-    if (logged.plan) append_plan_signature(*logged.plan, signature_);
-    encoder.write_value(
-        ProgramStatement{logged.action, logged.reserves_rows, logged.statement->text, logged.parameter_types,
-                         signature_, logged.parameters, logged.result_formats, logged.time_zone.name,
-                         logged.time_zone.checksum, logged.row_limit, logged.digest, logged.session_answers});
+    const Bytes definition = encode_definition(logged);
+    ProgramStatement statement = make_program_statement(logged);
+    statement.definition = definition;
+    append_statement(statement, statements);
   }
-  encoder.write_value(header_offset);
-  expected_size_ = std::min<size_t>(round_up(buffer_.size(), 256), kMaxRetainedBufferSize);
-  return SharedBytes(std::exchange(buffer_, {}));
+  const size_t parameter_size = buffer_.size();
+  finish_program(
+      {transaction_time, origin, static_cast<uint32_t>(statements_.size()), std::move(reservation)},
+      statements, buffer_);
+  SharedBytes program(std::exchange(buffer_, {}));
+  moved_parameters_ = program.get_slice(0, parameter_size);
+  return program;
 }
 
-void ProgramBuilder::restore_parameters(ByteSpan program) {
-  buffer_ = program.substr(0, load_unaligned<uint32_t>(program.data() + program.size() - sizeof(uint32_t)));
+void ProgramBuilder::restore_parameters() {
+  if (!moved_parameters_.empty()) buffer_ = std::exchange(moved_parameters_, {}).get_span();
 }
 
 }  // namespace redoguard

@@ -20,8 +20,12 @@ struct LoggedStatement {
   Bytes session_answers;
 };
 
-// The statements and parameters of one transaction. Parameters are converted straight into the buffer that
-// becomes the program, so they are copied once. Methods that add throw 54000 past `max_program_size`.
+// An encoded StatementDefinition.
+[[nodiscard]] Bytes encode_definition(const LoggedStatement& logged);
+// The result borrows from `logged`, and has no identifier or definition yet.
+[[nodiscard]] ProgramStatement make_program_statement(const LoggedStatement& logged);
+
+// The statements and parameters of one transaction. Methods that add throw 54000 past `max_program_size`.
 class ProgramBuilder {
  public:
   struct Position {
@@ -36,7 +40,6 @@ class ProgramBuilder {
   template <typename AppendBlock>
   ParameterRange append_parameters(AppendBlock&& append_block) {
     const size_t offset = buffer_.size();
-    if (offset == 0) buffer_.reserve(expected_size_);
     append_block(buffer_);
     check_size();
     return {static_cast<uint32_t>(offset), static_cast<uint32_t>(buffer_.size() - offset)};
@@ -62,11 +65,12 @@ class ProgramBuilder {
   void truncate_to(const Position& position);
   void clear_program();
 
-  // Moves the parameters into the result; the statements stay.
+  // Builds a program without identifiers or precomputed blocks; see ProgramSubmission for those. It moves the
+  // parameters into the result, and the statements stay.
   [[nodiscard]] SharedBytes build_program(WallTime transaction_time, uint8_t origin,
                                           ReservationRequest reservation);
-  // Takes the parameters back from the result of build_program.
-  void restore_parameters(ByteSpan program);
+  // Takes the parameters back if build_program has moved them.
+  void restore_parameters();
 
  private:
   void check_size() const;
@@ -75,8 +79,7 @@ class ProgramBuilder {
   Bytes buffer_;
   std::vector<LoggedStatement> statements_;
   size_t statement_size_ = 0;  // An upper bound for `statements_`, in memory and encoded.
-  size_t expected_size_ = 0;   // From the previous program.
-  Bytes signature_;
+  SharedBytes moved_parameters_;
 };
 
 }  // namespace redoguard

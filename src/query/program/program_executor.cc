@@ -1,7 +1,8 @@
 #include "query/program/program_executor.h"
 
-#include "common/base/serialization.h"
+#include "common/base/prefetch.h"
 #include "query/program/program_runner.h"
+#include "query/program/service_program.h"
 #include "query/tree/node.h"
 
 namespace redoguard {
@@ -17,36 +18,43 @@ class SqlProgramExecutor final : public ProgramExecutor {
       return {};
     }
     const ReservationRequest& request = program->header.reservation;
+    if (request.kind > ProgramKind::kPreview) return {execute_service_program(*program, run, output)};
     RecordingPageAccess recorder(run, reservations_, request);
     for (const PageId page_id : request.leaves) {
       // The answer must wait for the leaf's last change, so that the session's next snapshot includes it.
       run.pages.read_page(page_id);
       recorder.get_needed_keys().push_back(get_leaf_key(page_id));
     }
-    ProgramRunner& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
-    const bool is_prefetched = batch_index && prefetched_programs_[*batch_index];
-    if (!run.control.is_sliced() && !is_prefetched && runner.add_rows(*program, run) &&
-        runner.request_row_leaves(run.pages) && run.control.is_incomplete()) {
-      return {};
-    }
-    ProgramRunner::Outcome outcome = runner.run_statements(*program, run, recorder);
+    // Other programs run while a sliced one is suspended.
+    const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
+    ProgramRunner& runner = sliced_runner ? *sliced_runner : runner_;
+    ProgramRunner::Outcome outcome = runner.run_statements(
+        *program, run, recorder,
+        batch_index && !sliced_runner ? get_located_rows(*batch_index) : std::span<const RowAddress>());
     if (run.control.is_incomplete()) return {};
     if (outcome.status == ProgramStatus::kCompleted) {
       outcome.status = acquire_keys(request, recorder.get_needed_keys());
     }
     const uint64_t wait_id = outcome.status == ProgramStatus::kQueued ? request.owner_id : 0;
-    if (request.kind == ProgramKind::kCommit && wait_id == 0) reservations_.release_keys(request.owner_id);
+    const bool is_final = wait_id == 0 && outcome.status != ProgramStatus::kUnknownStatement &&
+                          outcome.status != ProgramStatus::kOutdatedPlan;
+    if (request.kind == ProgramKind::kCommit && is_final) reservations_.release_keys(request.owner_id);
     append_output(outcome, runner, recorder, output);
     return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
   }
 
   void prepare_batch(std::span<const ByteSpan> encoded_programs, const RunContext& run) override {
+    // Another thread has written the programs.
+    for (const ByteSpan program : encoded_programs)
+      prefetch_bytes(program.substr(program.size() - std::min(program.size(), kPrefetchedProgramSize)));
+    batch_rows_.clear();
     for (size_t index = 0; index < encoded_programs.size(); ++index) {
       const std::optional<DecodedProgram> program = decode_program(encoded_programs[index]);
-      prefetched_programs_[index] = program && runner_.add_rows(*program, run);
+      if (program && program->header.statement_count <= kLeafRequestGroupSize)
+        append_row_addresses(*program, program->statements, program->header.statement_count, batch_rows_);
+      batch_row_offsets_[index + 1] = batch_rows_.size();
     }
-    runner_.request_row_leaves(run.pages);
-    if (run.control.is_incomplete()) prefetched_programs_ = {};
+    request_leaves(run.pages, batch_rows_);
   }
 
   [[nodiscard]] std::optional<KeyPosition> locate_leaf(const Page& page) const override {
@@ -64,6 +72,15 @@ class SqlProgramExecutor final : public ProgramExecutor {
   }
 
  private:
+  static constexpr size_t kPrefetchedProgramSize = 512;
+
+  // Empty unless prepare_batch has found a leaf for each statement.
+  [[nodiscard]] std::span<const RowAddress> get_located_rows(size_t batch_index) const {
+    const std::span rows(batch_rows_.data() + batch_row_offsets_[batch_index],
+                         batch_rows_.data() + batch_row_offsets_[batch_index + 1]);
+    return rows.first(std::ranges::count(rows, PageId{}, &RowAddress::leaf) == 0 ? rows.size() : 0);
+  }
+
   ProgramStatus acquire_keys(const ReservationRequest& request, std::span<const ReservationKey> keys) {
     const bool is_commit = request.kind == ProgramKind::kCommit;
     if (!is_commit && keys.size() > RecordingPageAccess::kMaxKeyCount) return ProgramStatus::kNeedsSession;
@@ -79,23 +96,22 @@ class SqlProgramExecutor final : public ProgramExecutor {
     const bool has_failed = outcome.status == ProgramStatus::kStatementFailed;
     const bool has_results = outcome.status == ProgramStatus::kCompleted || has_failed;
     const ByteSpan results = has_results ? runner.get_results() : ByteSpan();
-    output.reserve(output.size() + sizeof(OutputHeader) + results.size());
     Encoder encoder(output);
     encoder.write_value(OutputHeader{outcome.status, has_results ? outcome.result_count : 0});
     output.append(results);
     if (const std::optional<sql::SqlError>& error = outcome.error;
         error && (has_failed || outcome.status == ProgramStatus::kAborted)) {
-      encoder.write_value(
-          StatementFailure{error->code, error->what(), error->detail, error->context, error->source});
+      encoder.write_value(make_statement_failure(*error));
     } else if (outcome.status == ProgramStatus::kConflict) {
       encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves()});
     }
   }
 
   sql::PlanCache plans_;
-  ProgramRunner runner_{plans_};
-  ProgramRunner sliced_runner_{plans_};
-  std::array<bool, kMaxBatchProgramCount> prefetched_programs_{};  // Those for which no page was missing.
+  StatementRegistry registry_{plans_};
+  ProgramRunner runner_{registry_};
+  std::vector<RowAddress> batch_rows_;  // Only their leaves stay valid after prepare_batch.
+  std::array<size_t, kMaxBatchProgramCount + 1> batch_row_offsets_{};
   ReservationTable reservations_;
 };
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "common/base/reused_buffer.h"
-#include "common/base/serialization.h"
 #include "query/program/backend_messages.h"
 #include "query/program/result_digest.h"
 #include "query/program/statement_error.h"
+#include "query/tree/tree_store.h"
 
 namespace redoguard {
 namespace {
@@ -21,6 +21,15 @@ constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
 bool is_conflict(const sql::SqlError& error) {
   static constexpr std::array<std::string_view, 5> kErrorClasses{"0A", "21", "22", "23", "42"};
   return std::ranges::count(kErrorClasses, std::string_view(error.code).substr(0, 2)) > 0;
+}
+
+// The status of a program whose `statement` has ended with `status` and `error`.
+ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus status,
+                               const std::optional<sql::SqlError>& error) {
+  if (status == ProgramStatus::kUnknownStatement || status == ProgramStatus::kOutdatedPlan) return status;
+  if (statement.action == StatementAction::kVerify) status = ProgramStatus::kConflict;
+  return status != ProgramStatus::kStatementFailed && error && !is_conflict(*error) ? ProgramStatus::kAborted
+                                                                                    : status;
 }
 
 // Collects the result of one statement, and repeats the answers that its session gave.
@@ -41,7 +50,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
   void write_row(std::span<const sql::Value> values) override {
     if (is_at_row_limit()) return;
-    append_result_row(plan_, statement_.result_formats, time_zone_, values, messages_);
+    append_result_row(plan_, statement_.options.result_formats, time_zone_, values, messages_);
     ++row_count_;
     if (statement_.action == StatementAction::kVerify) {
       digest_.add_row(messages_);
@@ -87,12 +96,12 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
  private:
   [[nodiscard]] bool is_at_row_limit() const {
-    return statement_.row_limit != 0 && row_count_ == statement_.row_limit;
+    return statement_.options.row_limit != 0 && row_count_ == statement_.options.row_limit;
   }
 
   const SessionAnswers& get_answers() {
     if (!answers_) {
-      Result<SessionAnswers> answers = decode_value<SessionAnswers>(statement_.session_answers);
+      Result<SessionAnswers> answers = decode_value<SessionAnswers>(statement_.options.session_answers);
       if (!answers) throw StatementStopped{ProgramStatus::kNeedsSession};
       answers_ = std::make_unique<SessionAnswers>(std::move(*answers));
     }
@@ -111,73 +120,72 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
 }  // namespace
 
-bool ProgramRunner::request_row_leaves(PageAccess& pages) {
-  return request_leaves(pages, std::span(rows_).first(std::exchange(row_count_, 0)));
-}
-
-bool ProgramRunner::add_rows(const DecodedProgram& program, const RunContext& run) {
-  const ProgramHeader& header = program.header;
-  if (header.statement_count > kMaxPreplannedStatementCount) return false;
-  bool has_all_keys = row_count_ + header.statement_count <= kMaxRequestedRowCount;
-  sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
-  Decoder decoder(program.statements);
-  size_t row_count = row_count_;
-  for (uint32_t index = 0; index < header.statement_count; ++index) {
-    ProgramStatement statement;
-    if (!read_statement(program, decoder, statement, context)) return false;
-    if (statement.text.size() > kMaxPreplannedTextSize) return false;
-    // A plan that is made after a missing page is not cached, and an instance that forwards all its programs
-    // never has a run without one.
-    sql::PlanPointer plan;
-    const std::optional<sql::SqlError> error = capture_statement_error(
-        [&] { plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), run); });
-    if (error || run.control.is_incomplete()) return false;
-    if (!has_all_keys || statement.action == StatementAction::kDescribe) continue;
-    const ByteSpan parameters =
-        program.parameters.substr(statement.parameters.offset, statement.parameters.size);
-    Bytes& key = row_keys_[row_count];
-    const std::optional<TreeId> tree = executor_.compute_row_key(*plan, parameters, context, key);
-    has_all_keys = tree.has_value();
-    if (tree) rows_[row_count++] = {*tree, key, plan->kind == sql::StatementKind::kInsert};
+bool append_row_addresses(const DecodedProgram& program, ByteSpan statements, size_t statement_count,
+                          std::vector<RowAddress>& rows) try {
+  const size_t first_index = rows.size();
+  rows.resize(first_index + statement_count);
+  bool has_all_rows = true;
+  ProgramStatement statement;
+  for (RowAddress& row : std::span(rows).subspan(first_index)) {
+    if (!take_statement(program, statements, statement)) return false;
+    if (statement.block_kind >= sql::BlockKind::kSingleKey) {
+      row = {statement.tree, sql::get_precomputed_key(program.get_block(statement)),
+             statement.block_kind == sql::BlockKind::kSingleInsert};
+    } else if (statement.action != StatementAction::kDescribe) {
+      has_all_rows = false;
+    }
   }
-  if (has_all_keys) row_count_ = row_count;
-  return has_all_keys;
+  return has_all_rows;
+} catch (const sql::SqlError&) {
+  return false;
 }
 
 ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, const RunContext& run,
-                                                     RecordingPageAccess& recorder) {
+                                                     RecordingPageAccess& recorder,
+                                                     std::span<const RowAddress> located_rows) {
   clear_buffer(results_, kMaxRetainedResultSize);
   clear_buffer(messages_, kMaxRetainedResultSize);
   const ProgramHeader& header = program.header;
-  sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
-  Decoder decoder(program.statements);
   Outcome outcome{ProgramStatus::kCompleted};
-  for (uint32_t index = 0; index < header.statement_count; ++index) {
-    ProgramStatement statement;
-    if (!read_statement(program, decoder, statement, context)) return {ProgramStatus::kMalformed};
-    const ParameterRange range = statement.parameters;
+  std::optional<uint64_t> catalog_stamp =
+      header.statement_count == 0 ? std::nullopt : read_catalog_stamp(run);
+  if (catalog_stamp && located_rows.empty() && !run.control.is_sliced())
+    plan_statements(program, *catalog_stamp, run);
+  sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
+  ByteSpan statements = program.statements;
+  ProgramStatement statement;
+  for (uint32_t index = 0; index < header.statement_count && catalog_stamp; ++index) {
+    if (located_rows.empty()) {
+      if (!locate_rows(program, statements, header.statement_count - index, run)) break;
+      located_rows = rows_;
+    }
+    const PageId leaf_hint = located_rows.front().leaf;
+    located_rows = located_rows.subspan(1);
     outcome.statement_index = index;
-    outcome.status = ProgramStatus::kNeedsSession;
-    sql::PlanPointer plan;
+    outcome.status = ProgramStatus::kMalformed;
+    if (!take_statement(program, statements, statement)) break;
+    context.time_zone = select_time_zone(statement.options);
+    // A planning error belongs to the Parse message, if there was one, which only the session can answer
+    // again.
+    outcome.status =
+        statement.needs_description ? ProgramStatus::kStatementFailed : ProgramStatus::kNeedsSession;
     outcome.error = capture_statement_error([&] {
-      plan = plans_.get_plan(statement.text, get_types(statement.parameter_types), run);
-      if (!has_signature(*plan, statement.signature)) return;
-      outcome.status = statement.action == StatementAction::kDescribe
-                           ? ProgramStatus::kCompleted
-                           : run_plan(statement, *plan, program.parameters.substr(range.offset, range.size),
-                                      recorder.start_statement(statement, *plan), context);
+      const tl::expected<sql::PlanPointer, ProgramStatus> plan =
+          registry_.get_plan(statement, *catalog_stamp, run);
+      outcome.status = plan ? ProgramStatus::kStatementFailed : plan.error();
+      if (!plan) return;
+      outcome.status = run_plan(statement, **plan, program.get_block(statement), leaf_hint,
+                                recorder.start_statement(statement, **plan), context);
+      if ((*plan)->kind >= sql::StatementKind::kCreateTable) catalog_stamp = read_catalog_stamp(run);
     });
-    // A planning error belongs to the Parse message, which only the session can answer again.
-    if (outcome.error && (plan || statement.signature.empty()))
-      outcome.status = ProgramStatus::kStatementFailed;
     if (outcome.status == ProgramStatus::kCompleted) {
       recorder.finish_statement();
       outcome.result_count += statement.action == StatementAction::kReport ? 1 : 0;
-    } else if (!run.control.is_incomplete()) {
+    } else if (run.control.is_incomplete()) {
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.
-      if (statement.action == StatementAction::kVerify) outcome.status = ProgramStatus::kConflict;
-      if (outcome.status != ProgramStatus::kStatementFailed && outcome.error && !is_conflict(*outcome.error))
-        outcome.status = ProgramStatus::kAborted;
+      catalog_stamp = read_catalog_stamp(run);
+    } else {
+      outcome.status = classify_failure(statement, outcome.status, outcome.error);
       break;
     }
   }
@@ -185,55 +193,69 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   return outcome;
 }
 
-bool ProgramRunner::read_statement(const DecodedProgram& program, Decoder& decoder,
-                                   ProgramStatement& statement, sql::ExecutionContext& context) {
-  decoder.read_value(statement);
-  const ParameterRange range = statement.parameters;
-  if (decoder.is_truncated() || uint64_t{range.offset} + range.size > program.parameters.size()) return false;
-  context.time_zone = select_time_zone(statement);
-  return true;
+// A plan that is made after a missing page is not cached, and an instance that forwards all its programs
+// never has a run without one.
+void ProgramRunner::plan_statements(const DecodedProgram& program, uint64_t catalog_stamp,
+                                    const RunContext& run) {
+  if (program.header.statement_count > kMaxPreplannedStatementCount) return;
+  ProgramStatement statement;
+  for (ByteSpan statements = program.statements; take_statement(program, statements, statement);) {
+    if (statement.definition.size() > kMaxPreplannedTextSize ||
+        capture_statement_error([&] { std::ignore = registry_.get_plan(statement, catalog_stamp, run); }) ||
+        run.control.is_incomplete()) {
+      return;
+    }
+  }
 }
 
-sql::TimeZone ProgramRunner::select_time_zone(const ProgramStatement& statement) {
-  if (statement.time_zone != time_zone_.name || statement.time_zone_checksum != time_zone_.checksum) {
-    const auto zone = sql::find_time_zone_version(statement.time_zone, statement.time_zone_checksum);
-    if (!zone)
-      return sql::TimeZone::make_unavailable(unavailable_time_zone_name_.assign(statement.time_zone));
-    time_zone_ = {*zone, std::string(statement.time_zone), statement.time_zone_checksum};
+bool ProgramRunner::locate_rows(const DecodedProgram& program, ByteSpan statements, size_t statement_count,
+                                const RunContext& run) {
+  rows_.clear();
+  const bool has_all_rows =
+      append_row_addresses(program, statements, std::min(statement_count, kLeafRequestGroupSize), rows_) &&
+      rows_.size() == statement_count;
+  return !(request_leaves(run.pages, rows_) && has_all_rows && run.control.is_incomplete());
+}
+
+sql::TimeZone ProgramRunner::select_time_zone(const StatementOptions& options) {
+  if (options.time_zone != time_zone_.name || options.time_zone_checksum != time_zone_.checksum) {
+    const auto zone = sql::find_time_zone_version(options.time_zone, options.time_zone_checksum);
+    if (!zone) return sql::TimeZone::make_unavailable(unavailable_time_zone_name_.assign(options.time_zone));
+    time_zone_ = {*zone, std::string(options.time_zone), options.time_zone_checksum};
   }
   return time_zone_.zone;
 }
 
-bool ProgramRunner::has_signature(const sql::Plan& plan, ByteSpan signature) {
-  if (signature.empty()) return true;
-  messages_.clear();
-  append_plan_signature(plan, messages_);
-  return messages_ == signature;
-}
-
 ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const sql::Plan& plan,
-                                      ByteSpan parameters, const RunContext& run,
+                                      ByteSpan block, PageId leaf_hint, const RunContext& run,
                                       sql::ExecutionContext& context) {
-  if (plan.uses_session_functions && statement.session_answers.empty()) return ProgramStatus::kNeedsSession;
+  if (statement.action == StatementAction::kDescribe) return ProgramStatus::kCompleted;
+  const StatementOptions& options = statement.options;
+  const bool is_precomputed = statement.block_kind != sql::BlockKind::kParameters;
+  if (statement.tree != TreeId{} && statement.tree != plan.tree) return ProgramStatus::kOutdatedPlan;
+  if (plan.uses_session_functions && options.session_answers.empty()) return ProgramStatus::kNeedsSession;
+  run.control.count_work(1);
   messages_.clear();
-  if (statement.signature.empty() && plan.returns_rows) append_row_description(plan.columns, {}, messages_);
+  if (statement.needs_description && plan.returns_rows) append_row_description(plan.columns, {}, messages_);
   ResultCollector collector(statement, plan, context.time_zone,
                             kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize),
                             messages_);
   context.session = &collector;
   uint64_t row_count = 0;
   try {
-    row_count = executor_.execute_plan(plan, parameters, run, context, collector);
+    row_count = is_precomputed
+                    ? executor_.execute_precomputed(plan, block, leaf_hint, run, context, collector)
+                    : executor_.execute_plan(plan, block, run, context, collector);
   } catch (const StatementStopped& stop) {
     if (stop.status != ProgramStatus::kCompleted) return stop.status;
-    row_count = statement.row_limit;
+    row_count = options.row_limit;
   }
-  if (statement.row_limit != 0) row_count = std::min(row_count, statement.row_limit);
+  if (options.row_limit != 0) row_count = std::min(row_count, options.row_limit);
   if (statement.action == StatementAction::kVerify) {
-    return collector.finish_digest(row_count) == statement.digest ? ProgramStatus::kCompleted
-                                                                  : ProgramStatus::kConflict;
+    return collector.finish_digest(row_count) == options.digest ? ProgramStatus::kCompleted
+                                                                : ProgramStatus::kConflict;
   }
-  Encoder(results_).write_value(StatementResult{row_count, messages_});
+  append_statement_result({row_count, messages_}, results_);
   return ProgramStatus::kCompleted;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/busy_poller.h"
+#include "query/program/program_submission.h"
 #include "query/program/recording_page_access.h"
 #include "query/session/errors.h"
 
@@ -18,22 +19,6 @@ constexpr uint32_t kMaxConflictCount = 32;
 constexpr Duration kMaxCommitDelay = 5s;
 // Limits the load of the waiters while the writer answers them early, as it does when it shuts down.
 constexpr Duration kMinResubmissionInterval = 10ms;
-
-ProgramPlacement make_placement(const ReservationRequest& request) {
-  // Covers the time between the announcement of a page and the grant of its reservation.
-  constexpr Duration kGrantMargin = 1s;
-  const bool reserves_pages = request.kind == ProgramKind::kPreview && request.is_retry;
-  return {.has_reservations = request.has_reservations,
-          .reservation_lifetime = reserves_pages ? request.duration + kGrantMargin : 0s};
-}
-
-bool has_output(const CommitResult& result) {
-  return result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack;
-}
-
-bool has_status(const CommitResult& result, ProgramStatus status) {
-  return has_output(result) && result.output.starts_with(static_cast<char>(status));
-}
 
 void wait_before_resubmission(TimePoint submission_time) {
   const TimePoint deadline = submission_time + kMinResubmissionInterval;
@@ -59,28 +44,35 @@ ReservationRequest ProgramSubmitter::make_request(ProgramKind kind, WallTime tra
                                  kMaxReservationDuration)};
 }
 
-ProgramSubmitter::Submission ProgramSubmitter::submit_commit(ProgramBuilder& builder,
-                                                             WallTime transaction_time) {
+CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime transaction_time) {
   ReservationRequest request = make_request(ProgramKind::kCommit, transaction_time);
   const TimePoint start_time = TimePoint::clock::now();
+  ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
+                               context_.environment.settings.origin);
   BusyPoller::record_commit_activity();
   for (TimePoint submission_time = start_time;; submission_time = TimePoint::clock::now()) {
     context_.check_user();
     request.ignores_reservations = submission_time - start_time > kMaxCommitDelay;
-    SharedBytes program =
-        builder.build_program(transaction_time, context_.environment.settings.origin, request);
+    CommitRequest commit_request;
+    if (const std::optional<sql::SqlError> cancellation = capture_statement_error([&] {
+          commit_request = submission.build_request(request, [this] { context_.yield_to_other_sessions(); });
+        })) {
+      return {CommitOutcome::kRolledBack,
+              {},
+              encode_value(OutputHeader{ProgramStatus::kAborted}) +
+                  encode_value(make_statement_failure(*cancellation))};
+    }
     auto result = await_callback<CommitResult>(
         [&](auto callback) {
-          context_.environment.engine.submit_commit({program, {}, make_placement(request)},
-                                                    std::move(callback));
+          context_.environment.engine.submit_commit(std::move(commit_request), std::move(callback));
         },
         [] { return kNoDeadline; });
+    if (submission.handle_result(result)) continue;
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (has_output(result)) has_reservations_ = false;
       if (result.outcome == CommitOutcome::kCommitted) has_new_conflict_ = false;
-      return {std::move(result), std::move(program)};
+      return result;
     }
-    builder.restore_parameters(program.get_span());
     wait_before_resubmission(submission_time);
   }
 }
@@ -90,20 +82,22 @@ std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, W
   has_reservations_ = true;
   ReservationRequest request = make_request(ProgramKind::kPreview, transaction_time);
   request.leaves = leaves;
-  const SharedBytes program =
-      builder.build_program(transaction_time, context_.environment.settings.origin, request);
-  builder.restore_parameters(program.get_span());
+  ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
+                               context_.environment.settings.origin);
   while (true) {
     const TimePoint submission_time = TimePoint::clock::now();
+    CommitRequest preview_request =
+        submission.build_request(request, [this] { context_.yield_to_other_sessions(); });
+    builder.restore_parameters();
     auto result = await_callback<CommitResult>(
         [&](auto callback) {
-          context_.environment.engine.submit_commit({program, {}, make_placement(request)},
-                                                    std::move(callback));
+          context_.environment.engine.submit_commit(std::move(preview_request), std::move(callback));
         },
         [this] {
           if (context_.client.is_disconnected()) throw ConnectionClosed{};
           return context_.check_for_cancellation();
         });
+    if (submission.handle_result(result)) continue;
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (reservation_time_ == WallTime{}) reservation_time_ = get_wall_time();
       if (!has_status(result, ProgramStatus::kCompleted)) return std::nullopt;

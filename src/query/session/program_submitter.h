@@ -15,11 +15,6 @@ class ProgramSubmitter {
   static constexpr uint32_t kConflictCountForLeafReservation = 2;
   static constexpr Duration kMaxReservationDuration = 2s;
 
-  struct Submission {
-    CommitResult result;  // Never ProgramStatus::kQueued.
-    SharedBytes program;
-  };
-
   explicit ProgramSubmitter(SessionContext& context) : context_(context) {}
   ProgramSubmitter(const ProgramSubmitter&) = delete;
   ProgramSubmitter& operator=(const ProgramSubmitter&) = delete;
@@ -27,8 +22,9 @@ class ProgramSubmitter {
 
   [[nodiscard]] bool should_reserve_rows(const sql::Statement& statement) const;
 
-  // Waits for the outcome; nothing but the end of the server interrupts that.
-  [[nodiscard]] Submission submit_commit(ProgramBuilder& builder, WallTime transaction_time);
+  // Waits for the outcome, which is never ProgramStatus::kQueued; nothing but the end of the server
+  // interrupts that.
+  [[nodiscard]] CommitResult submit_commit(ProgramBuilder& builder, WallTime transaction_time);
   // Returns the output, or nullopt unless its status is kCompleted. `builder` keeps its parameters. Throws
   // 57014 if it is cancelled while waiting.
   [[nodiscard]] std::optional<Bytes> submit_preview(ProgramBuilder& builder, WallTime transaction_time,

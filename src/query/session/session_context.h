@@ -3,9 +3,10 @@
 #include <atomic>
 #include <random>
 
+#include "common/base/memory_budget.h"
 #include "common/fiber/await.h"
 #include "common/protocol/engine.h"
-#include "query/session/memory_budget.h"
+#include "query/program/statement_cache.h"
 #include "query/session/session_parser.h"
 #include "query/session/session_settings.h"
 #include "query/session/session_variables.h"
@@ -37,6 +38,7 @@ struct SessionEnvironment {
   sql::PlanCache plans;
   // The plan that each statement last had. It may be outdated, so only a program can confirm it.
   sql::BoundedCache<sql::Plan> recent_plans;
+  StatementCache statement_cache;
   std::vector<std::unique_ptr<sql::Executor>> idle_executors;
   std::mt19937_64 random{uint64_t{std::random_device()()} << 32 | std::random_device()()};
   Bytes scratch;  // Never held across a wait.

@@ -179,15 +179,15 @@ void TransactionCoordinator::prepare_snapshot() {
   if (!std::exchange(transaction.state.is_previewed, false)) return;
   const SharedBytes encoded_program = transaction.program.build_program(
       transaction.state.start_time, context_.environment.settings.origin, {});
-  transaction.program.restore_parameters(encoded_program.get_span());
+  transaction.program.restore_parameters();
   const std::optional<DecodedProgram> program = decode_program(encoded_program.get_span());
   REDOGUARD_CHECK(program.has_value());
   transaction.snapshot.pin_snapshot();
   const RunContext& run = transaction.snapshot.get_run();
   const ReservationTable no_reservations;
   RecordingPageAccess recorder(run, no_reservations, program->header.reservation);
-  ProgramRunner::Outcome outcome =
-      ProgramRunner(context_.environment.plans).run_statements(*program, run, recorder);
+  StatementRegistry registry(context_.environment.plans);
+  ProgramRunner::Outcome outcome = ProgramRunner(registry).run_statements(*program, run, recorder);
   transaction.state.row_sequence = outcome.row_sequence;
   if (outcome.status == ProgramStatus::kCompleted) return;
   if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);
@@ -219,14 +219,14 @@ bool TransactionCoordinator::commit_transaction() {
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
-  const auto [result, program] = submitter_.submit_commit(transaction.program, transaction.state.start_time);
+  const CommitResult result = submitter_.submit_commit(transaction.program, transaction.state.start_time);
   CommitCounters& counters = context_.environment.counters;
   switch (result.outcome) {
     case CommitOutcome::kCommitted:
       if (result.scn != Scn{}) context_.last_commit_scn = result.scn;
       [[fallthrough]];
     case CommitOutcome::kRolledBack:
-      return handle_program_output(result.output, program);
+      return handle_program_output(result.output);
     case CommitOutcome::kUnavailable:
     case CommitOutcome::kValuesExpired:
     case CommitOutcome::kCancelled:
@@ -251,7 +251,7 @@ bool TransactionCoordinator::commit_transaction() {
        "It is either committed or absent as a whole. Send it again under the same primary key."});
 }
 
-bool TransactionCoordinator::handle_program_output(ByteSpan program_output, const SharedBytes& program) {
+bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   CommitCounters& counters = context_.environment.counters;
   Decoder decoder(program_output);
   OutputHeader header;
@@ -285,7 +285,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output, cons
     throw read_failure(decoder);
   }
   if (header.status == ProgramStatus::kNeedsSession && is_deferring()) {
-    transaction.program.restore_parameters(program.get_span());
+    transaction.program.restore_parameters();
     rewind_round(Mode::kOnSnapshot);
     return false;
   }
@@ -312,8 +312,7 @@ void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, 
   for (const OutputGap& gap : std::span(gaps_).first(result_count)) {
     output.append(responses, copied_size, gap.output_offset - base_offset - copied_size);
     copied_size = gap.output_offset - base_offset;
-    StatementResult result;
-    results.read_value(result);
+    const StatementResult result = read_statement_result(results);
     LoggedStatement& logged = transaction.program.get_statement(gap.statement_index);
     if (is_preview) {
       ResultDigest digest;

@@ -81,7 +81,7 @@ class TransactionCoordinator {
 
   [[nodiscard]] bool can_rewind() const;
   void rewind_round(Mode next_mode);
-  bool handle_program_output(ByteSpan program_output, const SharedBytes& program);
+  bool handle_program_output(ByteSpan program_output);
   [[nodiscard]] bool can_preview();
   void fill_gaps(Decoder& results, uint32_t result_count, bool is_preview = false);
   void record_conflict(const StatementConflict& conflict);

@@ -7,6 +7,7 @@
 
 #include "common/base/serialization.h"
 #include "query/sql/binder.h"
+#include "query/sql/column_codec.h"
 #include "query/sql/datetime.h"
 
 namespace redoguard::sql {
@@ -50,6 +51,9 @@ class TableBuilder {
 
   Table take_table() {
     table_.memory_size += table_.columns.size() * sizeof(Column);
+    table_.can_have_large_values = std::ranges::any_of(table_.columns, [](const Column& column) {
+      return column.is_in_value && can_be_large(column.type.id);
+    });
     return std::move(table_);
   }
 

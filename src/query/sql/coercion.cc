@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "query/sql/column_codec.h"
 #include "query/sql/datetime.h"
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"
@@ -31,11 +32,12 @@ Value call_cast(const Call& call) {
   const auto target = static_cast<TypeId>(call.expression.integer);
   if (source == TypeId::kUnknown && is_string_type(target)) {
     check_value_size(call.arguments[0].get_size());
-    return call.arguments[0];  // It stays compressed.
+    return call.arguments[0];  // It is not loaded.
   }
   if (source == TypeId::kUnknown || (is_string_type(source) && !is_string_type(target))) {
-    return parse_text_value(target, call.get_bytes(0), call.context.time_zone, call.arena,
-                            call.context.session);
+    return parse_text_value(
+        target, call.get_bytes(0), call.context.time_zone, call.arena,
+        call.context.session != nullptr ? call.context.session : call.context.zone_resolver);
   }
   if (is_string_type(target)) return convert_to_string(source, call);
   if (is_datetime_type(target)) {
@@ -99,8 +101,10 @@ Value apply_modifier(Type type, Value value, CastContext context, Arena& arena) 
   if (is_datetime_type(type.id))
     return Value::make_integer(round_timestamp(value.get_integer(), type.modifier));
   const int32_t length = type.modifier - kModifierOffset;
-  // A varchar that fits stays compressed.
-  if (type.id == TypeId::kVarchar && std::cmp_less_equal(value.get_size(), length)) return value;
+  // A varchar that fits is not loaded.
+  const LazyBytes* lazy = value.find_lazy_bytes();
+  const size_t max_character_count = lazy != nullptr ? lazy->value.character_count : value.get_size();
+  if (type.id == TypeId::kVarchar && std::cmp_less_equal(max_character_count, length)) return value;
   const std::string_view prefix = get_character_prefix(value.get_bytes(), length);
   if (type.id == TypeId::kVarchar && prefix.size() == value.get_size()) return value;
   if (context != CastContext::kExplicit &&

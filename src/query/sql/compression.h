@@ -1,29 +1,22 @@
 #pragma once
 
-// The encoding of values in parameter blocks, COPY batches and rows: that of append_encoded_value, or for a
-// large value a Zstandard frame. A session compresses a value once, when it receives it. The frame is then
-// copied into the row, and is decompressed only by a statement that reads the value. Thread-safe.
+// Zstandard frames of single values. Thread-safe.
 
-#include "query/sql/arena.h"
+#include <optional>
+
+#include "common/base/bytes.h"
 
 namespace redoguard::sql {
 
 // A shorter value rarely repays the frame header and the entropy tables.
 inline constexpr size_t kMinCompressedValueSize = 512;
 
-// The bytes behind a compressed Value. It lives in an Arena and borrows `frame`.
-struct CompressedBytes {
-  ByteSpan frame;
-  Arena* arena = nullptr;
-  const char* decompressed_data = nullptr;  // In `arena`, from the first Value::get_bytes on.
-};
-
-// Appends `value`, compressed if it is a string or bytea and that saves at least a sixteenth of its size.
-void compress_and_append_value(TypeId type, Value value, Bytes& output);
-// Appends `value` without compressing or decompressing it.
-void append_stored_value(TypeId type, Value value, Bytes& output);
-// Removes one value from the front of `input`. The result borrows from `input` and `arena`. A malformed frame
-// throws XX001, here or in Value::get_bytes.
-[[nodiscard]] Value take_stored_value(TypeId type, ByteSpan& input, Arena& arena);
+[[nodiscard]] size_t get_max_frame_size(size_t value_size);
+// Returns a frame in `buffer`, which has get_max_frame_size bytes, if that saves a sixteenth of `bytes`.
+[[nodiscard]] std::optional<ByteSpan> compress_value(ByteSpan bytes, char* buffer);
+// Throws XX001 unless `frame` fills `output` exactly.
+void decompress_value(ByteSpan frame, std::span<char> output);
+// Above kMaxValueSize for a malformed frame.
+[[nodiscard]] uint64_t get_decompressed_size(ByteSpan frame);
 
 }  // namespace redoguard::sql

@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "query/sql/coercion.h"
-#include "query/sql/compression.h"
+#include "query/sql/column_codec.h"
 #include "query/sql/copy.h"
 #include "query/sql/plan_body.h"
 #include "query/sql/text.h"
@@ -51,8 +51,7 @@ class LineReader {
     if (!is_started_ && !skip_byte_order_mark()) return std::nullopt;
     while (offset_ < buffer_.size() && !has_end_marker_) {
       if (stray_terminator_) return skip_trailing_terminators(*stray_terminator_);
-      if (!options_.is_csv)
-        offset_ = std::min(find_first_byte(buffer_, offset_, '\\', '\r', '\n'), buffer_.size() - 1);
+      offset_ = std::min(find_special_byte(), buffer_.size() - 1);
       const char byte = buffer_[offset_];
       const bool may_start_marker = byte == '\\' && (!options_.is_csv || offset_ == line_start_);
       // The longest sequence to recognize is the end marker with CRLF.
@@ -72,6 +71,13 @@ class LineReader {
 
  private:
   [[nodiscard]] std::string_view get_unread_data() const { return std::string_view(buffer_).substr(offset_); }
+
+  // The offset of the next byte that can end the line or change the quoting.
+  [[nodiscard]] size_t find_special_byte() const {
+    if (!options_.is_csv) return find_first_byte(buffer_, offset_, '\\', '\r', '\n');
+    if (offset_ == line_start_ || is_escaped_) return offset_;
+    return find_first_byte(buffer_, offset_, options_.quote, options_.escape, '\r', '\n');
+  }
 
   // Returns false if more data is needed.
   bool skip_byte_order_mark() {
@@ -209,7 +215,9 @@ size_t read_csv_field(const CopyOptions& options, std::string_view line, size_t 
       is_in_quotes = !is_in_quotes;
       has_quotes = true;
     } else {
-      field.text.push_back(byte);
+      const size_t end = find_first_byte(line, offset + 1, options.delimiter, options.quote, options.escape);
+      field.text.append(line, offset, end - offset);
+      offset = end - 1;
     }
   }
   if (is_in_quotes) throw_format_error("unterminated CSV quoted field");

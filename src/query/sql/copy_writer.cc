@@ -12,11 +12,16 @@ namespace {
 void append_text_field(const CopyOptions& options, std::string_view text, Bytes& output) {
   constexpr std::string_view kControlLetters = "btnvfr";  // For the bytes from '\b' to '\r'.
   if (text.starts_with(kByteOrderMark)) output.push_back('\\');
-  for (const char byte : text) {
+  size_t copied_size = 0;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char byte = text[offset];
     const bool is_control = byte >= '\b' && byte <= '\r';
-    if (is_control || byte == '\\' || byte == options.delimiter) output.push_back('\\');
+    if (!is_control && byte != '\\' && byte != options.delimiter) continue;
+    output.append(text.substr(copied_size, offset - copied_size)).push_back('\\');
     output.push_back(is_control ? kControlLetters[byte - '\b'] : byte);
+    copied_size = offset + 1;
   }
+  output.append(text.substr(copied_size));
 }
 
 void append_csv_field(const Plan& plan, std::string_view text, bool forces_quote, Bytes& output) {
@@ -44,6 +49,23 @@ void append_field(const Plan& plan, std::string_view text, bool forces_quote, By
   }
 }
 
+// False if append_field would append `text` unchanged.
+bool may_need_escaping(const CopyOptions& options, std::string_view text) {
+  if (text.starts_with(kByteOrderMark) || text == options.null_text) return true;
+  const auto is_special = [delimiter = options.delimiter,
+                           quote = options.is_csv ? options.quote : '\\'](char byte) {
+    return static_cast<uint8_t>(static_cast<uint8_t>(byte) <= '\r') | static_cast<uint8_t>(byte == '\\') |
+           static_cast<uint8_t>(byte == delimiter) | static_cast<uint8_t>(byte == quote);
+  };
+  // The compiler vectorizes a loop without branches over a whole block.
+  constexpr size_t kBlockSize = 128;
+  uint8_t matches = 0;
+  for (; text.size() >= kBlockSize && matches == 0; text.remove_prefix(kBlockSize)) {
+    for (size_t index = 0; index < kBlockSize; ++index) matches |= is_special(text[index]);
+  }
+  return matches != 0 || std::ranges::any_of(text, is_special);
+}
+
 }  // namespace
 
 void append_copy_header(const Plan& plan, Bytes& output) {
@@ -61,10 +83,14 @@ void append_copy_row(const Plan& plan, std::span<const Value> values, TimeZone t
     if (index > 0) output.push_back(options.delimiter);
     if (values[index].is_null()) {
       output.append(options.null_text);
-    } else {
-      append_field(plan, format_value(plan.columns[index].type.id, values[index], time_zone),
-                   options.force_quote[index], output);
+      continue;
     }
+    const size_t offset = output.size();
+    append_wire_value(plan.columns[index].type.id, WireFormat::kText, values[index], time_zone, output);
+    if (!options.force_quote[index] && !may_need_escaping(options, ByteSpan(output).substr(offset))) continue;
+    const Bytes text = output.substr(offset);
+    output.resize(offset);
+    append_field(plan, text, options.force_quote[index], output);
   }
   output.push_back('\n');
 }

@@ -4,29 +4,47 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "query/sql/large_value_store.h"
 #include "query/sql/plan_body.h"
+#include "query/tree/leaf_request.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard::sql {
 
 struct ExecutionBuffers {
   TreeStore store;
+  LargeValueStore large_values;
   Arena statement_arena;
   Arena row_arena;  // Released before each row.
   std::vector<Value> slots;
   std::vector<Value> row;  // What kColumn reads.
+  ByteSpan row_value;      // The encoding of `row`.
   std::vector<Value> new_row;
   std::vector<Value> results;
+  std::vector<RowAddress> row_addresses;
   Bytes key;  // Of the row that is looked up or inserted.
+  Bytes proposed_value;
   Bytes new_key;
   Bytes new_value;
 };
 
-struct Execution {
-  // Releases the values of the previous row and periodically checks for cancellation.
+// Prepares the buffers for a statement, and shrinks them at its end.
+class Execution : public WorkMeter {
+ public:
+  // `run` is nullptr for a precomputation, which reads no page.
+  Execution(const Plan& executed_plan, ExecutionBuffers& reused_buffers, ExecutionContext& execution_context,
+            const RunContext* run, RowSink* row_sink);
+  Execution(const Execution&) = delete;
+  Execution& operator=(const Execution&) = delete;
+  ~Execution() override;
+
+  // Releases the values of the previous row, and counts the next one as work.
   void start_row() {
     buffers.row_arena.release_memory();
-    if (++started_row_count % 1024 == 0 && context.session != nullptr) context.session->check_for_interrupt();
+    add_cost(kRowCost);
+    if (std::exchange(load_count_, buffers.large_values.get_load_count()) !=
+        buffers.large_values.get_load_count())
+      buffers.store.release_memory();
   }
   [[nodiscard]] Value evaluate_expression(const Expression& expression) const {
     return Evaluator{context, buffers.row_arena, buffers.slots, buffers.row}.evaluate_expression(expression);
@@ -43,10 +61,18 @@ struct Execution {
   const PlanBody& body;
   ExecutionBuffers& buffers;
   ExecutionContext& context;
-  RowSink& sink;
-  size_t started_row_count = 0;
+  RowSink* const sink;
+  std::optional<ByteSpan> precomputed_key;  // From encode_first_key.
+
+ private:
+  void report_work(size_t unit_count) override;
+
+  uint64_t load_count_ = 0;
 };
 
+// Encodes into `buffers.key` the key of a source with is_single_key, or else where one of its ranges starts.
+// Returns false if a part of that is NULL.
+[[nodiscard]] bool encode_first_key(Execution& execution, const RowSource& source);
 // Loads each qualifying row into `buffers.row` and calls `visit_row` with its key, until that returns false.
 // The visitor may replace or erase the row; the loaded values are invalid after its first call on the store.
 void scan_rows(Execution& execution, const RowSource& source,
@@ -56,10 +82,17 @@ void scan_rows(Execution& execution, const RowSource& source,
 void scan_groups(Execution& execution, const RowSource& source, const Grouping& grouping,
                  absl::FunctionRef<bool()> visit_group);
 
+// Evaluates, checks and encodes each row of an INSERT or of `copy_batch`, without reading a page. The key is
+// empty for a table without one. See append_stored_value for `request_values`.
+void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch,
+                          Bytes* request_values,
+                          absl::FunctionRef<void(ByteSpan key, ByteSpan value)> consume_row);
+
 // These return the row count of the command tag.
 uint64_t execute_select(Execution& execution, const SelectPlan& select);
-uint64_t execute_insert(Execution& execution, const InsertPlan& insert);
-uint64_t execute_copy_batch(Execution& execution, const InsertPlan& insert, ByteSpan batch);
+uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch);
+// `rows` holds the keys and values from encode_proposed_rows as byte strings.
+uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows);
 uint64_t execute_modification(Execution& execution, const ModifyPlan& modify);
 void execute_schema_change(Execution& execution, const SchemaPlan& change);
 

@@ -9,6 +9,7 @@
 #include "common/base/time.h"
 #include "query/sql/time_zone.h"
 #include "query/sql/types.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 
@@ -27,7 +28,7 @@ struct ReplicationRow {
 // What only a session can answer. Every method may block and throw.
 class SessionFunctions : public TimeZoneResolver {
  public:
-  // Called about every 1,000 rows; throws to cancel the statement.
+  // Called whenever the WorkMeter reports; throws to cancel the statement.
   virtual void check_for_interrupt() = 0;
   virtual void report_notice(std::string_view code, std::string_view message) = 0;
   // The remaining methods are called only by a plan with uses_session_functions.
@@ -43,13 +44,19 @@ class SessionFunctions : public TimeZoneResolver {
 
 // One per execution of a transaction. Equal contexts, statements and pages give equal results.
 struct ExecutionContext {
+  void add_cost(size_t cost) const {
+    if (work_meter != nullptr) work_meter->add_cost(cost);
+  }
+
   WallTime transaction_time{};  // now().
   TimeZone time_zone;
   // A table without a primary key has the hidden key (origin, transaction_time, row_sequence). `origin` is
   // the session's instance, so that instances append to different pages. `row_sequence` starts at 0.
   uint8_t origin = 0;
   uint32_t row_sequence = 0;
-  SessionFunctions* session = nullptr;  // nullptr on a writer.
+  SessionFunctions* session = nullptr;        // nullptr on a writer.
+  TimeZoneResolver* zone_resolver = nullptr;  // Takes the place of `session` for the zone names in values.
+  WorkMeter* work_meter = nullptr;            // Set by the running statement.
 };
 
 class RowSink {

@@ -1,8 +1,5 @@
 #include "query/sql/executor.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include "query/sql/compression.h"
 #include "query/sql/constant_folding.h"
 #include "query/sql/execution.h"
 #include "query/sql/row_codec.h"
@@ -11,49 +8,137 @@
 namespace redoguard::sql {
 namespace {
 
-void load_slots(const Plan& plan, ByteSpan parameters, const ExecutionContext& context,
-                ExecutionBuffers& buffers) {
+// An idle session keeps only small buffers.
+constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
+
+void load_slots(Execution& execution, ByteSpan parameters) {
+  ExecutionBuffers& buffers = execution.buffers;
   std::vector<Value>& slots = buffers.slots;
-  slots.resize(plan.parameter_types.size() + plan.body->invariants.size());
+  const size_t slot_count = execution.plan.parameter_types.size() + execution.body.invariants.size();
+  if (slots.size() < slot_count) slots.resize(slot_count);
   size_t index = 0;
-  for (const TypeId type : plan.parameter_types) {
+  for (const TypeId type : execution.plan.parameter_types) {
     if (parameters.empty())
       throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", index + 1);
-    slots[index++] = take_stored_value(type, parameters, buffers.statement_arena);
+    slots[index++] = take_stored_value(type, parameters, buffers.statement_arena, &buffers.large_values);
   }
-  const Evaluator evaluator{context, buffers.statement_arena, slots};
-  for (const Expression& invariant : plan.body->invariants)
+  const Evaluator evaluator{execution.context, buffers.statement_arena, slots};
+  for (const Expression& invariant : execution.body.invariants)
     slots[index++] = fold_constants(evaluator, invariant).value_or(Value());
 }
 
-// The value of the key column at `position`, if the statement accesses one row by its key; otherwise nullptr.
-const Expression* find_key_expression(const PlanBody& body, size_t position) {
-  if (const auto* insert = std::get_if<InsertPlan>(&body.operation)) {
-    if (insert->rows.size() != 1) return nullptr;
-    const size_t column = body.table->key_columns[position];
-    const size_t index = std::ranges::find(insert->target_columns, column) - insert->target_columns.begin();
-    if (index >= insert->rows[0].size()) return &insert->defaults[column];
-    const std::optional<Expression>& value = insert->rows[0][index];
-    return value ? &*value : &insert->defaults[column];
+void load_transferred_slots(Execution& execution, ByteSpan values) {
+  ExecutionBuffers& buffers = execution.buffers;
+  for (const TransferredSlot& slot : execution.body.transferred_slots) {
+    if (buffers.slots.size() <= slot.index)
+      buffers.slots.resize(execution.body.transferred_slots.back().index + 1);
+    buffers.slots[slot.index] =
+        take_stored_value(slot.type, values, buffers.statement_arena, &buffers.large_values);
   }
-  const RowSource* source = nullptr;
-  if (const auto* modify = std::get_if<ModifyPlan>(&body.operation)) source = &modify->source;
-  if (const auto* select = std::get_if<SelectPlan>(&body.operation)) source = &select->source;
-  return source != nullptr && source->is_single_key ? source->key_values[position].data() : nullptr;
 }
 
-// An idle session keeps only small buffers.
-void release_memory(ExecutionBuffers& buffers) {
-  constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
+// For all statements but INSERT and COPY FROM.
+uint64_t execute_operation(Execution& execution) {
+  const PlanBody& body = execution.body;
+  if (const auto* modify = std::get_if<ModifyPlan>(&body.operation))
+    return execute_modification(execution, *modify);
+  if (const auto* select = std::get_if<SelectPlan>(&body.operation))
+    return execute_select(execution, *select);
+  execute_schema_change(execution, std::get<SchemaPlan>(body.operation));
+  return 0;
+}
+
+// A block is a sequence of byte strings: the transferred slots, and then the first key or the key and the
+// value of each inserted row.
+class Precomputation final : public Execution, TimeZoneResolver {
+ public:
+  Precomputation(const Plan& executed_plan, ExecutionBuffers& reused_buffers,
+                 ExecutionContext& execution_context, const PrecomputationOutput& output,
+                 absl::FunctionRef<void()> check_for_interrupt)
+      : Execution(executed_plan, reused_buffers, execution_context, nullptr, nullptr),
+        output_(output),
+        check_for_interrupt_(check_for_interrupt) {
+    context.zone_resolver = this;
+  }
+
+  BlockKind append_block(ByteSpan parameters) {
+    load_slots(*this, parameters);
+    buffers.new_value.clear();
+    for (const TransferredSlot& slot : body.transferred_slots) {
+      append_stored_value(slot.type, buffers.slots[slot.index], buffers.new_value,
+                          slot.is_stored ? output_.request_values : nullptr);
+    }
+    append_to_block(buffers.new_value);
+    if (const auto* insert = std::get_if<InsertPlan>(&body.operation))
+      return append_rows(*insert, parameters);
+    const auto* modify = std::get_if<ModifyPlan>(&body.operation);
+    const RowSource& source =
+        modify != nullptr ? modify->source : std::get<SelectPlan>(body.operation).source;
+    if (!encode_first_key(*this, source)) return BlockKind::kParameters;
+    append_to_block(buffers.key);
+    return source.is_single_key ? BlockKind::kSingleKey : BlockKind::kPrecomputed;
+  }
+
+ private:
+  BlockKind append_rows(const InsertPlan& insert, ByteSpan copy_batch) {
+    size_t row_count = 0;
+    encode_proposed_rows(*this, insert, copy_batch, output_.request_values,
+                         [&](ByteSpan key, ByteSpan value) {
+                           append_to_block(key);
+                           append_to_block(value);
+                           ++row_count;
+                         });
+    return row_count == 1 && !body.table->key_columns.empty() ? BlockKind::kSingleInsert
+                                                              : BlockKind::kPrecomputed;
+  }
+
+  void append_to_block(ByteSpan bytes) {
+    const size_t values_size = output_.request_values == nullptr ? 0 : output_.request_values->size();
+    if (output_.blocks.size() + bytes.size() + values_size > output_.max_size)
+      throw_error(sqlstate::kProgramLimitExceeded, "the precomputed blocks exceed max_size={}",
+                  output_.max_size);
+    append_byte_string(bytes, output_.blocks);
+  }
+
+  // Only an execution on a snapshot logs the rules of a zone for the statement's later executions.
+  std::optional<TimeZone> resolve_time_zone(std::string_view /*name*/) override {
+    throw_unsupported("a time zone name in a precomputed value");
+  }
+
+  void report_work(size_t /*unit_count*/) override { check_for_interrupt_(); }
+
+  const PrecomputationOutput& output_;
+  absl::FunctionRef<void()> check_for_interrupt_;
+};
+
+}  // namespace
+
+Execution::Execution(const Plan& executed_plan, ExecutionBuffers& reused_buffers,
+                     ExecutionContext& execution_context, const RunContext* run, RowSink* row_sink)
+    : plan(executed_plan),
+      body(*plan.body),
+      buffers(reused_buffers),
+      context(execution_context),
+      sink(row_sink) {
+  if (run != nullptr) buffers.store.attach_run(*run);
+  buffers.large_values.attach_run(run, plan.tree, this);
+  // ON CONFLICT DO UPDATE reads two rows.
+  const size_t row_size = body.table ? 2 * body.table->columns.size() : 0;
+  if (buffers.row.size() < row_size) buffers.row.resize(row_size);
+  if (buffers.new_row.size() < row_size) buffers.new_row.resize(row_size);
+  context.work_meter = this;
+}
+
+Execution::~Execution() {
+  context.work_meter = nullptr;
   buffers.statement_arena.release_memory();
   buffers.row_arena.release_memory();
-  for (Bytes* bytes : {&buffers.key, &buffers.new_key, &buffers.new_value}) {
+  buffers.large_values.release_buffers();
+  for (Bytes* bytes : {&buffers.key, &buffers.proposed_value, &buffers.new_key, &buffers.new_value}) {
     if (bytes->capacity() > kMaxRetainedSize) Bytes().swap(*bytes);
   }
   if (buffers.slots.capacity() > kMaxRetainedSize / sizeof(Value)) buffers.slots = std::vector<Value>();
 }
-
-}  // namespace
 
 std::span<const Value> Execution::evaluate_targets(const std::vector<Expression>& targets) const {
   buffers.results.clear();
@@ -62,8 +147,19 @@ std::span<const Value> Execution::evaluate_targets(const std::vector<Expression>
 }
 
 void Execution::load_row(const Table& table, ByteSpan key, ByteSpan value) const {
+  buffers.row_value = value;
   decode_row_key(table, key, buffers.row_arena, buffers.row.data());
-  decode_row_value(table, value, buffers.row_arena, buffers.row.data());
+  decode_row_value(table, value, buffers.row_arena, buffers.large_values, buffers.row.data());
+}
+
+void Execution::report_work(size_t unit_count) {
+  buffers.store.get_run().control.count_work(unit_count);
+  if (context.session != nullptr) context.session->check_for_interrupt();
+}
+
+ByteSpan get_precomputed_key(ByteSpan block) {
+  std::ignore = take_byte_string(block);
+  return block.empty() ? block : take_byte_string(block);
 }
 
 Executor::Executor() : buffers_(std::make_unique<ExecutionBuffers>()) {}
@@ -71,50 +167,39 @@ Executor::~Executor() = default;
 
 uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
                                 ExecutionContext& context, RowSink& sink) {
-  const absl::Cleanup cleanup = [this] { release_memory(*buffers_); };
-  const PlanBody& body = *plan.body;
-  Execution execution{plan, body, *buffers_, context, sink};
-  buffers_->store.attach_run(run);
-  // ON CONFLICT DO UPDATE reads two rows.
-  const size_t row_size = body.table ? 2 * body.table->columns.size() : 0;
-  if (buffers_->row.size() < row_size) buffers_->row.resize(row_size);
-  if (buffers_->new_row.size() < row_size) buffers_->new_row.resize(row_size);
-  load_slots(plan, parameters, context, *buffers_);
-  if (const auto* modify = std::get_if<ModifyPlan>(&body.operation))
-    return execute_modification(execution, *modify);
-  if (const auto* select = std::get_if<SelectPlan>(&body.operation))
-    return execute_select(execution, *select);
-  if (const auto* insert = std::get_if<InsertPlan>(&body.operation)) {
-    return plan.kind == StatementKind::kCopyFrom ? execute_copy_batch(execution, *insert, parameters)
-                                                 : execute_insert(execution, *insert);
-  }
-  execute_schema_change(execution, std::get<SchemaPlan>(body.operation));
-  return 0;
+  Execution execution(plan, *buffers_, context, &run, &sink);
+  load_slots(execution, parameters);
+  const auto* insert = std::get_if<InsertPlan>(&plan.body->operation);
+  return insert != nullptr ? execute_insert(execution, *insert, parameters) : execute_operation(execution);
 }
 
-std::optional<TreeId> Executor::compute_row_key(const Plan& plan, ByteSpan parameters,
-                                                const ExecutionContext& context, Bytes& key) try {
-  const PlanBody& body = *plan.body;
-  if (body.table && body.table->key_columns.empty() && plan.kind == StatementKind::kInsert) {
-    encode_hidden_key(context, key);
-    return body.table->tree;
+BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, ExecutionContext context,
+                                     const PrecomputationOutput& output,
+                                     absl::FunctionRef<void()> check_for_interrupt) {
+  if (!can_precompute(plan)) return BlockKind::kParameters;
+  const size_t blocks_size = output.blocks.size();
+  const size_t values_size = output.request_values == nullptr ? 0 : output.request_values->size();
+  try {
+    const BlockKind kind =
+        Precomputation(plan, *buffers_, context, output, check_for_interrupt).append_block(parameters);
+    if (kind != BlockKind::kParameters) return kind;
+  } catch (const SqlError& error) {
+    if (error.code == sqlstate::kQueryCanceled) throw;
   }
-  if (!body.table || body.table->key_columns.empty() || plan.uses_session_functions ||
-      find_key_expression(body, 0) == nullptr) {
-    return std::nullopt;
-  }
-  const absl::Cleanup cleanup = [this] { release_memory(*buffers_); };
-  load_slots(plan, parameters, context, *buffers_);
-  const Evaluator evaluator{context, buffers_->row_arena, buffers_->slots};
-  key.clear();
-  for (size_t position = 0; position < body.table->key_columns.size(); ++position) {
-    const Value value = evaluator.evaluate_expression(*find_key_expression(body, position));
-    if (value.is_null() || value.get_size() > kMaxKeySize) return std::nullopt;
-    append_key_value(body.table->columns[body.table->key_columns[position]].type.id, value, key);
-  }
-  return body.table->tree;
-} catch (const SqlError&) {
-  return std::nullopt;
+  output.blocks.resize(blocks_size);
+  if (output.request_values != nullptr) output.request_values->resize(values_size);
+  return BlockKind::kParameters;
+}
+
+uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, PageId leaf_hint,
+                                       const RunContext& run, ExecutionContext& context, RowSink& sink) {
+  Execution execution(plan, *buffers_, context, &run, &sink);
+  load_transferred_slots(execution, take_byte_string(block));
+  buffers_->store.set_leaf_hint(leaf_hint);
+  if (const auto* insert = std::get_if<InsertPlan>(&plan.body->operation))
+    return execute_precomputed_insert(execution, *insert, block);
+  execution.precomputed_key = take_byte_string(block);
+  return execute_operation(execution);
 }
 
 }  // namespace redoguard::sql

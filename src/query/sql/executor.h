@@ -1,14 +1,33 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "query/sql/execution_context.h"
 #include "query/sql/plan.h"
-#include "query/tree/tree_id.h"
 
 namespace redoguard::sql {
 
 struct ExecutionBuffers;
+
+// The numeric values are part of the transaction program format.
+enum class BlockKind : uint8_t {
+  kParameters,  // Built by append_parameter; for COPY FROM, a batch from CopyParser.
+  // The other kinds are from precompute_block.
+  kPrecomputed,
+  kSingleKey,     // The statement accesses one row, by its key.
+  kSingleInsert,  // The statement inserts one row with a key.
+};
+
+struct PrecomputationOutput {
+  Bytes& blocks;
+  Bytes* request_values = nullptr;  // Without it, large values stay in the block.
+  size_t max_size = SIZE_MAX;       // Of both together.
+};
+
+// The first key, or a prefix of it, that a precomputed block accesses. Throws SqlError if it is malformed.
+[[nodiscard]] ByteSpan get_precomputed_key(ByteSpan block);
 
 // Runs one statement at a time and reuses its buffers, so a statement on a few rows allocates nothing.
 class Executor {
@@ -17,16 +36,21 @@ class Executor {
   ~Executor();
 
   // Runs `plan`, which must be valid for `run`, and returns the row count of the command tag.
-  // `parameters` is a block built by append_parameter; for COPY FROM it is a batch from CopyParser.
   // After an exception (SqlError, or one of `run`, `sink` or the session) the caller must discard the
   // transaction's writes. If the run is incomplete, the result or SqlError is meaningless.
   uint64_t execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
                         ExecutionContext& context, RowSink& sink);
-  // If `plan` accesses one row by its key, computes that key without reading a page and returns the row's
-  // tree. For an INSERT into a table without a key, it is the first hidden key. Returns nullopt for other
-  // plans, and instead of an SqlError.
-  [[nodiscard]] std::optional<TreeId> compute_row_key(const Plan& plan, ByteSpan parameters,
-                                                      const ExecutionContext& context, Bytes& key);
+
+  // Does all of execute_plan that needs no page: it evaluates constants, encodes a single key, and checks and
+  // encodes inserted rows. It appends a block for execute_precomputed, which then has the same effect.
+  // Appends nothing and returns kParameters if that fails or exceeds the size limit, so that execute_plan
+  // raises the error in its order. It throws only for `check_for_interrupt`.
+  BlockKind precompute_block(const Plan& plan, ByteSpan parameters, ExecutionContext context,
+                             const PrecomputationOutput& output,
+                             absl::FunctionRef<void()> check_for_interrupt);
+  // `plan` has the text, parameter types and tree of the one that gave `block`. `leaf_hint` is for its key.
+  uint64_t execute_precomputed(const Plan& plan, ByteSpan block, PageId leaf_hint, const RunContext& run,
+                               ExecutionContext& context, RowSink& sink);
 
  private:
   std::unique_ptr<ExecutionBuffers> buffers_;

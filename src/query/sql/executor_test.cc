@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/base/memory_budget.h"
 #include "query/sql/row_decoder.h"
 #include "query/sql/test_database.h"
 #include "query/tree/annotation.h"
@@ -69,40 +70,10 @@ TEST_F(ExecutorTest, RunsPayment) {
   EXPECT_EQ(database_.get_error_code("INSERT INTO payments VALUES (8, 1, 3, 1)"), "23502");
 }
 
-TEST_F(ExecutorTest, ComputesTheKeyOnlyOfAStatementOnOneRow) {
-  database_.run_query(
-      "CREATE TABLE t (a int, b text DEFAULT 'x', c int, PRIMARY KEY (b, a)); CREATE TABLE u (a int)");
-  const auto compute_key = [&](std::string_view query) -> std::optional<Bytes> {
-    const ParsedStatement parsed = database_.parser.parse_simple_query(query).at(0);
-    const PlanPointer plan = database_.plans.get_plan(parsed.statement->text, parsed.statement->literal_types,
-                                                      database_.pages.get_context());
-    Bytes key;
-    if (!database_.executor.compute_row_key(*plan, parsed.literals, {}, key)) return std::nullopt;
-    return key;
-  };
-  database_.run_query("INSERT INTO t VALUES (7, 'x')");
-  const Bytes expected_key = get_last_changes().at(0).key;
-  for (const char* query :
-       {"INSERT INTO t VALUES (7)", "INSERT INTO t (c, b, a) VALUES (1, DEFAULT, 3 + 4)",
-        "UPDATE t SET c = 1 WHERE a = 7 AND b = 'x'", "DELETE FROM t WHERE b = 'x' AND a = '7'",
-        "SELECT c FROM t WHERE a = 7 AND b = 'x' AND c > 0"}) {
-    EXPECT_EQ(compute_key(query), expected_key) << query;
-  }
-  const std::optional<Bytes> hidden_key = compute_key("INSERT INTO u VALUES (7)");
-  database_.run_query("INSERT INTO u VALUES (7)");
-  EXPECT_EQ(hidden_key.value().size(), get_last_changes().at(0).key.size());
-  for (const char* query :
-       {"INSERT INTO t VALUES (7), (8)", "INSERT INTO t DEFAULT VALUES", "INSERT INTO t VALUES (1 / 0)",
-        "DELETE FROM u WHERE a = 7", "UPDATE t SET c = 1 WHERE b = 'x'", "COPY t FROM STDIN",
-        "SELECT c FROM t WHERE a IN (7, 8) AND b = 'x'", "SELECT 1", "DROP TABLE t"}) {
-    EXPECT_EQ(compute_key(query), std::nullopt) << query;
-  }
-}
-
-TEST_F(ExecutorTest, TwoPaymentRowsFitOnePage) {
+TEST_F(ExecutorTest, PaymentRowHoldsOnlyAReferenceToItsMessage) {
   database_.run_query("INSERT INTO payments VALUES (1, 2, 3, 4, DEFAULT, repeat('x', 4000))");
   const RowChange change = get_last_changes().at(0);
-  EXPECT_LE(change.key.size() + change.value->size(), 4060);
+  EXPECT_LE(change.key.size() + change.value->size(), 70);
 }
 
 TEST_F(ExecutorTest, KeyConditionsReadFewPages) {
@@ -179,6 +150,58 @@ TEST_F(ExecutorTest, BoundsMemoryOfSortAndGrouping) {
       ElementsAre("100", "101"));
 }
 
+TEST_F(ExecutorTest, SortsAndGroupingsShareOneBudget) {
+  database_.run_query("COPY accounts FROM STDIN", make_account_data(50'000));
+  MemoryBudget& budget = get_work_memory_budget();
+  for (const char* query :
+       {"SELECT 1 FROM accounts ORDER BY -account_id", "SELECT 1 FROM accounts GROUP BY -account_id"}) {
+    MemoryCharge other_statements(budget);
+    ASSERT_TRUE(other_statements.set_size(budget.limit));
+    EXPECT_EQ(database_.get_error_code(query), "53200");
+    EXPECT_THAT(database_.run_query("SELECT account_id FROM accounts ORDER BY -account_id LIMIT 2"),
+                ElementsAre("50000", "49999"));
+    other_statements.release_memory();
+    EXPECT_EQ(database_.get_error_code(query), "");
+    EXPECT_EQ(budget.used_size, 0);
+  }
+}
+
+// Ends a run after about 3 ms of work.
+class WorkLimit final : public RunControl {
+ public:
+  struct Exceeded {};
+
+  [[nodiscard]] bool is_incomplete() const override { return false; }
+  [[nodiscard]] uint64_t generate_random() override { return 0; }
+  void defer_action(std::optional<PageId> /*page_id*/, Action /*action*/) override {}
+  void count_work(size_t unit_count) override {
+    unit_count_ += unit_count;
+    if (unit_count_ > 10'000) throw Exceeded{};
+  }
+
+ private:
+  size_t unit_count_ = 0;
+};
+
+TEST_F(ExecutorTest, EveryKindOfLongWorkIsCounted) {
+  database_.run_query("COPY accounts FROM STDIN", make_account_data(50'000));
+  database_.run_query(
+      fmt::format("INSERT INTO payments VALUES (1, 1, 1, 1, DEFAULT, '{}')", Bytes(5'000'000, 'x')));
+  for (const char* query :
+       {"SELECT count(*) FROM accounts", "DELETE FROM accounts WHERE balance < 0",
+        "SELECT 1 FROM accounts WHERE account_id < 10000 ORDER BY account_id * 7919 % 10007",
+        "UPDATE payments SET amount = 2 WHERE message = ''", "SELECT repeat('x', 5000000) IS NULL",
+        "SELECT repeat('a', 5000) LIKE '%' || repeat('a', 2000) || 'b'"}) {
+    WorkLimit limit;
+    MemoryPages& pages = database_.pages;
+    const RunContext run{pages, pages, pages, limit, 0, pages.get_stream_count()};
+    ExecutionContext context;
+    EXPECT_THROW(database_.run_statement(database_.parser.parse_simple_query(query).at(0), {}, run, context),
+                 WorkLimit::Exceeded)
+        << query;
+  }
+}
+
 TEST_F(ExecutorTest, DecodesAnnotatedRows) {
   database_.run_query(
       "CREATE TABLE items (price numeric(6,2), code char(3), note text, PRIMARY KEY (code, price))");
@@ -190,7 +213,7 @@ TEST_F(ExecutorTest, DecodesAnnotatedRows) {
   database_.run_query("INSERT INTO items VALUES (-1.5, 'a', NULL); DELETE FROM items");
   std::vector<std::string> actual_columns;
   for (const RowChange& change : get_last_changes()) {
-    const DecodedRow row = decoder.decode_row(change.tree_stamp, change.key, change.value).value();
+    const DecodedRow row = decoder.decode_row(change).value();
     for (const DecodedColumn& column : change.value ? row.values : row.key) {
       actual_columns.push_back(
           fmt::format("{}.{}={}", row.table_name, column.name, column.text.value_or("NULL")));
@@ -198,7 +221,7 @@ TEST_F(ExecutorTest, DecodesAnnotatedRows) {
   }
   EXPECT_THAT(actual_columns, ElementsAre("items.price=-1.50", "items.code=a  ", "items.note=NULL",
                                           "items.code=a  ", "items.price=-1.5"));
-  EXPECT_EQ(decoder.decode_row(12345, "", std::nullopt).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(decoder.decode_row({.tree_stamp = 12345}).error().code, ErrorCode::kNotFound);
 }
 
 std::vector<std::string> run_mixed_workload(TestDatabase& database) {

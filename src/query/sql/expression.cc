@@ -3,31 +3,50 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "query/sql/column_codec.h"
 #include "query/sql/key_codec.h"
 
 namespace redoguard::sql {
 namespace {
 
-bool test_comparison(int64_t comparison, TypeId type, Value left, Value right) {
-  const int order = compare_values(type, left, right);
-  return (comparison & (order < 0 ? kLess : order == 0 ? kEqual : kGreater)) != 0;
+int compare_operands(const Evaluator& evaluator, const Expression& expression, Value left, Value right) {
+  // char values are trimmed first, so the longer one counts.
+  evaluator.context.add_cost((left.get_size() + right.get_size()) / 16);
+  return compare_values(expression.operand_type, left, right);
+}
+
+bool test_comparison(const Evaluator& evaluator, const Expression& expression, Value left, Value right) {
+  const int order = compare_operands(evaluator, expression, left, right);
+  return (expression.integer & (order < 0 ? kLess : order == 0 ? kEqual : kGreater)) != 0;
+}
+
+// Loading a value counts as work when it happens, and some functions need only its size.
+size_t get_loaded_size(Value value) {
+  const LazyBytes* lazy = value.find_lazy_bytes();
+  return lazy != nullptr && lazy->data == nullptr ? 0 : value.get_size();
 }
 
 Value evaluate_call(const Evaluator& evaluator, const Expression& expression) {
   Call call{expression, evaluator.context, evaluator.arena, {}};
   bool has_null = false;
+  size_t argument_size = 0;
   for (size_t index = 0; index < expression.arguments.size(); ++index) {
     call.arguments[index] = evaluator.evaluate_expression(expression.arguments[index]);
     has_null |= call.arguments[index].is_null();
+    argument_size += get_loaded_size(call.arguments[index]);
   }
-  return has_null ? Value() : expression.function(call);
+  if (has_null) return {};
+  evaluator.context.add_cost(argument_size);
+  const Value result = expression.function(call);
+  evaluator.context.add_cost(get_loaded_size(result));
+  return result;
 }
 
 Value evaluate_comparison(const Evaluator& evaluator, const Expression& expression) {
   const Value left = evaluator.evaluate_expression(expression.arguments[0]);
   const Value right = evaluator.evaluate_expression(expression.arguments[1]);
   if (!left.is_null() && !right.is_null()) {
-    return Value::make_boolean(test_comparison(expression.integer, expression.operand_type, left, right));
+    return Value::make_boolean(test_comparison(evaluator, expression, left, right));
   }
   if (expression.kind == ExpressionKind::kComparison) return {};
   return Value::make_boolean(left.is_null() != right.is_null());
@@ -42,7 +61,7 @@ Value evaluate_in(const Evaluator& evaluator, const Expression& expression) {
     if (result.is_true()) continue;
     if (left.is_null() || right.is_null()) {
       result = {};
-    } else if (compare_values(expression.operand_type, left, right) == 0) {
+    } else if (compare_operands(evaluator, expression, left, right) == 0) {
       result = Value::make_boolean(true);
     }
   }
@@ -76,8 +95,7 @@ Value evaluate_extremum(const Evaluator& evaluator, const Expression& expression
   for (const Expression& argument : expression.arguments) {
     const Value value = evaluator.evaluate_expression(argument);
     if (value.is_null()) continue;
-    if (result.is_null() || test_comparison(expression.integer, expression.operand_type, value, result))
-      result = value;
+    if (result.is_null() || test_comparison(evaluator, expression, value, result)) result = value;
   }
   return result;
 }
@@ -149,9 +167,8 @@ void mark_used_columns(const Expression& expression, std::vector<bool>& is_used)
 }
 
 Value Evaluator::evaluate_operation(const Expression& expression) const {
+  context.add_cost(WorkMeter::kOperandCost * expression.arguments.size());
   switch (expression.kind) {
-    case ExpressionKind::kNull:
-      return {};
     case ExpressionKind::kBytesConstant:
       return Value::make_bytes(expression.bytes);
     case ExpressionKind::kCall:

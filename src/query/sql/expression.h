@@ -98,6 +98,7 @@ struct Evaluator {
     if (expression.kind == ExpressionKind::kColumn) return row[expression.integer];
     if (expression.kind == ExpressionKind::kSlot) return slots[expression.integer];
     if (expression.kind == ExpressionKind::kIntegerConstant) return Value::make_integer(expression.integer);
+    if (expression.kind == ExpressionKind::kNull) return {};
     return evaluate_operation(expression);
   }
   [[nodiscard]] Value evaluate_operation(const Expression& expression) const;

@@ -26,7 +26,7 @@ Value call_current_schema(const Call& /*call*/) { return Value::make_bytes("publ
 // Connection pools call it. No session has an advisory lock.
 Value call_advisory_unlock_all(const Call& /*call*/) { return Value::make_bytes(""); }
 Value call_character_length(const Call& call) { return make_size(count_characters(call.get_bytes(0))); }
-Value call_octet_length(const Call& call) { return make_size(call.get_bytes(0).size()); }
+Value call_octet_length(const Call& call) { return make_size(call.arguments[0].get_size()); }
 Value call_lower(const Call& call) {
   return call.arena.copy_bytes(absl::AsciiStrToLower(std::string(call.get_bytes(0))));
 }

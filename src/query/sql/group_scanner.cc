@@ -3,12 +3,16 @@
 #include "query/sql/execution.h"
 #include "query/sql/numeric.h"
 #include "query/sql/value_codec.h"
+#include "query/sql/work_memory.h"
 
 namespace redoguard::sql {
 namespace {
 
+// Lives in a WorkMemory, and is never destroyed.
 class Accumulator {
  public:
+  explicit Accumulator(WorkMemory& memory) : bytes_(&memory) {}
+
   // `value` is not NULL.
   void add_value(const Expression& aggregate, Value value) {
     const auto function = static_cast<AggregateFunction>(aggregate.integer);
@@ -17,7 +21,7 @@ class Accumulator {
     if (function == AggregateFunction::kCount) return;
     if (function == AggregateFunction::kSum || function == AggregateFunction::kAverage) {
       if (type == TypeId::kNumeric) {
-        bytes_ = is_first ? Bytes(value.get_bytes()) : add_numerics(bytes_, value.get_bytes());
+        bytes_.assign(is_first ? Bytes(value.get_bytes()) : add_numerics(bytes_, value.get_bytes()));
       } else {
         integer_ += value.get_integer();
       }
@@ -42,12 +46,10 @@ class Accumulator {
       if (integer_ != static_cast<int64_t>(integer_)) throw_out_of_range(TypeId::kBigint);
       return get_value(type);
     }
-    const Bytes sum = type == TypeId::kNumeric ? bytes_ : make_numeric(integer_);
+    const Bytes sum = type == TypeId::kNumeric ? Bytes(bytes_) : make_numeric(integer_);
     return arena.copy_bytes(function == AggregateFunction::kSum ? sum
                                                                 : divide_numerics(sum, make_numeric(count_)));
   }
-
-  [[nodiscard]] size_t get_heap_size() const { return bytes_.size(); }
 
  private:
   [[nodiscard]] Value get_value(TypeId type) const {
@@ -57,32 +59,30 @@ class Accumulator {
 
   __int128_t integer_ = 0;
   int64_t count_ = 0;
-  Bytes bytes_;
+  std::pmr::string bytes_;
 };
 
 struct Group {
-  Bytes retained_values;
-  std::vector<Accumulator> accumulators;
+  ByteSpan retained_values;
+  Accumulator* accumulators = nullptr;
 };
 
 class GroupTable {
  public:
   GroupTable(Execution& execution, const Grouping& grouping) : execution_(execution), grouping_(grouping) {
     // Without GROUP BY there is one group even if there is no row.
-    if (grouping.keys.empty()) groups_[{}].accumulators.resize(grouping.aggregates.size());
+    if (grouping.keys.empty()) create_group();
   }
 
   void add_row() {
-    Group& group = grouping_.keys.empty() ? groups_.begin()->second : get_group();
+    const Group group = grouping_.keys.empty() ? groups_.begin()->second : get_group();
     for (size_t index = 0; index < grouping_.aggregates.size(); ++index) {
       const Expression& aggregate = grouping_.aggregates[index];
       const Value value = execution_.evaluate_expression(aggregate.arguments[0]);
       if (value.is_null()) continue;
-      Accumulator& accumulator = group.accumulators[index];
-      memory_size_ -= accumulator.get_heap_size();
-      accumulator.add_value(aggregate, value);
-      memory_size_ += accumulator.get_heap_size();
-      check_work_memory(memory_size_, "GROUP BY");
+      group.accumulators[index].add_value(aggregate, value);
+      execution_.add_cost(WorkMeter::kOperandCost + value.get_size());
+      if (value.get_size() != 0) check_memory();
     }
   }
 
@@ -108,31 +108,46 @@ class GroupTable {
     return execution_.body.table->columns[index].type.id;
   }
 
-  Group& get_group() {
+  Group get_group() {
     key_.clear();
     for (const Expression& key : grouping_.keys) {
       append_sort_key(key.type.id, execution_.evaluate_expression(key), {}, key_);
       check_work_memory(key_.size(), "GROUP BY");
     }
-    const auto [entry, is_new] = groups_.try_emplace(key_);
-    Group& group = entry->second;
-    if (!is_new) return group;
-    for (const size_t index : grouping_.retained_columns) {
-      append_encoded_value(get_column_type(index), execution_.buffers.row[index], group.retained_values);
-    }
-    group.accumulators.resize(grouping_.aggregates.size());
-    memory_size_ += sizeof(*entry) + key_.size() + group.retained_values.size() +
-                    group.accumulators.size() * sizeof(Accumulator);
-    check_work_memory(memory_size_, "GROUP BY");
+    execution_.add_cost(WorkMeter::kRowCost + key_.size());
+    const auto found = groups_.find(key_);
+    return found != groups_.end() ? found->second : create_group();
+  }
+
+  // For `key_` and the current row.
+  Group create_group() {
+    const ByteSpan key = memory_.copy_bytes(key_);
+    key_.clear();
+    for (const size_t index : grouping_.retained_columns)
+      append_encoded_value(get_column_type(index), execution_.buffers.row[index], key_);
+    const size_t aggregate_count = grouping_.aggregates.size();
+    const Group group{memory_.copy_bytes(key_),
+                      std::pmr::polymorphic_allocator<Accumulator>(&memory_).allocate(aggregate_count)};
+    for (size_t index = 0; index < aggregate_count; ++index)
+      std::construct_at(group.accumulators + index, memory_);
+    groups_.emplace(key, group);
+    check_memory();
     return group;
+  }
+
+  void check_memory() {
+    check_work_memory(memory_.get_size(), "GROUP BY");
+    memory_.charge_budget();
   }
 
   Execution& execution_;
   const Grouping& grouping_;
+  WorkMemory memory_;
   // Ordered, because every execution of a transaction must return the same sequence of rows.
-  absl::btree_map<Bytes, Group> groups_;
+  absl::btree_map<ByteSpan, Group, std::less<>,
+                  std::pmr::polymorphic_allocator<std::pair<const ByteSpan, Group>>>
+      groups_{std::less<>(), &memory_};
   Bytes key_;
-  size_t memory_size_ = 0;
 };
 
 }  // namespace

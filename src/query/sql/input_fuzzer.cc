@@ -1,7 +1,7 @@
 // Fuzzes value input, COPY data and query text. The first byte selects the target and the second its variant.
 
 #include "common/base/check.h"
-#include "query/sql/compression.h"
+#include "query/sql/column_codec.h"
 #include "query/sql/test_database.h"
 
 namespace redoguard::sql {

@@ -63,6 +63,8 @@ Value call_numeric_arithmetic(const Call& call) {
                          : symbol == '*' ? multiply_numerics
                          : symbol == '/' ? divide_numerics
                                          : compute_numeric_remainder;
+  // Multiplication and division take quadratic time.
+  call.context.add_cost(call.arguments[0].get_size() * call.arguments[1].get_size() / 32);
   return call.arena.copy_bytes(operation(call.get_bytes(0), call.get_bytes(1)));
 }
 
@@ -92,12 +94,13 @@ Value call_concatenation(const Call& call) {
 }
 
 Value call_like(const Call& call) {
-  return Value::make_boolean(match_pattern(call.get_bytes(0), call.get_bytes(1)));
+  return Value::make_boolean(match_pattern(call.get_bytes(0), call.get_bytes(1), call.context.work_meter));
 }
 
 Value call_case_insensitive_like(const Call& call) {
   return Value::make_boolean(match_pattern(absl::AsciiStrToLower(std::string(call.get_bytes(0))),
-                                           absl::AsciiStrToLower(std::string(call.get_bytes(1)))));
+                                           absl::AsciiStrToLower(std::string(call.get_bytes(1))),
+                                           call.context.work_meter));
 }
 
 std::vector<Expression> coerce_operands(TypeCoercer& coercer, Expression left, Expression right, TypeId type,

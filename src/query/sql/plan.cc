@@ -52,7 +52,7 @@ void plan_schema_change(Planner& planner, const Node& node, std::string_view tex
     throw_unsupported(fmt::format("a change of the view {}", kReplicationViewName));
   }
   planner.plan.reads_table = true;
-  planner.plan.catalog_stamp = planner.store.get_catalog_stamp().value_or(0);
+  planner.plan.catalog_stamp = read_catalog_stamp(*planner.run).value_or(0);
   planner.body.operation = std::move(change);
   planner.finish_binding();
 }
@@ -85,6 +85,8 @@ PlanPointer make_plan(Planner& planner, std::string_view text) {
     default:
       plan_schema_change(planner, node, text);
   }
+  if (planner.body.table) planner.plan.tree = planner.body.table->tree;
+  if (can_precompute(planner.plan)) plan_transferred_slots(planner);
   planner.plan.memory_size += sizeof(PlanBody) + text.size();
   planner.plan.body = std::make_shared<const PlanBody>(std::move(planner.body));
   return std::make_shared<const Plan>(std::move(planner.plan));
@@ -93,26 +95,51 @@ PlanPointer make_plan(Planner& planner, std::string_view text) {
 }  // namespace
 
 bool is_plan_valid(const Plan& plan, const RunContext& run) {
-  return !plan.reads_table || TreeStore(run).get_catalog_stamp() == plan.catalog_stamp;
+  return !plan.reads_table || read_catalog_stamp(run) == plan.catalog_stamp;
 }
 
-PlanPointer PlanCache::find_plan(std::string_view text, std::span<const TypeId> parameter_types,
-                                 const RunContext& run) {
-  PlanPointer plan = plans_.find_entry(text, parameter_types);
-  if (plan != nullptr && !is_plan_valid(*plan, run)) plan.reset();
-  return plan;
+bool is_key_lookup(const Plan& plan) {
+  const auto* select = std::get_if<SelectPlan>(&plan.body->operation);
+  return plan.kind == StatementKind::kSelect && select->source.is_single_key;
 }
 
 PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                 const RunContext& run) {
-  PlanPointer plan = find_plan(text, parameter_types, run);
-  if (plan != nullptr) return plan;
-  Planner planner(parameter_types, run, tables_);
+  PlanPointer plan = plans_.find_entry(text, parameter_types);
+  if (plan != nullptr && is_plan_valid(*plan, run)) return plan;
+  const auto end_slice = [&run] {
+    if (run.control.is_sliced()) run.control.count_work(1);
+  };
+  Planner planner(parameter_types, &run, tables_, end_slice);
   plan = make_plan(planner, text);
   // After a missing page, the stamp may not describe the catalog: a schema change may have been partly
   // applied.
   if (!run.control.is_incomplete()) plans_.store_entry(text, parameter_types, plan);
   return plan;
+}
+
+DetachedPlanner::Outcome DetachedPlanner::plan_statement(std::string_view text,
+                                                         std::span<const TypeId> parameter_types,
+                                                         absl::FunctionRef<void()> check_for_interrupt) {
+  Planner planner(parameter_types, nullptr, tables_, check_for_interrupt);
+  Outcome outcome;
+  try {
+    outcome.plan = make_plan(planner, text);
+  } catch (const SqlError& error) {
+    if (error.code == sqlstate::kQueryCanceled) throw;
+  }
+  outcome.table_name = std::move(planner.table_name);
+  return outcome;
+}
+
+void DetachedPlanner::add_table(const Plan& plan) {
+  tables_.store_entry(plan.body->table->name, {}, plan.body->table);
+}
+
+void DetachedPlanner::add_catalog_row(ByteSpan value) try {
+  const auto table = std::make_shared<const Table>(build_table(decode_table_record(value)));
+  tables_.store_entry(table->name, {}, table);
+} catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): the statements on that table report it.
 }
 
 }  // namespace redoguard::sql

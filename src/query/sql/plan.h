@@ -1,13 +1,15 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "common/protocol/run_context.h"
 #include "query/sql/bounded_cache.h"
 #include "query/sql/statement.h"
+#include "query/tree/tree_id.h"
 
 namespace redoguard::sql {
 
@@ -34,6 +36,7 @@ struct Plan {
   // It calls a method of SessionFunctions. Never set for a statement that writes.
   bool uses_session_functions = false;
   bool reads_table = false;  // If false, the execution accesses no page.
+  TreeId tree;  // Of the table whose rows it accesses, if any. It determines the definition of that table.
   std::shared_ptr<const PlanBody> body;
   size_t memory_size = 0;
 };
@@ -43,6 +46,12 @@ using PlanPointer = std::shared_ptr<const Plan>;
 // Whether `plan` was made for the catalog that `run` shows. Costs one page read.
 [[nodiscard]] bool is_plan_valid(const Plan& plan, const RunContext& run);
 
+[[nodiscard]] inline bool can_precompute(const Plan& plan) {
+  return plan.tree != TreeId{} && !plan.uses_session_functions;
+}
+// Whether `plan` is a SELECT of at most one row by its whole key.
+[[nodiscard]] bool is_key_lookup(const Plan& plan);
+
 // Bounded. Not thread-safe, but reentrant while `run` blocks: the fibers of one thread may share one.
 class PlanCache {
  public:
@@ -51,12 +60,30 @@ class PlanCache {
   // the run is incomplete.
   [[nodiscard]] PlanPointer get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                      const RunContext& run);
-  // The cached plan if it is valid for `run`, otherwise nullptr.
-  [[nodiscard]] PlanPointer find_plan(std::string_view text, std::span<const TypeId> parameter_types,
-                                      const RunContext& run);
 
  private:
   BoundedCache<Plan> plans_;
+  BoundedCache<Table> tables_;  // By name.
+};
+
+// Plans statements on rows without a run, from catalog rows that may be outdated. Its plans serve only to
+// precompute. Bounded, and reentrant like PlanCache.
+class DetachedPlanner {
+ public:
+  struct Outcome {
+    PlanPointer plan;        // nullptr after any SqlError.
+    std::string table_name;  // Empty if planning did not reach a table.
+  };
+
+  // Throws only for `check_for_interrupt`.
+  [[nodiscard]] Outcome plan_statement(std::string_view text, std::span<const TypeId> parameter_types,
+                                       absl::FunctionRef<void()> check_for_interrupt);
+  // `plan` satisfies can_precompute.
+  void add_table(const Plan& plan);
+  // Ignores a malformed row.
+  void add_catalog_row(ByteSpan value);
+
+ private:
   BoundedCache<Table> tables_;  // By name.
 };
 

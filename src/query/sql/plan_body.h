@@ -23,7 +23,9 @@ struct RowSource {
   std::vector<KeyBound> bounds;                     // On the next key column.
   bool is_single_key = false;  // `key_values` has exactly one value for every key column.
   bool is_reverse = false;
-  bool reads_values = true;  // If false, only key columns are decoded.
+  // A range scan decodes only the keys or only the first columns of the values, if nothing else is read.
+  bool reads_key = true;
+  size_t value_column_count = SIZE_MAX;
 };
 
 struct SortKey {
@@ -52,6 +54,8 @@ struct SelectPlan {
 struct RowUpdate {
   std::vector<std::pair<size_t, Expression>> assignments;
   bool assigns_key = false;
+  std::vector<size_t> in_place_columns;  // The assigned columns if all are integers outside the key.
+  std::vector<size_t> check_indexes;     // Of the constraints whose result the update can change.
 };
 
 enum class ConflictAction : uint8_t { kFail, kSkip, kUpdate };
@@ -95,12 +99,20 @@ struct CopyOptions {
   std::vector<bool> force_null;
 };
 
+// A slot that a precomputed block carries, because the statement reads it beyond its key and inserted rows.
+struct TransferredSlot {
+  size_t index;
+  TypeId type;
+  bool is_stored;  // Its value can become a column unchanged.
+};
+
 struct PlanBody {
   std::shared_ptr<const Table> table;  // nullptr if the statement has none.
   std::variant<SchemaPlan, SelectPlan, InsertPlan, ModifyPlan> operation;
   // Folded in order before the first row, into the slots that follow the parameters. One that is not
   // immutable is here only for the errors of its constants.
   std::vector<Expression> invariants;
+  std::vector<TransferredSlot> transferred_slots;  // Ordered by index.
   std::vector<Expression> returning;
   CopyOptions copy;
 };

@@ -102,19 +102,25 @@ bool is_key_column(const Table& table, size_t key_position, const Expression& ex
 }
 
 const Table& Planner::open_table(const PgQuery__RangeVar& relation) {
-  const std::string name = get_table_name(relation);
-  if (name == kReplicationViewName) {
+  table_name = get_table_name(relation);
+  body.table = tables.find_entry(table_name, {});
+  if (run == nullptr) {
+    if (body.table == nullptr) throw_undefined_table(table_name);
+    plan.memory_size += body.table->memory_size;
+    return *body.table;
+  }
+  TreeStore store(*run);
+  if (table_name == kReplicationViewName) {
     plan.uses_session_functions = true;
   } else {
     plan.reads_table = true;
     plan.catalog_stamp = store.get_catalog_stamp().value_or(0);
   }
-  body.table = tables.find_entry(name, {});
   if (body.table == nullptr || body.table->catalog_stamp != plan.catalog_stamp) {
-    Table table = load_table(store, name);
+    Table table = load_table(store, table_name);
     table.catalog_stamp = plan.catalog_stamp;
     body.table = std::make_shared<const Table>(std::move(table));
-    if (!store.get_run().control.is_incomplete()) tables.store_entry(name, {}, body.table);
+    if (!run->control.is_incomplete()) tables.store_entry(table_name, {}, body.table);
   }
   plan.memory_size += body.table->memory_size;
   return *body.table;

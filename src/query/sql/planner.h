@@ -4,13 +4,17 @@
 
 #include "query/sql/binder.h"
 #include "query/sql/plan_body.h"
-#include "query/tree/tree_store.h"
 
 namespace redoguard::sql {
 
 struct Planner {
-  Planner(std::span<const TypeId> parameter_types, const RunContext& run, BoundedCache<Table>& table_cache)
-      : binder(parameter_types), store(run), tables(table_cache) {}
+  // Without `run_context` it knows only the tables in `table_cache`, and must not get a schema change.
+  Planner(std::span<const TypeId> parameter_types, const RunContext* run_context,
+          BoundedCache<Table>& table_cache, absl::FunctionRef<void()> interrupt_check)
+      : binder(parameter_types),
+        run(run_context),
+        tables(table_cache),
+        check_for_interrupt(interrupt_check) {}
 
   // Loads the statement's table into `body`.
   const Table& open_table(const PgQuery__RangeVar& relation);
@@ -26,9 +30,11 @@ struct Planner {
   void plan_row_source(RowSource& source);
 
   Binder binder;
-  TreeStore store;
+  const RunContext* run;
   BoundedCache<Table>& tables;
+  absl::FunctionRef<void()> check_for_interrupt;
 
+  std::string table_name;
   Plan plan;
   PlanBody body;
 };
@@ -42,6 +48,8 @@ void plan_row_load(Planner& planner, std::vector<size_t> columns);
 void plan_update(Planner& planner, const PgQuery__UpdateStmt& node);
 void plan_delete(Planner& planner, const PgQuery__DeleteStmt& node);
 void plan_copy(Planner& planner, const PgQuery__CopyStmt& node);
+// Called last.
+void plan_transferred_slots(Planner& planner);
 
 // Whether `expression` is the key column at `key_position`, compared as the key compares it.
 [[nodiscard]] bool is_key_column(const Table& table, size_t key_position, const Expression& expression);

@@ -1,7 +1,6 @@
 #include "query/sql/row_codec.h"
 
 #include "query/sql/byte_order.h"
-#include "query/sql/compression.h"
 #include "query/sql/key_codec.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
@@ -25,8 +24,35 @@ int64_t load_integer(ByteSpan bytes) {
   return bytes.size() == 2 ? load_unaligned<int16_t>(bytes.data()) : static_cast<uint8_t>(bytes[0]);
 }
 
+bool is_stored(const Table& table, ByteSpan null_bitmap, size_t index) {
+  return table.columns[index].is_in_value && (null_bitmap[index / 8] >> index % 8 & 1) == 0;
+}
+
 Value restore_padding(Type type, Value value, Arena& arena) {
-  return is_padded(type) ? pad_characters(value.get_bytes(), type.modifier, arena) : value;
+  if (!is_padded(type)) return value;
+  LazyBytes* lazy = value.find_lazy_bytes();
+  if (lazy == nullptr) return pad_characters(value.get_bytes(), type.modifier, arena);
+  const auto length = static_cast<uint32_t>(type.modifier - kModifierOffset);
+  return Value::make_lazy(*lazy, value.get_size() + length - std::min(length, lazy->value.character_count));
+}
+
+void append_without_padding(Value value, Bytes& output, Bytes* request_values) {
+  const LazyBytes* lazy = value.find_lazy_bytes();
+  if (lazy != nullptr && lazy->value.is_reference()) return append_large_value(lazy->value, output);
+  append_stored_value(TypeId::kChar, Value::make_bytes(trim_trailing_spaces(value.get_bytes())), output,
+                      request_values);
+}
+
+// Removes a stored column from the front of `input`, and returns it if it is a LargeValue.
+std::optional<LargeValue> skip_column(TypeId type, ByteSpan& input) {
+  if (is_stored_as_integer(type)) {
+    std::ignore = take_bytes(input, get_integer_size(type));
+  } else if (starts_with_large_value(input)) {
+    return take_large_value(input);
+  } else {
+    std::ignore = take_byte_string(input);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -48,9 +74,9 @@ void encode_hidden_key(const ExecutionContext& context, Bytes& key) {
   append_big_endian(context.row_sequence, key);
 }
 
-void encode_row_value(const Table& table, const Value* row, Bytes& value) {
+void encode_row_value(const Table& table, const Value* row, Bytes& value, Bytes* request_values) {
   value.assign(get_bitmap_size(table), '\0');
-  size_t decompressed_size = 0;
+  size_t loaded_size = 0;
   for (size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_in_value) continue;
@@ -59,15 +85,34 @@ void encode_row_value(const Table& table, const Value* row, Bytes& value) {
     } else if (is_stored_as_integer(column.type.id)) {
       const int64_t integer = row[index].get_integer();
       value.append(get_object_bytes(integer).data(), get_integer_size(column.type.id));
+    } else if (is_padded(column.type)) {
+      const size_t offset = value.size();
+      append_without_padding(row[index], value, request_values);
+      ByteSpan encoding = ByteSpan(value).substr(offset);
+      loaded_size += starts_with_large_value(encoding) ? take_large_value(encoding).size : encoding.size();
     } else {
-      const Value stored = is_padded(column.type)
-                               ? Value::make_bytes(trim_trailing_spaces(row[index].get_bytes()))
-                               : row[index];
-      decompressed_size += stored.get_size();
-      check_work_memory(decompressed_size, "a row");
-      append_stored_value(column.type.id, stored, value);
+      loaded_size += row[index].get_size();
+      append_stored_value(column.type.id, row[index], value, request_values);
     }
+    check_work_memory(loaded_size, "a row");
   }
+}
+
+bool overwrite_integer_columns(const Table& table, std::span<const size_t> column_indexes, const Value* row,
+                               Bytes& value) {
+  ByteSpan input = value;
+  const ByteSpan null_bitmap = take_bytes(input, get_bitmap_size(table));
+  size_t next_index = 0;
+  for (const size_t index : column_indexes) {
+    for (; next_index < index; ++next_index) {
+      if (is_stored(table, null_bitmap, next_index)) skip_column(table.columns[next_index].type.id, input);
+    }
+    if (!is_stored(table, null_bitmap, next_index++) || row[index].is_null()) return false;
+    const ByteSpan old_bytes = take_bytes(input, get_integer_size(table.columns[index].type.id));
+    const int64_t integer = row[index].get_integer();
+    std::memcpy(value.data() + (old_bytes.data() - value.data()), &integer, old_bytes.size());
+  }
+  return true;
 }
 
 void decode_row_key(const Table& table, ByteSpan key, Arena& arena, Value* row) {
@@ -77,18 +122,38 @@ void decode_row_key(const Table& table, ByteSpan key, Arena& arena, Value* row) 
   }
 }
 
-void decode_row_value(const Table& table, ByteSpan value, Arena& arena, Value* row) {
+void decode_row_value(const Table& table, ByteSpan value, Arena& arena, ValueLoader& loader, Value* row,
+                      size_t max_column_count) {
   const ByteSpan null_bitmap = take_bytes(value, get_bitmap_size(table));
-  for (size_t index = 0; index < table.columns.size(); ++index) {
+  const size_t column_count = std::min(table.columns.size(), max_column_count);
+  for (size_t index = 0; index < column_count; ++index) {
     const Column& column = table.columns[index];
     if (!column.is_in_value) continue;
-    if ((null_bitmap[index / 8] >> index % 8 & 1) != 0) {
+    if (!is_stored(table, null_bitmap, index)) {
       row[index] = {};
     } else if (is_stored_as_integer(column.type.id)) {
       row[index] = Value::make_integer(load_integer(take_bytes(value, get_integer_size(column.type.id))));
     } else {
-      row[index] = restore_padding(column.type, take_stored_value(column.type.id, value, arena), arena);
+      row[index] =
+          restore_padding(column.type, take_stored_value(column.type.id, value, arena, &loader), arena);
     }
+  }
+}
+
+void list_large_values(const Table& table, ByteSpan value, std::vector<LargeValue>& large_values) {
+  const ByteSpan null_bitmap = take_bytes(value, get_bitmap_size(table));
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    if (!is_stored(table, null_bitmap, index)) continue;
+    const std::optional<LargeValue> large = skip_column(table.columns[index].type.id, value);
+    if (large && large->belongs_outside_row()) large_values.push_back(*large);
+  }
+}
+
+void list_value_references(const Table& table, ByteSpan value, std::vector<ValueReference>& references) {
+  std::vector<LargeValue> large_values;
+  list_large_values(table, value, large_values);
+  for (const LargeValue& large : large_values) {
+    if (large.location == ValueLocation::kStream) references.push_back(large.get_reference());
   }
 }
 

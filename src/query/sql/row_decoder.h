@@ -6,8 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/base/bytes.h"
-#include "common/base/result.h"
+#include "query/tree/annotation.h"
 
 namespace redoguard::sql {
 
@@ -21,8 +20,13 @@ struct DecodedColumn {
 struct DecodedRow {
   std::string table_name;
   std::vector<DecodedColumn> key;     // Empty for a table without a primary key.
-  std::vector<DecodedColumn> values;  // All columns; empty if no value was given.
+  std::vector<DecodedColumn> values;  // Empty if the change has no value.
+  std::vector<std::string>
+      omitted_columns;  // Those that `values` lacks, because their bytes are unavailable.
 };
+
+// Returns the verified bytes of a reference, or nullopt.
+using ValueReader = std::function<std::optional<Bytes>(const ValueReference&)>;
 
 // Decodes the keys and values of trees for tools. A tree has one table definition for its whole life, so
 // catalog rows of any age may be added in any order.
@@ -33,8 +37,8 @@ class RowDecoder {
   // nullopt if no added catalog row has this tree.
   [[nodiscard]] std::optional<std::string> find_table_name(uint64_t tree_stamp) const;
   // kNotFound if no added catalog row has this tree; kCorruption for malformed input.
-  [[nodiscard]] Result<DecodedRow> decode_row(uint64_t tree_stamp, ByteSpan key,
-                                              std::optional<ByteSpan> value) const;
+  [[nodiscard]] Result<DecodedRow> decode_row(const RowChange& change,
+                                              const ValueReader& read_value = {}) const;
 
  private:
   std::map<uint64_t, std::shared_ptr<const Table>> tables_;

@@ -3,10 +3,19 @@
 #include "query/sql/execution.h"
 #include "query/sql/numeric.h"
 #include "query/sql/row_codec.h"
-#include "query/tree/tree_cursor.h"
+#include "query/sql/value_prefetcher.h"
 
 namespace redoguard::sql {
 namespace {
+
+// Returns false for NULL, which no key equals.
+bool append_key_column(const Execution& execution, size_t position, const Expression& expression,
+                       Bytes& key) {
+  const Table& table = *execution.body.table;
+  const Value value = execution.evaluate_expression(expression);
+  if (!value.is_null()) append_key_value(table.columns[table.key_columns[position]].type.id, value, key);
+  return !value.is_null();
+}
 
 // The scan_ and visit_ methods return false once the visitor has.
 class RowScanner {
@@ -19,18 +28,17 @@ class RowScanner {
         visit_row_(visit_row) {}
 
   void scan_table() {
-    if (source_.is_single_key) {
-      buffers_.key.clear();
-      for (size_t position = 0; position < source_.key_values.size(); ++position) {
-        if (!append_key_column(position, source_.key_values[position][0], buffers_.key)) return;
+    if (source_.is_single_key && execution_.precomputed_key) {
+      visit_key(*execution_.precomputed_key);
+    } else if (source_.is_single_key) {
+      if (encode_first_key(execution_, source_)) visit_key(buffers_.key);
+    } else if (!table_.key_columns.empty() && source_.key_values.size() == table_.key_columns.size()) {
+      visit_keys(enumerate_prefixes());
+    } else {
+      ValuePrefetcher prefetcher(execution_, source_);
+      for (const Bytes& prefix : enumerate_prefixes()) {
+        if (!scan_prefix(prefix, prefetcher)) return;
       }
-      visit_key(buffers_.key);
-      return;
-    }
-    const bool has_whole_keys =
-        !table_.key_columns.empty() && source_.key_values.size() == table_.key_columns.size();
-    for (const Bytes& prefix : enumerate_prefixes()) {
-      if (!(has_whole_keys ? visit_key(prefix) : scan_prefix(prefix))) return;
     }
   }
 
@@ -59,13 +67,6 @@ class RowScanner {
   }
 
  private:
-  // Returns false for NULL, which no key equals.
-  bool append_key_column(size_t position, const Expression& expression, Bytes& key) const {
-    const Value value = execution_.evaluate_expression(expression);
-    if (!value.is_null()) append_key_value(table_.columns[table_.key_columns[position]].type.id, value, key);
-    return !value.is_null();
-  }
-
   // The distinct combinations of the leading key columns' values, in scan order.
   [[nodiscard]] std::vector<Bytes> enumerate_prefixes() const {
     std::vector<Bytes> prefixes(1);
@@ -74,10 +75,11 @@ class RowScanner {
       std::vector<Bytes> extended_prefixes;
       for (const Expression& value : source_.key_values[position]) {
         Bytes suffix;
-        if (!append_key_column(position, value, suffix)) continue;
+        if (!append_key_column(execution_, position, value, suffix)) continue;
         for (const Bytes& prefix : prefixes) {
           memory_size += extended_prefixes.emplace_back(prefix + suffix).size();
           check_work_memory(memory_size, "a key lookup");
+          execution_.add_cost(WorkMeter::kRowCost);
         }
       }
       prefixes = std::move(extended_prefixes);
@@ -93,7 +95,7 @@ class RowScanner {
     KeyRange range{prefix, get_prefix_end(prefix)};
     for (const KeyBound& bound : source_.bounds) {
       std::optional<Bytes> limit = prefix;
-      if (!append_key_column(source_.key_values.size(), bound.value, *limit)) return std::nullopt;
+      if (!append_key_column(execution_, source_.key_values.size(), bound.value, *limit)) return std::nullopt;
       if (bound.comparison == kGreater || bound.comparison == (kLess | kEqual))
         limit = get_prefix_end(std::move(*limit));
       if ((bound.comparison & kGreater) != 0) {
@@ -107,24 +109,48 @@ class RowScanner {
     return range;
   }
 
-  bool scan_prefix(const Bytes& prefix) {
+  bool scan_prefix(const Bytes& prefix, ValuePrefetcher& prefetcher) {
     execution_.start_row();
-    std::optional<KeyRange> range = compute_range(prefix);
+    const std::optional<KeyRange> range = compute_range(prefix);
     if (!range) return true;
-    TreeCursor cursor(buffers_.store, table_.tree, std::move(*range),
+    TreeCursor cursor(buffers_.store, table_.tree, *range,
                       source_.is_reverse ? ScanDirection::kReverse : ScanDirection::kForward);
+    prefetcher.start_range(*range);
     while (cursor.advance_row()) {
       execution_.start_row();
-      if (!source_.reads_values) {
-        decode_row_key(table_, cursor.get_key(), buffers_.row_arena, buffers_.row.data());
-      } else if (const std::optional<ByteSpan> value = cursor.read_value()) {
-        execution_.load_row(table_, cursor.get_key(), *value);
-      } else {
-        continue;
-      }
+      prefetcher.prepare_row(cursor.get_key());
+      if (!load_read_columns(cursor)) continue;
       if (!visit_loaded_row(cursor.get_key())) return false;
+      prefetcher.finish_row();
     }
     return true;
+  }
+
+  // Returns false if an overflow page is missing.
+  bool load_read_columns(TreeCursor& cursor) {
+    if (source_.reads_key) decode_row_key(table_, cursor.get_key(), buffers_.row_arena, buffers_.row.data());
+    if (source_.value_column_count == 0) return true;
+    const std::optional<ByteSpan> value = cursor.read_value();
+    if (!value) return false;
+    execution_.add_cost(value->size() / 2);
+    buffers_.row_value = *value;
+    decode_row_value(table_, *value, buffers_.row_arena, buffers_.large_values, buffers_.row.data(),
+                     source_.value_column_count);
+    return true;
+  }
+
+  void visit_keys(std::span<const Bytes> keys) {
+    std::vector<RowAddress>& rows = buffers_.row_addresses;
+    for (; !keys.empty(); keys = keys.subspan(rows.size())) {
+      rows.clear();
+      for (const Bytes& key : keys.first(std::min(keys.size(), kLeafRequestGroupSize)))
+        rows.push_back({table_.tree, key});
+      request_leaves(buffers_.store.get_run().pages, rows);
+      for (const RowAddress& row : rows) {
+        buffers_.store.set_leaf_hint(row.leaf);
+        if (!visit_key(row.key)) return;
+      }
+    }
   }
 
   bool visit_key(ByteSpan key) {
@@ -148,6 +174,19 @@ class RowScanner {
 };
 
 }  // namespace
+
+bool encode_first_key(Execution& execution, const RowSource& source) {
+  execution.buffers.key.clear();
+  for (size_t position = 0; position < source.key_values.size(); ++position) {
+    if (!append_key_column(execution, position, source.key_values[position][0], execution.buffers.key))
+      return false;
+  }
+  for (const KeyBound& bound : source.bounds) {
+    if ((bound.comparison & kGreater) != 0)
+      return append_key_column(execution, source.key_values.size(), bound.value, execution.buffers.key);
+  }
+  return true;
+}
 
 void scan_rows(Execution& execution, const RowSource& source,
                absl::FunctionRef<bool(ByteSpan key)> visit_row) {

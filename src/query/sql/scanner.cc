@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "query/sql/compression.h"
+#include "query/sql/column_codec.h"
 #include "query/sql/numeric.h"
 #include "query/sql/statement.h"
 #include "query/sql/value_codec.h"

@@ -43,9 +43,8 @@ bool has_all_pages(Execution& execution, const TreeId& tree) {
 // `batch` holds pairs of an encoded key and value.
 void insert_batch(Execution& execution, const Table& table, ByteSpan batch) {
   while (!batch.empty()) {
-    const ByteSpan key = take_encoded_value(TypeId::kBytea, batch).get_bytes();
-    if (!execution.buffers.store.insert_row(table.tree, key,
-                                            take_encoded_value(TypeId::kBytea, batch).get_bytes())) {
+    const ByteSpan key = take_byte_string(batch);
+    if (!execution.buffers.store.insert_row(table.tree, key, take_byte_string(batch))) {
       throw make_duplicate_key_error(table, key, execution.context.time_zone);
     }
   }
@@ -59,6 +58,7 @@ void copy_rows_under_key(Execution& execution, const Table& source, const Table&
   // Alternating between the two trees for each row would cost a descent of each.
   constexpr size_t kBatchSize = 64 * kKibibyte;
   Bytes batch;
+  buffers.large_values.attach_run(&buffers.store.get_run(), source.tree, &execution);
   TreeCursor cursor(buffers.store, source.tree);
   while (cursor.advance_row()) {
     execution.start_row();
@@ -73,8 +73,8 @@ void copy_rows_under_key(Execution& execution, const Table& source, const Table&
     }
     encode_row_key(target, buffers.row.data(), buffers.new_key);
     encode_row_value(target, buffers.row.data(), buffers.new_value);
-    append_encoded_value(TypeId::kBytea, Value::make_bytes(buffers.new_key), batch);
-    append_encoded_value(TypeId::kBytea, Value::make_bytes(buffers.new_value), batch);
+    append_byte_string(buffers.new_key, batch);
+    append_byte_string(buffers.large_values.replace_values(target, {}, buffers.new_value), batch);
     if (batch.size() >= kBatchSize) insert_batch(execution, target, std::exchange(batch, {}));
   }
   insert_batch(execution, target, batch);

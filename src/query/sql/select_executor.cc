@@ -2,7 +2,7 @@
 
 #include "query/sql/byte_order.h"
 #include "query/sql/execution.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/work_memory.h"
 
 namespace redoguard::sql {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 // Applies OFFSET and LIMIT, and passes the remaining rows to the sink.
 class RowWindow {
  public:
-  RowWindow(const Execution& execution, const SelectPlan& select) : sink_(execution.sink) {
+  RowWindow(const Execution& execution, const SelectPlan& select) : sink_(*execution.sink) {
     const Value offset = execution.evaluate_expression(select.offset);
     const Value limit = execution.evaluate_expression(select.limit);
     if (!offset.is_null()) {
@@ -32,6 +32,7 @@ class RowWindow {
   }
 
   [[nodiscard]] bool is_empty() const { return begin_ == end_; }
+  [[nodiscard]] uint64_t get_begin() const { return begin_; }
   [[nodiscard]] uint64_t get_end() const { return end_; }
   [[nodiscard]] uint64_t get_row_count() const { return position_ - std::min(position_, begin_); }
 
@@ -42,11 +43,14 @@ class RowWindow {
   uint64_t position_ = 0;
 };
 
-// Keeps the first `retained_count` rows of the sort order.
+// Keeps the first `retained_count` rows of the sort order. It keeps references, and loads none.
 class RowSorter {
  public:
   RowSorter(Execution& execution, const SelectPlan& select, uint64_t retained_count)
-      : execution_(execution), select_(select), retained_count_(retained_count) {}
+      : execution_(execution),
+        select_(select),
+        retained_count_(retained_count),
+        values_(execution.plan.columns.size()) {}
 
   void add_row(std::span<const Value> values) {
     record_.clear();
@@ -56,56 +60,113 @@ class RowSorter {
       check_work_memory(record_.size(), "ORDER BY");
     }
     append_big_endian(added_count_++, record_);  // Makes the sort stable.
-    if (is_full() && record_ > records_.front()) return;
+    if (is_full() && record_ > storage_->records.front()) return;
     const auto key_size = static_cast<uint32_t>(record_.size());
-    for (size_t index = 0; index < execution_.plan.columns.size(); ++index) {
-      append_encoded_value(execution_.plan.columns[index].type.id, values[index], record_);
+    for (size_t index = 0; index < values_.size(); ++index) {
+      has_lazy_values_ |= values[index].find_lazy_bytes() != nullptr;
+      append_stored_value(execution_.plan.columns[index].type.id, values[index], record_);
       check_work_memory(record_.size(), "ORDER BY");
     }
     store_record(record_.append(get_object_bytes(key_size)));
   }
 
   void emit_rows(RowWindow& window) {
-    std::ranges::sort(records_);
-    std::vector<Value> values(execution_.plan.columns.size());
-    for (const Bytes& record : records_) {
-      execution_.start_row();
-      ByteSpan encoded_values =
-          ByteSpan(record).substr(load_unaligned<uint32_t>(&record[record.size() - sizeof(uint32_t)]));
-      for (size_t index = 0; index < values.size(); ++index)
-        values[index] = take_encoded_value(execution_.plan.columns[index].type.id, encoded_values);
-      if (!window.add_row(values)) return;
+    const std::span<ByteSpan> records = storage_->records;
+    std::ranges::sort(records, [this](ByteSpan left, ByteSpan right) {
+      execution_.add_cost(2 * WorkMeter::kOperandCost + std::min(left.size(), right.size()) / 64);
+      return left < right;
+    });
+    // The next batch is requested when the last one starts to be used.
+    size_t batch_begin = window.get_begin();
+    size_t batch_end = batch_begin;
+    for (size_t index = 0; index < records.size(); ++index) {
+      if (has_lazy_values_ && index >= batch_begin) {
+        batch_begin = batch_end;
+        batch_end += prefetch_values(records.subspan(batch_end));
+      }
+      if (!window.add_row(decode_record(records[index]))) return;
     }
   }
 
  private:
-  [[nodiscard]] bool is_full() const { return records_.size() == retained_count_; }
+  static constexpr size_t kMaxPrefetchedRowCount = 4096;
+  static constexpr size_t kRecordOverhead = 2 * sizeof(ByteSpan);
 
-  void store_record(const Bytes& record) {
+  struct Storage {
+    WorkMemory memory;
+    // Each is the sort key, the values and the size of the sort key. They form a max-heap once is_full.
+    std::pmr::vector<ByteSpan> records{&memory};
+  };
+
+  [[nodiscard]] bool is_full() const { return storage_->records.size() == retained_count_; }
+
+  void store_record(ByteSpan record) {
+    std::pmr::vector<ByteSpan>& records = storage_->records;
     const bool was_full = is_full();
     if (was_full) {
-      std::ranges::pop_heap(records_);
-      memory_size_ -= sizeof(Bytes) + records_.back().size();
-      records_.pop_back();
+      std::ranges::pop_heap(records);
+      retained_size_ -= kRecordOverhead + records.back().size();
+      discarded_size_ += records.back().size();
+      records.pop_back();
     }
-    memory_size_ += sizeof(Bytes) + record.size();
-    check_work_memory(memory_size_, "ORDER BY");
-    records_.push_back(record);
+    retained_size_ += kRecordOverhead + record.size();
+    check_work_memory(retained_size_, "ORDER BY");
+    execution_.add_cost(record.size());
+    records.push_back(storage_->memory.copy_bytes(record));
+    storage_->memory.charge_budget();
     if (was_full) {
-      std::ranges::push_heap(records_);
+      std::ranges::push_heap(records);
     } else if (is_full()) {
-      std::ranges::make_heap(records_);
+      std::ranges::make_heap(records);
     }
+    if (discarded_size_ > retained_size_ + 64 * kKibibyte) compact_storage();
+  }
+
+  void compact_storage() {
+    auto storage = std::make_unique<Storage>();
+    storage->records.reserve(storage_->records.size());
+    for (const ByteSpan record : storage_->records) {
+      execution_.add_cost(record.size());
+      storage->records.push_back(storage->memory.copy_bytes(record));
+      storage->memory.charge_budget();
+    }
+    storage_ = std::move(storage);
+    discarded_size_ = 0;
+  }
+
+  std::span<const Value> decode_record(ByteSpan record) {
+    execution_.start_row();
+    ExecutionBuffers& buffers = execution_.buffers;
+    record.remove_prefix(load_unaligned<uint32_t>(&record[record.size() - sizeof(uint32_t)]));
+    for (size_t index = 0; index < values_.size(); ++index) {
+      values_[index] = take_stored_value(execution_.plan.columns[index].type.id, record, buffers.row_arena,
+                                         &buffers.large_values);
+    }
+    return values_;
+  }
+
+  // Returns the number of records that it has covered.
+  size_t prefetch_values(std::span<const ByteSpan> records) {
+    LargeValueStore& large_values = execution_.buffers.large_values;
+    size_t count = 0;
+    for (; count < std::min(records.size(), kMaxPrefetchedRowCount) && !large_values.is_prefetch_full();
+         ++count) {
+      for (const Value value : decode_record(records[count])) large_values.add_prefetched_value(value);
+    }
+    large_values.prefetch_values();
+    return count;
   }
 
   Execution& execution_;
   const SelectPlan& select_;
   uint64_t retained_count_;
-  // Each is the sort key, the values and the size of the sort key. They form a max-heap once is_full.
-  std::vector<Bytes> records_;
+  std::unique_ptr<Storage> storage_ = std::make_unique<Storage>();
+  std::vector<Value> values_;
   Bytes record_;
   uint64_t added_count_ = 0;
-  size_t memory_size_ = 0;
+  size_t retained_size_ = 0;
+  size_t discarded_size_ = 0;
+  bool has_lazy_values_ = false;
 };
 
 void produce_rows(Execution& execution, const SelectPlan& select,

@@ -247,9 +247,16 @@ class SelectPlanner {
     visit_row_expressions(
         [&is_used](const Expression& expression) { mark_used_columns(expression, is_used); });
     if (select_.source.filter) mark_used_columns(*select_.source.filter, is_used);
-    select_.source.reads_values = false;
-    for (size_t index = 0; index < is_used.size(); ++index)
-      select_.source.reads_values |= is_used[index] && table_->columns[index].is_in_value;
+    select_.source.reads_key = false;
+    select_.source.value_column_count = 0;
+    for (size_t index = 0; index < is_used.size(); ++index) {
+      if (!is_used[index]) continue;
+      if (table_->columns[index].is_in_value) {
+        select_.source.value_column_count = index + 1;
+      } else {
+        select_.source.reads_key = true;
+      }
+    }
   }
 
   Planner& planner_;

@@ -48,10 +48,12 @@ inline constexpr std::string_view kAmbiguousParameter = "42P08";
 inline constexpr std::string_view kInvalidColumnReference = "42P10";
 inline constexpr std::string_view kInvalidTableDefinition = "42P16";
 inline constexpr std::string_view kIndeterminateDatatype = "42P18";
+inline constexpr std::string_view kOutOfMemory = "53200";
 inline constexpr std::string_view kProgramLimitExceeded = "54000";
 inline constexpr std::string_view kStatementTooComplex = "54001";
 inline constexpr std::string_view kTooManyColumns = "54011";
 inline constexpr std::string_view kObjectNotInPrerequisiteState = "55000";
+inline constexpr std::string_view kQueryCanceled = "57014";
 inline constexpr std::string_view kDataCorrupted = "XX001";
 }  // namespace sqlstate
 

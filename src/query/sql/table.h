@@ -38,6 +38,7 @@ struct Table {
   std::vector<size_t> key_columns;  // Empty without a primary key.
   std::string key_name;
   std::vector<CheckConstraint> checks;  // Ordered by name.
+  bool can_have_large_values = false;
   bool is_replication_view = false;
   size_t memory_size = 0;
 };

@@ -69,7 +69,14 @@ void validate_utf8(std::string_view text) {
 }
 
 size_t count_characters(std::string_view text) {
-  return text.size() - std::count_if(text.begin(), text.end(), is_continuation_byte);
+  size_t count = text.size();
+  for (; text.size() >= kBlockSize; text.remove_prefix(kBlockSize)) {
+    uint8_t continuation_count = 0;  // With this width the compiler vectorizes the loop.
+    for (size_t index = 0; index < kBlockSize; ++index)
+      continuation_count += static_cast<uint8_t>(is_continuation_byte(text[index]));
+    count -= continuation_count;
+  }
+  return count - std::count_if(text.begin(), text.end(), is_continuation_byte);
 }
 
 std::string_view get_character_prefix(std::string_view text, size_t count) {
@@ -93,7 +100,8 @@ Value pad_characters(std::string_view text, int32_t modifier, Arena& arena) {
   return Value::make_bytes({data, text.size() + padding_size});
 }
 
-bool match_pattern(std::string_view text, std::string_view pattern) {
+bool match_pattern(std::string_view text, std::string_view pattern, WorkMeter* work_meter) {
+  constexpr size_t kCountedStepCount = 4096;
   constexpr size_t kMaxStepCount = 250'000'000;
   size_t text_offset = 0;
   size_t pattern_offset = 0;
@@ -101,8 +109,10 @@ bool match_pattern(std::string_view text, std::string_view pattern) {
   size_t retry_text_offset = 0;
   size_t retry_pattern_offset = std::string_view::npos;
   for (size_t step_count = 0; text_offset < text.size(); ++step_count) {
-    if (step_count > kMaxStepCount) {
-      throw_error(sqlstate::kProgramLimitExceeded, "LIKE needs more than {} steps", kMaxStepCount);
+    if (step_count % kCountedStepCount == kCountedStepCount - 1) {
+      if (step_count > kMaxStepCount)
+        throw_error(sqlstate::kProgramLimitExceeded, "LIKE needs more than {} steps", kMaxStepCount);
+      if (work_meter != nullptr) work_meter->add_cost(kCountedStepCount);
     }
     if (pattern_offset < pattern.size()) {
       char expected = pattern[pattern_offset++];

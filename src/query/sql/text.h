@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "query/sql/arena.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 
@@ -18,7 +19,8 @@ inline constexpr std::string_view kByteOrderMark = "\uFEFF";
 // Appends spaces up to the length of char(n) with this modifier.
 [[nodiscard]] Value pad_characters(std::string_view text, int32_t modifier, Arena& arena);
 // LIKE with backslash as the escape character.
-[[nodiscard]] bool match_pattern(std::string_view text, std::string_view pattern);
+[[nodiscard]] bool match_pattern(std::string_view text, std::string_view pattern,
+                                 WorkMeter* work_meter = nullptr);
 // Shortens `text` for an error message.
 [[nodiscard]] std::string abbreviate_text(std::string_view text);
 [[noreturn]] void throw_invalid_input(TypeId type, std::string_view text);

@@ -74,7 +74,7 @@ void check_value_size(size_t size);
 // kModifierOffset; that of timestamp(p) is p.
 inline constexpr int32_t kModifierOffset = 4;
 
-struct CompressedBytes;
+struct LazyBytes;
 
 // NULL, an integer or borrowed bytes; the type is known from the plan. A date is in days and a timestamp in
 // microseconds since 2000-01-01.
@@ -95,13 +95,13 @@ class Value {
     value.is_null_ = false;
     return value;
   }
-  // `size` is that of the decompressed bytes.
-  [[nodiscard]] static Value make_compressed(CompressedBytes& compressed, size_t size) {
+  // Spaces pad the loaded bytes to `size`.
+  [[nodiscard]] static Value make_lazy(LazyBytes& lazy, size_t size) {
     Value value;
-    value.compressed_ = &compressed;
+    value.lazy_ = &lazy;
     value.size_ = static_cast<uint32_t>(size);
     value.is_null_ = false;
-    value.is_compressed_ = true;
+    value.is_lazy_ = true;
     return value;
   }
 
@@ -109,27 +109,24 @@ class Value {
   [[nodiscard]] bool is_true() const { return !is_null_ && integer_ != 0; }
   [[nodiscard]] bool is_false() const { return !is_null_ && integer_ == 0; }
   [[nodiscard]] int64_t get_integer() const { return integer_; }
-  // The first call on a compressed value or any of its copies decompresses it.
-  [[nodiscard]] ByteSpan get_bytes() const {
-    return is_compressed_ ? decompress_bytes() : ByteSpan(data_, size_);
-  }
-  // The size of get_bytes, without decompression.
+  // The first call on a lazy value or any of its copies reads and decompresses it, so it may block and throw.
+  // It returns no bytes if the run lacks the value, and is then incomplete.
+  [[nodiscard]] ByteSpan get_bytes() const { return is_lazy_ ? load_lazy_bytes() : ByteSpan(data_, size_); }
+  // The size of the bytes, without loading them. 0 for NULL and integers.
   [[nodiscard]] size_t get_size() const { return size_; }
-  [[nodiscard]] const CompressedBytes* find_compressed_bytes() const {
-    return is_compressed_ ? compressed_ : nullptr;
-  }
+  [[nodiscard]] LazyBytes* find_lazy_bytes() const { return is_lazy_ ? lazy_ : nullptr; }
 
  private:
-  [[nodiscard]] ByteSpan decompress_bytes() const;  // In compression.cc.
+  [[nodiscard]] ByteSpan load_lazy_bytes() const;  // In column_codec.cc.
 
   union {
     int64_t integer_ = 0;
     const char* data_;
-    CompressedBytes* compressed_;
+    LazyBytes* lazy_;
   };
   uint32_t size_ = 0;
   bool is_null_ = true;
-  bool is_compressed_ = false;
+  bool is_lazy_ = false;
 };
 
 }  // namespace redoguard::sql

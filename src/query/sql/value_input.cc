@@ -5,7 +5,7 @@
 #include <charconv>
 
 #include "query/sql/byte_order.h"
-#include "query/sql/compression.h"
+#include "query/sql/column_codec.h"
 #include "query/sql/datetime.h"
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"

@@ -67,20 +67,12 @@ void append_encoded_value(TypeId type, Value value, Bytes& output) {
     output.push_back(static_cast<char>(size + 1));
     output.append(get_object_bytes(integer).substr(0, size));
   } else {
-    size_t header = value.get_bytes().size() + 1;
-    for (; header >= 0x80; header >>= 7) output.push_back(static_cast<char>(header | 0x80));
-    output.push_back(static_cast<char>(header));
-    output.append(value.get_bytes());
+    append_byte_string(value.get_bytes(), output);
   }
 }
 
 Value take_encoded_value(TypeId type, ByteSpan& input) {
-  size_t header = 0;
-  for (size_t shift = 0; shift < 35; shift += 7) {
-    const auto byte = static_cast<uint8_t>(take_bytes(input, 1)[0]);
-    header |= static_cast<size_t>(byte & 0x7F) << shift;
-    if (byte < 0x80) break;
-  }
+  const uint32_t header = take_varint(input);
   if (header == 0) return {};
   const ByteSpan bytes = take_bytes(input, header - 1);
   if (!is_stored_as_integer(type)) return Value::make_bytes(bytes);
@@ -90,14 +82,9 @@ Value take_encoded_value(TypeId type, ByteSpan& input) {
   return Value::make_integer(static_cast<int64_t>(integer));
 }
 
-ByteSpan take_bytes(ByteSpan& input, size_t size) {
-  if (size > input.size()) {
-    throw_error(sqlstate::kDataCorrupted, "truncated value: expected_size={} remaining_size={}", size,
-                input.size());
-  }
-  const ByteSpan bytes(input.data(), size);
-  input.remove_prefix(size);
-  return bytes;
+void throw_truncated_value(size_t expected_size, size_t remaining_size) {
+  throw_error(sqlstate::kDataCorrupted, "truncated value: expected_size={} remaining_size={}", expected_size,
+              remaining_size);
 }
 
 }  // namespace redoguard::sql

@@ -1,40 +1,61 @@
 #include <absl/container/flat_hash_set.h>
 
-#include "query/sql/compression.h"
 #include "query/sql/execution.h"
 #include "query/sql/row_codec.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
+#include "query/tree/stored_value.h"
 
 namespace redoguard::sql {
 namespace {
 
-// Checks, encodes and stores the rows of one statement, and emits RETURNING.
+// After a group of rows that share their leaves, this many groups are inserted without a leaf request.
+constexpr size_t kUnrequestedGroupCount = 8;
+
+void check_not_null(const Table& table, const Value* row, size_t index) {
+  if (!row[index].is_null() || !table.columns[index].is_not_null) return;
+  throw SqlError(sqlstate::kNotNullViolation,
+                 fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                             table.columns[index].name, table.name),
+                 {}, {.table = table.name, .column = table.columns[index].name});
+}
+
+void check_constraint(const Execution& execution, const Value* row, const CheckConstraint& check) {
+  const Table& table = *execution.body.table;
+  const Evaluator evaluator{execution.context, execution.buffers.row_arena, {}, {row, table.columns.size()}};
+  if (!evaluator.evaluate_expression(check.condition).is_false()) return;
+  throw SqlError(
+      sqlstate::kCheckViolation,
+      fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.name, check.name), {},
+      {.table = table.name, .constraint = check.name});
+}
+
+// Stores the rows of one statement, and emits RETURNING.
 class RowWriter {
  public:
   explicit RowWriter(Execution& execution)
       : execution_(execution), buffers_(execution.buffers), table_(*execution.body.table) {}
 
-  // Starts the next row of an INSERT or COPY. It follows the existing row in `buffers.row`.
-  Value* start_proposed_row(const InsertPlan& insert) {
-    execution_.start_row();
-    Value* row = buffers_.row.data() + table_.columns.size();
-    for (size_t index = 0; index < table_.columns.size(); ++index)
-      row[index] = execution_.evaluate_expression(insert.defaults[index]);
-    return row;
-  }
-
-  void insert_row(const InsertPlan& insert, const Value* row) {
-    encode_checked_value(row);
+  // `key` and `value` are from encode_proposed_rows.
+  void insert_row(const InsertPlan& insert, ByteSpan key, ByteSpan value) {
+    ByteSpan stored_value = value;
+    const auto make_value = [&] {
+      return stored_value = buffers_.large_values.replace_values(table_, {}, value);
+    };
     if (table_.key_columns.empty()) {
-      insert_with_hidden_key();
+      // Another transaction may have the same origin and time.
+      do {
+        encode_hidden_key(execution_.context, buffers_.new_key);
+        ++execution_.context.row_sequence;
+        key = buffers_.new_key;
+      } while (!buffers_.store.insert_row(table_.tree, key, make_value) &&
+               !buffers_.store.get_run().control.is_incomplete());
+    } else if (buffers_.store.insert_row(table_.tree, key, make_value)) {
+      record_affected_key(insert, key);
     } else {
-      encode_row_key(table_, row, buffers_.key);
-      if (!buffers_.store.insert_row(table_.tree, buffers_.key, buffers_.new_value))
-        return resolve_conflict(insert);
-      record_affected_key(insert, buffers_.key);
+      return resolve_conflict(insert, key, value);
     }
-    finish_row(buffers_.key);
+    finish_row(key, stored_value);
   }
 
   // Changes the loaded row, which has the key `key`. Returns its new key.
@@ -43,22 +64,26 @@ class RowWriter {
     std::copy_n(buffers_.row.data(), table_.columns.size(), new_row);
     for (const auto& [index, value] : update.assignments)
       new_row[index] = execution_.evaluate_expression(value);
-    encode_checked_value(new_row);
+    for (const auto& [index, value] : update.assignments) check_not_null(table_, new_row, index);
+    for (const size_t index : update.check_indexes)
+      check_constraint(execution_, new_row, table_.checks[index]);
     if (update.assigns_key) encode_row_key(table_, new_row, buffers_.new_key);
+    const ByteSpan value = encode_updated_value(update, new_row);
     if (!update.assigns_key || buffers_.new_key == key) {
-      buffers_.store.put_row(table_.tree, key, buffers_.new_value);
+      buffers_.store.put_row(table_.tree, key, value);
     } else {
       buffers_.store.erase_row(table_.tree, key);
       key = buffers_.new_key;
-      if (!buffers_.store.insert_row(table_.tree, key, buffers_.new_value))
+      if (!buffers_.store.insert_row(table_.tree, key, value))
         throw make_duplicate_key_error(table_, key, execution_.context.time_zone);
     }
-    finish_row(key);
+    finish_row(key, value);
     return key;
   }
 
   void delete_row(ByteSpan key) {
     if (execution_.plan.returns_rows) emit_loaded_row();
+    buffers_.large_values.replace_values(table_, buffers_.row_value, {});
     buffers_.store.erase_row(table_.tree, key);
     ++row_count_;
   }
@@ -66,34 +91,15 @@ class RowWriter {
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
  private:
-  void encode_checked_value(const Value* row) {
-    for (size_t index = 0; index < table_.columns.size(); ++index) {
-      if (!row[index].is_null() || !table_.columns[index].is_not_null) continue;
-      throw SqlError(sqlstate::kNotNullViolation,
-                     fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-                                 table_.columns[index].name, table_.name),
-                     {}, {.table = table_.name, .column = table_.columns[index].name});
+  ByteSpan encode_updated_value(const RowUpdate& update, const Value* new_row) {
+    // A longer row may have format 1, and its large values should move out of it.
+    if (!update.in_place_columns.empty() && buffers_.row_value.size() <= kMaxInlineValueSize &&
+        overwrite_integer_columns(table_, update.in_place_columns, new_row,
+                                  buffers_.new_value.assign(buffers_.row_value))) {
+      return buffers_.new_value;
     }
-    for (const CheckConstraint& check : table_.checks) {
-      if (!Evaluator{execution_.context, buffers_.row_arena, {}, {row, table_.columns.size()}}
-               .evaluate_expression(check.condition)
-               .is_false())
-        continue;
-      throw SqlError(
-          sqlstate::kCheckViolation,
-          fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table_.name, check.name),
-          {}, {.table = table_.name, .constraint = check.name});
-    }
-    encode_row_value(table_, row, buffers_.new_value);
-  }
-
-  // Another transaction may have the same origin and time.
-  void insert_with_hidden_key() {
-    do {
-      encode_hidden_key(execution_.context, buffers_.key);
-      ++execution_.context.row_sequence;
-    } while (!buffers_.store.insert_row(table_.tree, buffers_.key, buffers_.new_value) &&
-             !buffers_.store.get_run().control.is_incomplete());
+    encode_row_value(table_, new_row, buffers_.new_value);
+    return buffers_.large_values.replace_values(table_, buffers_.row_value, buffers_.new_value);
   }
 
   void record_affected_key(const InsertPlan& insert, ByteSpan key) {
@@ -101,31 +107,34 @@ class RowWriter {
       affected_keys_.emplace(key);
   }
 
-  void resolve_conflict(const InsertPlan& insert) {
+  void resolve_conflict(const InsertPlan& insert, ByteSpan key, ByteSpan proposed_value) {
     if (insert.conflict_action == ConflictAction::kSkip) return;
     if (insert.conflict_action == ConflictAction::kFail)
-      throw make_duplicate_key_error(table_, buffers_.key, execution_.context.time_zone);
-    if (affected_keys_.contains(buffers_.key)) {
+      throw make_duplicate_key_error(table_, key, execution_.context.time_zone);
+    if (!affected_keys_.empty() && affected_keys_.contains(Bytes(key))) {
       throw_error(sqlstate::kCardinalityViolation,
                   "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
-    const std::optional<ByteSpan> value = buffers_.store.find_value(table_.tree, buffers_.key);
+    const std::optional<ByteSpan> value = buffers_.store.find_value(table_.tree, key);
     if (!value) return;  // An overflow page is missing.
-    execution_.load_row(table_, buffers_.key, *value);
+    execution_.load_row(table_, key, *value);
+    Value* proposed_row = buffers_.row.data() + table_.columns.size();
+    decode_row_key(table_, key, buffers_.row_arena, proposed_row);
+    decode_row_value(table_, proposed_value, buffers_.row_arena, buffers_.large_values, proposed_row);
     if (execution_.satisfies_condition(insert.conflict_filter))
-      record_affected_key(insert, update_row(insert.conflict_update, buffers_.key));
+      record_affected_key(insert, update_row(insert.conflict_update, key));
   }
 
   // The write has invalidated values that borrow from a page, so RETURNING decodes the row again.
-  void finish_row(ByteSpan key) {
+  void finish_row(ByteSpan key, ByteSpan value) {
     ++row_count_;
     if (!execution_.plan.returns_rows) return;
-    execution_.load_row(table_, key, buffers_.new_value);
+    execution_.load_row(table_, key, value);
     emit_loaded_row();
   }
 
   void emit_loaded_row() {
-    execution_.sink.write_row(execution_.evaluate_targets(execution_.body.returning));
+    execution_.sink->write_row(execution_.evaluate_targets(execution_.body.returning));
   }
 
   Execution& execution_;
@@ -135,18 +144,38 @@ class RowWriter {
   uint64_t row_count_ = 0;
 };
 
+void read_copied_columns(Execution& execution, const InsertPlan& insert, ByteSpan& batch, Value* row) {
+  const Table& table = *execution.body.table;
+  ExecutionBuffers& buffers = execution.buffers;
+  for (const size_t index : insert.target_columns) {
+    const Type type = table.columns[index].type;
+    row[index] = take_stored_value(type.id, batch, buffers.row_arena, &buffers.large_values);
+    // A batch omits the padding of char(n), which only a CHECK can observe.
+    if (type.id == TypeId::kChar && !table.checks.empty() && !row[index].is_null())
+      row[index] = pad_characters(row[index].get_bytes(), type.modifier, buffers.row_arena);
+  }
+}
+
+void evaluate_columns(Execution& execution, const InsertPlan& insert, size_t row_index, Value* row) {
+  const std::vector<std::optional<Expression>>& values = insert.rows[row_index];
+  for (size_t position = 0; position < values.size(); ++position) {
+    if (values[position])
+      row[insert.target_columns[position]] = execution.evaluate_expression(*values[position]);
+  }
+}
+
 // A row that moves could be met again by the scan, so the keys are collected first.
 void update_keys(Execution& execution, const ModifyPlan& modify, RowWriter& writer) {
   const Table& table = *execution.body.table;
   Bytes keys;
   scan_rows(execution, modify.source, [&keys](ByteSpan key) {
-    append_encoded_value(TypeId::kBytea, Value::make_bytes(key), keys);
+    append_byte_string(key, keys);
     check_work_memory(keys.size(), "an UPDATE of the primary key");
     return true;
   });
   for (ByteSpan remaining_keys = keys; !remaining_keys.empty();) {
     execution.start_row();
-    const ByteSpan key = take_encoded_value(TypeId::kBytea, remaining_keys).get_bytes();
+    const ByteSpan key = take_byte_string(remaining_keys);
     if (const std::optional<ByteSpan> value = execution.buffers.store.find_value(table.tree, key)) {
       execution.load_row(table, key, *value);
       writer.update_row(*modify.update, key);
@@ -172,33 +201,65 @@ SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone tim
           {.table = table.name, .constraint = table.key_name}};
 }
 
-uint64_t execute_insert(Execution& execution, const InsertPlan& insert) {
-  RowWriter writer(execution);
-  for (const std::vector<std::optional<Expression>>& values : insert.rows) {
-    Value* row = writer.start_proposed_row(insert);
-    for (size_t position = 0; position < values.size(); ++position) {
-      if (values[position])
-        row[insert.target_columns[position]] = execution.evaluate_expression(*values[position]);
+void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch,
+                          Bytes* request_values,
+                          absl::FunctionRef<void(ByteSpan key, ByteSpan value)> consume_row) {
+  const Table& table = *execution.body.table;
+  ExecutionBuffers& buffers = execution.buffers;
+  const bool is_copy = execution.plan.kind == StatementKind::kCopyFrom;
+  const size_t column_count = table.columns.size();
+  for (size_t row_index = 0; is_copy ? !copy_batch.empty() : row_index < insert.rows.size(); ++row_index) {
+    execution.start_row();
+    execution.add_cost(column_count * WorkMeter::kOperandCost);
+    Value* row = buffers.new_row.data();
+    for (size_t index = 0; index < column_count; ++index)
+      row[index] = execution.evaluate_expression(insert.defaults[index]);
+    if (is_copy) {
+      read_copied_columns(execution, insert, copy_batch, row);
+    } else {
+      evaluate_columns(execution, insert, row_index, row);
     }
-    writer.insert_row(insert, row);
+    for (size_t index = 0; index < column_count; ++index) check_not_null(table, row, index);
+    for (const CheckConstraint& check : table.checks) check_constraint(execution, row, check);
+    encode_row_value(table, row, buffers.proposed_value, request_values);
+    encode_row_key(table, row, buffers.key);
+    consume_row(buffers.key, buffers.proposed_value);
   }
+}
+
+uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch) {
+  RowWriter writer(execution);
+  encode_proposed_rows(execution, insert, copy_batch, nullptr,
+                       [&](ByteSpan key, ByteSpan value) { writer.insert_row(insert, key, value); });
   return writer.get_row_count();
 }
 
-uint64_t execute_copy_batch(Execution& execution, const InsertPlan& insert, ByteSpan batch) {
+uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows) {
   const Table& table = *execution.body.table;
+  TreeStore& store = execution.buffers.store;
+  std::vector<RowAddress>& group = execution.buffers.row_addresses;
   RowWriter writer(execution);
-  while (!batch.empty()) {
-    Value* row = writer.start_proposed_row(insert);
-    for (const size_t index : insert.target_columns) {
-      const Type type = table.columns[index].type;
-      row[index] = take_stored_value(type.id, batch, execution.buffers.row_arena);
-      // A batch omits the padding of char(n), which only a CHECK can observe.
-      if (type.id == TypeId::kChar && !table.checks.empty() && !row[index].is_null()) {
-        row[index] = pad_characters(row[index].get_bytes(), type.modifier, execution.buffers.row_arena);
-      }
+  for (size_t group_index = 0, next_request_index = 0; !rows.empty(); ++group_index) {
+    group.clear();
+    for (ByteSpan input = rows; !input.empty() && group.size() < kLeafRequestGroupSize;) {
+      group.push_back({table.tree, take_byte_string(input), true});
+      std::ignore = take_byte_string(input);
     }
-    writer.insert_row(insert, row);
+    const bool requests_leaves =
+        group.size() > 1 && !table.key_columns.empty() && group_index >= next_request_index;
+    if (requests_leaves) {
+      request_leaves(store.get_run().pages, group);
+      if (group.front().leaf == group.back().leaf && group.front().leaf != PageId{})
+        next_request_index = group_index + 1 + kUnrequestedGroupCount;
+    }
+    PageId previous_leaf;
+    for (const RowAddress& row : group) {
+      // Once that leaf has split, the leaf of the previous row is the better hint.
+      if (std::exchange(previous_leaf, row.leaf) != row.leaf) store.set_leaf_hint(row.leaf);
+      execution.start_row();
+      const ByteSpan key = take_byte_string(rows);
+      writer.insert_row(insert, key, take_byte_string(rows));
+    }
   }
   return writer.get_row_count();
 }

@@ -25,6 +25,23 @@ void finish_write(Planner& planner, RowUpdate* update) {
   for (Expression& expression : planner.body.returning) planner.hoist_invariants(expression);
 }
 
+bool has_stable_node(const Expression& expression) {
+  return expression.is_stable || std::ranges::any_of(expression.arguments, has_stable_node);
+}
+
+// The stored row has passed the other constraints, which might load large values.
+void select_checks(const Table& table, RowUpdate& update) {
+  for (size_t index = 0; index < table.checks.size(); ++index) {
+    std::vector<bool> is_used(table.columns.size());
+    mark_used_columns(table.checks[index].condition, is_used);
+    if (has_stable_node(table.checks[index].condition) ||
+        std::ranges::any_of(update.assignments,
+                            [&](const auto& assignment) -> bool { return is_used[assignment.first]; })) {
+      update.check_indexes.push_back(index);
+    }
+  }
+}
+
 RowUpdate bind_assignments(Binder& binder, const Table& table, NodeList targets) {
   std::vector<std::optional<Expression>> values;
   for (const Node* target : targets) {
@@ -45,12 +62,17 @@ RowUpdate bind_assignments(Binder& binder, const Table& table, NodeList targets)
   }
   // PostgreSQL evaluates in column order, which decides between two errors.
   std::ranges::sort(update.assignments, {}, &std::pair<size_t, Expression>::first);
+  if (!update.assigns_key && std::ranges::all_of(assigned_columns, [&](size_t index) {
+        return is_stored_as_integer(table.columns[index].type.id);
+      })) {
+    update.in_place_columns.assign(assigned_columns.begin(), assigned_columns.end());
+  }
+  select_checks(table, update);
   return update;
 }
 
 void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt& node, InsertPlan& insert) {
   Binder& binder = planner.binder;
-  RunControl& control = planner.store.get_run().control;
   std::vector<std::string> names;
   for (const Node* column : NodeList(node.cols, node.n_cols)) {
     require_only_fields(column->res_target->base, {"name"});
@@ -69,7 +91,7 @@ void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt
     std::iota(insert.target_columns.begin(), insert.target_columns.end(), 0);
   }
   for (const Node* list : NodeList(source.values_lists, source.n_values_lists)) {
-    if (control.is_sliced()) control.count_work(1);  // Lets the slice end.
+    planner.check_for_interrupt();
     std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
     for (const Node* item : NodeList(list->list->items, list->list->n_items))
       row.push_back(bind_value(binder, *item, "VALUES"));

@@ -18,6 +18,16 @@ struct [[gnu::packed]] AnnotationHeader {
 };
 static_assert(sizeof(AnnotationHeader) == 13);
 
+// Takes the place of an insert's stored value, whose first byte is a depth and so never equals kTag.
+struct [[gnu::packed]] EntryPosition {
+  static constexpr char kTag = '\xFF';
+
+  char tag = kTag;
+  uint16_t offset;
+  uint64_t page;
+};
+static_assert(sizeof(EntryPosition) == 11);
+
 // The bytes that one record writes, laid over zero pages.
 class WrittenPages {
  public:
@@ -40,18 +50,39 @@ class WrittenPages {
     return page.get();
   }
 
-  // The stored value of a row in a leaf that the record holds in full. Splits and merges keep a row in such
-  // leaves, because they write all of the node that it moves to.
-  ByteSpan get_stored_value(uint64_t tree_stamp, ByteSpan key) {
-    if (rows_.empty()) {
+  // Empty if the record lacks a page of the value.
+  std::optional<Bytes> resolve_stored_value(ByteSpan stored_value) {
+    Bytes buffer;
+    return std::optional<Bytes>(resolve_value(
+        stored_value, buffer, [this](PageId page_id) { return find_page(page_id); }, [](auto) {}));
+  }
+
+  // The stored value of an inserted row. `position` is its EntryPosition, or empty. The row is still there
+  // unless a compaction, split or merge has moved it, and those write all of the leaf that it moves to.
+  ByteSpan get_stored_value(uint64_t tree_stamp, ByteSpan key, ByteSpan position) {
+    if (!std::exchange(has_collected_rows_, true)) {
       for (const auto& [page_id, change] : changes_) collect_rows(*find_page(page_id));
     }
-    const auto found = rows_.find(std::pair(tree_stamp, key));
-    if (found == rows_.end()) throw TreeError(ErrorCode::kCorruption, "the record lacks an inserted row");
-    return found->second;
+    if (const auto found = rows_.find(std::pair(tree_stamp, key)); found != rows_.end()) return found->second;
+    const std::optional<Entry> entry = position.size() == sizeof(EntryPosition)
+                                           ? find_entry(load_unaligned<EntryPosition>(position.data()))
+                                           : std::nullopt;
+    if (!entry || entry->key != key)
+      throw TreeError(ErrorCode::kCorruption, "the record lacks an inserted row");
+    return entry->value;
   }
 
  private:
+  std::optional<Entry> find_entry(const EntryPosition& position) {
+    const Page* page = find_page({position.page});
+    const size_t key_offset = position.offset + sizeof(EntryHeader);
+    if (page == nullptr || key_offset > kPageBodySize) return std::nullopt;
+    const auto header = load_field<EntryHeader>(*page, position.offset);
+    if (key_offset + header.key_size + header.value_size > kPageBodySize) return std::nullopt;
+    const char* key = page->body + key_offset;
+    return Entry{{key, header.key_size}, {key + header.key_size, header.value_size}};
+  }
+
   // Only a write of the whole node sets the page type.
   void collect_rows(const Page& page) {
     const Node leaf(page);
@@ -65,6 +96,7 @@ class WrittenPages {
   }
 
   absl::flat_hash_map<std::pair<uint64_t, ByteSpan>, ByteSpan> rows_;
+  bool has_collected_rows_ = false;
   absl::flat_hash_map<PageId, PageChange> changes_;
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> pages_;
 };
@@ -72,25 +104,29 @@ class WrittenPages {
 // Replaces each stored value with the value. The record holds only the final bytes of each page, so an
 // omitted value or an overflow value is known only if no later change touches its row.
 void resolve_values(const Record& record, std::vector<RowChange>& changes) {
-  WrittenPages pages(record);
+  const auto pages = std::make_shared<WrittenPages>(record);
   absl::flat_hash_set<std::pair<uint64_t, ByteSpan>> changed_rows;
   absl::flat_hash_set<uint64_t> dropped_trees;
   for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
     if (change->operation == RowOperation::kDropTree) dropped_trees.insert(change->tree_stamp);
     const bool is_final = changed_rows.emplace(change->tree_stamp, change->key).second &&
                           !dropped_trees.contains(change->tree_stamp);
-    if (is_final && change->operation == RowOperation::kInsert && !change->value) {
-      change->value = pages.get_stored_value(change->tree_stamp, change->key);
+    if (change->operation == RowOperation::kInsert &&
+        (!change->value || change->value->starts_with(EntryPosition::kTag))) {
+      const Bytes position = std::exchange(change->value, std::nullopt).value_or("");
+      if (is_final) change->value = pages->get_stored_value(change->tree_stamp, change->key, position);
     }
+    if (change->value && !is_final && !is_inline_value(*change->value)) change->value.reset();
     if (!change->value) continue;
-    std::optional<ByteSpan> value;
-    Bytes buffer;
-    if (is_final || is_inline_value(*change->value)) {
-      value = resolve_value(
-          *change->value, buffer, [&](PageId page_id) { return pages.find_page(page_id); }, [](auto) {});
-      if (!value) throw TreeError(ErrorCode::kCorruption, "the record lacks an overflow page");
-    }
-    change->value = std::optional<Bytes>(value);
+    change->value = pages->resolve_stored_value(*change->value);
+    if (!change->value) throw TreeError(ErrorCode::kCorruption, "the record lacks an overflow page");
+    change->read_overflow_value = [pages](ByteSpan stored_value) -> std::optional<Bytes> {
+      try {
+        return pages->resolve_stored_value(stored_value);
+      } catch (const TreeError&) {
+        return std::nullopt;
+      }
+    };
   }
 }
 
@@ -104,6 +140,15 @@ void annotate_row_change(const RunContext& run, RowOperation operation, const Tr
   const char* end =
       std::ranges::copy(stored_value, std::ranges::copy(key, encoded + sizeof(AnnotationHeader)).out).out;
   run.changes.append_annotation({encoded, end});
+}
+
+void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf,
+                             size_t index) {
+  const Entry entry = leaf.get_entry(index);
+  const EntryPosition position{.offset = static_cast<uint16_t>(leaf.get_entry_offset(index)),
+                               .page = leaf.get_page_id().value};
+  annotate_row_change(run, RowOperation::kInsert, tree, entry.key,
+                      entry.value.size() > 2 * sizeof(position) ? get_object_bytes(position) : entry.value);
 }
 
 Result<std::vector<RowChange>> decode_row_changes(const Record& record) {

@@ -2,6 +2,7 @@
 
 // A record's annotation lists its row changes in execution order, for reconciliation. Apply ignores it.
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -10,6 +11,8 @@
 
 namespace redoguard {
 
+class NodeEditor;
+
 // The numeric values are part of the redo format.
 enum class RowOperation : uint8_t { kInsert = 1, kUpdate = 2, kDelete = 3, kCreateTree = 4, kDropTree = 5 };
 
@@ -17,9 +20,11 @@ struct RowChange {
   RowOperation operation = RowOperation::kInsert;
   uint64_t tree_stamp = 0;  // TreeId::stamp; 0 is the catalog.
   Bytes key;
-  // The new value of an insert or update. If the same transaction replaced it, it is empty for an overflow
-  // value, and can be empty for any inserted row of a sliced transaction.
+  // The new value of an insert or update. It can be empty if the same transaction changes the row again.
   std::optional<Bytes> value;
+  // Resolves a stored value that `value` contains. It gives nullopt or wrong bytes unless the record wrote
+  // that value. It borrows the record.
+  std::function<std::optional<Bytes>(ByteSpan stored_value)> read_overflow_value;
 };
 
 // `record` passed validate_records.
@@ -29,5 +34,7 @@ struct RowChange {
 // that the record holds in full can omit it.
 void annotate_row_change(const RunContext& run, RowOperation operation, const TreeId& tree, ByteSpan key = {},
                          ByteSpan stored_value = {});
+// Annotates the insert that has just written the entry at `index`, without repeating a long value.
+void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index);
 
 }  // namespace redoguard

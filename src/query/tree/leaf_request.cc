@@ -1,24 +1,9 @@
 #include "query/tree/leaf_request.h"
 
-#include "common/base/check.h"
 #include "query/tree/descent.h"
 
 namespace redoguard {
 namespace {
-
-struct Descent {
-  PageId page_id;
-  const Page* page = nullptr;
-  size_t parent_level = kMaxTreeHeight;
-  bool is_finished = false;
-  bool expects_split = false;
-};
-
-// An outdated hint can lead to any page.
-bool is_expected_node(const Descent& descent, const TreeId& tree) {
-  return descent.page != nullptr && is_page_of_tree(*descent.page, descent.page_id, PageType::kNode, tree) &&
-         Node(*descent.page).get_level() < descent.parent_level;
-}
 
 // Whether two more entries of the average size would not fit. A leaf reserves up to one for a fence.
 bool is_nearly_full(const Node& leaf) {
@@ -26,58 +11,120 @@ bool is_nearly_full(const Node& leaf) {
          leaf.get_entry_count() > 0;
 }
 
-void read_nodes(PageAccess& pages, std::span<Descent> descents) {
-  std::array<PageId, kMaxRequestedRowCount> page_ids;
-  size_t page_count = 0;
-  for (const Descent& descent : descents) {
-    if (!descent.is_finished) page_ids[page_count++] = descent.page_id;
+// Descents that take each step together. A finished one is removed.
+class DescentGroup {
+ public:
+  DescentGroup(PageAccess& pages, std::span<RowAddress> rows) : pages_(pages) {
+    for (RowAddress& row : rows) {
+      row.leaf = {};
+      if (row.tree == kMissingTree) continue;
+      page_ids_[count_] = row.tree.root;
+      descents_[count_++] = {&row, nullptr, kMaxTreeHeight};
+    }
   }
-  pages.prefetch_pages(std::span(page_ids).first(page_count));
-  for (Descent& descent : descents) {
-    if (descent.is_finished) continue;
-    const bool is_leaf = descent.parent_level == 1;
-    descent.page = is_leaf ? pages.read_page(descent.page_id) : pages.read_hint(descent.page_id);
-    descent.is_finished = descent.page == nullptr;
-    if (!descent.is_finished) Node(*descent.page).prefetch_slots();
+
+  // Returns whether it expects no split.
+  bool find_leaves() {
+    while (count_ != 0) {
+      read_nodes();
+      start_searches();
+      finish_searches();
+      select_children();
+    }
+    return !expects_split_;
   }
-}
 
-void search_node(PageAccess& pages, const RowAddress& row, Descent& descent) {
-  descent.is_finished = true;
-  if (!is_expected_node(descent, row.tree)) return;
-  const Node node(*descent.page);
-  // A root that is a leaf has been read only as a hint.
-  if (node.get_level() == 0 && descent.page_id == row.tree.root) pages.read_page(descent.page_id);
-  node.prefetch_entries(row.key);
-  descent.is_finished = node.get_level() == 0;
-  descent.expects_split = descent.is_finished && row.is_insert && is_nearly_full(node);
-}
+ private:
+  struct Descent {
+    RowAddress* row;
+    const Page* page;  // nullptr if the descent has failed.
+    size_t parent_level;
+    SlotSearch search;
+  };
 
-void select_child(const RowAddress& row, Descent& descent) {
-  const Node node(*descent.page);
-  const SearchResult position = node.search_key({row.key});
-  descent.is_finished = !position.is_within_fences;
-  descent.parent_level = node.get_level();
-  if (!descent.is_finished) descent.page_id = node.get_child(position.index);
-}
+  std::span<Descent> get_descents() { return std::span(descents_).first(count_); }
+
+  void read_nodes() {
+    pages_.prefetch_pages(std::span(page_ids_).first(count_));
+    for (size_t index = 0; index < count_; ++index) {
+      Descent& descent = descents_[index];
+      const bool is_leaf = descent.parent_level == 1;
+      descent.page = is_leaf ? pages_.read_page(page_ids_[index]) : pages_.read_hint(page_ids_[index]);
+      if (descent.page == nullptr) continue;
+      __builtin_prefetch(descent.page->body);
+      __builtin_prefetch(descent.page->body + sizeof(NodeHeader) - 1);
+    }
+  }
+
+  void start_searches() {
+    for (size_t index = 0; index < count_; ++index) {
+      Descent& descent = descents_[index];
+      // An outdated hint can lead to any page.
+      if (descent.page == nullptr ||
+          !is_page_of_tree(*descent.page, page_ids_[index], PageType::kNode, descent.row->tree) ||
+          Node(*descent.page).get_level() >= descent.parent_level) {
+        descent.page = nullptr;
+        descent.search = {};
+      } else {
+        descent.search = Node(*descent.page).start_search(descent.row->key);
+        if (!descent.search.is_finished()) __builtin_prefetch(descent.search.get_next_slot());
+      }
+    }
+  }
+
+  void finish_searches() {
+    for (bool is_searching = true; std::exchange(is_searching, false);) {
+      for (Descent& descent : get_descents()) {
+        if (descent.search.is_finished()) continue;
+        descent.search.compare_next_slot();
+        if (descent.search.is_finished()) continue;
+        __builtin_prefetch(descent.search.get_next_slot());
+        is_searching = true;
+      }
+    }
+    for (const Descent& descent : get_descents()) {
+      if (descent.page == nullptr) continue;
+      const Node node(*descent.page);
+      node.prefetch_entries(descent.search, descent.row->is_insert && node.get_level() == 0);
+    }
+  }
+
+  void select_children() {
+    const size_t count = std::exchange(count_, 0);
+    for (size_t index = 0; index < count; ++index) {
+      const Descent& descent = descents_[index];
+      if (descent.page == nullptr) continue;
+      const Node node(*descent.page);
+      RowAddress& row = *descent.row;
+      if (node.get_level() != 0) {
+        page_ids_[count_] = node.select_child(row.key, descent.search);
+        descents_[count_].row = &row;
+        descents_[count_++].parent_level = node.get_level();
+        continue;
+      }
+      expects_split_ |= row.is_insert && is_nearly_full(node);
+      // A root that is a leaf has been read only as a hint.
+      if (descent.parent_level == 1 || pages_.read_page(page_ids_[index]) != nullptr)
+        row.leaf = page_ids_[index];
+    }
+  }
+
+  PageAccess& pages_;
+  std::array<Descent, kLeafRequestGroupSize> descents_;
+  std::array<PageId, kLeafRequestGroupSize> page_ids_;  // The current node of each descent.
+  size_t count_ = 0;
+  bool expects_split_ = false;
+};
 
 }  // namespace
 
-bool request_leaves(PageAccess& pages, std::span<const RowAddress> rows) {
-  REDOGUARD_CHECK(rows.size() <= kMaxRequestedRowCount, "row_count={}", rows.size());
-  std::array<Descent, kMaxRequestedRowCount> all_descents;
-  const std::span<Descent> descents = std::span(all_descents).first(rows.size());
-  for (size_t index = 0; index < rows.size(); ++index) descents[index].page_id = rows[index].tree.root;
-  while (!std::ranges::all_of(descents, &Descent::is_finished)) {
-    read_nodes(pages, descents);
-    for (size_t index = 0; index < rows.size(); ++index) {
-      if (!descents[index].is_finished) search_node(pages, rows[index], descents[index]);
-    }
-    for (size_t index = 0; index < rows.size(); ++index) {
-      if (!descents[index].is_finished) select_child(rows[index], descents[index]);
-    }
+bool request_leaves(PageAccess& pages, std::span<RowAddress> rows) {
+  bool expects_no_split = true;
+  for (size_t index = 0; index < rows.size(); index += kLeafRequestGroupSize) {
+    const size_t count = std::min(kLeafRequestGroupSize, rows.size() - index);
+    expects_no_split &= DescentGroup(pages, rows.subspan(index, count)).find_leaves();
   }
-  return std::ranges::none_of(descents, &Descent::expects_split);
+  return expects_no_split;
 }
 
 }  // namespace redoguard

@@ -4,18 +4,20 @@
 
 namespace redoguard {
 
-inline constexpr size_t kMaxRequestedRowCount = 48;
+// This many descents advance together.
+inline constexpr size_t kLeafRequestGroupSize = 48;
 
 struct RowAddress {
-  TreeId tree;
+  TreeId tree;  // The default value is no row.
   ByteSpan key;
   bool is_insert = false;
+  PageId leaf;  // From request_leaves, for TreeStore::set_leaf_hint. Page 0 if it found none.
 };
 
-// Reads the leaves to which the hints lead for at most kMaxRequestedRowCount `rows`, so that `pages` records
-// the missing ones and the others enter the processor's cache. The descents advance together, which overlaps
-// their cache misses. It verifies no leaf and throws no TreeError.
+// Reads the leaves to which the hints lead for `rows`, so that `pages` records the missing ones and the
+// others enter the processor's cache. The descents advance together, which overlaps their cache misses. It
+// verifies no leaf and throws no TreeError.
 // Returns false if an insert will probably split its leaf, which needs further pages.
-[[nodiscard]] bool request_leaves(PageAccess& pages, std::span<const RowAddress> rows);
+bool request_leaves(PageAccess& pages, std::span<RowAddress> rows);
 
 }  // namespace redoguard

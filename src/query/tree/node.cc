@@ -8,10 +8,14 @@ namespace {
 
 constexpr size_t kHeadSize = 6;
 constexpr Slot kOffsetMask = 0xFFFF;
+// An insert that moves no more slots than this is as cheap as a recent slot.
+constexpr size_t kMaxMovedSlotCount = 8;
 // Equal bytes between two changes are logged too, unless a second byte range would be shorter.
 constexpr size_t kMaxLoggedGapSize = 8;
 // The header and the slots of a full node with short entries. Reading the count first would cost a miss.
 constexpr size_t kPrefetchedNodeSize = 2304;
+constexpr size_t kPrefetchedEntrySize = 24;
+constexpr size_t kPrefetchedFreeSize = 65;
 
 Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
   const size_t size = std::min(key.size() - std::min(key.size(), prefix_size), kHeadSize);
@@ -27,6 +31,12 @@ ByteSpan choose_prefix(ByteSpan first_key, ByteSpan last_key) {
   const size_t key_size = std::max({first_key.size(), last_key.size(), kHeadSize});
   return first_key.substr(0, std::min({get_common_prefix_size(first_key, last_key), key_size - kHeadSize,
                                        sizeof(NodeHeader::prefix)}));
+}
+
+size_t count_recent_before(const RecentSlots& recent, size_t index) {
+  size_t count = 0;
+  while (count < recent.count && recent.indexes[count] < index) ++count;
+  return count;
 }
 
 void encode_entry(char* destination, const Entry& entry) {
@@ -67,8 +77,10 @@ NodeContent Node::get_content() const {
 }
 
 bool Node::are_entries_in_bounds() const {
-  if (get_slot_offset(get_entry_count()) > kPageBodySize) return false;
+  if (get_slot_offset(get_entry_count()) > kPageBodySize || get_recent_count() > RecentSlots().indexes.size())
+    return false;
   for (size_t index = 0; index < get_entry_count(); ++index) {
+    if (find_slot_position(index) >= get_entry_count()) return false;
     const size_t offset = get_entry_offset(index);
     if (offset + sizeof(EntryHeader) > kPageBodySize ||
         offset + load_entry(offset).get_heap_size() > kPageBodySize) {
@@ -78,34 +90,33 @@ bool Node::are_entries_in_bounds() const {
   return true;
 }
 
-size_t Node::find_first_slot(Slot head) const {
-  size_t begin = get_first_key_index();
-  if (get_entry_count() <= begin) return begin;
-  size_t count = get_entry_count() - begin;
-  // Without a branch on the comparison, which would be mispredicted half of the time.
-  while (count > 1) {
-    const size_t half = count / 2;
-    begin += half * static_cast<size_t>(load_field<Slot>(*page_, get_slot_offset(begin + half - 1)) < head);
-    count -= half;
-  }
-  return begin + static_cast<size_t>(load_field<Slot>(*page_, get_slot_offset(begin)) < head);
+size_t Node::find_slot_position(size_t index) const {
+  const RecentSlots recent = get_recent_slots();
+  const size_t earlier_count = count_recent_before(recent, index);
+  const bool is_recent = earlier_count < recent.count && recent.indexes[earlier_count] == index;
+  return is_recent ? get_entry_count() - recent.count + earlier_count : index - earlier_count;
 }
 
-SearchResult Node::find_lower_bound(ByteSpan key) const {
-  size_t end = get_entry_count();
-  const ByteSpan prefix = get_prefix();
-  if (!key.starts_with(prefix)) return {key < prefix ? get_first_key_index() : end};
-  const Slot head = make_slot(key, prefix.size(), 0);
-  size_t begin = find_first_slot(head);
-  const auto has_equal_head = [&](size_t index) {
-    return (load_field<Slot>(*page_, get_slot_offset(index)) & ~kOffsetMask) == head;
-  };
-  if (begin == end || !has_equal_head(begin)) return {begin};
+bool Node::has_head(size_t position, Slot head) const {
+  return (load_field<Slot>(*page_, get_slot_offset(position)) & ~kOffsetMask) == head;
+}
+
+size_t Node::find_first_slot(size_t begin, size_t end, Slot head) const {
+  SlotSearch search{page_->body + get_slot_offset(0), head, begin, end - begin};
+  while (!search.is_finished()) search.compare_next_slot();
+  return search.index;
+}
+
+SearchResult Node::search_run(size_t begin, size_t end, ByteSpan key, Slot head) const {
+  if (end <= begin) return {begin};
+  begin = find_first_slot(begin, end, head);
+  if (begin == end || !has_head(begin, head)) return {begin};
   // No entry has the offset kOffsetMask. Most heads are unique.
-  end = begin + 1 < end && has_equal_head(begin + 1) ? find_first_slot(head | kOffsetMask) : begin + 1;
+  end = begin + 1 < end && has_head(begin + 1, head) ? find_first_slot(begin, end, head | kOffsetMask)
+                                                     : begin + 1;
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
-    const int order = get_entry(middle).key.compare(key);
+    const int order = load_entry(load_size(get_slot_offset(middle))).key.compare(key);
     if (order == 0) return {middle, true};
     begin = order < 0 ? middle + 1 : begin;
     end = order < 0 ? end : middle;
@@ -113,17 +124,47 @@ SearchResult Node::find_lower_bound(ByteSpan key) const {
   return {begin};
 }
 
+SearchResult Node::find_lower_bound(ByteSpan key) const {
+  const size_t count = get_entry_count();
+  const ByteSpan prefix = get_prefix();
+  if (!key.starts_with(prefix)) return {key < prefix ? get_first_key_index() : count};
+  const Slot head = make_slot(key, prefix.size(), 0);
+  const size_t main_count = count - get_recent_count();
+  const SearchResult main = search_run(get_first_key_index(), main_count, key, head);
+  if (main_count == count) return main;
+  const SearchResult recent = search_run(main_count, count, key, head);
+  return {main.index + recent.index - main_count, main.is_found || recent.is_found};
+}
+
 void Node::prefetch_slots() const { prefetch_bytes({page_->body, kPrefetchedNodeSize}); }
 
-void Node::prefetch_entries(ByteSpan key) const {
-  const size_t index = find_first_slot(make_slot(key, get_prefix().size(), 0));
-  if (index < get_entry_count()) {
-    __builtin_prefetch(page_->body + get_entry_offset(index));
-  } else {
+SlotSearch Node::start_search(ByteSpan key) const {
+  const size_t begin = get_first_key_index();
+  return {page_->body + get_slot_offset(0), make_slot(key, get_prefix().size(), 0), begin,
+          get_entry_count() - get_recent_count() - begin};
+}
+
+void Node::prefetch_entries(const SlotSearch& search, bool is_insert) const {
+  // An insert compares no entry unless the key exists, or is after the last one.
+  const size_t position = search.index - get_first_key_index();
+  if (position == get_entry_count()) {
     __builtin_prefetch(page_->body + load_size(offsetof(NodeHeader, upper_fence_offset)));
+  } else if (!is_insert || has_head(position, search.head)) {
+    const char* entry = page_->body + load_size(get_slot_offset(position));
+    __builtin_prefetch(entry);
+    __builtin_prefetch(entry + kPrefetchedEntrySize);
   }
-  // The child's entry in an inner node, or the space for a new entry in a leaf.
-  __builtin_prefetch(page_->body + (get_level() == 0 ? get_heap_offset() - 1 : get_entry_offset(index - 1)));
+  if (!is_insert) return;
+  __builtin_prefetch(page_->body + get_slot_offset(get_entry_count() - get_recent_count()));
+  __builtin_prefetch(page_->body + get_slot_offset(get_entry_count()));
+  const size_t free_size = std::min(get_free_size(), kPrefetchedFreeSize);
+  prefetch_bytes({page_->body + get_heap_offset() - free_size, free_size});
+}
+
+PageId Node::select_child(ByteSpan key, const SlotSearch& search) const {
+  const bool is_decided = key.starts_with(get_prefix()) &&
+                          (search.index == get_entry_count() || !has_head(search.index, search.head));
+  return get_child(is_decided ? search.index - 1 : search_key({key}).index);
 }
 
 SearchResult Node::search_key(const SearchKey& search) const {
@@ -152,21 +193,56 @@ void NodeEditor::insert_entry(size_t index, const Entry& entry) {
     replace_prefix(entry.key.substr(0, get_common_prefix_size(entry.key, get_prefix())));
   }
   const size_t offset = write_entry(entry);
-  const size_t moved_size = (count - index) * sizeof(Slot);
-  char slots[kPageBodySize];
-  store_unaligned(slots, make_slot(entry.key, get_prefix().size(), offset));
-  std::memcpy(slots + sizeof(Slot), get_page().body + get_slot_offset(index), moved_size);
-  pages_->write_bytes(page_id_, get_slot_offset(index), {slots, sizeof(Slot) + moved_size});
+  const Slot slot = make_slot(entry.key, get_prefix().size(), offset);
+  if (!insert_recent_slot(index, slot)) splice_slots(index, 0, get_object_bytes(slot));
   write_sizes(count + 1, offset);
 }
 
 void NodeEditor::erase_entry(size_t index) {
-  const size_t count = get_entry_count() - 1;
-  if (index < count) {
-    pages_->write_bytes(page_id_, get_slot_offset(index),
-                        {get_page().body + get_slot_offset(index + 1), (count - index) * sizeof(Slot)});
+  splice_slots(index, 1, {});
+  write_sizes(get_entry_count() - 1, get_heap_offset());
+}
+
+bool NodeEditor::insert_recent_slot(size_t index, Slot slot) {
+  RecentSlots recent = get_recent_slots();
+  if (get_level() != 0 || recent.count == recent.indexes.size() ||
+      (recent.count == 0 && get_entry_count() - index <= kMaxMovedSlotCount)) {
+    return false;
   }
-  write_sizes(count, get_heap_offset());
+  const size_t earlier_count = count_recent_before(recent, index);
+  const size_t moved_size = (recent.count - earlier_count) * sizeof(Slot);
+  const size_t offset = get_slot_offset(get_entry_count()) - moved_size;
+  std::array<Slot, RecentSlots().indexes.size()> slots{slot};
+  std::memcpy(slots.data() + 1, get_page().body + offset, moved_size);
+  pages_->write_bytes(page_id_, offset, get_object_bytes(slots).substr(0, sizeof(Slot) + moved_size));
+  for (size_t position = recent.count++; position > earlier_count; --position)
+    recent.indexes[position] = recent.indexes[position - 1] + 1;
+  recent.indexes[earlier_count] = index;
+  pages_->write_bytes(page_id_, offsetof(NodeHeader, recent_slots),
+                      get_object_bytes(recent).substr(0, (1 + recent.count) * sizeof(uint16_t)));
+  return true;
+}
+
+void NodeEditor::splice_slots(size_t index, size_t erased_count, ByteSpan inserted_slots) {
+  const RecentSlots recent = get_recent_slots();
+  const size_t count = get_entry_count();
+  const size_t first_index = recent.count == 0 ? index : std::min<size_t>(index, recent.indexes[0]);
+  char slots[kPageBodySize];
+  char* end = slots;
+  const auto append_slots = [&](size_t begin_index, size_t end_index) {
+    const char* body = get_page().body;
+    if (recent.count == 0) {
+      end = std::copy(body + get_slot_offset(begin_index), body + get_slot_offset(end_index), end);
+      return;
+    }
+    for (; begin_index < end_index; ++begin_index)
+      end = std::copy_n(body + find_slot_offset(begin_index), sizeof(Slot), end);
+  };
+  append_slots(first_index, index);
+  end = std::ranges::copy(inserted_slots, end).out;
+  append_slots(index + erased_count, count);
+  if (end != slots) pages_->write_bytes(page_id_, get_slot_offset(first_index), {slots, end});
+  if (recent.count != 0) write_field(*pages_, page_id_, offsetof(NodeHeader, recent_slots), uint16_t{0});
 }
 
 bool NodeEditor::replace_value(size_t index, ByteSpan value) {
@@ -182,7 +258,7 @@ bool NodeEditor::replace_value(size_t index, ByteSpan value) {
   }
   if (new_entry.get_heap_size() > get_free_size()) return false;
   const size_t offset = write_entry(new_entry);
-  write_field(*pages_, page_id_, get_slot_offset(index), static_cast<uint16_t>(offset));
+  write_field(*pages_, page_id_, find_slot_offset(index), static_cast<uint16_t>(offset));
   write_sizes(get_entry_count(), offset);
   return true;
 }
@@ -260,6 +336,7 @@ void NodeEditor::replace_prefix(ByteSpan prefix) {
   std::memcpy(body, get_page().body, sizeof(NodeHeader));
   body[offsetof(NodeHeader, prefix_size)] = static_cast<char>(prefix.size());
   std::ranges::copy(prefix, body + offsetof(NodeHeader, prefix));
+  store_unaligned(body + offsetof(NodeHeader, recent_slots), RecentSlots{});
   for (size_t index = 0; index < get_entry_count(); ++index) {
     store_unaligned(body + get_slot_offset(index),
                     make_slot(get_entry(index).key, prefix.size(), get_entry_offset(index)));

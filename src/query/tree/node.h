@@ -3,6 +3,9 @@
 // A B+tree node: NodeHeader, sorted slots, free space, and a heap of entries that grows down from the end of
 // the page. An entry is EntryHeader, key and value. Fence keys are entries without a slot. The value of an
 // inner entry is a child's PageId, and the first inner entry has an empty key.
+//
+// The last slots of a leaf can be a second sorted run, the recent slots. An insert there logs a few slots
+// instead of half of all. An index always counts entries in key order, whichever run has their slots.
 
 #include <optional>
 #include <vector>
@@ -10,6 +13,11 @@
 #include "query/tree/page_layout.h"
 
 namespace redoguard {
+
+struct RecentSlots {
+  uint16_t count;
+  std::array<uint16_t, 7> indexes;  // Of their entries, ascending.
+};
 
 struct NodeHeader {
   PageType type;
@@ -22,7 +30,7 @@ struct NodeHeader {
   uint16_t heap_size;
   uint8_t prefix_size;  // All keys start with this many bytes of `prefix`.
   char prefix[27];
-  char padding[16];
+  RecentSlots recent_slots;
 };
 
 struct EntryHeader {
@@ -67,6 +75,23 @@ struct SearchResult {
   bool is_within_fences = false;
 };
 
+// A binary search for the first slot that is not less than `head`. Several searches can advance in turn, so
+// that their cache misses overlap.
+struct SlotSearch {
+  [[nodiscard]] bool is_finished() const { return count == 0; }
+  [[nodiscard]] const char* get_next_slot() const { return slots + (index + (count - 1) / 2) * sizeof(Slot); }
+  // Without a branch on the comparison, which would be mispredicted half of the time.
+  void compare_next_slot() {
+    index += (count + 1) / 2 * static_cast<size_t>(load_unaligned<Slot>(get_next_slot()) < head);
+    count /= 2;
+  }
+
+  const char* slots;
+  Slot head;
+  size_t index;  // The result is between `index` and `index + count`.
+  size_t count;
+};
+
 class Node {
  public:
   explicit Node(const Page& page) : page_(&page) {}
@@ -74,7 +99,7 @@ class Node {
   [[nodiscard]] const Page& get_page() const { return *page_; }
   [[nodiscard]] uint8_t get_level() const { return load_field<uint8_t>(*page_, offsetof(NodeHeader, level)); }
   [[nodiscard]] size_t get_entry_count() const { return load_size(offsetof(NodeHeader, entry_count)); }
-  [[nodiscard]] size_t get_entry_offset(size_t index) const { return load_size(get_slot_offset(index)); }
+  [[nodiscard]] size_t get_entry_offset(size_t index) const { return load_size(find_slot_offset(index)); }
   [[nodiscard]] Entry get_entry(size_t index) const { return load_entry(get_entry_offset(index)); }
   [[nodiscard]] PageId get_child(size_t index) const {
     return load_unaligned<PageId>(get_entry(index).value.data());
@@ -88,13 +113,25 @@ class Node {
   [[nodiscard]] NodeContent get_content() const;
   [[nodiscard]] bool are_entries_in_bounds() const;
   [[nodiscard]] SearchResult search_key(const SearchKey& search) const;
-  // These start the cache misses of a later search: first those of any key, then those of `key`.
+  // Starts the cache misses of a search for any key.
   void prefetch_slots() const;
-  void prefetch_entries(ByteSpan key) const;
+
+  // The steps of a search that only yields hints. The last two methods need the finished search.
+  [[nodiscard]] SlotSearch start_search(ByteSpan key) const;
+  void prefetch_entries(const SlotSearch& search, bool is_insert) const;
+  [[nodiscard]] PageId select_child(ByteSpan key, const SlotSearch& search) const;
 
  protected:
   static constexpr size_t get_slot_offset(size_t index) { return sizeof(NodeHeader) + index * sizeof(Slot); }
   [[nodiscard]] size_t load_size(size_t offset) const { return load_field<uint16_t>(*page_, offset); }
+  [[nodiscard]] size_t get_recent_count() const { return load_size(offsetof(NodeHeader, recent_slots)); }
+  [[nodiscard]] RecentSlots get_recent_slots() const {
+    return load_field<RecentSlots>(*page_, offsetof(NodeHeader, recent_slots));
+  }
+  // The offset of the slot of the entry with this index.
+  [[nodiscard]] size_t find_slot_offset(size_t index) const {
+    return get_slot_offset(get_recent_count() == 0 ? index : find_slot_position(index));
+  }
   [[nodiscard]] size_t get_heap_offset() const {
     return kPageBodySize - load_size(offsetof(NodeHeader, heap_size));
   }
@@ -110,8 +147,11 @@ class Node {
   }
 
  private:
-  // The index of the first slot whose key bytes are not less than those of `head`. It reads no entry.
-  [[nodiscard]] size_t find_first_slot(Slot head) const;
+  [[nodiscard]] size_t find_slot_position(size_t index) const;
+  [[nodiscard]] bool has_head(size_t position, Slot head) const;
+  // These search one sorted run of slots, and return a position in it. The first reads no entry.
+  [[nodiscard]] size_t find_first_slot(size_t begin, size_t end, Slot head) const;
+  [[nodiscard]] SearchResult search_run(size_t begin, size_t end, ByteSpan key, Slot head) const;
   [[nodiscard]] SearchResult find_lower_bound(ByteSpan key) const;
 
   const Page* page_;
@@ -137,6 +177,10 @@ class NodeEditor : public Node {
  private:
   // Writes `entry` below the heap and returns its offset. The caller updates the header.
   size_t write_entry(const Entry& entry);
+  // Returns false if the slot should rather join the main run.
+  bool insert_recent_slot(size_t index, Slot slot);
+  // Replaces `erased_count` slots at `index` with `inserted_slots`, and leaves all slots in one run.
+  void splice_slots(size_t index, size_t erased_count, ByteSpan inserted_slots);
   void write_sizes(size_t entry_count, size_t heap_offset);
   void write_differences(size_t offset, ByteSpan bytes);
   void replace_prefix(ByteSpan prefix);

@@ -125,10 +125,11 @@ std::optional<Bytes> concatenate_chunks(ByteSpan references, absl::FunctionRef<c
 
 }  // namespace
 
-bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Bytes& output) {
+bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Bytes& output,
+                 size_t max_payload_size) {
   const size_t depth_offset = output.size();
   output.push_back(0);
-  if (value.size() <= kMaxInlineValueSize) {
+  if (value.size() <= max_payload_size) {
     output.append(value);
     return true;
   }
@@ -138,7 +139,7 @@ bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Byte
   for (Bytes references;; value = references) {
     ++output[depth_offset];
     while (!value.empty()) is_complete &= store_chunk(run, tree, *allocator, value, output);
-    if (!is_complete || output.size() - depth_offset - 1 <= kMaxInlineValueSize) return is_complete;
+    if (!is_complete || output.size() - depth_offset - 1 <= max_payload_size) return is_complete;
     references.assign(output, depth_offset + 1);
     output.resize(depth_offset + 1);
   }

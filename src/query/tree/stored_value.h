@@ -17,8 +17,10 @@ inline constexpr size_t kMaxInlineValueSize = 1024;
 
 [[nodiscard]] inline bool is_inline_value(ByteSpan stored_value) { return stored_value.front() == 0; }
 
-// Appends the stored form of `value` to `output`. Returns false if a page is missing.
-[[nodiscard]] bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Bytes& output);
+// Appends the stored form of `value` to `output`, with a payload of at most `max_payload_size` bytes. Returns
+// false if a page is missing.
+[[nodiscard]] bool store_value(const RunContext& run, const TreeId& tree, ByteSpan value, Bytes& output,
+                               size_t max_payload_size = kMaxInlineValueSize);
 // Overwrites a value of depth 1 with `value` if their sizes are equal. Returns whether they are.
 [[nodiscard]] bool overwrite_overflow_value(const RunContext& run, const TreeId& tree, ByteSpan stored_value,
                                             ByteSpan value);

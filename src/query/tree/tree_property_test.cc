@@ -152,7 +152,10 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
       rows.reserve(operations.size());
       for (const Operation& operation : operations) rows.push_back({tree_, operation.key});
       if (operations.size() % 2 == 0 && request_leaves(pages_, rows) && pages_.is_incomplete()) return;
-      for (const Operation& operation : operations) actual_results.push_back(apply_to_tree(operation));
+      for (const Operation& operation : operations) {
+        store_.set_leaf_hint(rows[actual_results.size()].leaf);
+        actual_results.push_back(apply_to_tree(operation));
+      }
     }));
     for (size_t index = 0; index < operations.size(); ++index) {
       ASSERT_TRUE(actual_results[index] == apply_to_model(operations[index]))

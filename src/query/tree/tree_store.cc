@@ -22,6 +22,7 @@ void check_row_size(ByteSpan key, ByteSpan value) {
 
 void TreeStore::attach_run(const RunContext& run) {
   run_ = &run;
+  leaf_hint_ = {};
   invalidate_pointers();
   if (value_buffer_.capacity() > kMebibyte) Bytes().swap(value_buffer_);
 }
@@ -33,17 +34,24 @@ std::optional<ByteSpan> TreeStore::find_value(const TreeId& tree, ByteSpan key) 
 }
 
 bool TreeStore::insert_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
-  check_row_size(key, value);
+  return insert_row(tree, key, [value] { return value; });
+}
+
+bool TreeStore::insert_row(const TreeId& tree, ByteSpan key, absl::FunctionRef<ByteSpan()> make_value) {
   const std::optional<RowPosition> position = locate_row(tree, key);
   if (!position) return true;
-  if (!position->is_found) write_row(tree, key, value, *position);
+  if (!position->is_found) write_row(tree, key, make_value(), *position);
   return !position->is_found;
 }
 
 void TreeStore::put_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
-  check_row_size(key, value);
   if (const std::optional<RowPosition> position = locate_row(tree, key))
     write_row(tree, key, value, *position);
+}
+
+void TreeStore::reencode_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
+  if (const std::optional<RowPosition> position = locate_row(tree, key))
+    write_row(tree, key, value, *position, false);
 }
 
 bool TreeStore::erase_row(const TreeId& tree, ByteSpan key) {
@@ -78,8 +86,8 @@ void TreeStore::drop_tree(const TreeId& tree) {
   annotate_row_change(*run_, RowOperation::kDropTree, tree);
 }
 
-std::optional<uint64_t> TreeStore::get_catalog_stamp() {
-  const Page* guard = run_->pages.read_page(get_guard_page(run_->stream));
+std::optional<uint64_t> read_catalog_stamp(const RunContext& run) {
+  const Page* guard = run.pages.read_page(get_guard_page(run.stream));
   if (guard == nullptr) return std::nullopt;
   return load_field<uint64_t>(*guard, kCatalogStampOffset);
 }
@@ -95,14 +103,30 @@ void TreeStore::bump_catalog_stamp() {
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key) {
   if (run_->row_observer != nullptr) run_->row_observer->record_row_access(tree.stamp, key);
   start_row_operation();
+  if (const PageId hint = std::exchange(leaf_hint_, {}); hint != PageId{} && hint != leaf_.page_id) {
+    const Page* page = run_->pages.read_page(hint);
+    if (page != nullptr && is_page_of_tree(*page, hint, PageType::kNode, tree) &&
+        Node(*page).get_level() == 0)
+      leaf_ = {tree, hint, page};
+  }
   if (leaf_.page != nullptr && leaf_.tree == tree) {
-    const SearchResult position = Node(*leaf_.page).search_key({key});
-    if (position.is_within_fences) return RowPosition{position.index, position.is_found};
+    if (const std::optional<RowPosition> position = search_cached_leaf(key)) return position;
   }
   const NodeLocation location = find_node(*run_, tree, {key});
-  leaf_ = {tree, location.page_id, location.page};
+  leaf_ = {tree, location.page_id, location.page, false, location.position.index};
   if (location.page == nullptr) return std::nullopt;
   return RowPosition{location.position.index, location.position.is_found};
+}
+
+std::optional<TreeStore::RowPosition> TreeStore::search_cached_leaf(ByteSpan key) {
+  const Node leaf(*leaf_.page);
+  // An update writes the row that it has just read.
+  if (leaf_.row_index < leaf.get_entry_count() && leaf.get_entry(leaf_.row_index).key == key)
+    return RowPosition{leaf_.row_index, true};
+  const SearchResult position = leaf.search_key({key});
+  if (!position.is_within_fences) return std::nullopt;
+  leaf_.row_index = position.index;
+  return RowPosition{position.index, position.is_found};
 }
 
 bool TreeStore::open_leaf_for_write() {
@@ -112,35 +136,49 @@ bool TreeStore::open_leaf_for_write() {
   return leaf_.is_writable;
 }
 
-void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position) {
+void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position,
+                          bool is_annotated) {
+  check_row_size(key, value);
   if (!open_leaf_for_write()) return;
   NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
   // The arguments may point into pages that are about to change.
   row_buffer_.assign(key);
   const ByteSpan old_value = position.is_found ? leaf.get_entry(position.index).value : ByteSpan{};
   if (position.is_found && overwrite_overflow_value(*run_, tree, old_value, value)) {
-    return annotate_row_change(*run_, RowOperation::kUpdate, tree, row_buffer_, old_value);
+    if (is_annotated) annotate_row_change(*run_, RowOperation::kUpdate, tree, row_buffer_, old_value);
+    return;
   }
   if (!store_value(*run_, tree, value, row_buffer_)) return;
   const Entry entry{ByteSpan(row_buffer_).substr(0, key.size()), ByteSpan(row_buffer_).substr(key.size())};
-  if (!position.is_found) {
-    annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key,
-                        run_->changes.is_new_page(leaf_.page_id) ? ByteSpan{} : entry.value);
-  } else {
-    annotate_row_change(*run_, RowOperation::kUpdate, tree, entry.key, entry.value);
+  if (position.is_found) {
+    if (is_annotated) annotate_row_change(*run_, RowOperation::kUpdate, tree, entry.key, entry.value);
     free_value(*run_, tree, old_value);
     if (leaf.replace_value(position.index, entry.value)) return;
     leaf.erase_entry(position.index);
   }
-  if (get_required_free_size(leaf, entry) <= leaf.get_free_size())
-    return leaf.insert_entry(position.index, entry);
+  const bool needs_room = get_required_free_size(leaf, entry) > leaf.get_free_size();
+  if (!needs_room) leaf.insert_entry(position.index, entry);
+  if (!position.is_found) {
+    if (run_->changes.is_new_page(leaf_.page_id)) {
+      annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key);
+    } else if (needs_room) {
+      annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key, entry.value);
+    } else {
+      annotate_inserted_entry(*run_, tree, leaf, position.index);
+    }
+  }
+  if (!needs_room) return;
   invalidate_pointers();
   insert_with_splits(*run_, tree, entry);
 }
 
+void TreeStore::release_memory() {
+  if (run_->control.release_memory()) invalidate_pointers();
+}
+
 void TreeStore::start_row_operation() {
   run_->control.count_work(1);
-  if (run_->control.release_memory()) invalidate_pointers();
+  release_memory();
 }
 
 void TreeStore::invalidate_pointers() {

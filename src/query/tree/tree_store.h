@@ -1,10 +1,16 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "query/tree/tree_id.h"
 
 namespace redoguard {
+
+// Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
+// of a new database is 0. Empty if the guard page is missing.
+[[nodiscard]] std::optional<uint64_t> read_catalog_stamp(const RunContext& run);
 
 // Ordered maps from byte keys to byte values, as one transaction sees them. Keys compare like memcmp.
 //
@@ -23,11 +29,20 @@ class TreeStore {
   void attach_run(const RunContext& run);
   [[nodiscard]] const RunContext& get_run() const { return *run_; }
 
+  // The next row operation tries this page before it descends. Any page is allowed, and page 0 is no hint.
+  void set_leaf_hint(PageId page_id) { leaf_hint_ = page_id; }
+  // Allows the run to drop pages and values, as every row operation does.
+  void release_memory();
+
   [[nodiscard]] std::optional<ByteSpan> find_value(const TreeId& tree, ByteSpan key);
   // Returns false, and changes nothing, if `key` exists.
   [[nodiscard]] bool insert_row(const TreeId& tree, ByteSpan key, ByteSpan value);
+  // The same, but calls `make_value` only if `key` is absent. That function must not use the store.
+  [[nodiscard]] bool insert_row(const TreeId& tree, ByteSpan key, absl::FunctionRef<ByteSpan()> make_value);
   // Inserts or replaces. A value of unchanged size logs only the bytes that differ.
   void put_row(const TreeId& tree, ByteSpan key, ByteSpan value);
+  // Like put_row for another encoding of an existing row. That is no change of data, so it has no annotation.
+  void reencode_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // Returns whether `key` existed.
   bool erase_row(const TreeId& tree, ByteSpan key);
 
@@ -36,9 +51,7 @@ class TreeStore {
   // The same transaction must remove every stored reference to `tree` and call bump_catalog_stamp.
   void drop_tree(const TreeId& tree);
 
-  // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
-  // of a new database is 0. Empty if the guard page is missing.
-  [[nodiscard]] std::optional<uint64_t> get_catalog_stamp();
+  [[nodiscard]] std::optional<uint64_t> get_catalog_stamp() const { return read_catalog_stamp(*run_); }
   // Every transaction that changes the catalog calls this. It stores a new random stamp for all streams.
   void bump_catalog_stamp();
 
@@ -51,6 +64,7 @@ class TreeStore {
     PageId page_id;
     const Page* page = nullptr;
     bool is_writable = false;
+    size_t row_index = SIZE_MAX;  // Of the last located row, if any.
   };
   struct RowPosition {
     size_t index = 0;
@@ -59,14 +73,18 @@ class TreeStore {
 
   // Sets `leaf_`. Empty if a page is missing.
   std::optional<RowPosition> locate_row(const TreeId& tree, ByteSpan key);
+  // Empty if `leaf_` does not cover `key`.
+  std::optional<RowPosition> search_cached_leaf(ByteSpan key);
   bool open_leaf_for_write();
-  void write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position);
+  void write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position,
+                 bool is_annotated = true);
   // May suspend the run and invalidate page pointers.
   void start_row_operation();
   void invalidate_pointers();
 
   const RunContext* run_ = nullptr;
   CachedLeaf leaf_;
+  PageId leaf_hint_;
   uint64_t version_ = 0;  // Changes whenever the page pointer of a cursor may be outdated.
   Bytes value_buffer_;
   Bytes row_buffer_;

@@ -94,6 +94,30 @@ TEST_F(TreeStoreTest, InterleavedAscendingRangesFillTheirLeavesAndLogLittle) {
   EXPECT_LT(redo_size / kRowCount, 2 * kRowSize + 10);
 }
 
+TEST_F(TreeStoreTest, RandomInsertsLogFewSlotsAndEachValueOnce) {
+  constexpr size_t kRowCount = 20'000;
+  size_t redo_size = 0;
+  size_t annotation_size = 0;
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    const Bytes record = insert_rows(index * 0x9E3779B97F4A7C15, 1, 40);
+    redo_size += get_changes_size(record);
+    annotation_size += load_unaligned<RecordHeader>(record.data()).annotation_size;
+  }
+  // Half of the slots of an average leaf alone are 370 bytes.
+  EXPECT_LT(redo_size / kRowCount, 370);
+  EXPECT_LT(annotation_size / kRowCount, 40);
+}
+
+TEST_F(TreeStoreTest, FindsARowWithAnyLeafHint) {
+  insert_rows(0, 1000, 1500);
+  run_transaction([&] {
+    for (uint64_t page_number = 0; page_number < tree_.root.value + kExtentPageCount; ++page_number) {
+      store_.set_leaf_hint({page_number});
+      EXPECT_EQ(store_.find_value(tree_, make_key(page_number)), Bytes(1500, 'v'));
+    }
+  });
+}
+
 TEST_F(TreeStoreTest, ValuesOfAnySizeFillTheirOverflowPages) {
   constexpr size_t kRowCount = 40;
   uint64_t number = 0;
@@ -263,7 +287,8 @@ TEST_F(TreeStoreTest, LeafRequestPredictsEverySplit) {
   size_t prediction_count = 0;
   for (uint64_t number = 1; number < 2000; ++number) {
     const Bytes key = make_key(number);
-    const bool is_split_predicted = !request_leaves(pages_, std::array{RowAddress{tree_, key, true}});
+    std::array rows{RowAddress{tree_, key, true}};
+    const bool is_split_predicted = !request_leaves(pages_, rows);
     const size_t page_count = pages_.get_committed_page_count();
     insert_rows(number, 1, 20);
     EXPECT_TRUE(is_split_predicted || pages_.get_committed_page_count() == page_count) << "number=" << number;

@@ -193,6 +193,7 @@ void SimulatedCluster::create_process(Node& node) {
   node.session_loop = &process.create_loop("session");
   node.executor = create_sql_executor();
   node.reader = create_sql_reader();
+  node.submitter = create_sql_submitter();
   node.instance = std::make_unique<Instance>(
       process, InstanceIdentity{settings_.sites, node.host.site, node.host.instance}, settings_.instance,
       *node.executor, [this](EventLoop& loop) { return store_.create_client(loop); });

@@ -30,6 +30,7 @@ class SimulatedCluster {
     EventLoop* session_loop = nullptr;
     std::unique_ptr<ProgramExecutor> executor;
     SqlReader reader;
+    SqlSubmitter submitter;
     std::unique_ptr<Instance> instance;
     std::unique_ptr<StorageService> storage;
     int stop_count = 0;

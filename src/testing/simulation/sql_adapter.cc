@@ -3,8 +3,8 @@
 #include "common/base/serialization.h"
 #include "query/pgwire/field_reader.h"
 #include "query/program/backend_messages.h"
-#include "query/program/program_builder.h"
 #include "query/program/program_executor.h"
+#include "query/program/program_submission.h"
 #include "query/program/statement_error.h"
 #include "query/sql/executor.h"
 #include "query/sql/value_codec.h"
@@ -61,27 +61,50 @@ class RowCollector final : public sql::RowSink {
   Bytes messages_;
 };
 
+struct PendingTransaction {
+  std::shared_ptr<StatementCache> cache;
+  ReservationRequest reservation;
+  RequestSender send_request;
+  CommitCallback callback;
+  ProgramBuilder builder{64 * kMebibyte};
+  ProgramSubmission submission{*cache, builder, reservation.priority, 0};
+};
+
+void send_next_request(const std::shared_ptr<PendingTransaction>& pending) {
+  pending->send_request(pending->submission.build_request(pending->reservation, [] {}),
+                        [pending](CommitResult result) {
+                          pending->submission.handle_result(result) ? send_next_request(pending)
+                                                                    : pending->callback(std::move(result));
+                        });
+}
+
 }  // namespace
 
 std::unique_ptr<ProgramExecutor> create_sql_executor() { return make_sql_program_executor(); }
 
-SharedBytes build_sql_program(const SqlTransaction& transaction, WallTime time) {
-  static sql::QueryParser parser;
-  ProgramBuilder builder(64 * kMebibyte);
-  for (const SqlStatement& statement : transaction.statements) {
-    builder.add_statement({.reserves_rows = transaction.is_preview,
-                           .statement = parser.parse_prepared_statement(statement.text),
-                           .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
-                           .parameters = builder.append_parameters(
-                               [&](Bytes& block) { append_parameters(statement, block); })});
-  }
-  return builder.build_program(time, 0,
-                               {.kind = transaction.is_preview ? ProgramKind::kPreview : ProgramKind::kCommit,
-                                .has_reservations = transaction.has_reservations,
-                                .is_retry = transaction.has_reservations,
-                                .owner_id = transaction.owner_id,
-                                .priority = time,
-                                .duration = kReservationDuration});
+SqlSubmitter create_sql_submitter() {
+  return [cache = std::make_shared<StatementCache>()](const SqlTransaction& transaction, WallTime time,
+                                                      RequestSender send_request, CommitCallback callback) {
+    static sql::QueryParser parser;
+    const ReservationRequest reservation{
+        .kind = transaction.is_preview ? ProgramKind::kPreview : ProgramKind::kCommit,
+        .has_reservations = transaction.has_reservations,
+        .is_retry = transaction.has_reservations,
+        .owner_id = transaction.owner_id,
+        .priority = time,
+        .duration = kReservationDuration};
+    const std::shared_ptr<PendingTransaction> pending(
+        new PendingTransaction{cache, reservation, std::move(send_request), std::move(callback)});
+    ProgramBuilder& builder = pending->builder;
+    for (const SqlStatement& statement : transaction.statements) {
+      builder.add_statement({.reserves_rows = transaction.is_preview,
+                             .statement = parser.parse_prepared_statement(statement.text),
+                             .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
+                             .parameters = builder.append_parameters(
+                                 [&](Bytes& block) { append_parameters(statement, block); })});
+    }
+    send_next_request(pending);
+  };
 }
 
 SqlResult decode_sql_output(ByteSpan output) {
@@ -90,9 +113,7 @@ SqlResult decode_sql_output(ByteSpan output) {
   decoder.read_value(header);
   SqlResult result{.is_queued = header.status == ProgramStatus::kQueued};
   for (uint32_t index = 0; index < header.result_count; ++index) {
-    StatementResult statement;
-    decoder.read_value(statement);
-    result.statement_rows.push_back(parse_data_rows(statement.messages));
+    result.statement_rows.push_back(parse_data_rows(read_statement_result(decoder).messages));
   }
   if (header.status == ProgramStatus::kStatementFailed) {
     StatementFailure failure;

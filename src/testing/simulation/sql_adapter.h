@@ -29,8 +29,13 @@ struct SqlResult {
 };
 
 [[nodiscard]] std::unique_ptr<ProgramExecutor> create_sql_executor();
-[[nodiscard]] SharedBytes build_sql_program(const SqlTransaction& transaction, WallTime time);
 [[nodiscard]] SqlResult decode_sql_output(ByteSpan output);
+
+// Submits a transaction through `send_request`, with as many requests as a session thread would need.
+using RequestSender = std::function<void(CommitRequest, CommitCallback)>;
+using SqlSubmitter =
+    std::function<void(const SqlTransaction&, WallTime, RequestSender send_request, CommitCallback)>;
+[[nodiscard]] SqlSubmitter create_sql_submitter();
 
 // Runs read-only statements, and keeps their plans as a session thread does. The result is meaningless if the
 // run is incomplete afterwards.

@@ -73,11 +73,14 @@ void Workload::submit_program(const Host& host, Program program,
     callback(attempt);
   };
   node.session_loop->post_task([&node, program, record_result] {
-    const SqlTransaction transaction = make_transaction(program);
-    node.instance->submit_commit(
-        {.program = build_sql_program(transaction, node.session_loop->get_wall_time()),
-         .placement = {.has_reservations = transaction.has_reservations}},
-        record_result);
+    const auto send_request = [instance = node.instance.get(), loop = node.session_loop](
+                                  CommitRequest request, CommitCallback handle_result) {
+      loop->post_task([instance, request = std::move(request), handle_result = std::move(handle_result)] {
+        instance->submit_commit(request, handle_result);
+      });
+    };
+    node.submitter(make_transaction(program), node.session_loop->get_wall_time(), send_request,
+                   record_result);
   });
 }
 

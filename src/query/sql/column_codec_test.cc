@@ -1,10 +1,11 @@
-#include "query/sql/compression.h"
+#include "query/sql/column_codec.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
+#include "query/sql/compression.h"
 #include "query/sql/test_database.h"
 
 namespace redoguard::sql {
@@ -43,10 +44,10 @@ TEST(CompressionTest, CompressesOnlyWhereItSavesSpace) {
   };
   for (const Case& expected : {Case{generate_bytes(4000, '0', 64), true, 3100},
                                {generate_bytes(4000, '0', 10), true, 2000},
-                               {generate_bytes(4000, 0, 256), false, 4002},
+                               {generate_bytes(4000, 0, 256), false, 4007},
                                {Bytes(kMaxValueSize, 'x'), true, 1000},
                                {Bytes(kMinCompressedValueSize, 'x'), true, 30},
-                               {Bytes(kMinCompressedValueSize - 1, 'x'), false, kMinCompressedValueSize + 1},
+                               {Bytes(kMinCompressedValueSize - 1, 'x'), false, kMinCompressedValueSize + 6},
                                {Bytes(127, '\0'), false, 129}}) {
     SCOPED_TRACE(expected.max_size);
     const Bytes encoded = compress_bytes(expected.bytes);
@@ -55,7 +56,8 @@ TEST(CompressionTest, CompressesOnlyWhereItSavesSpace) {
     ByteSpan input = encoded;
     const Value value = take_stored_value(TypeId::kBytea, input, arena);
     EXPECT_TRUE(input.empty());
-    EXPECT_EQ(value.find_compressed_bytes() != nullptr, expected.is_compressed);
+    EXPECT_EQ(value.find_lazy_bytes() != nullptr && value.find_lazy_bytes()->value.is_compressed(),
+              expected.is_compressed);
     EXPECT_EQ(value.get_size(), expected.bytes.size());
     EXPECT_TRUE(value.get_bytes() == expected.bytes);
     Bytes copy;
@@ -78,8 +80,8 @@ TEST(CompressionTest, RejectsAMalformedFrame) {
   for (size_t size = 1; size < encoded.size(); ++size) {
     EXPECT_EQ(get_read_error(ByteSpan(encoded).substr(0, size)), "XX001") << "size=" << size;
   }
-  // After the marker and the size: the magic number, and the size of the content.
-  for (const size_t offset : {4, 9}) {
+  // The size of the value, the frame's magic number, and the size that the frame states.
+  for (const size_t offset : {2, 7, 12}) {
     Bytes damaged = encoded;
     ++damaged[offset];
     EXPECT_EQ(get_read_error(damaged), "XX001") << "offset=" << offset;

@@ -16,6 +16,12 @@ struct MemoryBudget {
   std::atomic<uint64_t> used_size = 0;
 };
 
+// For the memory that running statements need beside the caches, on all threads of this process.
+[[nodiscard]] inline MemoryBudget& get_work_memory_budget() {
+  static MemoryBudget budget{.limit = kGibibyte};
+  return budget;
+}
+
 // One connection's share of a MemoryBudget.
 class MemoryCharge {
  public:

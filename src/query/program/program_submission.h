@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/protocol/commit.h"
+#include "query/program/statement_cache.h"
+
+namespace redoguard {
+
+// Turns the statements of one transaction into requests until one of them has a final result:
+//   do result = submit(submission.build_request(...)); while (submission.handle_result(result));
+// Usually the first is final. Only the last one can commit a change.
+class ProgramSubmission {
+ public:
+  // A larger transaction is sent as it is, because its precomputed copy would double its memory.
+  static constexpr size_t kMaxPrecomputedSize = 128 * kMebibyte;
+
+  ProgramSubmission(StatementCache& cache, ProgramBuilder& builder, WallTime transaction_time, uint8_t origin)
+      : cache_(cache), builder_(builder), transaction_time_(transaction_time), origin_(origin) {}
+
+  // The builder must hold the same statements in each call, and needs restore_parameters before another use.
+  // Long work calls `check_for_interrupt`, which may yield, and may throw 57014 or anything but an SqlError.
+  [[nodiscard]] CommitRequest build_request(const ReservationRequest& reservation,
+                                            absl::FunctionRef<void()> check_for_interrupt);
+  // Returns true if another request must follow. Otherwise `result` is that of the transaction.
+  [[nodiscard]] bool handle_result(CommitResult& result);
+
+ private:
+  // Plans what it can, and returns the names of the tables whose definitions it needs for the rest.
+  std::vector<std::string> plan_statements(absl::FunctionRef<void()> check_for_interrupt);
+  // nullptr unless the statement at `index` can be precomputed.
+  [[nodiscard]] const sql::Plan* find_plan(size_t index) const;
+  void encode_program(const ReservationRequest& reservation, absl::FunctionRef<void()> check_for_interrupt,
+                      CommitRequest& request);
+  bool handle_catalog_result(CommitResult& result);
+
+  StatementCache& cache_;
+  ProgramBuilder& builder_;
+  WallTime transaction_time_;
+  uint8_t origin_;
+  absl::InlinedVector<std::shared_ptr<CachedStatement>, 6> statements_;
+  size_t plannable_count_ = 0;  // The statements before the first schema change.
+  bool has_requested_catalog_ = false;
+  bool awaits_catalog_ = false;
+  bool repeats_definitions_ = false;
+  bool has_inline_values_ = !cache_.uses_request_values;
+  uint32_t outdated_plan_count_ = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,27 @@
+#include "query/program/relocation_program.h"
+
+#include "common/base/check.h"
+#include "query/program/service_program.h"
+
+namespace redoguard {
+
+CommitRequest build_relocation_request(const sql::Table& table,
+                                       std::span<const ValueRelocation> relocations) {
+  RelocationArguments arguments{table.name, table.tree};
+  Bytes values;
+  absl::flat_hash_map<ValueReference, uint64_t> offsets;
+  for (const ValueRelocation& relocation : relocations) {
+    REDOGUARD_CHECK(relocation.value.size() == relocation.reference.size);
+    const auto [entry, is_new] = offsets.try_emplace(relocation.reference, values.size());
+    if (is_new) values.append(relocation.value.get_span());
+    arguments.values.push_back({relocation.key, relocation.reference, entry->second});
+  }
+  CommitRequest request{build_service_program(ProgramKind::kRelocateValues, encode_value(arguments)),
+                        SharedBytes(std::move(values))};
+  if (!relocations.empty()) request.placement.add_row(table.tree.stamp, relocations.front().key);
+  return request;
+}
+
+uint64_t get_relocated_row_count(ByteSpan output) { return decode_service_output<uint64_t>(output); }
+
+}  // namespace redoguard

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "common/protocol/commit.h"
+#include "query/sql/table.h"
+
+namespace redoguard {
+
+struct ValueRelocation {
+  Bytes key;
+  ValueReference reference;
+  SharedBytes value;  // The bytes of `reference`.
+};
+
+// The request stores each distinct value again, and makes the rows that still hold its reference refer to the
+// copy. It changes nothing unless the table still has its tree, and writes no annotation.
+[[nodiscard]] CommitRequest build_relocation_request(const sql::Table& table,
+                                                     std::span<const ValueRelocation> relocations);
+// `output` is that of a committed request.
+[[nodiscard]] uint64_t get_relocated_row_count(ByteSpan output);
+
+}  // namespace redoguard

@@ -1,0 +1,48 @@
+#include "query/program/service_program.h"
+
+#include "query/program/statement_error.h"
+#include "query/tree/tree_store.h"
+
+namespace redoguard {
+namespace {
+
+template <typename T>
+T decode_arguments(const DecodedProgram& program) {
+  Result<T> arguments = decode_value<T>(program.blocks);
+  if (!arguments) sql::throw_error(sql::sqlstate::kDataCorrupted, "{}", arguments.error().message);
+  return std::move(*arguments);
+}
+
+std::vector<Bytes> read_catalog_rows(const std::vector<ByteSpan>& table_names, const RunContext& run) {
+  TreeStore store(run);
+  std::vector<Bytes> rows;
+  for (const ByteSpan name : table_names) {
+    if (const std::optional<ByteSpan> row = store.find_value(kCatalogTree, name)) rows.emplace_back(*row);
+  }
+  return rows;
+}
+
+Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
+  if (program.header.reservation.kind == ProgramKind::kReadCatalog)
+    return encode_value(read_catalog_rows(decode_arguments<std::vector<ByteSpan>>(program), run));
+  const auto arguments = decode_arguments<RelocationArguments>(program);
+  return encode_value(sql::relocate_values(run, arguments.table_name, arguments.tree, arguments.values));
+}
+
+}  // namespace
+
+SharedBytes build_service_program(ProgramKind kind, Bytes arguments) {
+  finish_program({.reservation = {.kind = kind}}, {}, arguments);
+  return SharedBytes(std::move(arguments));
+}
+
+bool execute_service_program(const DecodedProgram& program, const RunContext& run, Bytes& output) {
+  Bytes result;
+  const std::optional<sql::SqlError> error =
+      capture_statement_error([&] { result = compute_result(program, run); });
+  Encoder(output).write_value(OutputHeader{error ? ProgramStatus::kAborted : ProgramStatus::kCompleted});
+  output.append(error ? encode_value(make_statement_failure(*error)) : result);
+  return !error && program.header.reservation.kind != ProgramKind::kReadCatalog;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "query/program/program_builder.h"
+#include "query/sql/executor.h"
+
+namespace redoguard {
+
+// What the submissions of one session thread know about a statement.
+struct CachedStatement {
+  // These keep the addresses in the cache's key from being reused.
+  std::shared_ptr<const sql::Statement> statement;
+  sql::PlanPointer described_plan;
+
+  Bytes parameter_types;
+  Bytes definition;
+  StatementId id{};
+  sql::PlanPointer plan;             // To precompute with. It may be outdated or nullptr.
+  uint64_t registry_generation = 0;  // In which an executor last accepted `id`.
+};
+
+// Shared by the sessions of one thread. Nothing in it decides a result. Bounded, and not thread-safe.
+class StatementCache {
+ public:
+  struct Workspace {
+    sql::Executor executor;
+    Bytes blocks;
+    Bytes statements;
+  };
+
+  [[nodiscard]] std::shared_ptr<CachedStatement> get_statement(const LoggedStatement& logged);
+
+  bool uses_request_values = false;
+  sql::DetachedPlanner planner;
+  // Advances when an executor does not know an identifier, because it probably lacks the others too.
+  uint64_t registry_generation = 1;
+  std::unique_ptr<Workspace> idle_workspace;  // A user takes it out, because it may yield.
+
+ private:
+  absl::flat_hash_map<std::pair<const void*, const void*>, std::shared_ptr<CachedStatement>> statements_;
+  size_t memory_size_ = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "query/program/program.h"
+
+namespace redoguard {
+
+// Finds the plans of a program's statements, and remembers the definition of each StatementId. Bounded, and
+// reentrant like sql::PlanCache.
+class StatementRegistry {
+ public:
+  explicit StatementRegistry(sql::PlanCache& plans) : plans_(plans) {}
+
+  // `catalog_stamp` is that of `run`. The errors are kUnknownStatement, and kNeedsSession for a signature
+  // that the plan does not have. Throws like sql::PlanCache::get_plan.
+  [[nodiscard]] tl::expected<sql::PlanPointer, ProgramStatus> get_plan(const ProgramStatement& statement,
+                                                                       uint64_t catalog_stamp,
+                                                                       const RunContext& run);
+
+ private:
+  struct Registration {
+    Bytes definition;
+    size_t memory_size = 0;
+    mutable std::weak_ptr<const sql::Plan> plan;  // Has the signature. `plans_` owns it.
+  };
+
+  sql::PlanCache& plans_;
+  sql::BoundedCache<Registration> registrations_;  // By identifier.
+};
+
+}  // namespace redoguard

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "query/sql/column_codec.h"
+#include "query/sql/table.h"
+
+namespace redoguard::sql {
+
+// Reads, stores and releases the values that rows hold by reference, as one run sees them. Its methods keep
+// the pointers of a TreeStore valid.
+class LargeValueStore final : public ValueLoader {
+ public:
+  // The rows that it reads are from `tree`. Without `run`, it can load only inline values.
+  void attach_run(const RunContext* run, const TreeId& tree, WorkMeter* work_meter = nullptr);
+  void release_buffers();
+
+  std::optional<ByteSpan> load_stored_bytes(const LargeValue& value) override;
+  // The number of references that load_stored_bytes has followed.
+  [[nodiscard]] uint64_t get_load_count() const { return load_count_; }
+
+  // Adds `value` to the next prefetch_values if it is a reference.
+  void add_prefetched_value(Value value);
+  // The limit grows with each prefetch, because the statement may stop at any row.
+  [[nodiscard]] bool is_prefetch_full() const;
+  void prefetch_values();
+
+  // Every change of a row's value passes through here first. `old_value` is empty for an insert, and
+  // `new_value` for a delete. Moves the large values of `new_value` out of the row, releases those that only
+  // `old_value` has, and returns the value to store, which is valid until the next call.
+  ByteSpan replace_values(const Table& table, ByteSpan old_value, ByteSpan new_value) {
+    return table.can_have_large_values ? replace_listed_values(table, old_value, new_value) : new_value;
+  }
+
+ private:
+  [[nodiscard]] ValueReference get_stream_reference(const LargeValue& value) const;
+  ByteSpan replace_listed_values(const Table& table, ByteSpan old_value, ByteSpan new_value);
+  // These append to `row_value_`.
+  void add_stream_value(const TreeId& tree, const LargeValue& value);
+  void add_overflow_value(const TreeId& tree, LargeValue value);
+
+  const RunContext* run_ = nullptr;
+  TreeId tree_;
+  WorkMeter* work_meter_ = nullptr;
+  uint64_t load_count_ = 0;
+  Bytes loaded_bytes_;
+
+  std::vector<ValueReference> prefetched_references_;
+  std::vector<PageId> prefetched_pages_;
+  size_t prefetched_size_ = 0;
+  size_t max_prefetched_size_ = 0;
+
+  std::vector<LargeValue> old_values_;
+  std::vector<LargeValue> new_values_;
+  Bytes row_value_;
+};
+
+}  // namespace redoguard::sql
