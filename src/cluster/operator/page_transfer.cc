@@ -8,6 +8,25 @@ constexpr int kPageReadAttemptCount = 20;
 
 }  // namespace
 
+Task<Result<std::vector<PageId>>> list_stored_pages(OperatorContext& context, const std::string& site,
+                                                    PageId& next_page_id, PageId limit) {
+  const ListStoredPages request{
+      {next_page_id, std::min(limit, PageId{next_page_id.value + kMaxListedPageCount})}};
+  const Result<PageRanges> stored =
+      co_await context.clients.send_storage_request(site, request, context.settings.request_timeout);
+  if (!stored) co_return tl::unexpected(stored.error());
+  context.restart_timeout();
+  std::vector<PageId> page_ids;
+  for (const PageRange& range : stored->ranges) {
+    for (next_page_id = range.start; next_page_id < range.end; ++next_page_id.value) {
+      if (page_ids.size() == context.settings.copy_progress_page_count) co_return page_ids;
+      page_ids.push_back(next_page_id);
+    }
+  }
+  next_page_id = request.range.end;
+  co_return page_ids;
+}
+
 Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& transfer,
                               const std::vector<PageId>& page_ids) {
   const OperatorSettings& settings = context.settings;

@@ -31,10 +31,12 @@ CopyProgress make_seed_progress(const StorageStatus& source) {
   return {false, source.view.storage_start_id, source.checkpoint, {}, source.page_limit};
 }
 
-bool is_redo_retained(const SiteStatus& source, const std::vector<StreamPosition>& starts) {
-  return std::ranges::equal(starts, source.storage.streams, [](const auto& start, const auto& stream) {
-    return start.offset >= stream.start.offset;
-  });
+// The redo also needs the pages that it changes, even if a later transaction frees them.
+bool is_redo_retained(const SiteStatus& source, const Checkpoint& checkpoint) {
+  return source.storage.page_deletion_scn <= checkpoint.scn &&
+         std::ranges::equal(
+             checkpoint.starts, source.storage.streams,
+             [](const auto& start, const auto& stream) { return start.offset >= stream.start.offset; });
 }
 
 // Whether the primary has everything that the site holds.
@@ -218,7 +220,7 @@ Task<Result<>> SiteCopier::attempt_seed(Copy& copy) {
   const std::optional<CopyProgress>& stored = target.control.copy;
   const bool can_resume = stored && !stored->is_rewind && target.is_in_epoch_of(copy.record) &&
                           stored->source_start_id == copy.source.storage.view.storage_start_id &&
-                          is_redo_retained(copy.source, stored->checkpoint.starts);
+                          is_redo_retained(copy.source, stored->checkpoint);
   Result<> outcome = export_before_seed(copy);
   if (!outcome) co_return outcome;
   if (context_.settings.is_dry_run) {
@@ -262,10 +264,10 @@ Task<Result<>> SiteCopier::copy_database(Copy& copy) {
                                total_size);
     Result<> outcome;
     if (progress.next_page_id < progress.page_limit) {
-      std::vector<PageId> page_ids;
-      while (progress.next_page_id < progress.page_limit && page_ids.size() < max_page_count)
-        page_ids.push_back({progress.next_page_id.value++});
-      outcome = co_await copy_pages(copy, page_ids);
+      const Result<std::vector<PageId>> page_ids =
+          co_await list_stored_pages(context_, source_site, progress.next_page_id, progress.page_limit);
+      if (!page_ids) co_return get_outcome(page_ids);
+      outcome = co_await copy_pages(copy, *page_ids);
     } else if (!ranges.empty() && !is_mutation_enabled(Mutation::kSeedWithoutSegments)) {
       const std::span batch = take_ranges(ranges, kSegmentProgressFactor * max_page_count * kPageSize);
       const SegmentTransfer transfer{source_site, copy.site, copy.target.storage.view.record.revision};
@@ -319,7 +321,7 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
       source->storage.view.storage_start_id != progress.source_start_id) {
     co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
   }
-  if (!is_redo_retained(*source, progress.checkpoint.starts)) {
+  if (!is_redo_retained(*source, progress.checkpoint)) {
     co_return make_error(
         ErrorCode::kLimitExceeded,
         "the primary recycled redo that site {} needs during the copy; free disk space, raise redo_retention "
@@ -428,9 +430,13 @@ Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
       if (checkpoint->starts[stream].offset < start.offset) start = checkpoint->starts[stream];
     }
   }
-  if (!is_redo_retained(copy.source, progress.checkpoint.starts)) {
+  if (!is_redo_retained(copy.source, progress.checkpoint)) {
     co_return make_seed_refusal(copy.site, "the primary has recycled the redo after SCN {}",
                                 progress.checkpoint.scn);
+  }
+  if (copy.target.storage.page_deletion_scn > progress.checkpoint.scn) {
+    co_return make_seed_refusal(copy.site, "site {} has deleted pages that the redo after SCN {} may change",
+                                copy.site, progress.checkpoint.scn);
   }
 
   spdlog::info("rewinding a site: site={} page_count={}", copy.site, dropped->page_ids.size());

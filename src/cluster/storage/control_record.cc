@@ -72,8 +72,8 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
   if (envelope) {
     const bool is_version_1 = envelope->header.format_version == 1;
     if (is_version_1) {
-      envelope->body +=
-          encode_value(settings_.container_slot_count) + encode_value(uint32_t{0}) + encode_value(Scn{});
+      envelope->body += encode_value(settings_.container_slot_count) + encode_value(uint32_t{0}) +
+                        encode_value(std::array<Scn, 2>{});
     }
     Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
     if (!record || record->boundaries.size() != kMaxStreamCount || record->segment_size == 0 ||

@@ -27,7 +27,8 @@ struct ControlRecord {
   // Version 1 ends here.
   uint32_t container_slot_count = 0;
   uint32_t slot_count = 0;  // The slot table has at least this many durable entries.
-  Scn deletion_scn;         // See StorageStatus.
+  Scn deletion_scn;
+  Scn page_deletion_scn;  // See StorageStatus for both.
 
   [[nodiscard]] std::optional<StreamPosition> find_erasure_end(StreamIndex stream) const {
     return erasure && stream < erasure->ends.size() ? erasure->ends[stream] : std::nullopt;

@@ -9,6 +9,7 @@ namespace redoguard::storage {
 namespace {
 
 constexpr const char* kDoubleWriteFileName = "double-write";
+constexpr uint32_t kCopiesFormatVersion = 2;
 constexpr std::string_view kDataFilePrefix = "data-";
 constexpr size_t kMaxReadCount = 32;  // In flight per request.
 constexpr size_t kMaxReadPageCount = 64;
@@ -18,7 +19,8 @@ constexpr uint64_t kRequestCost = 48 * kKibibyte;
 constexpr Duration kMinPacingDelay = 100us;
 
 // The double-write file is an envelope with one entry per page. A torn page differs from its new version only
-// in the lines that the write changed, so the other lines need no copy.
+// in the lines that the write changed, so the other lines need no copy. An entry without lines is a page that
+// becomes all zero.
 struct CopyEntry {
   PageId page_id;
   LineMask mask;
@@ -33,7 +35,7 @@ uint64_t get_max_copies_size(uint64_t page_count) {
 }
 
 std::vector<CopyEntry> parse_copies(const SharedBytes& file) {
-  const Result<Envelope> envelope = parse_envelope(file.get_span());
+  const Result<Envelope> envelope = parse_envelope(file.get_span(), kCopiesFormatVersion);
   if (!envelope) return {};
   return decode_value<std::vector<CopyEntry>>(envelope->body).value_or(std::vector<CopyEntry>());
 }
@@ -79,6 +81,12 @@ Task<PageBatch> PageFiles::restore_pages(SharedBytes copies) {
   for (size_t index = 0; index < entries.size(); ++index) {
     Bytes page = stored_pages.substr(index * kPageSize, kPageSize);
     ByteSpan lines = entries[index].lines;
+    // An intact page is not deleted, because it is newer than the entry if the disk lost a write of the
+    // copies.
+    if (lines.empty() &&
+        !validate_page(page, load_unaligned<PageHeader>(page.data()).database_id, page_ids[index])) {
+      page.assign(kPageSize, '\0');
+    }
     entries[index].mask.visit_offsets(
         [&](size_t offset) { lines.remove_prefix(lines.copy(&page[offset], LineMask::kLineSize)); });
     // If another line is damaged or outdated, the checksum does not match, and the next read reports it.
@@ -106,6 +114,24 @@ PageId PageFiles::get_page_limit() const {
   if (file_sizes_.empty()) return {};
   const auto [index, size] = *file_sizes_.rbegin();
   return {index * file_page_count_ + size / kPageSize};
+}
+
+Task<std::vector<PageRange>> PageFiles::list_data_ranges(PageRange range) const {
+  std::vector<PageRange> ranges;
+  while (range.start < range.end) {
+    const uint64_t index = get_file_index(range.start);
+    const uint64_t first_page = index * file_page_count_;
+    const PageId end = std::min(range.end, PageId{first_page + file_page_count_});
+    const std::string name = get_data_file_name(index);
+    const std::vector<DiskRange> data_ranges = co_await disk_.list_data_ranges(
+        name, get_file_offset(range.start), (end.value - range.start.value) * kPageSize);
+    for (const DiskRange& data : data_ranges) {
+      append_page_range(ranges, {{first_page + data.start / kPageSize},
+                                 {first_page + round_up(data.end, kPageSize) / kPageSize}});
+    }
+    range.start = end;
+  }
+  co_return ranges;
 }
 
 Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
@@ -141,10 +167,12 @@ Task<Bytes> PageFiles::read_pages(const std::vector<PageId>& page_ids) {
 }
 
 void PageFiles::add_write(std::vector<FileWrite>& writes, const std::string& file_name, uint64_t offset,
-                          ByteSpan bytes) const {
+                          ByteSpan bytes, bool is_hole) const {
   if (writes.empty() || writes.back().offset + writes.back().size != offset ||
-      writes.back().size >= settings_.page_write_quantum_size || writes.back().file_name != file_name) {
-    writes.push_back({file_name, offset});
+      writes.back().is_hole != is_hole ||
+      (!is_hole && writes.back().size >= settings_.page_write_quantum_size) ||
+      writes.back().file_name != file_name) {
+    writes.push_back({.file_name = file_name, .offset = offset, .is_hole = is_hole});
   }
   writes.back().size += bytes.size();
   writes.back().parts.push_back(bytes);
@@ -167,7 +195,8 @@ Task<bool> PageFiles::write_paced(const std::vector<FileWrite>& writes, Duration
       next_write_time += duration * (kRequestCost + write.size) / total_cost;
       in_flight_size += write.size;
       completions.push_back(
-          disk_.write_range(write.file_name, write.offset, disk_.gather_bytes(write.parts)));
+          write.is_hole ? disk_.deallocate_range(write.file_name, write.offset, write.size)
+                        : disk_.write_range(write.file_name, write.offset, disk_.gather_bytes(write.parts)));
       continue;
     }
     const Future<bool> completion = completions.front();
@@ -192,7 +221,7 @@ Task<> PageFiles::write_copies(const PageBatch& batch, const ChangedLines& lines
     const char* page = batch.at(page_id).data();
     mask.visit_offsets([&](size_t offset) { entry.lines.append(page + offset, LineMask::kLineSize); });
   }
-  const Bytes copies = seal_envelope(database_id, 0, encode_value(entries));
+  const Bytes copies = seal_envelope(database_id, 0, encode_value(entries), kCopiesFormatVersion);
   const std::string name = kDoubleWriteFileName;
   std::vector<FileWrite> writes;
   for (size_t offset = 0; offset < copies.size(); offset += kPageSize)
@@ -207,7 +236,8 @@ Task<bool> PageFiles::write_pages(const PageBatch& batch, Duration duration) {
     const uint64_t index = get_file_index(entry->first);
     const std::string name = get_data_file_name(index);
     for (; entry != batch.end() && get_file_index(entry->first) == index; ++entry) {
-      add_write(writes, name, get_file_offset(entry->first), entry->second.get_span());
+      const ByteSpan page = entry->second.get_span();
+      add_write(writes, name, get_file_offset(entry->first), page, is_zero_page(page));
     }
     const uint64_t end = writes.back().offset + writes.back().size;
     if (file_sizes_.contains(index) && file_sizes_[index] >= end) continue;

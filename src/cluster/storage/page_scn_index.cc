@@ -85,7 +85,7 @@ std::optional<PageScnIndex::Entry> PageScnIndex::find_entry(PageId page_id) cons
 }
 
 ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
-  if (entry.is_exact) return {entry.scn, entry.scn};
+  if (entry.is_exact && entry.scn != Scn{}) return {entry.scn, entry.scn};
   // An applier that repeats a format writes an older version, and a crash can hide that write. The redo after
   // the checkpoint changes such a page, so the applier itself repairs or detects a lost write.
   if (entry.scn > checkpoint_scn_ && entry.scn <= recovered_max_scn_) return {};

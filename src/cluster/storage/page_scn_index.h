@@ -29,7 +29,8 @@ class PageScnIndex {
   // Makes space in the log for `page_count` calls of record_write, so that flush_log never waits for a merge.
   // Returns false if the disk is full. Calls must not overlap.
   Task<bool> reserve_space(size_t page_count, DatabaseId database_id);
-  // Call this after the page is durable.
+  // Call this after the page is durable. With the SCN 0, which matches any page, call it before the page is
+  // deleted.
   void record_write(PageVersion version);
   // Makes the earlier calls of record_write durable.
   Task<> flush_log(DatabaseId database_id);

@@ -3,9 +3,14 @@
 namespace redoguard::storage {
 
 PageService::PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings)
-    : main_loop_(main_loop), page_loop_(disk.get_loop()), store_(disk, settings, [this](PageStatus status) {
-        main_loop_.post_task([this, status = std::move(status)] { status_ = status; });
-      }) {}
+    : main_loop_(main_loop),
+      page_loop_(disk.get_loop()),
+      store_(disk, settings,
+             [this](PageStatus status) {
+               main_loop_.post_task([this, status = std::move(status)] { status_ = status; });
+             }),
+      deleter_(page_loop_, store_, settings,
+               [this](Scn scn) { main_loop_.post_task([this, scn] { requested_deletion_scn_ = scn; }); }) {}
 
 Task<> PageService::report_completion(Task<> task, Future<bool> completion) {
   co_await task;
@@ -36,6 +41,15 @@ void PageService::set_checkpoint_scn(Scn scn) {
   page_loop_.post_task([=, this] { store_.set_checkpoint_scn(scn); });
 }
 
+void PageService::delete_pages(PageDeletion deletion) {
+  page_loop_.post_task(
+      [this, deletion = std::move(deletion)]() mutable { deleter_.add_deletion(std::move(deletion)); });
+}
+
+void PageService::set_page_deletion_scn(Scn scn) {
+  page_loop_.post_task([=, this] { deleter_.set_permitted_scn(scn); });
+}
+
 Future<bool> PageService::discard_pages() {
   return run_on_page_loop([this] { return store_.discard_pages(); });
 }
@@ -54,6 +68,7 @@ void PageService::route_request(RequestRouter& router) {
 void PageService::route_requests(RequestRouter& router) {
   route_request<ReadPages>(router);
   route_request<WritePages>(router);
+  route_request<ListStoredPages>(router);
   route_request<OpenHandoffLog>(router);
   route_request<ReadHandoffSegment>(router);
   router.configure_page_server([this](RpcServer& server) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/storage/page_store.h"
+#include "cluster/storage/page_deleter.h"
 #include "cluster/storage/request_router.h"
 
 namespace redoguard::storage {
@@ -18,6 +18,11 @@ class PageService {
   Future<bool> flush_page_scns();
   Future<bool> wait_for_writes();
   Future<bool> discard_pages();
+  void delete_pages(PageDeletion deletion);
+  // A deletion waits until set_page_deletion_scn has passed this SCN. 0 if none has asked since the last
+  // call.
+  [[nodiscard]] Scn take_requested_deletion_scn() { return std::exchange(requested_deletion_scn_, {}); }
+  void set_page_deletion_scn(Scn scn);
   [[nodiscard]] const PageStatus& get_status() const { return status_; }
 
  private:
@@ -29,9 +34,11 @@ class PageService {
   EventLoop& main_loop_;
   EventLoop& page_loop_;
   PageStatus status_;
+  Scn requested_deletion_scn_;
 
   // Used on the page loop.
   PageStore store_;
+  PageDeleter deleter_;
   TaskScope tasks_;
 };
 

@@ -23,11 +23,10 @@ Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
 Scn get_page_scn(ByteSpan page) { return load_unaligned<PageHeader>(page.data()).scn; }
 
 void remove_unused_pages(std::vector<PageId>& page_ids, Bytes& pages) {
-  const Page unused_page{};
   size_t kept_count = 0;
   for (size_t index = 0; index < page_ids.size(); ++index) {
     const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
-    if (page == get_object_bytes(unused_page)) continue;
+    if (is_zero_page(page)) continue;
     std::memmove(&pages[kept_count * kPageSize], page.data(), kPageSize);
     page_ids[kept_count++] = page_ids[index];
   }
@@ -55,6 +54,7 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id)
 }
 
 void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
+  if (token_ != token) ++writer_sequence_;
   if (std::exchange(token_, token) != token) handoff_log_.close_log();
   database_id_ = database_id;
 }
@@ -107,14 +107,13 @@ void PageStore::add_replacements(PendingRead& read) const {
 }
 
 // Readers treat the page like any other damaged one, because its checksum no longer matches.
-void PageStore::invalidate_outdated_pages(const PendingRead& read, const std::vector<ScnRange>& expected_scns,
-                                          Bytes& pages) {
-  for (size_t index = 0; index < read.page_ids.size(); ++index) {
-    const PageId page_id = read.page_ids[index];
+void PageStore::invalidate_outdated_pages(const std::vector<PageId>& page_ids,
+                                          const std::vector<ScnRange>& expected_scns, Bytes& pages) {
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const PageId page_id = page_ids[index];
     const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
     const Scn page_scn = get_page_scn(page);
-    if (expected_scns[index].contains_scn(page_scn) || read.replacements.contains(index) ||
-        !validate_page(page, database_id_, page_id)) {
+    if (expected_scns[index].contains_scn(page_scn) || !validate_page(page, database_id_, page_id)) {
       continue;
     }
     pages[index * kPageSize] ^= 1;
@@ -126,20 +125,30 @@ void PageStore::invalidate_outdated_pages(const PendingRead& read, const std::ve
   }
 }
 
-Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callback) {
+Task<PageStore::StoredPages> PageStore::read_stored_pages(const std::vector<PageId>& page_ids) {
   const auto read = reads_.emplace(reads_.end());
-  read->page_ids = request.page_ids;
+  read->page_ids = page_ids;
   read->overlaps_discard = is_discarding_;
   add_replacements(*read);
-  const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(read->page_ids);
-  Bytes pages = co_await files_.read_pages(read->page_ids);
-  const std::vector<ScnRange> expected_scns = co_await lookup;
+  const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(page_ids);
+  StoredPages stored;
+  stored.pages = co_await files_.read_pages(page_ids);
+  stored.expected_scns = co_await lookup;
   for (const auto& [index, page] : read->replacements) {
-    std::memcpy(pages.data() + index * kPageSize, page.data(), kPageSize);
+    std::memcpy(stored.pages.data() + index * kPageSize, page.data(), kPageSize);
+    stored.expected_scns[index] = {};
   }
-  if (!read->overlaps_discard) invalidate_outdated_pages(*read, expected_scns, pages);
-  for (size_t index = 0; index < read->page_ids.size() && !damage_; ++index) {
-    const PageId page_id = read->page_ids[index];
+  if (read->overlaps_discard) std::ranges::fill(stored.expected_scns, ScnRange{});
+  reads_.erase(read);
+  co_return stored;
+}
+
+Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callback) {
+  StoredPages stored = co_await read_stored_pages(request.page_ids);
+  Bytes& pages = stored.pages;
+  invalidate_outdated_pages(request.page_ids, stored.expected_scns, pages);
+  for (size_t index = 0; index < request.page_ids.size() && !damage_; ++index) {
+    const PageId page_id = request.page_ids[index];
     const Result<> validity =
         validate_page(ByteSpan(pages).substr(index * kPageSize, kPageSize), database_id_, page_id);
     if (validity) continue;
@@ -147,9 +156,61 @@ Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callbac
     damage_.emplace(page_id, validity.error().message);
     report_status();
   }
-  reads_.erase(read);
   if (request.omits_unused_pages) remove_unused_pages(request.page_ids, pages);
   callback(PageImages{SharedBytes(std::move(pages)), std::move(request.page_ids)});
+}
+
+void PageStore::serve_request(ListStoredPages request, ResultCallback<PageRanges> callback) {
+  const auto [start, end] = request.range;
+  if (start > end || end > kMaxPageId || end.value - start.value > kMaxListedPageCount) {
+    return callback(make_error(ErrorCode::kInvalidArgument,
+                               "invalid page range: start={} end={} max_page_count={}", start, end,
+                               kMaxListedPageCount));
+  }
+  tasks_.start_task(run_listing(request.range, std::move(callback)));
+}
+
+Task<> PageStore::run_listing(PageRange range, ResultCallback<PageRanges> callback) {
+  std::vector<PageId> page_ids;
+  std::vector<bool> is_unfinished;
+  for (PageId page_id = range.start; page_id < range.end; ++page_id.value) {
+    page_ids.push_back(page_id);
+    is_unfinished.push_back(unfinished_batch_.contains(page_id));
+  }
+  const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(page_ids);
+  const std::vector<PageRange> data_ranges = co_await files_.list_data_ranges(range);
+  const std::vector<ScnRange> expected_scns = co_await lookup;
+  PageRanges stored;
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    // A hole with an expected SCN is a lost write, which the caller's read must detect.
+    if (is_unfinished[index] || expected_scns[index].minimum != Scn{} ||
+        contains_page(data_ranges, page_ids[index])) {
+      append_page_range(stored.ranges, {page_ids[index], {page_ids[index].value + 1}});
+    }
+  }
+  callback(std::move(stored));
+}
+
+Task<> PageStore::delete_pages(std::vector<PageId> page_ids, Scn max_scn) {
+  const uint64_t writer_sequence = writer_sequence_;
+  const StoredPages stored = co_await read_stored_pages(page_ids);
+  absl::btree_set<PageId> old_page_ids;
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const ByteSpan page = ByteSpan(stored.pages).substr(index * kPageSize, kPageSize);
+    if (std::max(get_page_scn(page), stored.expected_scns[index].minimum) <= max_scn &&
+        validate_page(page, database_id_, page_ids[index])) {
+      old_page_ids.insert(page_ids[index]);
+    }
+  }
+  for (const PendingWrite& write : writes_) {
+    for (const PageId page_id : write.request.page_ids) old_page_ids.erase(page_id);
+  }
+  if (old_page_ids.empty() || writer_sequence != writer_sequence_) co_return;
+  enqueue_write({.page_ids = {old_page_ids.begin(), old_page_ids.end()},
+                 .pages = SharedBytes(Bytes(old_page_ids.size() * kPageSize, '\0')),
+                 .is_urgent = writes_.empty()},
+                [](const Result<EmptyResponse>& /*result*/) {});
+  co_await wait_for_writes();
 }
 
 Result<> PageStore::check_token(FencingToken token) const {
@@ -200,6 +261,10 @@ void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> 
   if (Result<> validity = validate_write(request); !validity)
     return callback(tl::unexpected(validity.error()));
   handoff_log_.discard_unless_open();
+  enqueue_write(std::move(request), std::move(callback));
+}
+
+void PageStore::enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback) {
   queued_size_ += request.pages.size();
   writes_.push_back({std::move(request), std::move(callback)});
   if (!is_writing_) tasks_.start_task(run_writes());
@@ -234,14 +299,27 @@ Duration PageStore::get_batch_duration() const {
 }
 
 Task<bool> PageStore::write_batch() {
-  const bool has_space = co_await scn_index_.reserve_space(
+  bool has_space = co_await scn_index_.reserve_space(
       std::max<size_t>(settings_.page_batch_size / kPageSize, unfinished_batch_.size()), database_id_);
+  if (has_space && unfinished_batch_.empty()) has_space = co_await start_batch();
   if (!has_space) co_return false;
-  if (unfinished_batch_.empty()) co_await start_batch();
   co_return co_await finish_batch();
 }
 
-Task<> PageStore::start_batch() {
+// Otherwise a hole would count as a lost write after a crash.
+Task<bool> PageStore::forget_deleted_scns(const PageBatch& batch) {
+  size_t written_count = batch.size();
+  for (const auto& [page_id, page] : batch) {
+    if (!is_zero_page(page.get_span())) continue;
+    scn_index_.record_write({page_id, {}});
+    --written_count;
+  }
+  if (written_count == batch.size()) co_return true;
+  co_await flush_page_scns();
+  co_return co_await scn_index_.reserve_space(written_count, database_id_);
+}
+
+Task<bool> PageStore::start_batch() {
   PageBatch batch;
   ChangedLines copies;
   for (PendingWrite& write : writes_) {
@@ -252,6 +330,10 @@ Task<> PageStore::start_batch() {
       const PageId page_id = request.page_ids[index];
       const bool is_repeated =
           !batch.insert_or_assign(page_id, request.pages.get_slice(index * kPageSize, kPageSize)).second;
+      if (is_zero_page(batch[page_id].get_span())) {
+        copies[page_id] = {};
+        continue;
+      }
       if (request.may_tear && !copied_page_ids_.contains(page_id) && !copies.contains(page_id)) continue;
       // The mask of a repeated page is relative to a version that is never stored.
       copies[page_id] =
@@ -259,6 +341,8 @@ Task<> PageStore::start_batch() {
       copies[page_id].add_range(0, sizeof(PageHeader));
     }
   }
+  const bool has_space = co_await forget_deleted_scns(batch);
+  if (!has_space) co_return false;
   if (!copies.empty()) {
     co_await files_.write_copies(batch, copies, database_id_);
     copied_page_ids_.clear();
@@ -267,13 +351,15 @@ Task<> PageStore::start_batch() {
   unfinished_batch_ = std::move(batch);
   is_batch_restored_ = false;
   for (PendingRead& read : reads_) add_replacements(read);
+  co_return true;
 }
 
 Task<bool> PageStore::finish_batch() {
   const bool is_written = co_await files_.write_pages(unfinished_batch_, get_batch_duration());
   if (is_written) {
     for (const auto& [page_id, page] : unfinished_batch_) {
-      if (!is_batch_restored_) scn_index_.record_write({page_id, get_page_scn(page.get_span())});
+      if (!is_batch_restored_ && !is_zero_page(page.get_span()))
+        scn_index_.record_write({page_id, get_page_scn(page.get_span())});
     }
     if (damage_ && unfinished_batch_.contains(damage_->first)) damage_.reset();
     unfinished_batch_.clear();

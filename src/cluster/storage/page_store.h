@@ -36,7 +36,14 @@ class PageStore {
   Task<> wait_for_writes();
   // Requires that set_writer has cleared the token.
   Task<> discard_pages();
+  // Makes holes of those of `page_ids` whose newest version has at most `max_scn`, unless the writer changes
+  // first.
+  Task<> delete_pages(std::vector<PageId> page_ids, Scn max_scn);
+  // Changes with the token.
+  [[nodiscard]] uint64_t get_writer_sequence() const { return writer_sequence_; }
+  [[nodiscard]] const PageFiles& get_files() const { return files_; }
 
+  void serve_request(ListStoredPages request, ResultCallback<PageRanges> callback);
   void serve_request(ReadPages request, ResultCallback<PageImages> callback);
   void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
   void serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback);
@@ -55,19 +62,28 @@ class PageStore {
     absl::btree_map<size_t, SharedBytes> replacements;
     bool overlaps_discard = false;
   };
+  struct StoredPages {
+    Bytes pages;
+    std::vector<ScnRange> expected_scns;
+  };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
+  Task<StoredPages> read_stored_pages(const std::vector<PageId>& page_ids);
+  Task<> run_listing(PageRange range, ResultCallback<PageRanges> callback);
+  void enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback);
   Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);
   Task<> run_writes();
-  Task<> start_batch();
+  // These return false if the disk is full.
+  Task<bool> start_batch();
+  Task<bool> forget_deleted_scns(const PageBatch& batch);
   [[nodiscard]] Duration get_batch_duration() const;
   Task<bool> write_batch();
   Task<bool> finish_batch();
   void finish_write(const Result<EmptyResponse>& result);
   void add_replacements(PendingRead& read) const;
-  void invalidate_outdated_pages(const PendingRead& read, const std::vector<ScnRange>& expected_scns,
-                                 Bytes& pages);
+  void invalidate_outdated_pages(const std::vector<PageId>& page_ids,
+                                 const std::vector<ScnRange>& expected_scns, Bytes& pages);
   void report_status();
 
   const StorageSettings& settings_;
@@ -76,6 +92,7 @@ class PageStore {
   PageScnIndex scn_index_;
   PageHandoffLog handoff_log_;
   std::optional<FencingToken> token_;
+  uint64_t writer_sequence_ = 0;
   DatabaseId database_id_;
 
   std::deque<PendingWrite> writes_;

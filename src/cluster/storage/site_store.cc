@@ -100,6 +100,7 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
   record.slot_count = segments_.get_durable_slot_count();
   co_await control_file_.write_record(record);
   control_ = std::move(record);
+  pages_.set_page_deletion_scn(control_.page_deletion_scn);
   // A rewind writes older versions of pages from before the checkpoint.
   pages_.set_checkpoint_scn(control_.site.role == SiteRole::kEmpty ? Scn{} : control_.checkpoint.scn);
 }
@@ -134,6 +135,7 @@ StorageStatus SiteStore::get_status() const {
                        control_.get_checkpoint(), page_status.page_limit,
                        free_disk_size_,           page_status.damage,
                        control_.deletion_scn};
+  status.page_deletion_scn = control_.page_deletion_scn;
   for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
     status.streams.push_back({streams_[stream].get_start(), streams_[stream].get_tail()});
   }
@@ -253,7 +255,13 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {
   ControlRecord record = control_;
   record.checkpoint = request.checkpoint;
   record.erasure.emplace().discards_pages = request.discards_pages;
-  record.deletion_scn = std::max(request.deletion_scn, request.discards_pages ? Scn{} : record.deletion_scn);
+  if (request.discards_pages) record.deletion_scn = record.page_deletion_scn = {};
+  record.deletion_scn = std::max(record.deletion_scn, request.deletion_scn);
+  // The source of a seed has deleted no page above the checkpoint.
+  record.page_deletion_scn =
+      std::max(record.page_deletion_scn, std::min(request.deletion_scn, request.checkpoint.scn));
+  // A request from before the empty role belongs to the previous history.
+  std::ignore = pages_.take_requested_deletion_scn();
   request.checkpoint.starts.resize(kMaxStreamCount);
   record.erasure->ends.assign(request.checkpoint.starts.begin(), request.checkpoint.starts.end());
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
@@ -393,8 +401,9 @@ Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
     const StreamRange range{stream, std::exchange(recycled_ends_[stream], start), start};
     co_await segments_.delete_segments_without_values(range);
   }
-  const ValueRetention::Deletion deletion =
-      value_retention_.select_segments(control_, retention_.get_retention_scn(control_, missing_size));
+  ValueRetention::Deletion deletion =
+      value_retention_.select_deletion(control_, retention_.get_retention_scn(control_, missing_size));
+  if (!deletion.pages.empty()) pages_.delete_pages({deletion.scn, std::move(deletion.pages)});
   if (deletion.segments.empty()) co_return;
   // Stored first, or a rewind after a crash could bring back rows whose values are gone.
   if (deletion.scn > control_.deletion_scn) {
@@ -405,7 +414,17 @@ Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
   co_await segments_.delete_segments(deletion.segments);
 }
 
+Task<> SiteStore::permit_page_deletion() {
+  const Scn scn = pages_.take_requested_deletion_scn();
+  if (scn <= control_.page_deletion_scn || control_.site.role < SiteRole::kStandby) co_return;
+  ControlRecord record = control_;
+  record.page_deletion_scn = scn;
+  record.deletion_scn = std::max(record.deletion_scn, scn);
+  co_await store_control_record(record);
+}
+
 Task<> SiteStore::reclaim_space() {
+  co_await permit_page_deletion();
   SlotAllocator& allocator = segments_.get_allocator();
   // Read first, so that a slot that is deallocated meanwhile is not left out of both sizes.
   const uint64_t unused_size = allocator.get_unused_size();

@@ -54,6 +54,7 @@ class SiteStore {
   Task<> run_erasure(ControlRecord record);
   Task<> finish_erasure();
   Task<> replace_missing_segments(StreamIndex stream);
+  Task<> permit_page_deletion();
   // `missing_size` is the disk space that the site must regain.
   Task<> delete_unneeded_segments(uint64_t missing_size);
 

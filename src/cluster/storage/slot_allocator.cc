@@ -86,8 +86,16 @@ Task<bool> SlotAllocator::deallocate_slot(bool may_pause) {
   // Otherwise a restart could take the slot for a spare, whose space is reserved.
   co_await table_.flush_changes();
   const FilePosition position = map_.get_slot_position(slot);
-  const bool is_deallocated = co_await deallocate_gradually(
-      disk_, settings_, position.file_name, position.offset, map_.get_segment_size(), may_pause && is_paced_);
+  bool is_deallocated = true;
+  for (uint64_t offset = 0; is_deallocated && offset < map_.get_segment_size();) {
+    const bool is_paced = may_pause && is_paced_;
+    const uint64_t size =
+        std::min(is_paced ? settings_.deallocation_step_size : UINT64_MAX, map_.get_segment_size() - offset);
+    const TimePoint start_time = disk_.get_loop().get_time();
+    is_deallocated = co_await disk_.deallocate_range(position.file_name, position.offset + offset, size);
+    if (is_paced) co_await pause_deallocation(disk_.get_loop(), start_time);
+    offset += size;
+  }
   if (is_deallocated) table_.set_slot(slot, {SlotState::kEmpty});
   --deallocating_count_;
   add_slot(slot);

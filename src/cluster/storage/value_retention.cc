@@ -14,6 +14,14 @@ Result<> ValueRetention::add_release(ReleaseValues release) {
     }
     previous_end = {range.stream, range.end};
   }
+  PageId previous_page_end;
+  for (const PageRange& range : release.unused_pages) {
+    if (range.end <= range.start || range.start < std::exchange(previous_page_end, range.end)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "unused_pages are not ascending and disjoint: start={} end={}", range.start,
+                        range.end);
+    }
+  }
   std::erase_if(pending_releases_, [&](const ReleaseValues& other) { return other.scn >= release.scn; });
   if (pending_releases_.size() > 1) pending_releases_.pop_back();
   pending_releases_.push_back(std::move(release));
@@ -43,7 +51,7 @@ bool ValueRetention::is_referenced(const StreamRange& segment) const {
   return range != ranges.end() && range->stream == segment.stream && range->start < segment.end;
 }
 
-ValueRetention::Deletion ValueRetention::select_segments(const ControlRecord& control, Scn retention_scn) {
+ValueRetention::Deletion ValueRetention::select_deletion(const ControlRecord& control, Scn retention_scn) {
   activate_release(is_mutation_enabled(Mutation::kDeleteBeforeRetention) ? kMaxScn : retention_scn);
   // A commit after the release may still introduce a reference to a newer frame.
   const auto is_past_horizon = [&](const StreamPosition& start) {
@@ -51,6 +59,7 @@ ValueRetention::Deletion ValueRetention::select_segments(const ControlRecord& co
            release_->scn.value - start.scn.value >= settings_.reference_horizon;
   };
   Deletion deletion;
+  if (release_) deletion = {release_->scn, {}, std::exchange(release_->unused_pages, {})};
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     auto& [starts, checked_end] = streams_[stream];
     const StreamPosition& start = control.boundaries[stream].front();
@@ -61,7 +70,6 @@ ValueRetention::Deletion ValueRetention::select_segments(const ControlRecord& co
     for (const StreamRange& segment : map_.list_segments({stream, std::exchange(checked_end, end), end})) {
       if (!is_referenced(segment)) deletion.segments.push_back(segment);
     }
-    deletion.scn = release_->scn;
   }
   return deletion;
 }

@@ -6,12 +6,13 @@
 
 namespace redoguard::storage {
 
-// Decides which segments before the retained redo no row can reference any more.
+// Decides which segments before the retained redo, and which pages, no row can need any more.
 class ValueRetention {
  public:
   struct Deletion {
     Scn scn;  // Of the ReleaseValues that permits it.
     std::vector<StreamRange> segments;
+    std::vector<PageRange> pages;
   };
 
   ValueRetention(const StorageSettings& settings, const SegmentMap& map) : settings_(settings), map_(map) {}
@@ -19,9 +20,9 @@ class ValueRetention {
   [[nodiscard]] Result<> add_release(ReleaseValues release);
   // Required when the site may continue with another history, in which the released values may be referenced.
   void forget_releases();
-  // Returns each segment once. No recovery, rewind or other site needs the rows as of an SCN below
-  // `retention_scn`.
-  [[nodiscard]] Deletion select_segments(const ControlRecord& control, Scn retention_scn);
+  // Returns each segment and page once per release. No recovery, rewind or other site needs the rows as of an
+  // SCN below `retention_scn`.
+  [[nodiscard]] Deletion select_deletion(const ControlRecord& control, Scn retention_scn);
 
  private:
   struct StreamState {

@@ -6,6 +6,7 @@
 #include "common/protocol/line_mask.h"
 #include "common/protocol/member_health.h"
 #include "common/protocol/site_view.h"
+#include "common/redo/page_range.h"
 #include "common/runtime/rpc.h"
 
 namespace redoguard {
@@ -77,6 +78,9 @@ struct StorageStatus {
   // for which that failed.
   uint64_t repair_count = 0;
   uint64_t failed_repair_count = 0;
+  // Like deletion_scn, for unused pages. Redo at or below it may change pages that now read as zero, so a
+  // copy of the site's pages must not start from a lower checkpoint.
+  Scn page_deletion_scn;
 };
 
 struct GetStorageStatus {
@@ -185,6 +189,20 @@ struct ReadPages {
   bool omits_unused_pages = false;  // The extents of idle streams can be most of a data file.
 };
 
+inline constexpr uint64_t kMaxListedPageCount = uint64_t{1} << 16;
+
+struct PageRanges {
+  std::vector<PageRange> ranges;  // Ascending and disjoint.
+};
+
+// Returns the pages of `range`, which has at most kMaxListedPageCount, except for holes that should be all
+// zero.
+struct ListStoredPages {
+  static constexpr uint16_t kType = 117;
+  using Response = PageRanges;
+  PageRange range;
+};
+
 // `token` is the applier's; while the role is kEmpty it is the record's revision.
 struct WritePages {
   static constexpr uint16_t kType = 121;
@@ -194,7 +212,7 @@ struct WritePages {
   // formats them again.
   bool may_tear = false;
   std::vector<PageId> page_ids;
-  SharedBytes pages;  // Sealed.
+  SharedBytes pages;  // Each is sealed, or all zero and then stored as a hole.
   // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
   std::vector<LineMask> changed_lines;
   bool is_urgent = false;  // The sender waits for the write, so storage does not pace it.

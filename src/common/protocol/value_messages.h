@@ -43,6 +43,9 @@ struct ReleaseValues {
   Scn scn;
   std::vector<StreamRange> referenced_ranges;  // Ascending and disjoint.
   uint64_t record_revision = 0;  // Of the site's record, because forked histories can have equal epochs.
+  // Ascending and disjoint. The next change of each of these pages is a format. Once the retention SCN has
+  // reached `scn`, storage makes holes of those that are not newer.
+  std::vector<PageRange> unused_pages;
 };
 
 // Returns all durable ranges, those of the retained redo included.

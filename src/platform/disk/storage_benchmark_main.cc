@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "cluster/storage/storage_service.h"
 #include "common/protocol/storage_messages.h"
@@ -38,6 +39,7 @@ struct BenchmarkOptions {
   uint64_t max_data_size = kGibibyte;
   bool uses_threads = false;
   bool recycles_segments = false;
+  bool reads_backlog = false;
   StorageSettings settings;
 };
 
@@ -75,9 +77,28 @@ class BenchmarkSite {
     client_runtime_->start_threads();
   }
 
-  void stop_load() {
-    client_runtime_->stop_threads();
-    server_runtime_->stop_threads();
+  void stop_load() { client_runtime_->stop_threads(); }
+  ~BenchmarkSite() { server_runtime_->stop_threads(); }
+
+  // Reads all streams as an applier reads its backlog, and returns the payments per second.
+  double measure_read_rate() {
+    const TimePoint start_time = redo_loop_.get_time();
+    std::vector<std::jthread> readers;
+    double total_size = 0;
+    for (StreamIndex stream = 0; stream < kStreamCount; ++stream) {
+      total_size += tails_[stream].offset.value;
+      readers.emplace_back([this, stream] {
+        for (StreamPosition position; position.offset < tails_[stream].offset;) {
+          const ReadFrames request{stream, position.offset, 16 * kMebibyte, FrameLayout::kWithoutValues};
+          const FrameRange range =
+              control_->send_request({"a", {}, Service::kPageStorage}, request, kTimeout).value();
+          position =
+              validate_frames(range.frames.get_span(), kDatabaseId, stream, position, request.layout).value();
+        }
+      });
+    }
+    readers.clear();
+    return total_size / kRedoSizePerPayment / ((redo_loop_.get_time() - start_time) / 1.0s);
   }
 
   std::vector<Duration> latencies;
@@ -100,9 +121,15 @@ class BenchmarkSite {
       const StreamIndex stream = append_count_ % kStreamCount;
       while (random_bytes_.size() < frame_size)
         random_bytes_ += get_object_bytes(redo_loop_.generate_random());
-      Bytes frame = random_bytes_;
-      ends_[stream] =
-          seal_frame(frame, {.database_id = kDatabaseId, .epoch = {1}, .stream = stream}, ends_[stream]);
+      // One stream has all records, which are a tenth of the bytes. Only segments without values are
+      // recycled.
+      const size_t values_size =
+          options_.recycles_segments ? 0 : (frame_size - kDiskBlockSize / 2) * (stream == 0 ? 6 : 10) / 10;
+      const size_t prefix_size = frame_size - values_size - kDiskBlockSize / 2 + sizeof(FrameHeader);
+      const ByteSpan values = ByteSpan(random_bytes_).substr(0, values_size);
+      Bytes frame = random_bytes_.substr(0, prefix_size);
+      ends_[stream] = seal_frame(frame, {.database_id = kDatabaseId, .epoch = {1}, .stream = stream},
+                                 ends_[stream], {&values, 1});
       const AppendFrames request{stream, view_.stream_writers[stream].token, SharedBytes(std::move(frame))};
       redo_clients_[stream].send_request(request, kTimeout, [=, this](const Result<StreamPosition>& tail) {
         check_response(tail);
@@ -112,7 +139,7 @@ class BenchmarkSite {
         written_redo_size += frame_size;
       });
     }
-    if (now - checkpoint_time_ >= kCheckpointInterval) {
+    if (now - checkpoint_time_ >= kCheckpointInterval && !options_.reads_backlog) {
       checkpoint_time_ = now;
       RpcClient& client = redo_clients_.front();
       client.send_request(WriteCheckpoint{view_.applier.token, {{}, tails_}}, kTimeout, check_response);
@@ -217,6 +244,8 @@ void run_benchmark(const BenchmarkOptions& options) {
       "{:.1f}; CPU per payment and site: {:.1f} us\n",
       redo_size / divisor, page_size / divisor, get_percentile(0.5), get_percentile(0.9),
       get_percentile(0.99), get_percentile(1), cpu_time / 1.0us / (redo_size / kRedoSizePerPayment));
+  if (options.reads_backlog)
+    fmt::print("backlog read: {:.0f} payments/s\n", sites.front().measure_read_rate());
 }
 
 }  // namespace
@@ -240,6 +269,14 @@ int main(int argument_count, char** arguments) {
   application.add_option("--append-interval-us", options.append_interval_us)->check(CLI::PositiveNumber);
   application.add_flag("--recycle", options.recycles_segments,
                        "Reuse segments instead of writing new blocks");
+  application.add_flag("--read-backlog", options.reads_backlog,
+                       "Write no checkpoint, and read the redo afterwards");
+  application.add_option("--max-frame-index-size", settings.max_frame_index_size);
+  application.add_option("--lazy-flush-size", settings.lazy_flush_size);
+  application.add_option("--max-spare-redo-size", settings.max_spare_redo_size);
+  application.add_option("--deallocation-step-size", settings.deallocation_step_size)
+      ->check(CLI::PositiveNumber);
+  application.add_option("--max-redo-write-count", settings.max_redo_write_count)->check(CLI::PositiveNumber);
   application.add_flag("--blocking-calls", options.uses_threads, "Use threads instead of io_uring");
   application.add_option("--min-retained-redo-size", settings.min_retained_redo_size);
   application.add_option("--page-write-quantum-size", settings.page_write_quantum_size);

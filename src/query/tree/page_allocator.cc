@@ -18,6 +18,10 @@ class PageStack {
 
   [[nodiscard]] bool is_empty() const { return get_count() == 0 && get_trunk() == PageId{}; }
   [[nodiscard]] bool is_full() const { return get_count() == kCapacity; }
+  [[nodiscard]] static bool is_trunk(const Page& page) {
+    return load_field<std::array<uint64_t, 2>>(page, 0) == std::array<uint64_t, 2>{} &&
+           load_field<uint16_t>(page, kTrunkStackOffset) == kCapacity;
+  }
 
   void push_page(PageId pushed) {
     if (!is_full()) {
@@ -42,7 +46,8 @@ class PageStack {
     return trunk_id;
   }
 
-  [[nodiscard]] std::vector<PageId> list_pages() const {
+  // The result includes the trunks, which are also appended to `trunk_ids`.
+  [[nodiscard]] std::vector<PageId> list_pages(std::vector<PageId>* trunk_ids = nullptr) const {
     std::vector<PageId> page_ids;
     for (std::optional<PageStack> stack = *this;;) {
       for (size_t index = 0; index < stack->get_count(); ++index) {
@@ -52,6 +57,7 @@ class PageStack {
       const Page* trunk = trunk_id == PageId{} ? nullptr : pages_.read_page(trunk_id);
       if (trunk == nullptr) return page_ids;
       page_ids.push_back(trunk_id);
+      if (trunk_ids != nullptr) trunk_ids->push_back(trunk_id);
       stack.emplace(pages_, trunk_id, *trunk, kTrunkStackOffset);
     }
   }
@@ -87,6 +93,10 @@ constexpr size_t kSpareCountOffset = 16;
 constexpr size_t kSpareExtentsOffset = 24;
 constexpr size_t kMaxSpareExtentCount = (kPageBodySize - kSpareExtentsOffset) / sizeof(PageId);
 
+size_t get_spare_offset(uint64_t index) {
+  return kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
+}
+
 PageId get_added_spares_page(StreamIndex stream) {
   return {get_guard_page(stream).value + kExtentPageCount - 2};
 }
@@ -120,7 +130,7 @@ std::optional<PageId> provide_spare_extent(const RunContext& run, uint64_t index
   const Page* added = run.pages.open_page_for_write(added_id);
   const Page* taken = run.pages.read_page(get_taken_spares_page(run.stream));
   if (added == nullptr || taken == nullptr) return std::nullopt;
-  const size_t offset = kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
+  const size_t offset = get_spare_offset(index);
   if (index < load_field<uint64_t>(*added, kSpareCountOffset)) return load_field<PageId>(*added, offset);
   if (index - load_field<uint64_t>(*taken, kSpareCountOffset) >= kMaxSpareExtentCount) return std::nullopt;
   const std::optional<PageId> extent = take_unused_extent(run);
@@ -197,6 +207,41 @@ bool is_tree_dropped(const RunContext& run, const TreeId& tree) {
   const PageId state_id = get_tree_allocation_page(tree, 0);
   const Page* state = run.pages.read_page(state_id);
   return state != nullptr && !is_page_of_tree(*state, state_id, PageType::kAllocation, tree);
+}
+
+std::vector<PageRange> list_free_extent_pages(const RunContext& run) {
+  std::vector<PageId> extents;
+  std::vector<PageId> trunk_ids;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+    const PageId state_id = get_stream_allocation_page(stream);
+    const PageStack free_extents(run.pages, state_id, *run.pages.read_page(state_id), kFreeExtentsOffset);
+    std::ranges::copy(free_extents.list_pages(&trunk_ids), std::back_inserter(extents));
+    const Page& added = *run.pages.read_page(get_added_spares_page(stream));
+    const Page& taken = *run.pages.read_page(get_taken_spares_page(stream));
+    for (auto index = load_field<uint64_t>(taken, kSpareCountOffset);
+         index < load_field<uint64_t>(added, kSpareCountOffset); ++index) {
+      extents.push_back(load_field<PageId>(added, get_spare_offset(index)));
+    }
+  }
+  std::ranges::sort(extents);
+  std::ranges::sort(trunk_ids);
+  std::vector<PageRange> ranges;
+  for (const PageId extent : extents) {
+    const uint64_t trunk_count = std::ranges::binary_search(trunk_ids, extent) ? 1 : 0;
+    append_page_range(ranges, {{extent.value + trunk_count}, {extent.value + kExtentPageCount}});
+  }
+  return ranges;
+}
+
+bool is_page_of_earlier_tree(const RunContext& run, PageId page_id) {
+  // The owner formats an extent's first page, and the second one too if it makes a trunk of the first.
+  PageId first_id{page_id.value / kExtentPageCount * kExtentPageCount};
+  if (PageStack::is_trunk(*run.pages.read_page(first_id))) ++first_id.value;
+  const auto get_stamp = [&](PageId id) {
+    return load_field<uint64_t>(*run.pages.read_page(id), kTreeStampOffset);
+  };
+  return page_id > first_id && first_id >= get_guard_page(run.stream_count) &&
+         get_stamp(page_id) != get_stamp(first_id);
 }
 
 void free_node(const RunContext& run, const TreeId& tree, PageId page_id) {

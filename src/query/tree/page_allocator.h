@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "common/redo/page_range.h"
 #include "query/tree/page_layout.h"
 
 namespace redoguard {
@@ -18,6 +19,12 @@ class PageAllocator;
 void free_tree(const RunContext& run, const TreeId& tree);
 // `tree` must have existed. False if a page is missing.
 [[nodiscard]] bool is_tree_dropped(const RunContext& run, const TreeId& tree);
+
+// These require that no page is missing. An unused page is formatted before its next use, so each site may
+// delete it at its own time. The unused pages of the extents that belong to no tree, ascending.
+[[nodiscard]] std::vector<PageRange> list_free_extent_pages(const RunContext& run);
+// Whether `page_id`, in an extent that a tree owns, is unused and left from an earlier owner.
+[[nodiscard]] bool is_page_of_earlier_tree(const RunContext& run, PageId page_id);
 
 // Returns a node that is open for writing to its home stream. Clears its type, so that an outdated hint
 // cannot lead to its old content.

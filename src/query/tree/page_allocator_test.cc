@@ -30,5 +30,44 @@ TEST(SpareExtentTest, SlicedTransactionsNeitherLeakNorShareExtents) {
   EXPECT_EQ(*extents.rbegin(), PageId{2 * kTreeCount * kExtentPageCount});
 }
 
+// Both the tree's list of extents and the list of free ones exceed one stack, so each has a trunk.
+TEST(UnusedPageTest, ListsEveryPageOfADroppedTreeExceptForTrunks) {
+  constexpr size_t kPageCount = 502 * kExtentPageCount;
+  MemoryPages pages({.stream_count = 1});
+  const RunContext& run = pages.get_context();
+  // Only the first pages of each extent are formatted, which keeps the test small.
+  const auto fill_tree = [&](size_t page_count) {
+    const TreeId tree = allocate_tree(run).value();
+    format_tree_page(run.pages, tree.root, PageType::kNode, tree);
+    PageAllocator allocator = PageAllocator::open_state(run, tree, 0).value();
+    std::vector<PageId> page_ids;
+    for (size_t index = 0; index < page_count; ++index) {
+      const PageId page_id = allocator.allocate_page().value();
+      if (page_id.value % kExtentPageCount < 4)
+        format_tree_page(run.pages, page_ids.emplace_back(page_id), PageType::kNode, tree);
+    }
+    return std::pair(tree, page_ids);
+  };
+  pages.run_transaction(0, [&] {
+    const auto [tree, page_ids] = fill_tree(kPageCount - 3);
+    EXPECT_TRUE(list_free_extent_pages(run).empty());
+    for (const PageId page_id : page_ids) ASSERT_FALSE(is_page_of_earlier_tree(run, page_id));
+    free_tree(run, tree);
+  });
+  pages.run_transaction(0, [&] {
+    const std::vector<PageRange> ranges = list_free_extent_pages(run);
+    ASSERT_EQ(ranges.size(), 2);
+    EXPECT_EQ(ranges[0].start, PageId{kExtentPageCount});
+    EXPECT_EQ(ranges[0].end.value + 1, ranges[1].start.value);
+    EXPECT_EQ(load_field<PageType>(*run.pages.read_page(ranges[0].end), 0), PageType::kUnused);
+    EXPECT_EQ(ranges[1].end, PageId{kExtentPageCount + kPageCount});
+
+    const PageId new_page_id = fill_tree(1).second.at(0);
+    EXPECT_FALSE(contains_page(list_free_extent_pages(run), new_page_id));
+    EXPECT_FALSE(is_page_of_earlier_tree(run, new_page_id));
+    EXPECT_TRUE(is_page_of_earlier_tree(run, {new_page_id.value + 1}));
+  });
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -39,12 +39,17 @@ inline const Page* format_tree_page(PageAccess& pages, PageId page_id, PageType 
   return page;
 }
 
-// Throws kCorruption for an exact page that contradicts the page that refers to it. In an incomplete
-// execution that may be the effect of a skipped write, so the call returns and the caller treats the page as
-// missing.
+// Throws kCorruption for an exact page that contradicts the page that refers to it, or kSnapshotTooOld if
+// storage has deleted it. In an incomplete execution that may be the effect of a skipped write, so the call
+// returns and the caller treats the page as missing.
 inline void report_unexpected_page(const RunContext& run, const Page& page, PageId page_id,
                                    const TreeId& tree) {
   if (run.control.is_incomplete()) return;
+  if (page.header.scn == Scn{}) {
+    throw TreeError(ErrorCode::kSnapshotTooOld,
+                    fmt::format("page is absent, as after its tree was dropped: page_id={} tree_root={}",
+                                page_id, tree.root));
+  }
   throw TreeError(
       ErrorCode::kCorruption,
       fmt::format("page does not match its tree: page_id={} page_scn={} page_type={} page_stamp={} "
