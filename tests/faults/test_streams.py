@@ -145,12 +145,13 @@ def test_05_receiver_is_replaced(start_scenario, fault, recovery):
 @pytest.mark.parametrize("fault, recovery", [("kill", "start"), ("pause", "resume")])
 @pytest.mark.parametrize("phase", ["before", "after"])
 def test_05_receiver_is_replaced_at_each_step(start_scenario, phase, fault, recovery):
-    """The receiver stops at a redo write, a page write or a checkpoint. The other requests are those of a
-    successor that opens the threads and applies from the checkpoint, so a third instance takes over.
+    """The receiver stops while redo is written for it, at a page write or at a checkpoint. The other
+    requests are those of a successor that opens the threads and applies from the checkpoint, so a third
+    instance takes over.
     """
     scenario = start_scenario(rate=1000, cache_size="16MiB", settings={"checkpoint_interval": "2s"})
-    takeover_requests = ("OpenStream", "ReadFrames", "ReadPages")
-    for request in ("AppendFrames", "WritePages", "WriteCheckpoint", *takeover_requests):
+    takeover_requests = ("OpenIngest", "ReadFrames", "ReadPages")
+    for request in ("RenewIngest", "WritePages", "WriteCheckpoint", *takeover_requests):
         point = PausePoint(phase, request)
         process_names = scenario.get_process_names()
         scenario.pause_points.enable_point("b", point)

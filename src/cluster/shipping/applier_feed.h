@@ -24,10 +24,13 @@ class ApplierFeed {
   }
 
   // `frames` are valid and in FrameLayout::kStored.
+  void offer_frames(StreamIndex stream, Scn protected_scn, const SharedBytes& frames) {
+    offer_frames_without_values(stream, protected_scn, remove_frame_values(frames));
+  }
+
   // Drops the offer if the applier does not keep up; it then reads the frames from storage.
-  void offer_frames(StreamIndex stream, Scn protected_scn, SharedBytes frames) {
+  void offer_frames_without_values(StreamIndex stream, Scn protected_scn, SharedBytes frames) {
     if (client_.get_queued_size() > kMaxQueuedSize) return;
-    frames = remove_frame_values(frames);
     delayed_size_ += frames.size();
     delayed_offers_.push_back({applier_token_, epoch_, stream, protected_scn, std::move(frames)});
     if (!progress_.may_delay_offers || delayed_size_ >= kMaxDelayedSize) return send_offers();

@@ -1,23 +1,42 @@
 #pragma once
 
-// Messages between shippers and Service::kReceiver, and between shippers that assist each other.
+// Messages of Service::kIngest, Service::kRelay and Service::kReceiver.
 
+#include "common/protocol/apply_credit.h"
 #include "common/protocol/cluster.h"
 #include "common/runtime/rpc.h"
 
 namespace redoguard {
 
-// Sent to every instance of a standby. It measures the link and subscribes the connection to
-// acknowledgements.
-struct LinkProbe {
+// From a shipper to Service::kReceiver of every instance of a standby.
+struct ReceiverProbe {
   static constexpr uint16_t kType = 401;
-  // The addressee has answered probes for kReceiverLinkTimeout, and the receiver confirmed no input in that
-  // time.
+  // The addressee has answered probes for kReceiverLinkTimeout, and none reached the receiver in that time.
   bool requests_receiver = false;
 };
 
-struct LinkProbeReply {
+struct ReceiverProbeReply {
   static constexpr uint16_t kType = 402;
+  bool is_receiver = false;
+};
+
+// The first message to Service::kRelay. The connection then leads to Service::kIngest of `site`.
+struct OpenRelay {
+  static constexpr uint16_t kType = 407;
+  std::string site;
+};
+
+// On the control connection of a route.
+struct RouteProbe {
+  static constexpr uint16_t kType = 408;
+  uint64_t route_id = 0;  // Random; the same on all connections of a route.
+  TimePoint send_time;
+  bool requests_acknowledgements = false;  // Applies until the next probe.
+};
+
+struct RouteProbeReply {
+  static constexpr uint16_t kType = 409;
+  TimePoint send_time;
 };
 
 // What the writer of a stream knows when it ships.
@@ -30,54 +49,109 @@ struct ShipperState {
   bool holds_write_lease = false;
 };
 
-struct ShipFrames {
-  static constexpr uint16_t kType = 403;
+// On the control connection of the current route. The ingest forwards it to the receiver.
+struct ShipperReport {
+  static constexpr uint16_t kType = 410;
   ShipperState state;
-  FencingToken receiver_token;  // From the last acknowledgement; other receivers ignore the message.
-  InstanceId shipper;
+  FencingToken receiver_token;  // From the last acknowledgement; other receivers ignore the report.
+  std::vector<StreamIndex> streams;
+};
+
+// On a data connection. The first one is empty and only names the route.
+struct RedoChunk {
+  static constexpr uint16_t kType = 403;
+  uint64_t route_id = 0;
+  uint64_t session_id = 0;  // From the last acknowledgement; other sessions ignore the chunk.
+  InstanceId shipper;       // The primary instance whose link carries the chunk.
   StreamIndex stream = 0;
-  uint64_t attempt = 0;  // Random; changes whenever the shipper goes back to an earlier offset.
   RedoOffset offset;
-  SharedBytes frames;  // Durable on the primary. Empty in the periodic message that detects a lost tail.
+  bool requests_receipt = false;  // The shipper's window waits for the next acknowledgement.
+  SharedBytes bytes;              // Durable on the primary. They may begin and end inside a frame.
 };
 
 struct AcknowledgedStream {
   RedoOffset durable_offset;
   Scn durable_scn;
-  uint64_t rejected_attempt = 0;  // The last attempt whose offset was beyond the received frames.
+  RedoOffset appended_offset;  // The end of the complete frames.
+  RedoOffset received_offset;  // The end of the bytes without a gap.
   bool has_other_history = false;
 };
 
 struct Acknowledgement {
   static constexpr uint16_t kType = 404;
+
+  // The receiver sets these fields.
   DatabaseId database_id;
   Epoch epoch;
   FencingToken receiver_token;
-  uint64_t protecting_term =
-      0;  // The term whose barrier the standby has passed; 0 while it cannot store redo.
+  // The term whose barrier the standby has passed; 0 while it cannot store or apply redo.
+  uint64_t protecting_term = 0;
   uint64_t backlog_size = 0;
   uint64_t checkpoint_age_size = 0;
   bool should_pause_commits = false;
+  ApplyCredit credit;
   Duration apply_stall_time{};  // How long the applier has had redo to apply without publishing any.
-  // Bytes have arrived on this connection since its previous acknowledgement, so both directions work.
-  bool has_new_input = false;
+  bool is_synchronous = false;
+  uint64_t receiver_probe_count = 0;  // Of all shippers.
+
+  // The ingest sets these fields.
+  uint64_t session_id = 0;           // Random. A new session has lost the bytes after appended_offset.
+  uint64_t sequence = 0;             // Increases within a session.
+  int64_t drain_index = 0;           // Changes once per SendWindow::kDrainInterval.
+  uint64_t control_input_count = 0;  // Changes when bytes arrive on this connection.
+  uint64_t data_input_count = 0;     // Changes when bytes of an incomplete chunk arrive on this route.
   std::vector<AcknowledgedStream> streams;
+
+  // Whether commits may be waiting for a field of the receiver that differs from `previous`.
+  [[nodiscard]] bool has_urgent_change(const Acknowledgement& previous) const {
+    return protecting_term != previous.protecting_term || is_synchronous != previous.is_synchronous ||
+           should_pause_commits != previous.should_pause_commits ||
+           (credit != previous.credit && (credit.is_low() || previous.credit.is_low()));
+  }
 };
 
-// To a peer's Service::kWriter: forward `message` to `site`, and return that site's acknowledgements for a
-// while.
+struct IngestTails {
+  std::vector<StreamPosition> tails;
+};
+
+// From the receiver: append shipped redo with its `tokens`, one per stream, until this connection closes.
+struct OpenIngest {
+  static constexpr uint16_t kType = 411;
+  using Response = IngestTails;
+  DatabaseId database_id;
+  std::vector<FencingToken> tokens;
+};
+
+struct IngestStatus {
+  std::string failure;  // Why frames are refused or cannot be stored; empty otherwise.
+};
+
+// From the receiver: acknowledge with the fields of `acknowledgement` for kMembershipLeaseDuration.
+struct RenewIngest {
+  static constexpr uint16_t kType = 412;
+  using Response = IngestStatus;
+  Acknowledgement acknowledgement;
+};
+
+// To the receiver, once `stream` is durable up to `end`.
+struct FramesStored {
+  static constexpr uint16_t kType = 413;
+  StreamIndex stream = 0;
+  StreamPosition end;
+  InstanceId shipper;
+  SharedBytes frames;  // In FrameLayout::kWithoutValues. Empty if the receiver does not keep up.
+};
+
+// Unused.
 struct RelayFrames {
   static constexpr uint16_t kType = 405;
   std::string site;
-  InstanceId origin;
-  ShipFrames message;
 };
 
+// Unused.
 struct RelayedAcknowledgement {
   static constexpr uint16_t kType = 406;
   std::string site;
-  InstanceId assistant;
-  Acknowledgement acknowledgement;
 };
 
 }  // namespace redoguard

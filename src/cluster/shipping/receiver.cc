@@ -3,13 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/mutation.h"
+#include "common/protocol/storage_messages.h"
 
 namespace redoguard {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
+// A response may follow the largest frame. check_ingest notices a dead connection much earlier.
+constexpr Duration kIngestTimeout = 120s;
 constexpr Duration kApplierCheckInterval = 100ms;
-constexpr size_t kMaxSubscriberQueueSize = kMebibyte;
 
 }  // namespace
 
@@ -18,17 +20,15 @@ Receiver::Receiver(Runtime& runtime, InstanceIdentity identity, ShippingSettings
       identity_(std::move(identity)),
       settings_(settings),
       server_(loop_, Service::kReceiver),
-      acknowledgement_timer_(loop_.create_timer([this] { send_acknowledgement(); })) {
-  server_.handle_notification<LinkProbe>([this](LinkProbe probe, PeerId peer) {
+      relay_(loop_),
+      renewal_timer_(loop_.create_timer([this] { renew_ingest(); })) {
+  server_.handle_notification<ReceiverProbe>([this](ReceiverProbe probe, PeerId peer) {
+    ++probe_count_;
     health_.record_probe(probe, loop_.get_time());
-    server_.send_notification(peer, LinkProbeReply{});
-    if (subscribers_.try_emplace(peer).second) schedule_acknowledgement();
+    server_.send_notification(peer, ReceiverProbeReply{role_ && has_lease()});
   });
-  server_.handle_notification<ShipFrames>(
-      [this](const ShipFrames& message, PeerId) { receive_frames(message); });
   server_.handle_request<GetReceiverStatus>(
       [this](GetReceiverStatus, auto responder) { server_.send_response(responder, get_status()); });
-  server_.handle_close([this](PeerId peer) { subscribers_.erase(peer); });
 }
 
 void Receiver::update_state(const InstanceState& state) {
@@ -36,9 +36,6 @@ void Receiver::update_state(const InstanceState& state) {
 }
 
 void Receiver::apply_state(const InstanceState& state) {
-  const bool was_verified =
-      state_.view && state.view &&
-      state_.view->verification.protection_term == state.view->verification.protection_term;
   state_ = state;
   const std::optional<SiteView>& view = state_.view;
   if (!view || view->record.role != SiteRole::kStandby || view->stream_writers.empty() ||
@@ -51,7 +48,7 @@ void Receiver::apply_state(const InstanceState& state) {
   if (!role_->barrier || role_->barrier->get_protection_term() != configuration.protection_term) {
     role_->barrier.emplace(configuration.protection_term, configuration.stream_count);
   }
-  if (!was_verified) schedule_acknowledgement();
+  renew_ingest_if_urgent();
 }
 
 void Receiver::start_role(const SiteView& view) {
@@ -61,73 +58,63 @@ void Receiver::start_role(const SiteView& view) {
   role.token = view.stream_writers[0].token;
   role.storage.emplace(loop_, Address{identity_.site, {}, Service::kStorage});
   role.applier.emplace(loop_, Address{identity_.site, identity_.instance, Service::kApplier});
-  role.feed.emplace(loop_, identity_.site, view.applier, view.record.configuration.epoch, [this] {
-    if (role_->feed->get_progress().should_pause_commits != role_->has_paused_commits)
-      schedule_acknowledgement();
-  });
-  role.streams.resize(view.stream_writers.size());
-  for (StreamIndex stream = 0; stream < role.streams.size(); ++stream) {
-    auto on_durable = [this, stream](const FrameBatch& batch) {
-      role_->feed->offer_frames(stream, role_->apply_limit, batch.frames);
-      // No commit waits for an asynchronous standby, so its next periodic acknowledgement is soon enough.
-      if (state_.view->record.configuration.synchronous_site == identity_.site) schedule_acknowledgement();
-    };
-    role.streams[stream].appender = std::make_unique<StreamAppender>(
-        loop_, identity_.site, stream, view.stream_writers[stream].token,
-        StreamAppender::Callbacks{[this] { schedule_acknowledgement(); }, on_durable});
-  }
+  role.feed.emplace(loop_, identity_.site, view.applier, view.record.configuration.epoch,
+                    [this] { renew_ingest_if_urgent(); });
+  open_ingest();
+  renewal_timer_->start_after(settings_.keepalive_interval);
 }
 
-void Receiver::receive_frames(const ShipFrames& message) {
-  if (!is_open() || message.receiver_token != role_->token || message.stream >= role_->streams.size()) return;
+void Receiver::open_ingest() {
+  IngestSession& session = role_->ingest.emplace(loop_, identity_.site);
+  session.client.handle_notification<ShipperReport>(std::bind_front(&Receiver::process_report, this));
+  session.client.handle_notification<FramesStored>(std::bind_front(&Receiver::process_stored_frames, this));
+  OpenIngest request{state_.view->record.configuration.database_id};
+  for (const Assignment& writer : state_.view->stream_writers) request.tokens.push_back(writer.token);
+  session.client.send_request(request, kIngestTimeout, [this, &session](const Result<IngestTails>& response) {
+    if (!response) return;
+    for (const StreamPosition& tail : response->tails) session.streams.push_back({tail});
+    renewal_timer_->start_after(0s);
+  });
+}
+
+void Receiver::check_ingest() {
+  IngestSession& session = *role_->ingest;
+  const uint64_t read_count = session.client.get_read_count();
+  if (std::exchange(session.read_count, read_count) != read_count)
+    session.detector.record_progress(loop_.get_time());
+  session.detector.count_silence(loop_.get_time());
+  if (!session.client.has_connection() || session.detector.has_failed()) open_ingest();
+}
+
+void Receiver::process_report(const ShipperReport& report) {
   const ClusterConfiguration& configuration = state_.view->record.configuration;
-  if (message.state.database_id != configuration.database_id || message.state.epoch != configuration.epoch)
+  if (!is_open() || report.receiver_token != role_->token ||
+      report.state.database_id != configuration.database_id || report.state.epoch != configuration.epoch) {
     return;
+  }
+  for (const StreamIndex stream : report.streams) {
+    if (stream >= configuration.stream_count) return;
+    role_->barrier->record_state(stream, report.state);
+    if (report.state.apply_limit <= role_->apply_limit) continue;
+    role_->apply_limit = report.state.apply_limit;
+    role_->feed->offer_frames(stream, role_->apply_limit, {});
+  }
+  check_barrier();
+}
 
-  role_->barrier->record_state(message.stream, message.state);
-  if (message.state.apply_limit > role_->apply_limit) {
-    role_->apply_limit = message.state.apply_limit;
-    if (message.frames.empty()) role_->feed->offer_frames(message.stream, role_->apply_limit, {});
-  }
-
-  ReceivedStream& stream = role_->streams[message.stream];
-  const StreamPosition tail = stream.appender->get_appended_tail();
-  if (message.offset > tail.offset) {
-    if (std::exchange(stream.rejected_attempt, message.attempt) != message.attempt)
-      schedule_acknowledgement();
-    return;
-  }
-  const uint64_t duplicate_size = tail.offset.value - message.offset.value;
-  if (duplicate_size >= message.frames.size()) return;
-  SharedBytes frames = message.frames.get_slice(duplicate_size);
-  if (is_mutation_enabled(Mutation::kShipPartialRecord) && frames.size() < kFrameAlignment) {
-    stream.partial_frame_scn = load_unaligned<FrameHeader>(frames.data()).last_scn;
-    return schedule_acknowledgement();
-  }
-  loop_.announce_bulk_work(frames.size());
-  const auto end = validate_frames(frames.get_span(), configuration.database_id, message.stream, tail);
-  if (!end) {
-    if (stream.refusal.empty()) spdlog::error("refused shipped redo: {}", end.error().message);
-    stream.refusal = end.error().message;
-    return;
-  }
-  stream.refusal.clear();
-  stream.shipper = message.shipper;
-  if (!starts_with_heartbeat(frames.get_span())) loop_.record_commit_activity();
-  if (configuration.synchronous_site == identity_.site)
-    return stream.appender->append_frames(std::move(frames), *end);
-  stream.appender->append_frames_lazily(std::move(frames), *end, settings_.lazy_append_size,
-                                        settings_.lazy_append_delay);
+void Receiver::process_stored_frames(FramesStored stored) {
+  if (stored.stream >= role_->ingest->streams.size()) return;
+  role_->ingest->streams[stored.stream] = {stored.end, stored.shipper};
+  role_->feed->offer_frames_without_values(stored.stream, role_->apply_limit, std::move(stored.frames));
+  check_barrier();
 }
 
 void Receiver::check_barrier() {
+  const uint64_t protection_term = role_->barrier->get_protection_term();
+  if (role_->is_verifying || state_.view->verification.protection_term == protection_term) return;
   const SiteVerification verification{
-      role_->barrier->get_protection_term(),
-      is_mutation_enabled(Mutation::kSkipBarrier) ? Scn{} : role_->barrier->get_scn()};
-  if (role_->is_verifying || state_.view->verification.protection_term == verification.protection_term ||
-      get_watermark() < verification.scn) {
-    return;
-  }
+      protection_term, is_mutation_enabled(Mutation::kSkipBarrier) ? Scn{} : role_->barrier->get_scn()};
+  if (get_watermark() < verification.scn || !has_lease()) return;
   role_->is_verifying = true;
   role_->storage->send_request(SetSiteVerification{role_->token, verification}, kRequestTimeout,
                                [this](const Result<EmptyResponse>&) { role_->is_verifying = false; });
@@ -154,66 +141,61 @@ void Receiver::check_apply_progress() {
   role_->apply_detector.count_silence(loop_.get_time());
 }
 
-void Receiver::send_acknowledgement() {
-  if (!is_open()) return;
-  acknowledgement_timer_->start_after(settings_.keepalive_interval);
-  // Without its lease this instance may have been replaced, and shippers follow the newest acknowledgement.
-  if (loop_.get_time() >= state_.membership_deadline) return;
-  check_barrier();
-  check_applier();
-  check_apply_progress();
-  health_.record_acknowledgement(loop_.get_time());
-
+Acknowledgement Receiver::make_acknowledgement() const {
   const SiteView& view = *state_.view;
-  Acknowledgement acknowledgement{
-      view.record.configuration.database_id,
-      view.record.configuration.epoch,
-      role_->token,
-      view.is_disk_full || !role_->apply_failure.empty() ? 0 : view.verification.protection_term,
-      role_->feed->get_progress().backlog_size,
-      role_->feed->get_progress().checkpoint_age_size,
-      role_->feed->get_progress().should_pause_commits,
-      role_->apply_detector.get_silence()};
-  role_->has_paused_commits = acknowledgement.should_pause_commits;
-  for (const ReceivedStream& stream : role_->streams) {
-    const StreamPosition& tail = stream.appender->get_durable_tail();
-    acknowledgement.streams.push_back({tail.offset, std::max(tail.scn, stream.partial_frame_scn),
-                                       stream.rejected_attempt, !stream.refusal.empty()});
-    if (!stream.appender->get_failure().empty()) acknowledgement.protecting_term = 0;
-  }
-  for (auto& [subscriber, acknowledged_input_count] : subscribers_) {
-    if (server_.get_queued_size(subscriber) >= kMaxSubscriberQueueSize) continue;
-    const uint64_t input_count = server_.get_input_count(subscriber);
-    acknowledgement.has_new_input = std::exchange(acknowledged_input_count, input_count) != input_count;
-    server_.send_notification(subscriber, acknowledgement);
-  }
+  const ApplyProgress& progress = role_->feed->get_progress();
+  const bool can_protect = !view.is_disk_full && role_->apply_failure.empty();
+  return {.database_id = view.record.configuration.database_id,
+          .epoch = view.record.configuration.epoch,
+          .receiver_token = role_->token,
+          .protecting_term = can_protect ? view.verification.protection_term : 0,
+          .backlog_size = progress.backlog_size,
+          .checkpoint_age_size = progress.checkpoint_age_size,
+          .should_pause_commits = progress.should_pause_commits,
+          .credit = progress.credit,
+          .apply_stall_time = role_->apply_detector.get_silence(),
+          .is_synchronous = view.record.configuration.synchronous_site == identity_.site,
+          .receiver_probe_count = probe_count_};
 }
 
-bool Receiver::is_open() const {
-  return role_ && std::ranges::all_of(role_->streams, [](const ReceivedStream& stream) {
-           return stream.appender->is_open();
-         });
+void Receiver::renew_ingest() {
+  if (!role_) return;
+  renewal_timer_->start_after(settings_.keepalive_interval);
+  if (!has_lease()) return;
+  check_ingest();
+  if (is_open()) {
+    check_barrier();
+    check_applier();
+    check_apply_progress();
+  }
+  role_->acknowledgement = make_acknowledgement();
+  IngestSession& session = *role_->ingest;
+  // The ingest refuses a renewal until its streams are open, which also shows that the connection works.
+  session.client.send_request(RenewIngest{role_->acknowledgement}, kIngestTimeout,
+                              [this, &session](const Result<IngestStatus>& status) {
+                                session.detector.record_progress(loop_.get_time());
+                                if (!status) return;
+                                session.failure = status->failure;
+                                health_.record_acknowledgement(loop_.get_time());
+                              });
+}
+
+void Receiver::renew_ingest_if_urgent() {
+  if (is_open() && make_acknowledgement().has_urgent_change(role_->acknowledgement))
+    renewal_timer_->start_after(0s);
 }
 
 Scn Receiver::get_watermark() const {
   Scn watermark = kMaxScn;
-  for (const ReceivedStream& stream : role_->streams) {
-    watermark = std::min(watermark, stream.appender->get_durable_tail().scn);
-  }
+  for (const ReceivedStreamStatus& stream : role_->ingest->streams)
+    watermark = std::min(watermark, stream.durable.scn);
   return watermark;
 }
 
 Result<ReceiverStatus> Receiver::get_status() const {
   if (!is_open())
     return make_error(ErrorCode::kUnavailable, "instance={} is not the receiver", identity_.instance);
-  ReceiverStatus status;
-  status.watermark_scn = get_watermark();
-  for (const ReceivedStream& stream : role_->streams) {
-    status.streams.push_back({stream.appender->get_durable_tail(), stream.shipper});
-    if (status.failure.empty())
-      status.failure = stream.refusal.empty() ? stream.appender->get_failure() : stream.refusal;
-  }
-  return status;
+  return ReceiverStatus{role_->ingest->streams, get_watermark(), role_->ingest->failure};
 }
 
 }  // namespace redoguard

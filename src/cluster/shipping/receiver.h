@@ -1,20 +1,17 @@
 #pragma once
 
-#include <map>
-
 #include "cluster/shipping/applier_feed.h"
 #include "cluster/shipping/barrier.h"
 #include "cluster/shipping/messages.h"
 #include "cluster/shipping/receiver_health_tracker.h"
+#include "cluster/shipping/relay.h"
 #include "cluster/shipping/settings.h"
-#include "cluster/shipping/stream_appender.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
 
-// Service::kReceiver of one instance. While the instance is its standby's applier, it appends shipped frames
-// to the site's storage, acknowledges the durable vector to every shipper, and offers the frames to the
-// applier.
+// Service::kReceiver of one instance. While the instance is its standby's applier, it lets the site's ingest
+// append and acknowledge redo, decides when the site protects commits, and offers the frames to the applier.
 class Receiver {
  public:
   Receiver(Runtime& runtime, InstanceIdentity identity, ShippingSettings settings);
@@ -24,41 +21,52 @@ class Receiver {
   [[nodiscard]] ReceiverHealth get_health() const { return health_.get_health(loop_.get_time()); }
 
  private:
-  struct ReceivedStream {
-    std::unique_ptr<StreamAppender> appender;
-    InstanceId shipper;
-    uint64_t rejected_attempt = 0;
-    std::string refusal;    // Why the last frames did not continue the stream.
-    Scn partial_frame_scn;  // Only Mutation::kShipPartialRecord sets it.
+  // One connection to the ingest.
+  struct IngestSession {
+    IngestSession(EventLoop& loop, const std::string& site)
+        : client(loop, {site, {}, Service::kIngest}),
+          detector(failure_timing::kBrokenConnectionTimeout, failure_timing::kStandbySilenceLimit,
+                   loop.get_time()) {}
+
+    RpcClient client;
+    FailureDetector detector;
+    uint64_t read_count = 0;
+    std::vector<ReceivedStreamStatus> streams;  // Empty until the session is open.
+    std::string failure;
   };
 
   // Exists for one assignment of the streams.
   struct Role {
     FencingToken token;
-    std::vector<ReceivedStream> streams;
+    std::optional<IngestSession> ingest;
     std::optional<ApplierFeed> feed;
     std::optional<RpcClient> storage;
     std::optional<Barrier> barrier;
-    bool has_paused_commits = false;  // In the last acknowledgement.
+    Acknowledgement acknowledgement;  // Of the last renewal.
     bool is_verifying = false;
     std::optional<RpcClient> applier;
     TimePoint next_applier_check_time;
     std::string apply_failure;
     Scn apply_limit;
-    Scn published_scn;  // At the last acknowledgement.
+    Scn published_scn;  // At the last renewal.
     FailureDetector apply_detector{
         failure_timing::kDowngradeTimeout, failure_timing::kStandbySilenceLimit, {}};
   };
 
   void apply_state(const InstanceState& state);
   void start_role(const SiteView& view);
-  void receive_frames(const ShipFrames& message);
+  void open_ingest();
+  void check_ingest();
+  void process_report(const ShipperReport& report);
+  void process_stored_frames(FramesStored stored);
   void check_barrier();
   void check_applier();
   void check_apply_progress();
-  void send_acknowledgement();
-  void schedule_acknowledgement() { acknowledgement_timer_->start_after(0s); }
-  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] Acknowledgement make_acknowledgement() const;
+  void renew_ingest();
+  void renew_ingest_if_urgent();
+  [[nodiscard]] bool is_open() const { return role_ && !role_->ingest->streams.empty(); }
+  [[nodiscard]] bool has_lease() const { return loop_.get_time() < state_.membership_deadline; }
   [[nodiscard]] Scn get_watermark() const;
   [[nodiscard]] Result<ReceiverStatus> get_status() const;
 
@@ -66,11 +74,12 @@ class Receiver {
   InstanceIdentity identity_;
   ShippingSettings settings_;
   RpcServer server_;
-  std::map<PeerId, uint64_t> subscribers_;  // With their input counts at the last acknowledgement.
+  Relay relay_;  // It shares the loop, which has no other work on a primary.
+  uint64_t probe_count_ = 0;
   ReceiverHealthTracker health_;
   InstanceState state_;
   std::unique_ptr<Role> role_;
-  std::unique_ptr<Timer> acknowledgement_timer_;
+  std::unique_ptr<Timer> renewal_timer_;
 };
 
 }  // namespace redoguard

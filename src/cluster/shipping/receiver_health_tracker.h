@@ -13,7 +13,7 @@ namespace redoguard {
 // loop renews it, so that a stalled loop claims nothing.
 class ReceiverHealthTracker {
  public:
-  void record_probe(const LinkProbe& probe, TimePoint now) {
+  void record_probe(const ReceiverProbe& probe, TimePoint now) {
     probed_deadline_ = now + failure_timing::kStandbyReconnectTimeout;
     if (probe.requests_receiver) requested_deadline_ = now + failure_timing::kReceiverEvidenceLifetime;
   }

@@ -25,7 +25,7 @@ class RecentFrames {
     }
   }
 
-  // Returns frames from the frame boundary `offset` on, or nothing if they are not in memory.
+  // Returns the rest of the batch that contains `offset`, or nothing if it is not in memory.
   [[nodiscard]] SharedBytes find_frames(RedoOffset offset) const {
     const auto batch =
         std::partition_point(batches_.begin(), batches_.end(),

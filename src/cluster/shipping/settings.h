@@ -7,29 +7,24 @@ namespace redoguard {
 
 struct ShippingSettings {
   bool is_assistance_enabled = true;
-  // A link is late when its round trip exceeds twice the best peer's by this much.
-  Duration late_link_margin = 6ms;
-  // A longer time between two calls of maintain_link is a stall of the own loop, not a delay of the link.
-  Duration stall_threshold = 15ms;
+  // Another route to the synchronous standby replaces the current one if it is faster by this much.
+  Duration late_link_margin = 8ms;
   // A late link is used again once it has been healthy for this long.
   Duration link_recovery_time = 2s;
-  // An assistant is replaced once its own link has stayed late for this long. A shorter delay is usually a
-  // stalled thread, and each change of the route sends the unacknowledged frames again.
-  Duration assistant_replacement_delay = 500ms;
-  // Of the acknowledgements and ShipFrames messages that are sent when no redo flows.
+  // Of the acknowledgements and reports that are sent when no redo flows.
   Duration keepalive_interval = failure_timing::kShippingKeepaliveInterval;
-  Duration idle_probe_interval =
-      failure_timing::kStandbyProbeInterval;  // While no frame waits for its acknowledgement.
-  Duration link_timeout = failure_timing::kStandbyReconnectTimeout;  // A connection that stays silent for
-                                                                     // this long is opened again.
-  // Unacknowledged bytes per stream and standby. Fewer than four streams share four windows, so that a
-  // distant standby catches up as fast as with four.
+  // While no frame waits for its acknowledgement.
+  Duration idle_probe_interval = failure_timing::kStandbyProbeInterval;
+  // A connection that answers no probe for this long is opened again.
+  Duration link_timeout = failure_timing::kStandbyReconnectTimeout;
+  // The most bytes per stream that are on the link or wait for the standby's disk. Fewer than four streams
+  // share four windows, so that a distant standby catches up as fast as with four.
   uint64_t window_size = 64 * kMebibyte;
   uint64_t recent_frames_size = 96 * kMebibyte;  // Per stream; older frames are read from storage.
-  uint64_t read_size = 4 * kMebibyte;
-  // No commit waits for an asynchronous standby, so it collects this much of a stream for one durable write.
-  uint64_t lazy_append_size = 256 * kKibibyte;
-  Duration lazy_append_delay = 15ms;
+  uint64_t read_size = 2 * kMebibyte;
+  // No commit waits for an asynchronous standby, so its shipper collects this much for one transmission.
+  uint64_t lazy_send_size = 512 * kKibibyte;
+  Duration lazy_send_delay = 10ms;
 };
 
 }  // namespace redoguard

@@ -1,182 +1,186 @@
 #include "cluster/shipping/shipper.h"
 
-#include <spdlog/spdlog.h>
-
 #include "common/base/mutation.h"
 
 namespace redoguard {
-namespace {
-
-constexpr Duration kReadTimeout = 120s;
-constexpr Duration kReadRetryDelay = 200ms;
-constexpr size_t kMinWindowCount = 4;
-constexpr int kRelayKeepaliveCount = 10;
-// Probes wait behind a message of this size. Changing the route would only send the message again.
-constexpr uint64_t kLargeMessageSize = 8 * kMebibyte;
-constexpr Duration kLargeMessageTransferTime = 200ms;
-
-}  // namespace
 
 Shipper::Shipper(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
                  const ShippingSettings& settings, ShipperHost& host)
     : loop_(loop),
-      instance_(identity.instance),
+      own_site_(identity.site),
       site_(standby.name),
       settings_(settings),
       host_(host),
-      link_(loop, standby, settings,
-            [this](const Acknowledgement& acknowledgement) {
-              process_direct_acknowledgement(acknowledgement);
-            }),
-      route_(settings),
-      storage_(loop, {identity.site, {}, Service::kStorage}),
+      link_(loop, identity, standby, settings,
+            {std::bind_front(&Shipper::process_acknowledgement, this), [this] { rewind_cursors(); },
+             [this] { needs_rewind_ = true; }}),
       acknowledgement_time_(loop.get_time()) {}
 
-void Shipper::add_stream(StreamIndex stream, const RecentFrames& frames) { cursors_[stream] = {&frames}; }
+void Shipper::add_stream(StreamIndex stream, const RecentFrames& frames) {
+  cursors_[stream] = {std::make_unique<StreamReader>(loop_, own_site_, stream, frames, settings_.read_size,
+                                                     [this] { send_chunks(); })};
+}
+
+void Shipper::remove_stream(StreamIndex stream) {
+  cursors_.erase(stream);
+  window_.discard_samples(get_in_flight_size());
+}
 
 void Shipper::ship_stream(StreamIndex stream) {
-  Cursor& cursor = cursors_.at(stream);
-  if (cursor.attempt == 0) return;
-  const RedoOffset durable_offset = acknowledgement_.streams[stream].durable_offset;
-  cursor.sent_offset = std::max(cursor.sent_offset, durable_offset);
+  const Cursor& cursor = cursors_.at(stream);
+  if (acknowledgement_.is_synchronous ||
+      cursor.reader->get_tail().value >= cursor.sent_offset.value + settings_.lazy_send_size) {
+    send_chunks();
+  }
+}
+
+void Shipper::send_chunks() {
+  if (needs_rewind_ || has_other_history_) return;
+  // The streams alternate, because the standby applies only as far as its shortest stream.
+  auto next = cursors_.upper_bound(last_sent_stream_);
+  for (size_t idle_count = 0; idle_count < cursors_.size(); ++next) {
+    if (next == cursors_.end()) next = cursors_.begin();
+    idle_count = send_chunk(next->first, next->second) ? 0 : idle_count + 1;
+  }
+  is_send_blocked_ = std::ranges::any_of(
+      cursors_, [](const auto& entry) { return entry.second.sent_offset < entry.second.reader->get_tail(); });
+}
+
+bool Shipper::send_chunk(StreamIndex stream, Cursor& cursor) {
+  const uint64_t chunk_size = window_.get_chunk_size();
+  if (chunk_size == 0 || !cursor.acknowledged || cursor.sent_offset >= cursor.reader->get_tail())
+    return false;
+  constexpr size_t kMinWindowCount = 4;
   const uint64_t window_size =
       settings_.window_size * kMinWindowCount / std::min(acknowledgement_.streams.size(), kMinWindowCount);
-  while (cursor.sent_offset < cursor.frames->get_tail() &&
-         cursor.sent_offset.value - durable_offset.value < window_size) {
-    SharedBytes frames = cursor.frames->find_frames(cursor.sent_offset);
-    if (frames.empty()) return read_frames(stream, cursor);
-    send_frames(stream, cursor, std::move(frames));
-  }
+  // An incomplete frame does not count, because it may be larger than the window.
+  const AcknowledgedStream& acknowledged = *cursor.acknowledged;
+  const uint64_t incomplete_size = acknowledged.received_offset.value - acknowledged.appended_offset.value;
+  if (cursor.sent_offset.value - acknowledged.durable_offset.value - incomplete_size >= window_size)
+    return false;
+
+  SharedBytes bytes = cursor.reader->find_bytes(cursor.sent_offset, acknowledged.appended_offset);
+  if (bytes.empty()) return false;
+  const bool is_interrupted =
+      is_mutation_enabled(Mutation::kShipPartialRecord) && loop_.generate_random() % 4 == 0;
+  bytes = bytes.get_slice(0, is_interrupted ? sizeof(FrameHeader) + 1 : chunk_size);
+  send_time_ = loop_.get_time();
+  last_sent_stream_ = stream;
+  const RedoOffset offset = std::exchange(cursor.sent_offset, {cursor.sent_offset.value + bytes.size()});
+  const bool requests_receipt = window_.record_send(send_time_, bytes.size());
+  link_.send_chunk({.session_id = acknowledgement_.session_id,
+                    .stream = stream,
+                    .offset = offset,
+                    .requests_receipt = requests_receipt,
+                    .bytes = std::move(bytes)});
+  return !is_interrupted;
 }
 
-void Shipper::read_frames(StreamIndex stream, Cursor& cursor) {
-  if (cursor.is_reading || loop_.get_time() < cursor.next_read_time) return;
-  cursor.is_reading = true;
-  const ReadFrames request{stream, cursor.sent_offset, settings_.read_size};
-  storage_.send_request(request, kReadTimeout, [this, request](Result<FrameRange> range) {
-    const auto entry = cursors_.find(request.stream);
-    if (entry == cursors_.end()) return;
-    Cursor& cursor = entry->second;
-    cursor.is_reading = false;
-    if (cursor.attempt == 0 || cursor.sent_offset != request.offset) return;
-    cursor.is_recycled = !range && range.error().code == ErrorCode::kNotFound;
-    if (!range || range->frames.empty()) {
-      cursor.next_read_time = loop_.get_time() + kReadRetryDelay;
-      return;
-    }
-    // Storage can be ahead of the tail that the writer has seen; the rest follows from memory.
-    send_frames(request.stream, cursor,
-                range->frames.get_slice(0, cursor.frames->get_tail().value - request.offset.value));
-    ship_stream(request.stream);
-  });
+void Shipper::send_report() {
+  report_time_ = loop_.get_time();
+  reported_state_ = host_.get_shipper_state(site_);
+  ShipperReport report{reported_state_, acknowledgement_.receiver_token};
+  for (const auto& [stream, cursor] : cursors_) {
+    if (cursor.acknowledged) report.streams.push_back(stream);
+  }
+  link_.send_report(report);
 }
 
-void Shipper::send_frames(StreamIndex stream, Cursor& cursor, SharedBytes frames) {
-  ShipFrames message{host_.get_shipper_state(site_),
-                     cursor.attempt == 0 ? FencingToken{} : acknowledgement_.receiver_token,
-                     instance_,
-                     stream,
-                     cursor.attempt,
-                     cursor.sent_offset,
-                     std::move(frames)};
-  cursor.sent_offset.value += message.frames.size();
-  cursor.last_send_time = loop_.get_time();
-  if (!message.frames.empty()) cursor.is_recycled = false;
-  route_change_time_ =
-      std::max(route_change_time_,
-               cursor.last_send_time +
-                   static_cast<int>(message.frames.size() / kLargeMessageSize) * kLargeMessageTransferTime);
-  if (is_mutation_enabled(Mutation::kShipPartialRecord) && loop_.generate_random() % 4 == 0) {
-    message.frames = message.frames.get_slice(0, sizeof(FrameHeader) + 1);
-  }
-  if (route_.get_assistant() == InstanceId{}) return link_.send_frames(message);
-  if (RpcClient* assistant = host_.find_peer_client(route_.get_assistant())) {
-    assistant->send_notification(RelayFrames{site_, instance_, std::move(message)});
-  }
-}
-
-void Shipper::maintain_link(std::span<const PeerLinkDelay> peer_delays) {
+void Shipper::maintain_link(std::span<const PeerLinkDelay> /*unused*/) {
   const TimePoint now = loop_.get_time();
-  const InstanceId previous_assistant = route_.get_assistant();
-  link_.probe_connections(std::ranges::any_of(cursors_, [this](const auto& entry) {
-    return get_needed_offset(entry.first) < entry.second.frames->get_tail();
-  }));
-  const bool is_route_up = previous_assistant == InstanceId{}
-                               ? link_.get_delay().has_value()
-                               : host_.find_peer_client(previous_assistant) != nullptr;
-  if (now >= route_change_time_ || !is_route_up) route_.update_route(now, link_.get_delay(), peer_delays);
-  if (route_.get_assistant() != previous_assistant) {
-    spdlog::info("shipping route changed: standby={} shipper={}", site_,
-                 route_.get_assistant() == InstanceId{} ? instance_ : route_.get_assistant());
-    // The next acknowledgement can be a keepalive interval away, and the receiver skips what it already has.
-    for (auto& [stream, cursor] : cursors_) {
-      if (cursor.attempt != 0) start_attempt(stream, cursor);
-      ship_stream(stream);
-      cursor.last_send_time = {};
-    }
-  }
-  for (auto& [stream, cursor] : cursors_) {
-    if (now - cursor.last_send_time >= settings_.keepalive_interval) send_frames(stream, cursor, {});
+  const uint64_t backlog_size = get_backlog_size();
+  link_.maintain_routes(backlog_size > 0);
+  const Duration delay = link_.get_delay();
+  window_.record_round_trip(delay);
+  backlog_limit_.update_limit(now, 0, backlog_size, delay);
+  if (now - send_time_ >= settings_.lazy_send_delay) send_chunks();
+
+  const ShipperState state = host_.get_shipper_state(site_);
+  // The keepalive interval would be most of the lag of a nearby standby.
+  const bool is_limit_due =
+      state.apply_limit != reported_state_.apply_limit && 2 * delay < settings_.keepalive_interval;
+  if (is_limit_due || state.protection_term != reported_state_.protection_term ||
+      now - report_time_ >= settings_.keepalive_interval) {
+    send_report();
   }
 }
 
-void Shipper::start_attempt(StreamIndex stream, Cursor& cursor) {
-  cursor.attempt = loop_.generate_random() | 1;
-  cursor.sent_offset = acknowledgement_.streams[stream].durable_offset;
-}
-
-void Shipper::restart_cursors() {
-  for (auto& [stream, cursor] : cursors_) {
-    cursor.attempt = 0;
-    cursor.last_send_time = {};
-  }
-}
-
-void Shipper::relay_frames(RelayFrames request) {
-  relay_deadlines_[request.origin] = loop_.get_time() + kRelayKeepaliveCount * settings_.keepalive_interval;
-  request.message.shipper = instance_;
-  link_.send_frames(request.message);
-}
-
-void Shipper::process_direct_acknowledgement(const Acknowledgement& acknowledgement) {
-  std::erase_if(relay_deadlines_, [this](const auto& entry) { return entry.second < loop_.get_time(); });
-  for (const auto& [origin, deadline] : relay_deadlines_) {
-    if (RpcClient* peer = host_.find_peer_client(origin)) {
-      peer->send_notification(RelayedAcknowledgement{site_, instance_, acknowledgement});
-    }
-  }
-  // Acknowledgements count from one route only; the late one could name a receiver that has been replaced.
-  if (route_.get_assistant() == InstanceId{}) process_acknowledgement(acknowledgement);
-}
-
-void Shipper::process_relayed_acknowledgement(const RelayedAcknowledgement& relayed) {
-  link_.record_acknowledgement(relayed.acknowledgement);
-  if (relayed.assistant == route_.get_assistant()) process_acknowledgement(relayed.acknowledgement);
+bool Shipper::has_other_history(const Acknowledgement& acknowledgement) const {
+  return std::ranges::any_of(acknowledgement.streams, &AcknowledgedStream::has_other_history) ||
+         std::ranges::any_of(cursors_, [&](const auto& entry) {
+           return entry.first >= acknowledgement.streams.size() ||
+                  acknowledgement.streams[entry.first].received_offset > entry.second.reader->get_tail();
+         });
 }
 
 void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   const ShipperState state = host_.get_shipper_state(site_);
+  const bool is_new_session = acknowledgement.session_id != acknowledgement_.session_id;
   if (acknowledgement.database_id != state.database_id || acknowledgement.epoch != state.epoch ||
-      acknowledgement.streams.size() > kMaxStreamCount) {
+      acknowledgement.streams.size() > kMaxStreamCount ||
+      (!is_new_session && acknowledgement.sequence < acknowledgement_.sequence)) {
     return;
   }
-  has_other_history_ =
-      std::ranges::any_of(acknowledgement.streams, &AcknowledgedStream::has_other_history) ||
-      std::ranges::any_of(cursors_, [&](const auto& entry) {
-        return entry.first >= acknowledgement.streams.size() ||
-               acknowledgement.streams[entry.first].durable_offset > entry.second.frames->get_tail();
-      });
+  has_other_history_ = has_other_history(acknowledgement);
+  needs_rewind_ = needs_rewind_ || is_new_session || has_other_history_;
   if (has_other_history_) return;
 
-  if (acknowledgement.receiver_token != acknowledgement_.receiver_token) restart_cursors();
+  if (acknowledgement.drain_index != acknowledgement_.drain_index) window_.drain_if_congested();
   acknowledgement_ = acknowledgement;
   acknowledgement_time_ = loop_.get_time();
-  for (auto& [stream, cursor] : cursors_) {
-    if (cursor.attempt == 0 || cursor.attempt == acknowledgement.streams[stream].rejected_attempt)
-      start_attempt(stream, cursor);
-    ship_stream(stream);
+  const bool has_new_stream =
+      std::ranges::any_of(cursors_, [](const auto& entry) { return !entry.second.acknowledged; });
+  advance_cursors();
+  if (needs_rewind_) {
+    rewind_cursors();
+  } else if (is_send_blocked_ || has_new_stream) {
+    send_chunks();
   }
+  // The barrier waits for a report that names this receiver and all streams.
+  if (is_new_session || has_new_stream) send_report();
   host_.process_acknowledgement(site_, acknowledgement);
+}
+
+void Shipper::advance_cursors() {
+  uint64_t stored_size = 0;
+  bool has_delivered = false;
+  for (auto& [stream, cursor] : cursors_) {
+    const AcknowledgedStream& current = acknowledgement_.streams[stream];
+    const AcknowledgedStream previous = std::exchange(cursor.acknowledged, current).value_or(current);
+    stored_size +=
+        current.durable_offset.value - std::min(previous.durable_offset, current.durable_offset).value;
+    has_delivered = has_delivered || current.received_offset > previous.received_offset;
+    cursor.sent_offset = std::max(cursor.sent_offset, current.received_offset);
+  }
+  if (!needs_rewind_) window_.record_delivery(acknowledgement_time_, get_in_flight_size());
+  link_.check_delivery(has_delivered, !needs_rewind_ && window_.get_in_flight_size() > 0);
+  backlog_limit_.update_limit(acknowledgement_time_, stored_size, get_backlog_size(), link_.get_delay());
+}
+
+void Shipper::rewind_cursors() {
+  needs_rewind_ = false;
+  for (auto& [stream, cursor] : cursors_) {
+    if (cursor.acknowledged) cursor.sent_offset = cursor.acknowledged->received_offset;
+  }
+  window_.discard_samples(0);
+  send_chunks();
+}
+
+uint64_t Shipper::get_backlog_size() const {
+  uint64_t size = 0;
+  for (const auto& [stream, cursor] : cursors_) {
+    if (cursor.acknowledged)
+      size += cursor.reader->get_tail().value - cursor.acknowledged->durable_offset.value;
+  }
+  return size;
+}
+
+uint64_t Shipper::get_in_flight_size() const {
+  uint64_t size = 0;
+  for (const auto& [stream, cursor] : cursors_) {
+    if (cursor.acknowledged) size += cursor.sent_offset.value - cursor.acknowledged->received_offset.value;
+  }
+  return size;
 }
 
 RedoOffset Shipper::get_needed_offset(StreamIndex stream) const {
@@ -187,7 +191,7 @@ RedoOffset Shipper::get_needed_offset(StreamIndex stream) const {
 StandbyLinkStatus Shipper::get_status() const {
   StandbyLinkStatus status;
   status.site = site_;
-  status.round_trip = link_.get_delay();
+  status.round_trip = link_.get_direct_delay();
   status.silence = loop_.get_time() - acknowledgement_time_;
   status.is_protecting = acknowledgement_.protecting_term != 0 &&
                          acknowledgement_.protecting_term == host_.get_shipper_state(site_).protection_term;
@@ -195,9 +199,10 @@ StandbyLinkStatus Shipper::get_status() const {
     status.durable[stream] = acknowledgement_.streams[stream].durable_scn;
   }
   status.apply_stall_time = acknowledgement_.apply_stall_time;
-  status.assistant = route_.get_assistant();
+  status.is_backlog_full = acknowledgement_.credit.is_backlog_full();
+  status.assistant = link_.get_assistant();
   status.needs_seed = has_other_history_ || std::ranges::any_of(cursors_, [](const auto& entry) {
-                        return entry.second.is_recycled;
+                        return entry.second.reader->is_recycled();
                       });
   return status;
 }

@@ -2,26 +2,26 @@
 
 #include <map>
 
-#include "cluster/shipping/recent_frames.h"
-#include "cluster/shipping/route_selector.h"
+#include "cluster/shipping/backlog_limit.h"
+#include "cluster/shipping/send_window.h"
 #include "cluster/shipping/standby_link.h"
+#include "cluster/shipping/stream_reader.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
 
-// The writer, as its shippers see it.
+// The writer of the streams, as its shippers see it.
 class ShipperHost {
  public:
   virtual ~ShipperHost() = default;
   [[nodiscard]] virtual ShipperState get_shipper_state(const std::string& site) const = 0;
   // Only acknowledgements of the own database, epoch and history arrive here.
   virtual void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) = 0;
-  // nullptr if `instance` is not a member.
-  [[nodiscard]] virtual RpcClient* find_peer_client(InstanceId instance) = 0;
+  // Unused.
+  [[nodiscard]] virtual RpcClient* find_peer_client(InstanceId /*instance*/) { return nullptr; }
 };
 
-// Ships the streams that one primary instance writes to one standby, from wherever its receiver reports that
-// they end: from memory, or from storage after an outage or an adoption. It also relays for peers.
+// Ships the streams that one primary instance writes to one standby, from wherever they end there.
 class Shipper {
  public:
   Shipper(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
@@ -29,17 +29,21 @@ class Shipper {
 
   // `frames` must stay valid until remove_stream.
   void add_stream(StreamIndex stream, const RecentFrames& frames);
-  void remove_stream(StreamIndex stream) { cursors_.erase(stream); }
+  void remove_stream(StreamIndex stream);
+  // Call it when the tail of `stream` has advanced.
   void ship_stream(StreamIndex stream);
   // Call it every few milliseconds.
-  void maintain_link(std::span<const PeerLinkDelay> peer_delays);
+  void maintain_link(std::span<const PeerLinkDelay> unused = {});
 
-  void relay_frames(RelayFrames request);
-  void process_relayed_acknowledgement(const RelayedAcknowledgement& relayed);
+  // Unused.
+  void relay_frames(const RelayFrames&) {}
+  void process_relayed_acknowledgement(const RelayedAcknowledgement&) {}
+  [[nodiscard]] std::optional<Duration> get_link_delay() const { return std::nullopt; }
 
+  // If commits wait for this standby: how many bytes of redo the instance may issue beyond its RecentFrames.
+  [[nodiscard]] uint64_t get_commit_credit() const { return backlog_limit_.get_credit(get_backlog_size()); }
   // The offset before which this standby needs no frame of `stream` from memory.
   [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
-  [[nodiscard]] std::optional<Duration> get_link_delay() const { return link_.get_delay_with_stalls(); }
   [[nodiscard]] const std::string& get_site() const { return site_; }
   [[nodiscard]] TimePoint get_delivery_time() const { return link_.get_delivery_time(); }
   [[nodiscard]] const Acknowledgement& get_last_acknowledgement() const { return acknowledgement_; }
@@ -47,36 +51,40 @@ class Shipper {
 
  private:
   struct Cursor {
-    const RecentFrames* frames = nullptr;
-    uint64_t attempt = 0;  // 0 until an acknowledgement tells where to start.
+    std::unique_ptr<StreamReader> reader;
+    std::optional<AcknowledgedStream> acknowledged;  // Empty until an acknowledgement tells where to start.
     RedoOffset sent_offset;
-    TimePoint last_send_time;
-    TimePoint next_read_time;
-    bool is_reading = false;
-    bool is_recycled = false;
   };
 
-  void process_direct_acknowledgement(const Acknowledgement& acknowledgement);
+  [[nodiscard]] bool has_other_history(const Acknowledgement& acknowledgement) const;
   void process_acknowledgement(const Acknowledgement& acknowledgement);
-  void start_attempt(StreamIndex stream, Cursor& cursor);
-  void restart_cursors();
-  void read_frames(StreamIndex stream, Cursor& cursor);
-  void send_frames(StreamIndex stream, Cursor& cursor, SharedBytes frames);
+  void advance_cursors();
+  void rewind_cursors();
+  void send_chunks();
+  // Returns whether it has sent a chunk.
+  bool send_chunk(StreamIndex stream, Cursor& cursor);
+  void send_report();
+  [[nodiscard]] uint64_t get_backlog_size() const;
+  [[nodiscard]] uint64_t get_in_flight_size() const;
 
   EventLoop& loop_;
-  InstanceId instance_;
+  std::string own_site_;
   std::string site_;
   const ShippingSettings& settings_;
   ShipperHost& host_;
   StandbyLink link_;
-  RouteSelector route_;
-  RpcClient storage_;
+  SendWindow window_;
+  BacklogLimit backlog_limit_;
   std::map<StreamIndex, Cursor> cursors_;
+  StreamIndex last_sent_stream_ = 0;
   Acknowledgement acknowledgement_;
   TimePoint acknowledgement_time_;
-  TimePoint route_change_time_;  // A working route is kept until then.
+  TimePoint send_time_;
+  TimePoint report_time_;
+  ShipperState reported_state_;
+  bool is_send_blocked_ = false;  // The last send_chunks left bytes behind.
+  bool needs_rewind_ = false;     // The next acknowledgement shows that the route works, and where to resume.
   bool has_other_history_ = false;
-  std::map<InstanceId, TimePoint> relay_deadlines_;  // The peers that get this link's acknowledgements.
 };
 
 }  // namespace redoguard

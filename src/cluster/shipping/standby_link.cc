@@ -1,126 +1,127 @@
 #include "cluster/shipping/standby_link.h"
 
+#include <spdlog/spdlog.h>
+
 namespace redoguard {
 namespace {
 
-// A stall can precede the send of a probe, the next tick, and the read of its reply. A probe that outlasts
-// more was delayed by the link; discounting them all would hide any delay from a loop that always waits for a
-// core.
-constexpr int kMaxDiscountedStallCount = 3;
+// Replaces late_link_margin if no commit waits for the standby, or the direct route is still connecting.
+constexpr Duration kLongLateLinkMargin = 100ms;
+// In addition to this many round trips, which cover a handshake.
+constexpr Duration kDataTimeout = 500ms;
+constexpr int kDataTimeoutRoundTripCount = 5;
 
 }  // namespace
 
-StandbyLink::StandbyLink(EventLoop& loop, const SiteTopology& standby, const ShippingSettings& settings,
-                         std::function<void(const Acknowledgement&)> on_acknowledgement)
+StandbyLink::StandbyLink(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
+                         const ShippingSettings& settings, Callbacks callbacks)
     : loop_(loop),
+      instance_(identity.instance),
+      site_(standby.name),
       settings_(settings),
-      on_acknowledgement_(std::move(on_acknowledgement)),
-      last_call_time_(loop.get_time()),
-      delivery_time_(last_call_time_) {
-  for (uint32_t index = 0; index < standby.instance_count; ++index) {
-    endpoints_.push_back(
-        {{standby.name, {index + 1}, Service::kReceiver},
-         {settings.link_timeout, settings.stall_threshold, last_call_time_},
-         {failure_timing::kReceiverLinkTimeout, failure_timing::kReceiverEvidenceLifetime, last_call_time_}});
+      callbacks_(std::move(callbacks)),
+      locator_(loop, standby, settings),
+      selector_(settings),
+      delivery_time_(loop.get_time()),
+      data_detector_(kDataTimeout, failure_timing::kStandbySilenceLimit, delivery_time_) {
+  create_route(kDirectRoute, {site_, {}, Service::kIngest});
+  if (!settings.is_assistance_enabled) return;
+  const auto own_site = std::ranges::find(identity.sites, identity.site, &SiteTopology::name);
+  for (uint32_t peer = 1; peer <= own_site->instance_count; ++peer) {
+    if (peer != instance_.value) create_route(peer, {identity.site, {peer}, Service::kRelay});
   }
-  for (Endpoint& endpoint : endpoints_) connect_endpoint(endpoint);
 }
 
-void StandbyLink::connect_endpoint(Endpoint& endpoint) {
-  if (receiver_ == &endpoint) receiver_ = nullptr;
-  endpoint.client = std::make_unique<RpcClient>(loop_, endpoint.address);
-  RpcClient& client = *endpoint.client;
-  client.handle_notification<LinkProbeReply>([this, &endpoint](LinkProbeReply) {
-    exclude_stall_from_round_trips();
-    const TimePoint now = loop_.get_time();
-    endpoint.connection_detector.record_progress(now);
-    endpoint.receiver_detector.count_silence(now);
-    endpoint.round_trip = now - endpoint.probe_time;
-    endpoint.round_trip_with_stalls = now - endpoint.probe_send_time;
-    endpoint.is_probe_pending = false;
-  });
-  client.handle_notification<Acknowledgement>([this, &endpoint](const Acknowledgement& acknowledgement) {
-    record_acknowledgement(acknowledgement);
-    endpoint.connection_detector.record_progress(loop_.get_time());
-    receiver_ = &endpoint;
-    on_acknowledgement_(acknowledgement);
-  });
-  client.handle_close([this, &endpoint] {
-    if (receiver_ == &endpoint) receiver_ = nullptr;
-  });
-  endpoint.round_trip.reset();
-  endpoint.connection_detector.record_progress(loop_.get_time());
-  send_probe(endpoint);
+void StandbyLink::create_route(RouteIndex index, const Address& address) {
+  Route::Callbacks callbacks{std::bind_front(&StandbyLink::process_probe_reply, this, index),
+                             std::bind_front(&StandbyLink::process_acknowledgement, this, index),
+                             [this, index] {
+                               if (index == current_) callbacks_.on_data_close();
+                             }};
+  routes_.erase(index);
+  routes_.try_emplace(index, loop_, site_, address, settings_, std::move(callbacks));
+  selector_.reset_route(index);
 }
 
-void StandbyLink::send_probe(Endpoint& endpoint) {
-  endpoint.probe_send_time = endpoint.probe_time = loop_.get_time();
-  endpoint.probe_stall_count = 0;
-  endpoint.is_probe_pending = true;
-  endpoint.client->send_notification(
-      LinkProbe{endpoint.round_trip && endpoint.receiver_detector.has_failed()});
+void StandbyLink::follow_receiver() {
+  const Address address{site_, locator_.get_receiver(), Service::kRelay};
+  const auto route = routes_.find(kReceiverRoute);
+  if (route == routes_.end() ? address.instance == InstanceId{} : route->second.get_address() == address)
+    return;
+  create_route(kReceiverRoute, address);
+  if (current_ == kReceiverRoute) callbacks_.on_data_close();
 }
 
-void StandbyLink::record_acknowledgement(const Acknowledgement& acknowledgement) {
-  if (!acknowledgement.has_new_input) return;
-  delivery_time_ = loop_.get_time();
-  for (Endpoint& endpoint : endpoints_) endpoint.receiver_detector.record_progress(delivery_time_);
-}
-
-// Time in which this loop was stalled says nothing about the link.
-void StandbyLink::exclude_stall_from_round_trips() {
+void StandbyLink::maintain_routes(bool has_unacknowledged_frames) {
   const TimePoint now = loop_.get_time();
-  const Duration stall = now - std::exchange(last_call_time_, now);
-  if (stall <= settings_.stall_threshold) return;
-  for (Endpoint& endpoint : endpoints_) {
-    if (++endpoint.probe_stall_count <= kMaxDiscountedStallCount)
-      endpoint.probe_time = std::min(endpoint.probe_time + stall, now);
-  }
+  locator_.probe_instances();
+  follow_receiver();
+  selector_.check_direct_route(now);
+  adopt_selected_route();
+  for (const RouteIndex index : selector_.take_due_probes(now, has_unacknowledged_frames))
+    routes_.at(index).send_probe(index == current_);
 }
 
-Duration StandbyLink::get_probe_interval(const Endpoint& endpoint, bool has_unacknowledged_frames) const {
-  if (&endpoint == receiver_ && has_unacknowledged_frames) {
-    return std::min(2 * endpoint.round_trip.value_or(0s), settings_.idle_probe_interval);
-  }
-  // A new receiver announces itself on an open connection, so that needs probes only against link_timeout.
-  const bool is_spare = receiver_ != nullptr && &endpoint != receiver_ && endpoint.client->has_connection() &&
-                        last_call_time_ - delivery_time_ < failure_timing::kStandbySilenceLimit;
-  return is_spare ? settings_.link_timeout / 6 : settings_.idle_probe_interval;
+void StandbyLink::process_probe_reply(RouteIndex index, TimePoint send_time) {
+  const bool is_connecting = current_ == kDirectRoute && !get_current_route().is_established();
+  selector_.record_reply(
+      loop_.get_time(), index, send_time,
+      is_synchronous_ && !is_connecting ? settings_.late_link_margin : kLongLateLinkMargin);
+  if (selector_.is_leading(index)) routes_.at(index).open_data_connections();
+  adopt_selected_route();
 }
 
-void StandbyLink::probe_connections(bool has_unacknowledged_frames) {
-  exclude_stall_from_round_trips();
+void StandbyLink::adopt_selected_route() {
+  if (selector_.get_current_route() == current_) return;
+  get_current_route().close_data_connections();
+  get_current_route().send_probe(false);
+  current_ = selector_.get_current_route();
+  get_current_route().send_probe(true);
+  data_detector_.record_progress(loop_.get_time());
+  const Address& address = get_current_route().get_address();
+  spdlog::info("shipping route changed: standby={} relay={}", site_,
+               current_ == kDirectRoute ? "none" : fmt::format("{}.{}", address.site, address.instance));
+  callbacks_.on_route_change();
+}
+
+// Only the current route counts; a late one could describe a session that has been replaced.
+void StandbyLink::process_acknowledgement(RouteIndex index, const Acknowledgement& acknowledgement) {
+  if (index != current_) return;
   const TimePoint now = loop_.get_time();
-  for (Endpoint& endpoint : endpoints_) {
-    endpoint.connection_detector.count_silence(now);
-    const bool is_probe_due =
-        now - endpoint.probe_time >= get_probe_interval(endpoint, has_unacknowledged_frames);
-    if (endpoint.client->has_connection() ? endpoint.connection_detector.has_failed() : is_probe_due) {
-      connect_endpoint(endpoint);
-    } else if (is_probe_due && !endpoint.is_probe_pending) {
-      send_probe(endpoint);
-    }
-  }
+  if (control_input_count_ != acknowledgement.control_input_count) delivery_time_ = now;
+  if (data_input_count_ != acknowledgement.data_input_count) data_detector_.record_progress(now);
+  control_input_count_ = acknowledgement.control_input_count;
+  data_input_count_ = acknowledgement.data_input_count;
+  is_synchronous_ = acknowledgement.is_synchronous;
+  locator_.record_acknowledgement(acknowledgement);
+  callbacks_.on_acknowledgement(acknowledgement);
 }
 
-void StandbyLink::send_frames(const ShipFrames& message) {
-  // Each stream has a window, but repeated attempts could queue several windows on a stalled connection.
-  if (receiver_ != nullptr &&
-      receiver_->client->get_queued_size() <= settings_.window_size * kMaxStreamCount) {
-    receiver_->client->send_notification(message);
-  }
+void StandbyLink::check_delivery(bool has_delivered, bool has_bytes_in_flight) {
+  const TimePoint now = loop_.get_time();
+  if (has_delivered) selector_.record_delivery(now);
+  if (has_delivered || !has_bytes_in_flight) return data_detector_.record_progress(now);
+  data_detector_.count_silence(now);
+  if (data_detector_.get_silence() < kDataTimeout + kDataTimeoutRoundTripCount * get_delay()) return;
+  spdlog::warn("reconnecting because no redo arrives: standby={} silence_ms={}", site_,
+               data_detector_.get_silence() / 1ms);
+  data_detector_.record_progress(now);
+  get_current_route().close_data_connections();
+  callbacks_.on_data_close();
 }
 
-std::optional<Duration> StandbyLink::get_delay() const {
-  if (receiver_ == nullptr) return std::nullopt;
-  if (!receiver_->is_probe_pending) return receiver_->round_trip;
-  return std::max(receiver_->round_trip.value_or(0s), loop_.get_time() - receiver_->probe_time);
+void StandbyLink::send_chunk(RedoChunk chunk) {
+  chunk.shipper = get_assistant() == InstanceId{} ? instance_ : get_assistant();
+  get_current_route().send_chunk(std::move(chunk));
 }
 
-std::optional<Duration> StandbyLink::get_delay_with_stalls() const {
-  if (!get_delay()) return std::nullopt;
-  return std::max(receiver_->round_trip_with_stalls,
-                  receiver_->is_probe_pending ? loop_.get_time() - receiver_->probe_send_time : 0ns);
+Duration StandbyLink::get_delay() const {
+  return selector_.get_delay(loop_.get_time(), current_).value_or(settings_.link_timeout);
+}
+
+std::optional<Duration> StandbyLink::get_direct_delay() const {
+  if (!routes_.at(kDirectRoute).is_established()) return std::nullopt;
+  return selector_.get_delay(loop_.get_time(), kDirectRoute);
 }
 
 }  // namespace redoguard

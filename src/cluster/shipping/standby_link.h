@@ -1,60 +1,67 @@
 #pragma once
 
-#include "cluster/shipping/messages.h"
-#include "cluster/shipping/settings.h"
-#include "common/runtime/failure_detector.h"
+#include "cluster/shipping/receiver_locator.h"
+#include "cluster/shipping/route.h"
+#include "cluster/shipping/route_selector.h"
 
 namespace redoguard {
 
-// One primary instance's connections to one standby site. It stays connected to every instance there, so a
-// new receiver announces itself with its first acknowledgement and nobody has to search for it.
+// One primary instance's routes to one standby's ingest: directly, through each peer, and through the
+// standby's receiver. It uses one of them at a time.
 class StandbyLink {
  public:
-  StandbyLink(EventLoop& loop, const SiteTopology& standby, const ShippingSettings& settings,
-              std::function<void(const Acknowledgement&)> on_acknowledgement);
-
-  // Probes the connections and replaces silent ones. Call it every few milliseconds. The receiver is probed
-  // often only with `has_unacknowledged_frames`, because a late link delays nothing otherwise.
-  void probe_connections(bool has_unacknowledged_frames);
-  // Call it for an acknowledgement that arrived by another route.
-  void record_acknowledgement(const Acknowledgement& acknowledgement);
-  // When the receiver last confirmed that it gets input, by any route.
-  [[nodiscard]] TimePoint get_delivery_time() const { return delivery_time_; }
-  // Drops the message if no receiver is connected.
-  void send_frames(const ShipFrames& message);
-  // The round trip to the receiver, or the age of an unanswered probe if that is longer. It excludes
-  // stalls of the own loop.
-  [[nodiscard]] std::optional<Duration> get_delay() const;
-  // What a peer must expect for the frames that this instance relays.
-  [[nodiscard]] std::optional<Duration> get_delay_with_stalls() const;
-
- private:
-  struct Endpoint {
-    Address address;
-    FailureDetector connection_detector;
-    // Its silence is the time since delivery_time_ in which this endpoint answered probes.
-    FailureDetector receiver_detector;
-    std::unique_ptr<RpcClient> client;
-    TimePoint probe_send_time;
-    TimePoint probe_time;  // `probe_send_time` plus the discounted stalls.
-    int probe_stall_count = 0;
-    bool is_probe_pending = false;
-    std::optional<Duration> round_trip;
-    Duration round_trip_with_stalls{};
+  struct Callbacks {
+    std::function<void(const Acknowledgement&)> on_acknowledgement;
+    // After each of these, the chunks that the standby has not received must be sent again.
+    std::function<void()> on_route_change;
+    std::function<void()> on_data_close;
   };
 
-  [[nodiscard]] Duration get_probe_interval(const Endpoint& endpoint, bool has_unacknowledged_frames) const;
-  void exclude_stall_from_round_trips();
-  void send_probe(Endpoint& endpoint);
-  void connect_endpoint(Endpoint& endpoint);
+  StandbyLink(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
+              const ShippingSettings& settings, Callbacks callbacks);
+
+  // Probes the routes and replaces silent connections. Call it every few milliseconds.
+  void maintain_routes(bool has_unacknowledged_frames);
+  // Call it for each acknowledgement. `has_delivered` means that a received_offset has advanced.
+  void check_delivery(bool has_delivered, bool has_bytes_in_flight);
+  void send_report(const ShipperReport& report) { get_current_route().send_report(report); }
+  void send_chunk(RedoChunk chunk);
+
+  // The peer that relays the redo; 0 if it takes this instance's own link.
+  [[nodiscard]] InstanceId get_assistant() const { return {current_ == kReceiverRoute ? 0 : current_}; }
+  // The round trip of the current route, or the age of an unanswered probe if that is longer.
+  [[nodiscard]] Duration get_delay() const;
+  // The same for the direct route; empty while that is down.
+  [[nodiscard]] std::optional<Duration> get_direct_delay() const;
+  // When the standby last confirmed that it gets input.
+  [[nodiscard]] TimePoint get_delivery_time() const { return delivery_time_; }
+
+ private:
+  // The index of a route through a peer is that peer's identifier.
+  static constexpr RouteIndex kReceiverRoute = UINT32_MAX;
+
+  [[nodiscard]] Route& get_current_route() { return routes_.at(current_); }
+  void create_route(RouteIndex index, const Address& address);
+  void follow_receiver();
+  void process_probe_reply(RouteIndex index, TimePoint send_time);
+  void process_acknowledgement(RouteIndex index, const Acknowledgement& acknowledgement);
+  void adopt_selected_route();
 
   EventLoop& loop_;
+  InstanceId instance_;
+  std::string site_;
   const ShippingSettings& settings_;
-  std::function<void(const Acknowledgement&)> on_acknowledgement_;
-  std::vector<Endpoint> endpoints_;
-  Endpoint* receiver_ = nullptr;
-  TimePoint last_call_time_;
+  Callbacks callbacks_;
+  ReceiverLocator locator_;
+  RouteSelector selector_;
+  std::map<RouteIndex, Route> routes_;
+  RouteIndex current_ = kDirectRoute;
+  bool is_synchronous_ = true;
+  uint64_t control_input_count_ = 0;
   TimePoint delivery_time_;
+  uint64_t data_input_count_ = 0;
+  // Its silence is the time in which acknowledgements arrived and the bytes in flight did not.
+  FailureDetector data_detector_;
 };
 
 }  // namespace redoguard

@@ -29,6 +29,8 @@ class StorageServer {
     loop_.post_task([this] { control_queue_.enqueue_task(start_serving()); });
   }
 
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+
  private:
   static constexpr size_t kMaxQueuedRequestCount = 1024;
 
@@ -217,5 +219,7 @@ StorageService::StorageService(Runtime& runtime, Disk& disk, const StorageSettin
     : server_(std::make_unique<StorageServer>(runtime, disk, settings)) {}
 
 StorageService::~StorageService() = default;
+
+EventLoop& StorageService::get_loop() const { return server_->get_loop(); }
 
 }  // namespace redoguard

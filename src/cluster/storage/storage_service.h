@@ -14,6 +14,9 @@ class StorageService {
   StorageService(Runtime& runtime, Disk& disk, const StorageSettings& settings);
   ~StorageService();
 
+  // The loop that appends redo. A client on it needs no thread switch.
+  [[nodiscard]] EventLoop& get_loop() const;
+
  private:
   std::unique_ptr<StorageServer> server_;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/shipping/redo_ingest.h"
 #include "cluster/storage/storage_service.h"
 #include "commands/admin/process_description.h"
 #include "commands/server/component_settings.h"
@@ -34,6 +35,7 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   settings.site = site.name;
   for (const SiteConfig& other_site : config.sites) settings.sites.push_back(other_site.name);
   const StorageService service(**runtime, **disk, settings);
+  RedoIngest ingest(service.get_loop(), site.name);
   const ProcessDescriber describer(**runtime, config);
   (*runtime)->start_threads();
   spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,

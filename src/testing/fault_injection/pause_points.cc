@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "cluster/shipping/messages.h"
 #include "common/protocol/storage_messages.h"
 #include "common/runtime/client_connection.h"
 #include "testing/fault_injection/loop_stall.h"
@@ -26,6 +27,10 @@ std::string_view get_request_name(uint16_t type) {
       return "OpenStream";
     case AppendFrames::kType:
       return "AppendFrames";
+    case OpenIngest::kType:
+      return "OpenIngest";
+    case RenewIngest::kType:
+      return "RenewIngest";
     case ReadFrames::kType:
       return "ReadFrames";
     case TruncateStreams::kType:
@@ -82,6 +87,7 @@ class PausingConnection final : public Connection {
   }
 
   [[nodiscard]] size_t get_queued_size() const override { return connection_->get_queued_size(); }
+  [[nodiscard]] uint64_t get_read_count() const override { return connection_->get_read_count(); }
 
  private:
   void pause_if_requested(std::string_view phase, std::string_view request_name) const {

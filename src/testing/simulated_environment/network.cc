@@ -100,7 +100,20 @@ class Network::SimulatedListener final : public Listener {
 void Network::heal_link(const Host& source, const Host& destination) {
   Link& link = get_link(source, destination);
   REDOGUARD_CHECK(link.cut_count > 0, "source={} destination={}", source.get_name(), destination.get_name());
-  if (--link.cut_count != 0) return;
+  if (--link.cut_count == 0) resume_senders(link);
+}
+
+void Network::set_service_cut(const Host& source, const Host& destination, Service service, bool is_cut) {
+  Link& link = get_link(source, destination);
+  if (is_cut) {
+    link.cut_services.insert(service);
+    return;
+  }
+  link.cut_services.erase(service);
+  resume_senders(link);
+}
+
+void Network::resume_senders(const Link& link) {
   for (const auto& [stream, side] : std::exchange(blocked_senders_[&link], {})) {
     // Each stream resumes at its own retransmission timeout.
     scheduler_.schedule_after(link.delay + scheduler_.draw_duration(0ms, 30ms),
@@ -164,7 +177,12 @@ void Network::close_process(const SimulatedProcess& process) {
 
 void Network::transmit_packet(const StreamPointer& stream, int side, Packet packet) {
   Endpoint& sender = stream->endpoints[side];
-  const Duration delay = sender.link->delay + sender.link->extra_delay;
+  Duration delay = sender.link->delay + sender.link->extra_delay;
+  if (Bottleneck* bottleneck = sender.link->bottleneck.get()) {
+    bottleneck->idle_time = std::max(bottleneck->idle_time, scheduler_.get_time()) +
+                            Duration(packet.get_size() * std::nano::den / bottleneck->bandwidth);
+    delay += bottleneck->idle_time - scheduler_.get_time();
+  }
   packet.arrival_time =
       scheduler_.get_time() + delay + scheduler_.draw_duration(0us, 50us + sender.link->delay / 10);
   packet.arrival_time = std::max(packet.arrival_time, sender.stall_end_time);
@@ -183,7 +201,7 @@ void Network::schedule_delivery(const StreamPointer& stream, int side) {
 void Network::deliver_packets(const StreamPointer& stream, int side) {
   Endpoint& sender = stream->endpoints[side];
   const Endpoint& receiver = stream->endpoints[1 - side];
-  if (sender.link->cut_count != 0) {
+  if (sender.link->cut_count != 0 || sender.link->cut_services.contains(stream->address.service)) {
     blocked_senders_[sender.link].emplace_back(stream, side);
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/runtime/runtime.h"
 #include "testing/simulated_environment/scheduler.h"
@@ -21,11 +22,19 @@ struct Host {
   }
 };
 
+// A first-in, first-out queue without a size limit, which several links may share.
+struct Bottleneck {
+  uint64_t bandwidth = 0;  // Bytes per second.
+  Duration idle_time{};    // When all queued messages will have been transmitted.
+};
+
 // One direction between two hosts.
 struct Link {
   Duration delay = 50us;
   Duration extra_delay{};
-  uint32_t cut_count = 0;  // While positive, messages wait, as they do in a TCP stream.
+  uint32_t cut_count = 0;          // While positive, messages wait, as they do in a TCP stream.
+  std::set<Service> cut_services;  // Likewise for the connections to these services.
+  std::shared_ptr<Bottleneck> bottleneck;
 };
 
 // Ordered, reliable streams between simulated loops.
@@ -39,6 +48,7 @@ class Network {
   // Cuts nest: each cut_link needs one heal_link.
   void cut_link(const Host& source, const Host& destination) { ++get_link(source, destination).cut_count; }
   void heal_link(const Host& source, const Host& destination);
+  void set_service_cut(const Host& source, const Host& destination, Service service, bool is_cut);
   // Closes the connections between two hosts at both ends, and loses their undelivered messages.
   void reset_connections(const Host& first, const Host& second);
   // Delays what some existing connections of `host` carry during the next `duration` until its end. New
@@ -64,6 +74,7 @@ class Network {
   class SimulatedListener;
   using StreamPointer = std::shared_ptr<Stream>;
 
+  void resume_senders(const Link& link);
   // `side` is the index of the sending endpoint.
   void transmit_packet(const StreamPointer& stream, int side, Packet packet);
   void schedule_delivery(const StreamPointer& stream, int side);

@@ -39,6 +39,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"cut-inside-site", &Self::cut_inside_site, 1},
       {"isolate-site", &Self::isolate_site, 1},
       {"delay-link", &Self::delay_link, 2},
+      {"limit-bandwidth", &Self::limit_bandwidth, 2},
       {"reset-connections", &Self::reset_connections, 2},
       {"hang-disk", &Self::hang_disk, 1},
       {"slow-down-disk", &Self::slow_down_disk, 1},

@@ -83,6 +83,7 @@ class FaultInjector {
   void cut_inside_site();
   void isolate_site();
   void delay_link();
+  void limit_bandwidth();
   void reset_connections();
   void hang_disk();
   void slow_down_disk();

@@ -136,6 +136,26 @@ void FaultInjector::delay_link() {
   }
 }
 
+void FaultInjector::limit_bandwidth() {
+  const std::string source_site = operator_.get_configuration().primary_site;
+  const std::string site = draw_other_site(source_site);
+  std::vector<Host> sources = cluster_.list_processes(source_site);
+  if (scheduler_.draw_percent(40)) sources = {scheduler_.draw_element(sources)};
+  const auto bottleneck =
+      std::make_shared<Bottleneck>(Bottleneck{scheduler_.draw_element({256, 1024, 4096}) * kKibibyte});
+  spdlog::info(
+      "fault limited bandwidth: first_source={} source_count={} destination={} bandwidth={} duration_ms={}",
+      sources.front().get_name(), sources.size(), site, bottleneck->bandwidth, fault_duration_ / 1ms);
+  for (const Host& source : sources) {
+    for (const Host& destination : cluster_.list_processes(site)) {
+      Link& link = network_.get_link(source, destination);
+      link.bottleneck = bottleneck;
+      schedule_recovery([&link] { link.bottleneck.reset(); });
+    }
+  }
+  workload_.start_burst(scheduler_.draw_duration(10ms, 200ms));
+}
+
 void FaultInjector::reset_connections() {
   const Host first = draw_process(draw_site());
   const Host second = draw_process(draw_site());
@@ -253,7 +273,7 @@ void FaultInjector::lose_primary_with_unshipped_redo() {
   fault_duration_ = scheduler_.draw_duration(2s, 4s);
   spdlog::info("fault unshipped redo: first_source={} source_count={} duration_ms={}",
                sources.front().get_name(), sources.size(), fault_duration_ / 1ms);
-  cut_links(sources, cluster_.list_instances(configuration.synchronous_site), true);
+  cut_links(sources, cluster_.list_processes(configuration.synchronous_site), true);
   const Duration load_time = scheduler_.draw_duration(5ms, scheduler_.draw_element({30ms, 150ms}));
   workload_.start_burst(load_time);
   scheduler_.run_for(load_time + scheduler_.draw_element({0ms, 0ms, 400ms}));
@@ -297,7 +317,7 @@ void FaultInjector::request_synchronous_standby() {
     const Host source = scheduler_.draw_element(cluster_.list_instances(configuration.primary_site));
     spdlog::info("fault lagging standby: source={} destination={} duration_ms={}", source.get_name(), site,
                  fault_duration_ / 1ms);
-    cut_links({source}, cluster_.list_instances(site), true);
+    cut_links({source}, cluster_.list_processes(site), true);
     workload_.start_burst(20ms);
     scheduler_.run_for(20ms);
   }

@@ -325,21 +325,15 @@ TEST(RegressionTest, OldPrimaryDiskWithFramesOnTheirWayToTheStandbys) {
 // The asynchronous standby holds redo that the old disk lacks, and is down during the comparison.
 TEST(RegressionTest, OldPrimaryDiskWithNewerRedoOnTheAbsentAsynchronousStandby) {
   check_scenario([](Scenario& scenario) {
-    const auto change_links_to_b = [&](auto change_link) {
-      for (const Host& source : scenario.cluster.list_instances("a")) {
-        for (const Host& destination : scenario.cluster.list_instances("b"))
-          (scenario.environment.get_network().*change_link)(source, destination);
-      }
-    };
     // Site b keeps running, because site a would otherwise wait for site c.
     scenario.run_for(1s);
-    change_links_to_b(&Network::cut_link);
+    scenario.set_shipping_cut(true, {"b"});
     const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
     scenario.run_load(100ms);
     scenario.stop_site("c");
     scenario.roll_back_primary(image);
     scenario.run_for(2s);
-    change_links_to_b(&Network::heal_link);
+    scenario.set_shipping_cut(false, {"b"});
     scenario.run_load(200ms);
     scenario.start_site("c");
     scenario.run_load(500ms);

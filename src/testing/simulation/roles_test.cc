@@ -93,10 +93,7 @@ TEST(RolesTest, NoSiteOpensWhenThePrimaryAndItsStandbyHaveOldDisks) {
 
 TEST(RolesTest, OldPrimaryDiskWaitsForTheReplacedStandby) {
   check_scenario([](Scenario& scenario) {
-    for (const Host& source : scenario.cluster.list_instances("a")) {
-      for (const Host& destination : scenario.cluster.list_instances("c"))
-        scenario.environment.get_network().cut_link(source, destination);
-    }
+    scenario.set_shipping_cut(true, {"c"});
     const SimulatedDisk::Image image = scenario.cluster.get_disk("a").copy_image();
     scenario.run_load(50ms);
     // The command would wait for site c, which falls further behind.
@@ -108,10 +105,7 @@ TEST(RolesTest, OldPrimaryDiskWaitsForTheReplacedStandby) {
     for (const char* site : {"b", "c"}) scenario.stop_site(site);
     scenario.roll_back_primary(image);
     scenario.start_site("c");
-    for (const Host& source : scenario.cluster.list_instances("a")) {
-      for (const Host& destination : scenario.cluster.list_instances("c"))
-        scenario.environment.get_network().heal_link(source, destination);
-    }
+    scenario.set_shipping_cut(false, {"c"});
     expect_no_service(scenario, {"a"}, 5s);
     if (scenario.cluster_operator.describe_status().find("compared with site b") == std::string::npos) {
       throw Violation("site a does not ask for site b: {}", scenario.cluster_operator.describe_status());

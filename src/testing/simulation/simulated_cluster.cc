@@ -41,7 +41,6 @@ void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
   writer.max_pending_frame_count = scheduler.draw_element({1, 1, 3});
   writer.pipelined_frame_size = 1;
   writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
-  shipping.stall_threshold = 60ms;
   shipping.keepalive_interval = 50ms;
   shipping.idle_probe_interval = 100ms;
   settings.applier.tick_interval = 25ms;
@@ -135,6 +134,7 @@ void SimulatedCluster::stop_host(const Host& host) {
   std::exchange(node.process, nullptr)->crash_process();
   node.session_loop = nullptr;
   node.instance.reset();
+  node.ingest.reset();
   node.storage.reset();
 }
 
@@ -188,6 +188,8 @@ void SimulatedCluster::create_process(Node& node) {
     storage.site = node.host.site;
     storage.sites = list_sites();
     node.storage = std::make_unique<StorageService>(process, get_disk(node.host.site), storage);
+    node.ingest =
+        std::make_unique<RedoIngest>(node.storage->get_loop(), node.host.site, settings_.instance.shipping);
     return;
   }
   node.session_loop = &process.create_loop("session");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/instance/instance.h"
+#include "cluster/shipping/redo_ingest.h"
 #include "cluster/storage/storage_service.h"
 #include "testing/simulated_environment/memory_store.h"
 #include "testing/simulated_environment/simulated_disk.h"
@@ -33,6 +34,7 @@ class SimulatedCluster {
     SqlSubmitter submitter;
     std::unique_ptr<Instance> instance;
     std::unique_ptr<StorageService> storage;
+    std::unique_ptr<RedoIngest> ingest;
     int stop_count = 0;
     int pause_count = 0;
   };

@@ -46,12 +46,14 @@ class Scenario : public ScenarioContext {
     set_one_way_cut(second_site, first_site, is_cut);
   }
 
-  // From the instances of site a to all other instances.
-  void set_shipping_cut(bool is_cut) {
+  // From the instances of site a to the instances and the ingests of `sites`.
+  void set_shipping_cut(bool is_cut, const std::vector<std::string>& sites = {"b", "c"}) {
     const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
     for (const Host& source : cluster.list_instances("a")) {
-      for (const Host& destination : cluster.list_instances()) {
-        if (destination.site != "a") (environment.get_network().*change_link)(source, destination);
+      for (const std::string& site : sites) {
+        environment.get_network().set_service_cut(source, {site}, Service::kIngest, is_cut);
+        for (const Host& destination : cluster.list_instances(site))
+          (environment.get_network().*change_link)(source, destination);
       }
     }
   }

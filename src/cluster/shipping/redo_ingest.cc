@@ -1,0 +1,175 @@
+#include "cluster/shipping/redo_ingest.h"
+
+#include "cluster/shipping/send_window.h"
+#include "common/base/mutation.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxSubscriberQueueSize = kMebibyte;
+// Beyond this, the applier reads the frames from storage.
+constexpr size_t kMaxReceiverQueueSize = 64 * kMebibyte;
+
+}  // namespace
+
+RedoIngest::RedoIngest(EventLoop& loop, std::string site, const ShippingSettings& settings)
+    : loop_(loop),
+      site_(std::move(site)),
+      keepalive_interval_(settings.keepalive_interval),
+      server_(loop, Service::kIngest),
+      acknowledgement_timer_(loop.create_timer([this] { send_acknowledgements(); })),
+      keepalive_timer_(loop.create_timer([this] { schedule_acknowledgements(); })) {
+  server_.handle_request<OpenIngest>(std::bind_front(&RedoIngest::open_session, this));
+  server_.handle_request<RenewIngest>([this](const RenewIngest& request, auto responder) {
+    server_.send_response(responder, renew_session(request, responder.peer));
+  });
+  server_.handle_notification<RouteProbe>(std::bind_front(&RedoIngest::process_probe, this));
+  server_.handle_notification<RedoChunk>(std::bind_front(&RedoIngest::receive_chunk, this));
+  server_.handle_notification<ShipperReport>(
+      [this](const ShipperReport& report, PeerId) { forward_report(report); });
+  server_.handle_close([this](PeerId peer) {
+    subscribers_.erase(peer);
+    data_connections_.erase(peer);
+    end_session(peer);
+  });
+}
+
+void RedoIngest::open_session(const OpenIngest& request, const Responder<OpenIngest>& responder) {
+  if (request.tokens.empty() || request.tokens.size() > kMaxStreamCount ||
+      sessions_.contains(responder.peer)) {
+    return server_.send_response(
+        responder, make_error(ErrorCode::kInvalidArgument, "invalid or repeated OpenIngest: stream_count={}",
+                              request.tokens.size()));
+  }
+  // Storage cannot distinguish two sessions with the same tokens.
+  const auto previous = std::ranges::find(sessions_, request.tokens[0], [](const auto& entry) {
+    return entry.second.streams[0].get_appender().get_token();
+  });
+  if (previous != sessions_.end()) end_session(previous->first);
+
+  Session& session = sessions_[responder.peer];
+  session.receiver = responder.peer;
+  session.session_id = loop_.generate_random() | 1;
+  for (StreamIndex stream = 0; stream < request.tokens.size(); ++stream) {
+    session.streams.emplace_back(
+        loop_, site_, request.database_id, stream, request.tokens[stream],
+        [this, responder] { activate_session(responder); },
+        [this, &session, stream](const FrameBatch& batch) {
+          process_durable_frames(session, stream, batch);
+        });
+  }
+}
+
+void RedoIngest::activate_session(const Responder<OpenIngest>& responder) {
+  Session& session = sessions_.at(responder.peer);
+  IngestTails response;
+  for (const IngestedStream& stream : session.streams) {
+    if (!stream.get_appender().is_open()) return;
+    response.tails.push_back(stream.get_appender().get_durable_tail());
+  }
+  if (active_session_ != nullptr) end_session(active_session_->receiver);
+  active_session_ = &session;
+  server_.send_response(responder, response);
+}
+
+void RedoIngest::end_session(PeerId receiver) {
+  if (active_session_ != nullptr && active_session_->receiver == receiver) active_session_ = nullptr;
+  if (sessions_.erase(receiver) != 0) server_.close_peer(receiver);
+}
+
+Result<IngestStatus> RedoIngest::renew_session(const RenewIngest& request, PeerId receiver) {
+  if (active_session_ == nullptr || active_session_->receiver != receiver)
+    return make_error(ErrorCode::kFenced, "the ingest has no session on this connection");
+  Session& session = *active_session_;
+  const TimePoint now = loop_.get_time();
+  if (now >= session.deadline || request.acknowledgement.has_urgent_change(session.acknowledgement))
+    schedule_acknowledgements();
+  session.acknowledgement = request.acknowledgement;
+  session.deadline = now + failure_timing::kMembershipLeaseDuration;
+  IngestStatus status;
+  for (const IngestedStream& stream : session.streams) {
+    if (status.failure.empty()) status.failure = stream.get_failure();
+  }
+  return status;
+}
+
+void RedoIngest::process_probe(const RouteProbe& probe, PeerId peer) {
+  server_.send_notification(peer, RouteProbeReply{probe.send_time});
+  if (!probe.requests_acknowledgements) {
+    subscribers_.erase(peer);
+  } else if (subscribers_.try_emplace(peer, Subscriber{probe.route_id}).second) {
+    schedule_acknowledgements(probe.route_id);
+  }
+}
+
+void RedoIngest::receive_chunk(RedoChunk chunk, PeerId peer) {
+  data_connections_[peer] = {chunk.route_id, server_.get_input_count(peer)};
+  if (active_session_ == nullptr || chunk.session_id != active_session_->session_id ||
+      chunk.stream >= active_session_->streams.size()) {
+    return;
+  }
+  if (chunk.requests_receipt || is_mutation_enabled(Mutation::kShipPartialRecord))
+    schedule_acknowledgements(chunk.route_id);
+  IngestedStream& stream = active_session_->streams[chunk.stream];
+  stream.receive_chunk(std::move(chunk));
+}
+
+void RedoIngest::forward_report(const ShipperReport& report) {
+  if (active_session_ != nullptr &&
+      server_.get_queued_size(active_session_->receiver) < kMaxReceiverQueueSize)
+    server_.send_notification(active_session_->receiver, report);
+}
+
+void RedoIngest::process_durable_frames(Session& session, StreamIndex stream, const FrameBatch& batch) {
+  // No commit waits for an asynchronous standby, so its next keepalive is soon enough.
+  if (session.acknowledgement.is_synchronous) schedule_acknowledgements();
+  const bool has_room = server_.get_queued_size(session.receiver) < kMaxReceiverQueueSize;
+  server_.send_notification(session.receiver,
+                            FramesStored{stream, batch.end, session.streams[stream].get_shipper(),
+                                         has_room ? remove_frame_values(batch.frames) : SharedBytes{}});
+}
+
+void RedoIngest::schedule_acknowledgements(std::optional<uint64_t> route_id) {
+  if (active_session_ == nullptr) return;
+  for (auto& [peer, subscriber] : subscribers_) {
+    if (!route_id || subscriber.route_id == route_id) subscriber.is_acknowledgement_due = true;
+  }
+  acknowledgement_timer_->start_after(0s);
+  if (!route_id) keepalive_timer_->start_after(keepalive_interval_);
+}
+
+void RedoIngest::send_acknowledgements() {
+  // Without a running receiver, nobody knows whether this site can apply what it stores.
+  if (active_session_ == nullptr || loop_.get_time() >= active_session_->deadline) return;
+  Acknowledgement acknowledgement = active_session_->acknowledgement;
+  acknowledgement.session_id = active_session_->session_id;
+  acknowledgement.sequence = ++sequence_;
+  acknowledgement.drain_index = loop_.get_time().time_since_epoch() / SendWindow::kDrainInterval;
+  acknowledgement.streams.clear();
+  acknowledgement.streams.reserve(active_session_->streams.size());
+  for (const IngestedStream& stream : active_session_->streams) {
+    acknowledgement.streams.push_back(stream.get_acknowledgement());
+    if (!stream.get_appender().get_failure().empty()) acknowledgement.protecting_term = 0;
+  }
+  for (auto& [peer, subscriber] : subscribers_) {
+    if (!std::exchange(subscriber.is_acknowledgement_due, false) ||
+        server_.get_queued_size(peer) >= kMaxSubscriberQueueSize) {
+      continue;
+    }
+    acknowledgement.control_input_count = server_.get_input_count(peer);
+    acknowledgement.data_input_count = get_data_input_count(subscriber.route_id);
+    server_.send_notification(peer, acknowledgement);
+  }
+}
+
+// Complete chunks do not count: those of a working connection must not hide that the other one is dead.
+uint64_t RedoIngest::get_data_input_count(uint64_t route_id) const {
+  uint64_t count = 0;
+  for (const auto& [peer, connection] : data_connections_) {
+    if (connection.route_id == route_id)
+      count += server_.get_input_count(peer) - connection.counted_input_count;
+  }
+  return count;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/shipping/ingested_stream.h"
+#include "cluster/shipping/settings.h"
+
+namespace redoguard {
+
+// Service::kIngest, in the storage process: appends shipped redo on behalf of the site's receiver, and
+// acknowledges it. Values therefore never pass through an instance of the standby. It is an ordinary client
+// of storage with the receiver's tokens, so whatever fences the receiver fences it too.
+class RedoIngest {
+ public:
+  RedoIngest(EventLoop& loop, std::string site, const ShippingSettings& settings = {});
+
+ private:
+  // Exists for one connection of a receiver.
+  struct Session {
+    PeerId receiver = 0;
+    uint64_t session_id = 0;
+    std::deque<IngestedStream> streams;
+    Acknowledgement acknowledgement;  // From the last RenewIngest.
+    TimePoint deadline;
+  };
+  // The control connection of a current route.
+  struct Subscriber {
+    uint64_t route_id = 0;
+    bool is_acknowledgement_due = false;
+  };
+  struct DataConnection {
+    uint64_t route_id = 0;
+    uint64_t counted_input_count = 0;  // At the end of its last message.
+  };
+
+  void open_session(const OpenIngest& request, const Responder<OpenIngest>& responder);
+  void activate_session(const Responder<OpenIngest>& responder);
+  void end_session(PeerId receiver);
+  [[nodiscard]] Result<IngestStatus> renew_session(const RenewIngest& request, PeerId receiver);
+  void process_probe(const RouteProbe& probe, PeerId peer);
+  void receive_chunk(RedoChunk chunk, PeerId peer);
+  void forward_report(const ShipperReport& report);
+  void process_durable_frames(Session& session, StreamIndex stream, const FrameBatch& batch);
+  // For one route, or for all.
+  void schedule_acknowledgements(std::optional<uint64_t> route_id = std::nullopt);
+  void send_acknowledgements();
+  [[nodiscard]] uint64_t get_data_input_count(uint64_t route_id) const;
+
+  EventLoop& loop_;
+  std::string site_;
+  Duration keepalive_interval_;
+  RpcServer server_;
+  std::map<PeerId, Session> sessions_;
+  Session* active_session_ = nullptr;  // The last one whose tokens storage has accepted.
+  std::map<PeerId, Subscriber> subscribers_;
+  std::map<PeerId, DataConnection> data_connections_;
+  uint64_t sequence_ = 0;
+  std::unique_ptr<Timer> acknowledgement_timer_;
+  std::unique_ptr<Timer> keepalive_timer_;
+};
+
+}  // namespace redoguard
