@@ -12,6 +12,13 @@ asio::ip::tcp::endpoint make_address(const Endpoint& endpoint) {
   return {asio::ip::make_address(endpoint.host), endpoint.port};
 }
 
+// The connections between two sites share a thread. Otherwise a thread that waits for a core would make
+// single links late. The first letters of the names are the sites, so a to b and a to c get different
+// threads.
+size_t get_thread_key(const std::string& source, const std::string& target) {
+  return static_cast<size_t>(source.front()) + static_cast<size_t>(target.front());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LinkProxy>> LinkProxy::start_proxy(std::vector<ProxyRoute> routes, LinkTable table,
@@ -70,15 +77,15 @@ void LinkProxy::accept_next(RouteListener& listener) {
 }
 
 bool LinkProxy::accept_client(RouteListener& listener) {
-  Worker& worker = workers_[accepted_count_ % workers_.size()];
-  TcpSocket client(worker.context);
+  TcpSocket accepted(acceptor_.context);
   asio::ip::tcp::endpoint client_address;
   std::error_code error;
-  listener.acceptor.accept(client, client_address, error);
+  listener.acceptor.accept(accepted, client_address, error);
   if (error) return false;
-  ++accepted_count_;
   std::string source = listener.route.identify_source(client_address);
   if (source.empty()) return true;
+  Worker& worker = workers_[get_thread_key(source, listener.route.target) % workers_.size()];
+  TcpSocket client(worker.context, client_address.protocol(), accepted.release());
   auto session = std::make_shared<ProxySession>(std::move(client), listener.target_address, std::move(source),
                                                 listener.route.target, pool_);
   asio::post(worker.context, [&worker, session = std::move(session)] {

@@ -49,7 +49,6 @@ class LinkProxy {
   std::deque<Worker> workers_;
   Worker acceptor_;
   std::list<RouteListener> listeners_;
-  size_t accepted_count_ = 0;
 };
 
 }  // namespace redoguard

@@ -10,7 +10,8 @@
 namespace redoguard {
 namespace {
 
-uint32_t choose_thread_count() { return std::clamp(measure_machine().core_count / 6, 1U, 6U); }
+// At most one for each pair of sites.
+uint32_t choose_thread_count() { return std::clamp(measure_machine().core_count / 6, 1U, 3U); }
 
 // All members dial the same peer URL, so only the owner of the socket tells them apart.
 std::string identify_etcd_member(const DevCluster& cluster, const asio::ip::tcp::endpoint& client,
@@ -90,9 +91,7 @@ Result<> run_single_proxy(const Endpoint& listen_endpoint, const Endpoint& targe
   const LinkTable table{
       .defaults = {{"client", "server", true, condition}, {"server", "client", true, condition}}};
   const ProxyRoute route{listen_endpoint, target_endpoint, "server", [](const auto&) { return "client"; }};
-  return LinkProxy::start_proxy({route}, table, choose_thread_count()).map([&](const auto&) {
-    signals.wait_for_signal();
-  });
+  return LinkProxy::start_proxy({route}, table, 1).map([&](const auto&) { signals.wait_for_signal(); });
 }
 
 }  // namespace redoguard
