@@ -34,6 +34,7 @@ void Instance::distribute_state(const InstanceState& state) {
   writer_.update_state(state);
 
   const std::lock_guard lock(access_mutex_);
+  view_ = state.view;
   access_.mode = get_access_mode(state);
   access_deadline_ = state.membership_deadline + failure_timing::kMembershipGracePeriod;
   if (access_.mode == AccessMode::kReadWrite)
@@ -42,6 +43,11 @@ void Instance::distribute_state(const InstanceState& state) {
   access_.stream_count = state.view->record.configuration.stream_count;
   const bool is_primary = state.view->record.role == SiteRole::kPrimary;
   if (std::exchange(was_primary_, is_primary) && !is_primary) ++access_.generation;
+}
+
+std::optional<SiteView> Instance::get_view() const {
+  const std::lock_guard lock(access_mutex_);
+  return view_;
 }
 
 Engine::Access Instance::get_access() const {

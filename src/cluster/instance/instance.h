@@ -27,6 +27,8 @@ class Instance final : public Engine {
 
   // Finishes the running commits and leaves the site. Thread-safe; `callback` runs on the agent's loop.
   void drain_instance(std::function<void()> callback) { agent_.leave_site(std::move(callback)); }
+  // The last view that the components were given. Thread-safe.
+  [[nodiscard]] std::optional<SiteView> get_view() const;
 
   [[nodiscard]] Access get_access() const override;
   [[nodiscard]] SnapshotSource& get_snapshot_source() override { return snapshot_reader_; }
@@ -45,6 +47,7 @@ class Instance final : public Engine {
   SnapshotReader snapshot_reader_;
 
   mutable std::mutex access_mutex_;
+  std::optional<SiteView> view_;
   Access access_;
   TimePoint access_deadline_;
   bool was_primary_ = false;

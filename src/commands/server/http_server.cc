@@ -4,9 +4,11 @@
 
 namespace redoguard {
 
-HttpServer::HttpServer(Engine& engine, const PgwireServer& sessions, InstanceMonitor& monitor)
+HttpServer::HttpServer(Engine& engine, const PgwireServer& sessions, const ValueCollector& collector,
+                       InstanceMonitor& monitor)
     : engine_(engine),
       sessions_(sessions),
+      collector_(collector),
       monitor_(monitor),
       listener_(std::bind_front(&HttpServer::handle_request, this)) {}
 
@@ -17,7 +19,8 @@ void HttpServer::handle_request(const HttpRequest& request, const HttpListener::
   if (request.path != "/metrics") return send_response({404, "unknown path\n"});
   monitor_.collect_sample([this, send_response](const MonitorSample& sample) {
     send_response(
-        {200, format_metrics(get_health(), sessions_.get_statistics(), sample), "text/plain; version=0.0.4"});
+        {200, format_metrics(get_health(), sessions_.get_statistics(), collector_.get_statistics(), sample),
+         "text/plain; version=0.0.4"});
   });
 }
 

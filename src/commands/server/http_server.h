@@ -5,6 +5,7 @@
 #include "commands/server/health.h"
 #include "commands/server/instance_monitor.h"
 #include "platform/config/config.h"
+#include "query/collector/value_collector.h"
 #include "query/pgwire/server.h"
 
 namespace redoguard {
@@ -13,7 +14,8 @@ namespace redoguard {
 // loop must stop before it is destroyed.
 class HttpServer {
  public:
-  HttpServer(Engine& engine, const PgwireServer& sessions, InstanceMonitor& monitor);
+  HttpServer(Engine& engine, const PgwireServer& sessions, const ValueCollector& collector,
+             InstanceMonitor& monitor);
 
   [[nodiscard]] Result<> start_server(const Endpoint& endpoint) {
     return listener_.start_listening(endpoint);
@@ -29,6 +31,7 @@ class HttpServer {
 
   Engine& engine_;
   const PgwireServer& sessions_;
+  const ValueCollector& collector_;
   InstanceMonitor& monitor_;
   std::atomic<bool> is_draining_ = false;
   HttpListener listener_;

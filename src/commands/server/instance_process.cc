@@ -42,6 +42,7 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   const ConfigurationStoreFactory create_store = make_etcd_store_factory(config, process);
   const std::unique_ptr<ProgramExecutor> executor = make_sql_program_executor();
   Instance instance(**runtime, identity, make_instance_settings(config), *executor, create_store);
+  const ValueCollector collector(**runtime, identity, {}, instance, [&] { return instance.get_view(); });
   InstanceMonitor monitor(**runtime, identity, create_store);
   const ProcessDescriber describer(**runtime, config);
 
@@ -52,7 +53,7 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   };
   const auto server = PgwireServer::start_server(std::move(pgwire_settings), instance);
   if (!server) return tl::unexpected(server.error());
-  HttpServer http_server(instance, **server, monitor);
+  HttpServer http_server(instance, **server, collector, monitor);
   if (auto result = http_server.start_server({(*instance_config)->host, (*instance_config)->http_port});
       !result)
     return result;

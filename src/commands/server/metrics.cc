@@ -88,6 +88,17 @@ void add_applier_metrics(MetricSet& metrics, const ApplierStatus& applier) {
   metrics.add_sample("applier_failed", "1 if apply has stopped.", !applier.failure.empty());
 }
 
+void add_collector_metrics(MetricSet& metrics, const CollectorStatistics& collector) {
+  metrics.add_sample("values_live_bytes", "Size of the large values that rows reference.",
+                     collector.live_size);
+  metrics.add_sample("values_stored_bytes", "Segments that are kept only for their values.",
+                     collector.stored_size);
+  metrics.add_sample("values_relocated_total", "Values moved out of sparse segments.",
+                     collector.relocated_row_count);
+  metrics.add_sample("values_relocated_bytes_total", "Values written by relocations.",
+                     collector.relocated_size);
+}
+
 void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
   const Labels labels = {{"site", site.name}};
   metrics.add_sample("site_role", "1 for the role of a site.", 1, {{"site", site.name}, {"role", site.role}});
@@ -134,6 +145,11 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
                        labels);
     metrics.add_sample("storage_damaged", "1 if a damaged frame or page was found.", !storage.damage.empty(),
                        labels);
+    for (const auto& [outcome, count] :
+         {std::pair{"repaired", storage.repair_count}, {"failed", storage.failed_repair_count}}) {
+      metrics.add_sample("storage_repairs_total", "Damaged values and redo requested from another site.",
+                         count, {{"site", site}, {"outcome", outcome}});
+    }
     metrics.add_sample("site_members", "Instances that are members of a site.", storage.view.members.size(),
                        labels);
   }
@@ -142,7 +158,7 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
 }  // namespace
 
 std::string format_metrics(const InstanceHealth& health, const PgwireServer::Statistics& sessions,
-                           const MonitorSample& sample) {
+                           const CollectorStatistics& collector, const MonitorSample& sample) {
   MetricSet metrics;
   metrics.add_sample("instance_primary", "1 if this instance accepts writing sessions.",
                      health.mode == AccessMode::kReadWrite);
@@ -151,6 +167,7 @@ std::string format_metrics(const InstanceHealth& health, const PgwireServer::Sta
   metrics.add_sample("instance_commit_point_age_seconds", "Age of this instance's newest commit point.",
                      health.commit_point_age);
   add_session_metrics(metrics, sessions);
+  add_collector_metrics(metrics, collector);
   if (sample.writer) add_writer_metrics(metrics, *sample.writer);
   if (sample.applier) add_applier_metrics(metrics, *sample.applier);
   add_cluster_metrics(metrics, sample.cluster);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "commands/tools/current_record.h"
+#include "commands/tools/value_verifier.h"
 #include "common/protocol/applier_messages.h"
 
 namespace redoguard {
@@ -165,7 +166,10 @@ class PageVerifier {
                                  : fmt::format("each at one SCN from {} to {}", first_scn_, scn_);
     output_ << fmt::format("{} pages are {} {}, {}\n", used_page_count_,
                            sites_.size() > 1 ? "identical on sites" : "intact on site", names, scns);
-    if (skipped_sites_.empty()) return {};
+    std::vector<std::string> sites(sites_.size());
+    std::ranges::transform(sites_, sites.begin(), &Address::site);
+    if (Result<> result = verify_values(client_, sites, timeout_, output_); !result || skipped_sites_.empty())
+      return result;
     return make_error(ErrorCode::kUnavailable,
                       "not every site was compared: skipped_sites={}; use --sites to compare only some",
                       absl::StrJoin(skipped_sites_, ","));

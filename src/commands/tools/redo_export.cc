@@ -36,7 +36,26 @@ Result<> read_transactions(BlockingClient& client, const std::string& site, cons
   for (StreamIndex stream = 0; stream < ranges.size() && scn >= status.checkpoint.scn; ++stream) {
     ranges[stream].start = status.checkpoint.starts[stream];
   }
-  return read_merged_redo(client, site, configuration, std::move(ranges), visitor, damage_visitor);
+  const Result<> result =
+      read_merged_redo(client, site, configuration, std::move(ranges), visitor, damage_visitor);
+  const Result<> flush_result = formatter.flush_transactions();
+  return result ? flush_result : result;
+}
+
+TransactionFormatter make_formatter(BlockingClient& client, const std::string& site, std::ostream& output) {
+  const auto request_values = [&client, site](const ReadValues& request) {
+    return client.send_request({site, {}, Service::kPageStorage}, request, kToolRequestTimeout);
+  };
+  return {request_values, output};
+}
+
+// A record without its dependencies, such as the frame of its values, could not be applied on this site.
+bool is_void_on_site(const MergedRecord& record, const StorageStatus& status) {
+  ScnVector tail_scns;
+  for (StreamIndex stream = 0; stream < status.streams.size(); ++stream)
+    tail_scns[stream] = status.streams[stream].tail.scn;
+  ByteSpan bytes = record.bytes;
+  return record.is_void || !take_record(bytes).header.dependencies.is_covered_by(tail_scns);
 }
 
 bool sync_path(const std::filesystem::path& path) {
@@ -117,16 +136,17 @@ Result<> dump_redo(BlockingClient& client, const std::string& site, const RedoSe
   }
   const Scn skipped_scn = selection.first_scn == Scn{} ? recycled_scn : Scn{selection.first_scn.value - 1};
 
-  TransactionFormatter formatter;
+  TransactionFormatter formatter = make_formatter(client, site, output);
   uint64_t transaction_count = 0;
   const auto print_record = [&](const MergedRecord& record) -> Result<bool> {
     if (record.scn > selection.last_scn || transaction_count == selection.max_transaction_count) return false;
-    if (record.scn <= skipped_scn || selection.stream.value_or(record.stream) != record.stream ||
-        (record.is_void && !selection.includes_void)) {
+    const bool is_void = is_void_on_site(record, *status);
+    if (record.scn <= skipped_scn || record.scn > status->streams[record.stream].tail.scn ||
+        selection.stream.value_or(record.stream) != record.stream || (is_void && !selection.includes_void)) {
       return formatter.skip_transaction(record).map([] { return true; });
     }
     ++transaction_count;
-    return formatter.write_transaction(record, output).map([&] { return output.good(); });
+    return formatter.write_transaction(record, is_void).map([&] { return output.good(); });
   };
   Result<> result = read_transactions(client, site, *status, skipped_scn, formatter, print_record);
   if (result && !output.flush()) return make_error(ErrorCode::kIoError, "cannot write the output");
@@ -157,7 +177,7 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   const std::string& temporary_file = *created_file;
   std::ofstream output(temporary_file);
 
-  TransactionFormatter formatter;
+  TransactionFormatter formatter = make_formatter(client, site, output);
   const auto export_record = [&](const MergedRecord& merged) -> Result<bool> {
     ByteSpan bytes = merged.bytes;
     const bool is_outside_cut = merged.frame->offset >= cut.ends[merged.stream].offset ||
@@ -166,7 +186,9 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
     const bool is_dropped = is_outside_cut && (!merged.is_void || merged.frame->epoch == cut.epoch);
     if (!is_dropped) return formatter.skip_transaction(merged).map([] { return true; });
     ++tail.transaction_count;
-    return formatter.write_transaction(merged, output).map([&] { return output.good(); });
+    return formatter.write_transaction(merged, is_void_on_site(merged, *status)).map([&] {
+      return output.good();
+    });
   };
   const auto add_damage = [&](StreamIndex stream, const StreamPosition& position) {
     const StreamPosition& start = position.scn > kept.scn ? position : kept;

@@ -54,6 +54,11 @@ struct SiteProcesses {
       }
       applier.send_response(responder, response);
     });
+    applier.handle_request<GetPagesAsOf>([this](const GetPagesAsOf& request, auto responder) {
+      const size_t page_count = request.pages.size();
+      applier.send_response(responder, DescribedVersions{std::vector<VersionDescription>(page_count),
+                                                         SharedBytes(Bytes(page_count * kPageSize, '\0'))});
+    });
     storage_runtime->start_threads();
     applier_runtime->start_threads();
   }
@@ -233,6 +238,17 @@ TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
   EXPECT_EQ(tail.transaction_count, 2);
   std::ifstream input(file);
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
+}
+
+TEST_F(RedoExportTest, MarksATransactionWithoutItsDependenciesAsVoid) {
+  dependencies[1] = {100};
+  commit_transaction(0, [](TreeStore& store) { store.bump_catalog_stamp(); });
+  EXPECT_THAT(get_scns(dump_transactions({})), ElementsAre(1, 2, 3, 4, 5));
+  ASSERT_TRUE(export_dropped_tail(*client, "a", std::nullopt, file));
+  std::ifstream input(file);
+  const std::vector<json> transactions = parse_lines(input);
+  EXPECT_EQ(transactions.at(4)["void"], false);
+  EXPECT_EQ(transactions.at(5)["void"], true);
 }
 
 TEST_F(RedoExportTest, RepeatsAnExportButNeverReplacesAnotherOne) {

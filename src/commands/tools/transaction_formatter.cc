@@ -6,13 +6,15 @@
 
 #include <nlohmann/json.hpp>
 
-#include "query/tree/snapshot_page_access.h"
+#include "query/collector/reference_scan.h"
 #include "query/tree/tree_cursor.h"
 
 namespace redoguard {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr uint64_t kMaxBufferedSize = 8 * kMebibyte;  // Of records, and of values.
 
 Json describe_columns(const std::vector<sql::DecodedColumn>& columns) {
   Json object = Json::object();
@@ -62,9 +64,8 @@ void TransactionFormatter::load_catalog(StreamIndex stream_count, const PageRead
   spdlog::warn("the catalog in the data files is incomplete: {}", error.what());
 }
 
-Result<std::vector<RowChange>> TransactionFormatter::decode_changes(const MergedRecord& record) {
-  ByteSpan bytes = record.bytes;
-  Result<std::vector<RowChange>> changes = decode_row_changes(take_record(bytes));
+Result<std::vector<RowChange>> TransactionFormatter::decode_changes(ByteSpan record) {
+  Result<std::vector<RowChange>> changes = decode_row_changes(take_record(record));
   if (!changes) return changes;
   for (const RowChange& change : *changes) {
     if (change.tree_stamp == kCatalogTree.stamp && change.value) add_table(*change.value);
@@ -73,16 +74,17 @@ Result<std::vector<RowChange>> TransactionFormatter::decode_changes(const Merged
 }
 
 Result<> TransactionFormatter::skip_transaction(const MergedRecord& record) {
-  return decode_changes(record).map([](const std::vector<RowChange>&) {});
+  return decode_changes(record.bytes).map([](const std::vector<RowChange>&) {});
 }
 
-Json TransactionFormatter::describe_change(const RowChange& change) const {
+Json TransactionFormatter::describe_change(const RowChange& change) {
   const std::optional<std::string> table_name = decoder_.find_table_name(change.tree_stamp);
   Json object = {{"operation", get_operation_name(change.operation)},
                  {"table", table_name ? Json(*table_name) : Json()}};
   if (!table_name) object["tree"] = fmt::format("{:016x}", change.tree_stamp);
   if (change.operation >= RowOperation::kCreateTree) return object;
-  if (const auto row = decoder_.decode_row(change)) {
+  if (const auto row =
+          decoder_.decode_row(change, std::bind_front(&TransactionFormatter::take_value, this))) {
     object["key"] = describe_columns(row->key);
     if (change.value) object["values"] = describe_columns(row->values);
     if (!row->omitted_columns.empty()) object["omitted_columns"] = row->omitted_columns;
@@ -93,21 +95,67 @@ Json TransactionFormatter::describe_change(const RowChange& change) const {
   return object;
 }
 
-Result<> TransactionFormatter::write_transaction(const MergedRecord& record, std::ostream& output) {
-  const Result<std::vector<RowChange>> changes = decode_changes(record);
-  if (!changes) return tl::unexpected(changes.error());
-  const absl::Time time = absl::FromUnixMicros(record.frame->time.time_since_epoch().count());
-  Json transaction = {{"scn", record.scn.value},
-                      {"epoch", record.frame->epoch.value},
-                      {"thread", record.stream + 1},
-                      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone())},
-                      {"void", record.is_void},
-                      {"changes", Json::array()}};
-  for (const RowChange& change : *changes) {
-    if (change.tree_stamp != kCatalogTree.stamp) transaction["changes"].push_back(describe_change(change));
+std::optional<Bytes> TransactionFormatter::take_value(const ValueReference& reference) {
+  // A row with a malformed value leaves its later references behind.
+  while (true) {
+    if (references_.empty()) references_.push_back(reference);
+    if (values_.empty()) {
+      std::vector<ValueReference> batch;
+      for (uint64_t size = 0; size < kMaxBufferedSize && batch.size() < references_.size();
+           size += batch.back().size)
+        batch.push_back(references_[batch.size()]);
+      std::ranges::move(read_each_value(batch, request_values_), std::back_inserter(values_));
+    }
+    const bool is_match = references_.front() == reference;
+    const Result<SharedBytes> value = std::move(values_.front());
+    references_.pop_front();
+    values_.pop_front();
+    if (is_match) return value ? std::optional<Bytes>(value->get_span()) : std::nullopt;
   }
-  output << transaction.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n';
+}
+
+Result<> TransactionFormatter::write_transaction(const MergedRecord& record, bool is_void) {
+  const absl::Time time = absl::FromUnixMicros(record.frame->time.time_since_epoch().count());
+  BufferedTransaction& transaction = transactions_.emplace_back();
+  transaction.header =
+      fmt::format(R"({{"scn":{},"epoch":{},"thread":{},"time":"{}","void":{},"changes":[)", record.scn,
+                  record.frame->epoch, record.stream + 1,
+                  absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()), is_void);
+  transaction.record = record.bytes;
+  Result<std::vector<RowChange>> changes = decode_changes(transaction.record);
+  if (!changes) {
+    transactions_.pop_back();
+    return tl::unexpected(changes.error());
+  }
+  transaction.changes = std::move(*changes);
+  std::erase_if(transaction.changes,
+                [](const RowChange& change) { return change.tree_stamp == kCatalogTree.stamp; });
+  buffered_size_ += transaction.record.size();
+  return buffered_size_ < kMaxBufferedSize ? Result<>() : flush_transactions();
+}
+
+Result<> TransactionFormatter::flush_transactions() try {
+  const std::deque<BufferedTransaction> transactions = std::exchange(transactions_, {});
+  buffered_size_ = 0;
+  const sql::ValueReader add_reference = [this](const ValueReference& reference) {
+    references_.push_back(reference);
+    return std::nullopt;
+  };
+  for (const BufferedTransaction& transaction : transactions) {
+    for (const RowChange& change : transaction.changes)
+      std::ignore = decoder_.decode_row(change, add_reference);
+  }
+  for (const BufferedTransaction& transaction : transactions) {
+    output_ << transaction.header;
+    for (const char* separator = ""; const RowChange& change : transaction.changes) {
+      output_ << std::exchange(separator, ",")
+              << describe_change(change).dump(-1, ' ', false, Json::error_handler_t::replace);
+    }
+    output_ << "]}\n";
+  }
   return {};
+} catch (const TreeError& error) {
+  return make_error(error.get_code(), "cannot read the values of a transaction: {}", error.what());
 }
 
 }  // namespace redoguard

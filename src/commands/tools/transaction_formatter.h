@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <nlohmann/json_fwd.hpp>
 #include <ostream>
 
 #include "cluster/apply/redo_merger.h"
+#include "common/protocol/value_messages.h"
 #include "query/sql/row_decoder.h"
 #include "query/tree/annotation.h"
 
@@ -14,18 +16,37 @@ namespace redoguard {
 class TransactionFormatter {
  public:
   using PageReader = std::function<std::optional<Page>(PageId)>;
+  using ValueRequester = std::function<Result<StreamBytes>(ReadValues)>;
+
+  TransactionFormatter(ValueRequester request_values, std::ostream& output)
+      : request_values_(std::move(request_values)), output_(output) {}
 
   // The pages need not belong to one snapshot; unreadable parts of the catalog are left out.
   void load_catalog(StreamIndex stream_count, const PageReader& read_page);
   [[nodiscard]] Result<> skip_transaction(const MergedRecord& record);
-  [[nodiscard]] Result<> write_transaction(const MergedRecord& record, std::ostream& output);
+  // Transactions are buffered, so that one request reads the values of many.
+  [[nodiscard]] Result<> write_transaction(const MergedRecord& record, bool is_void);
+  [[nodiscard]] Result<> flush_transactions();
 
  private:
-  Result<std::vector<RowChange>> decode_changes(const MergedRecord& record);
-  void add_table(ByteSpan catalog_value);
-  [[nodiscard]] nlohmann::ordered_json describe_change(const RowChange& change) const;
+  struct BufferedTransaction {
+    std::string header;  // The JSON text up to the first change.
+    Bytes record;
+    std::vector<RowChange> changes;  // They borrow `record`.
+  };
 
+  Result<std::vector<RowChange>> decode_changes(ByteSpan record);
+  std::optional<Bytes> take_value(const ValueReference& reference);
+  void add_table(ByteSpan catalog_value);
+  [[nodiscard]] nlohmann::ordered_json describe_change(const RowChange& change);
+
+  ValueRequester request_values_;
+  std::ostream& output_;
   sql::RowDecoder decoder_;
+  std::deque<BufferedTransaction> transactions_;
+  uint64_t buffered_size_ = 0;
+  std::deque<ValueReference> references_;   // In the order in which the changes are printed.
+  std::deque<Result<SharedBytes>> values_;  // Of the first references.
 };
 
 }  // namespace redoguard

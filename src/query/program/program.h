@@ -27,6 +27,7 @@ enum class ProgramKind : uint8_t {
   // See service_program.h for the other kinds.
   kReadCatalog,     // From a list of table names to the catalog rows of those that exist.
   kRelocateValues,  // From RelocationArguments to the number of changed rows.
+  kEraseCounters,   // From a list of UsageKey to nothing.
 };
 
 // See ReservationTable. The fields after `kind` only decide who waits; no result depends on them.

@@ -24,4 +24,9 @@ CommitRequest build_relocation_request(const sql::Table& table,
 
 uint64_t get_relocated_row_count(ByteSpan output) { return decode_service_output<uint64_t>(output); }
 
+CommitRequest build_counter_erasure_request(std::span<const UsageKey> keys) {
+  return {build_service_program(ProgramKind::kEraseCounters,
+                                encode_value(std::vector(keys.begin(), keys.end())))};
+}
+
 }  // namespace redoguard

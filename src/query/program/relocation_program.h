@@ -2,6 +2,7 @@
 
 #include "common/protocol/commit.h"
 #include "query/sql/table.h"
+#include "query/tree/value_usage.h"
 
 namespace redoguard {
 
@@ -17,5 +18,8 @@ struct ValueRelocation {
                                                      std::span<const ValueRelocation> relocations);
 // `output` is that of a committed request.
 [[nodiscard]] uint64_t get_relocated_row_count(ByteSpan output);
+
+// The request runs erase_obsolete_counters for each of `keys`.
+[[nodiscard]] CommitRequest build_counter_erasure_request(std::span<const UsageKey> keys);
 
 }  // namespace redoguard

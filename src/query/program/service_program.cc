@@ -2,6 +2,7 @@
 
 #include "query/program/statement_error.h"
 #include "query/tree/tree_store.h"
+#include "query/tree/value_usage.h"
 
 namespace redoguard {
 namespace {
@@ -25,6 +26,11 @@ std::vector<Bytes> read_catalog_rows(const std::vector<ByteSpan>& table_names, c
 Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
   if (program.header.reservation.kind == ProgramKind::kReadCatalog)
     return encode_value(read_catalog_rows(decode_arguments<std::vector<ByteSpan>>(program), run));
+  if (program.header.reservation.kind == ProgramKind::kEraseCounters) {
+    for (const UsageKey& key : decode_arguments<std::vector<UsageKey>>(program))
+      erase_obsolete_counters(run, key);
+    return {};
+  }
   const auto arguments = decode_arguments<RelocationArguments>(program);
   return encode_value(sql::relocate_values(run, arguments.table_name, arguments.tree, arguments.values));
 }

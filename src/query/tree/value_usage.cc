@@ -195,6 +195,14 @@ void add_value_usage(ValueUsage& usage, const TreeId& tree, const ValueReference
 }
 
 UsageWindow read_value_usage(const RunContext& run, const ValuePosition& start, size_t max_leaf_count) {
+  // The cache pages come first, because their versions expire soonest.
+  std::vector<PageId> cache_page_ids;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+    for (uint64_t index = 0; index < kCachePageCount; ++index)
+      cache_page_ids.push_back(get_cache_page(stream, index));
+  }
+  run.pages.prefetch_pages(cache_page_ids);
+
   UsageWindow window{.end = kEndOfStreams};
   for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     if (const std::optional<TreeId> tree = find_counter_tree(run, stream))
@@ -211,10 +219,7 @@ UsageWindow read_value_usage(const RunContext& run, const ValuePosition& start, 
   for (const auto& [key, size] : window.usage) {
     if (size == 0 || is_dropped(key)) window.obsolete_keys.push_back(key);
   }
-  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
-    for (uint64_t index = 0; index < kCachePageCount; ++index)
-      read_cached_counters(run, get_cache_page(stream, index), start, window);
-  }
+  for (const PageId page_id : cache_page_ids) read_cached_counters(run, page_id, start, window);
   absl::erase_if(window.usage,
                  [&](const auto& entry) { return entry.second == 0 || is_dropped(entry.first); });
   return window;

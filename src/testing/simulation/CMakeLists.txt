@@ -2,7 +2,7 @@ if(NOT REDOGUARD_TESTS)
   return()
 endif()
 redoguard_add_component(simulation
-  DEPENDS redoguard_simulated_environment redoguard_instance redoguard_operator redoguard_storage redoguard_program)
+  DEPENDS redoguard_simulated_environment redoguard_instance redoguard_operator redoguard_storage redoguard_collector)
 
 execute_process(COMMAND git rev-parse --short HEAD WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
   OUTPUT_VARIABLE commit OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)

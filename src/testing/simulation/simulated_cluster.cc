@@ -31,6 +31,17 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
   applier.storage_timeout = 5s;
 }
 
+void draw_collector_settings(Scheduler& scheduler, CollectorSettings& collector) {
+  collector.release_interval = scheduler.draw_element({100ms, 300ms, 1000ms});
+  collector.request_timeout = 2s;
+  collector.release_delay = 0s;
+  collector.min_free_disk_size = scheduler.draw_element({uint64_t{0}, UINT64_MAX});
+  collector.max_counter_leaf_count = scheduler.draw_element({0, 16, 16});
+  collector.max_batch_row_count = scheduler.draw_element({1, 8, 64});
+  collector.scan_row_count = scheduler.draw_element({16, 1024});
+  collector.retry_interval = 2s;
+}
+
 void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
   WriterSettings& writer = settings.writer;
   ShippingSettings& shipping = settings.shipping;
@@ -79,6 +90,7 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   settings.instance.snapshot.cache_size = scheduler.draw_element({16, 4096}) * kPageSize;
   settings.instance.snapshot.fetch_page_count = scheduler.draw_element({3, 256});
   settings.instance.snapshot.idle_timeout = scheduler.draw_element({300ms, 10000ms});
+  draw_collector_settings(scheduler, settings.collector);
   settings.has_production_timing = has_production_timing;
   if (!has_production_timing) draw_slow_timing(scheduler, settings.instance);
   return settings;
@@ -133,6 +145,8 @@ void SimulatedCluster::stop_host(const Host& host) {
   if (node.stop_count++ != 0) return;
   std::exchange(node.process, nullptr)->crash_process();
   node.session_loop = nullptr;
+  node.collector.reset();
+  node.is_collecting = false;
   node.instance.reset();
   node.ingest.reset();
   node.storage.reset();
@@ -196,9 +210,19 @@ void SimulatedCluster::create_process(Node& node) {
   node.executor = create_sql_executor();
   node.reader = create_sql_reader();
   node.submitter = create_sql_submitter();
-  node.instance = std::make_unique<Instance>(
-      process, InstanceIdentity{settings_.sites, node.host.site, node.host.instance}, settings_.instance,
-      *node.executor, [this](EventLoop& loop) { return store_.create_client(loop); });
+  const InstanceIdentity identity{settings_.sites, node.host.site, node.host.instance};
+  node.instance = std::make_unique<Instance>(process, identity, settings_.instance, *node.executor,
+                                             [this](EventLoop& loop) { return store_.create_client(loop); });
+  node.collector =
+      std::make_unique<ValueCollector>(process, identity, settings_.collector, *node.instance, [this, &node] {
+        node.is_collecting = !are_collectors_stopped_;
+        return node.is_collecting ? node.instance->get_view() : std::nullopt;
+      });
+}
+
+bool SimulatedCluster::stop_collectors() {
+  are_collectors_stopped_ = true;
+  return std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.is_collecting; });
 }
 
 void SimulatedCluster::restart_after_termination(const Host& host, const std::string& reason) {

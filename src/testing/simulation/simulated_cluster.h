@@ -3,6 +3,7 @@
 #include "cluster/instance/instance.h"
 #include "cluster/shipping/redo_ingest.h"
 #include "cluster/storage/storage_service.h"
+#include "query/collector/value_collector.h"
 #include "testing/simulated_environment/memory_store.h"
 #include "testing/simulated_environment/simulated_disk.h"
 #include "testing/simulation/epoch_tracker.h"
@@ -15,6 +16,7 @@ struct ClusterSettings {
   std::vector<SiteTopology> sites;  // The first is the primary, the second the synchronous standby.
   StorageSettings storage;
   InstanceSettings instance;
+  CollectorSettings collector;
   // Otherwise periodic work is less frequent, because it dominates the cost of a run.
   bool has_production_timing = false;
 
@@ -33,6 +35,8 @@ class SimulatedCluster {
     SqlReader reader;
     SqlSubmitter submitter;
     std::unique_ptr<Instance> instance;
+    std::unique_ptr<ValueCollector> collector;
+    bool is_collecting = false;
     std::unique_ptr<StorageService> storage;
     std::unique_ptr<RedoIngest> ingest;
     int stop_count = 0;
@@ -62,6 +66,8 @@ class SimulatedCluster {
   void resume_host(const Host& host);
   // Like SIGTERM to an instance, followed by a restart.
   void drain_host(const Host& host);
+  // Ends the collectors' work for good. Returns whether all have finished their last step.
+  bool stop_collectors();
   // From now on the site's storage process may terminate itself. Any other termination is a Violation.
   void allow_storage_termination(const std::string& site) { sites_with_disk_errors_.insert(site); }
 
@@ -78,6 +84,7 @@ class SimulatedCluster {
   std::map<Host, Node> nodes_;
   EpochTracker epoch_tracker_;
   std::set<std::string> sites_with_disk_errors_;
+  bool are_collectors_stopped_ = false;
 };
 
 }  // namespace redoguard

@@ -7,6 +7,7 @@
 #include "testing/simulation/fault_injector.h"
 #include "testing/simulation/history_checker.h"
 #include "testing/simulation/simulation_log.h"
+#include "testing/simulation/value_checker.h"
 
 namespace redoguard {
 namespace {
@@ -59,6 +60,7 @@ class Simulation {
       faults_.restart_all_sites();
       faults_.wait_for_complete_cluster();
     }
+    wait_for("the collectors to stop", [&] { return cluster_.stop_collectors(); });
     // A role change that was under way may take the primary away again.
     std::optional<QueryResult> final_state;
     wait_for("every instance to serve clients",
@@ -69,6 +71,8 @@ class Simulation {
     }
     check_damage_reports();
     compare_pages();
+    for (const std::string& site : cluster_.list_sites())
+      wait_for("the values of site " + site, [&] { return try_value_check(site); });
     check_history(history_, *final_state);
     cluster_.get_epoch_tracker().check_scn_ranges();
     operator_.check_rewinds();
@@ -178,6 +182,28 @@ class Simulation {
       return answer && answer->has_value();
     });
     return **answer;
+  }
+
+  template <typename Request>
+  Result<typename Request::Response> send_request(const Address& address, const Request& request) {
+    return await_result<Result<typename Request::Response>>(
+               [&](auto callback) { clients_.get_client(address).send_request(request, 5s, callback); })
+        .value_or(make_error(ErrorCode::kTimeout, "no response"));
+  }
+
+  bool try_value_check(const std::string& site) try {
+    const SiteView view = get_value_or_throw(send_request({site}, GetStorageStatus{})).view;
+    const Scn scn = ask_applier(site, GetApplierStatus{}).progress.published_scn;
+    if (scn < final_scn_) return false;
+    SnapshotPageAccess snapshot = open_applier_snapshot(view, scn, [&](const GetPagesAsOf& request) {
+      return send_request({site, view.applier.instance, Service::kApplier}, request);
+    });
+    check_values(site, snapshot.get_context(),
+                 [&](const ReadValues& request) { return send_request({site}, request); });
+    return true;
+  } catch (const TreeError& error) {
+    spdlog::info("the value check is repeated: {}", error.what());
+    return false;
   }
 
   // The operator seeds a site that reports damage, which would hide a false report.

@@ -1,0 +1,165 @@
+#include "commands/tools/value_verifier.h"
+
+#include <absl/strings/str_join.h>
+
+#include <set>
+#include <thread>
+
+#include "query/collector/reference_scan.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxChunkRowCount = 16384;
+constexpr size_t kMinChunkRowCount = 256;
+constexpr uint64_t kMaxBatchSize = 16 * kMebibyte;
+constexpr size_t kMaxBatchValueCount = 4096;
+constexpr size_t kMaxReportedValueCount = 100;
+constexpr Duration kRetryInterval = 100ms;
+
+class ValueVerifier {
+ public:
+  ValueVerifier(BlockingClient& client, const std::vector<std::string>& sites, Duration timeout,
+                std::ostream& output)
+      : client_(client), sites_(sites), timeout_(timeout), output_(output) {}
+
+  Result<> verify_tables() {
+    std::vector<sql::TableRecord> records;
+    std::map<std::string, uint64_t> repair_counts;
+    repeat_on_snapshot([&](const RunContext& run) {
+      for (const std::string& site : sites_) repair_counts[site] = get_storage_status(site).repair_count;
+      records = list_table_records(run);
+    });
+    for (const sql::TableRecord& record : records) verify_table(sql::build_table(record));
+
+    for (const auto& [site, initial_count] : repair_counts) {
+      const uint64_t repair_count = get_storage_status(site).repair_count;
+      if (repair_count <= initial_count) continue;
+      output_ << fmt::format("site {} repaired {} damaged values from another site; check its disk\n", site,
+                             repair_count - initial_count);
+    }
+    if (!damaged_values_.empty())
+      return make_error(ErrorCode::kCorruption, "{} copies of values are damaged or missing",
+                        damaged_values_.size());
+    if (value_count_ != 0) {
+      output_ << fmt::format("{} values are intact on {} {}\n", value_count_,
+                             sites_.size() > 1 ? "sites" : "site", absl::StrJoin(sites_, ", "));
+    }
+    return {};
+  }
+
+ private:
+  StorageStatus get_storage_status(const std::string& site) {
+    return get_value_or_throw(client_.send_request({site}, GetStorageStatus{}, timeout_));
+  }
+
+  // On the site with the oldest commit point, so that all sites have received the values.
+  void select_snapshot() {
+    std::optional<Scn> oldest_scn;
+    for (const std::string& site : sites_) {
+      SiteView view = get_storage_status(site).view;
+      const Address applier{site, view.applier.instance, Service::kApplier};
+      const Scn scn = get_value_or_throw(client_.send_request(applier, GetApplierStatus{}, timeout_))
+                          .progress.published_scn;
+      if (scn == Scn{})
+        throw TreeError(ErrorCode::kUnavailable, fmt::format("site {} has no commit point", site));
+      if (oldest_scn && scn >= *oldest_scn) continue;
+      oldest_scn = scn;
+      applier_ = applier;
+      view_ = std::move(view);
+    }
+    scn_ = oldest_scn;
+  }
+
+  // Keeps the SCN until an attempt fails.
+  void repeat_on_snapshot(const std::function<void(const RunContext&)>& attempt) {
+    const auto deadline = std::chrono::steady_clock::now() + timeout_;
+    while (true) {
+      const bool is_new_scn = !scn_;
+      try {
+        if (is_new_scn) select_snapshot();
+        SnapshotPageAccess snapshot =
+            open_applier_snapshot(view_, *scn_, [this](const GetPagesAsOf& request) {
+              return client_.send_request(applier_, request, timeout_);
+            });
+        return attempt(snapshot.get_context());
+      } catch (const TreeError& error) {
+        if (error.get_code() == ErrorCode::kCorruption || std::chrono::steady_clock::now() >= deadline) throw;
+        scn_.reset();
+        if (error.get_code() != ErrorCode::kSnapshotTooOld) {
+          std::this_thread::sleep_for(kRetryInterval);
+        } else if (is_new_scn) {
+          chunk_row_count_ = std::max(chunk_row_count_ / 2, kMinChunkRowCount);
+        }
+      }
+    }
+  }
+
+  void verify_table(const sql::Table& table) {
+    for (std::optional<Bytes> next_key = ""; next_key;) {
+      repeat_on_snapshot([&](const RunContext& run) {
+        ScannedRows rows = scan_references(run, table, *next_key, chunk_row_count_);
+        for (std::span<const RowReference> references = rows.references; !references.empty();)
+          verify_batch(table,
+                       remove_row_keys(take_references(references, kMaxBatchSize, kMaxBatchValueCount)));
+        value_count_ += rows.references.size();
+        next_key = std::move(rows.next_key);
+      });
+    }
+  }
+
+  std::future<Result<StreamBytes>> start_check(const std::string& site, ReadValues request) {
+    request.omits_bytes = true;
+    return client_.start_request({site, {}, Service::kPageStorage}, request, timeout_);
+  }
+
+  void verify_batch(const sql::Table& table, const std::vector<ValueReference>& references) {
+    std::map<std::string, std::future<Result<StreamBytes>>> responses;
+    for (const std::string& site : sites_) responses[site] = start_check(site, {references});
+    for (const std::string& site : sites_) {
+      if (responses[site].get()) continue;
+      const std::vector<Result<SharedBytes>> results = read_each_value(
+          references, [&](ReadValues request) { return start_check(site, std::move(request)).get(); });
+      if (get_storage_status(site).deletion_scn > *scn_) {
+        throw TreeError(ErrorCode::kSnapshotTooOld,
+                        fmt::format("site {} has deleted values of SCN {}", site, *scn_));
+      }
+      for (size_t index = 0; index < references.size(); ++index) {
+        if (!results[index]) report_damage(site, table, references[index], results[index].error());
+      }
+    }
+  }
+
+  void report_damage(const std::string& site, const sql::Table& table, const ValueReference& reference,
+                     const Error& error) {
+    if (!damaged_values_.emplace(site, reference).second || damaged_values_.size() > kMaxReportedValueCount)
+      return;
+    output_ << fmt::format("a value of table {} is {} on site {}: thread={} offset={} size={}\n", table.name,
+                           error.code == ErrorCode::kNotFound ? "missing" : "damaged", site,
+                           reference.position.stream + 1, reference.position.offset, reference.size);
+  }
+
+  BlockingClient& client_;
+  const std::vector<std::string>& sites_;
+  const Duration timeout_;
+  std::ostream& output_;
+  std::optional<Scn> scn_;
+  Address applier_;
+  SiteView view_;
+  size_t chunk_row_count_ = kMaxChunkRowCount;
+  uint64_t value_count_ = 0;
+  std::set<std::pair<std::string, ValueReference>> damaged_values_;
+};
+
+}  // namespace
+
+Result<> verify_values(BlockingClient& client, const std::vector<std::string>& sites, Duration timeout,
+                       std::ostream& output) try {
+  return ValueVerifier(client, sites, timeout, output).verify_tables();
+} catch (const TreeError& error) {
+  return make_error(error.get_code(), "cannot check the values: {}", error.what());
+} catch (const sql::SqlError& error) {
+  return make_error(ErrorCode::kCorruption, "cannot check the values: {}", error.what());
+}
+
+}  // namespace redoguard

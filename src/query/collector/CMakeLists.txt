@@ -1,0 +1,1 @@
+redoguard_add_component(collector DEPENDS redoguard_fiber redoguard_program)

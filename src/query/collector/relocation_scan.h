@@ -1,0 +1,39 @@
+#pragma once
+
+#include "query/collector/collector_site.h"
+
+namespace redoguard {
+
+// One pass over the rows of some tables, which relocates their values in some ranges of the streams.
+class RelocationScan {
+ public:
+  struct Progress {
+    uint64_t row_count = 0;  // Rows that got a new reference.
+    uint64_t size = 0;       // Bytes that were appended.
+  };
+
+  // `ranges` is ascending and disjoint.
+  RelocationScan(CollectorSite& site, const CollectorSettings& settings, std::vector<StreamRange> ranges,
+                 std::vector<sql::TableRecord> tables);
+
+  [[nodiscard]] bool is_finished() const { return tables_.empty() && selected_.empty(); }
+  [[nodiscard]] const std::vector<StreamRange>& get_ranges() const { return ranges_; }
+  // Reads some rows or commits one batch, and then waits as the throttle requires. After an exception the
+  // next call repeats the step.
+  Progress run_step(const SiteView& view);
+
+ private:
+  void select_references(const SiteView& view);
+  Progress relocate_batch();
+
+  CollectorSite& site_;
+  const CollectorSettings& settings_;
+  std::vector<StreamRange> ranges_;
+  std::vector<sql::TableRecord> tables_;  // Those that are not finished. The scan is in the last.
+  std::optional<sql::Table> table_;
+  Bytes next_key_;
+  std::vector<RowReference> selected_;
+  uint64_t selected_size_ = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,254 @@
+#include "query/collector/value_collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <set>
+
+#include "query/collector/relocation_plan.h"
+#include "query/collector/relocation_scan.h"
+#include "query/program/relocation_program.h"
+
+namespace redoguard {
+namespace {
+
+// The interval between releases is at least this multiple of the time that reading the counters takes.
+constexpr int kReleaseIntervalFactor = 20;
+constexpr size_t kMaxErasureCount = 16;  // Transactions per release.
+// One scan appends at most this fraction of the free space.
+constexpr uint64_t kFreeSizeDivisor = 4;
+
+}  // namespace
+
+class ValueCollector::Implementation {
+ public:
+  Implementation(Runtime& runtime, const InstanceIdentity& identity, const CollectorSettings& settings,
+                 Engine& engine, ViewSource get_view)
+      : instance_(identity.instance),
+        settings_(settings),
+        engine_(engine),
+        get_view_(std::move(get_view)),
+        site_(runtime.create_loop("collector"), identity, engine, settings.request_timeout,
+              [this] { run_steps(); }) {}
+
+  CollectorStatistics get_statistics() const {
+    const std::lock_guard lock(statistics_mutex_);
+    return statistics_;
+  }
+
+ private:
+  // Valid for one applier token and one revision of the site record, and so within one history.
+  struct Term {
+    FencingToken applier_token;
+    uint64_t record_revision = 0;
+    TimePoint examination_time;
+    std::optional<ReleaseValues> pending_release;
+    TimePoint release_time;
+
+    ValuePosition window_start;
+    std::optional<Scn> window_scn;   // Of the first release of this window after its last relocation.
+    uint64_t earlier_live_size = 0;  // Of the windows before it.
+
+    std::unique_ptr<RelocationScan> scan;
+    std::map<StreamRange, TimePoint> retry_times;              // Of the ranges of finished scans.
+    std::optional<std::pair<TimePoint, RedoOffset>> own_tail;  // At the previous release.
+  };
+
+  [[noreturn]] void run_steps() {
+    while (true) {
+      if (!try_step()) site_.sleep_for(settings_.release_interval);
+    }
+  }
+
+  bool try_step() {
+    try {
+      return run_step();
+    } catch (const TreeError& error) {
+      const bool is_damage = error.get_code() == ErrorCode::kCorruption;
+      spdlog::log(is_damage ? spdlog::level::warn : spdlog::level::debug, "value collection failed: {}",
+                  error.what());
+    } catch (const sql::SqlError& error) {
+      spdlog::warn("value collection failed: {}", error.what());
+    }
+    return false;
+  }
+
+  // Returns whether more work is ready.
+  bool run_step() {
+    const std::optional<SiteView> view = get_view_();
+    if (!view || view->applier.instance != instance_) {
+      term_ = {};
+      const std::lock_guard lock(statistics_mutex_);
+      statistics_.live_size = statistics_.stored_size = std::nullopt;
+      return false;
+    }
+    if (term_.applier_token != view->applier.token || term_.record_revision != view->record.revision)
+      term_ = {view->applier.token, view->record.revision};
+    if (engine_.get_access().mode == AccessMode::kUnavailable) return false;
+    if (site_.get_time() >= term_.examination_time) examine_window(*view);
+    if (!term_.scan) return false;
+    continue_scan(*view);
+    return true;
+  }
+
+  void examine_window(const SiteView& view) {
+    const StorageStatus storage = get_value_or_throw(site_.send_storage_request(GetStorageStatus{}));
+    send_pending_release(storage);
+    const std::vector<StreamRange> stored_ranges = list_value_segments(storage);
+
+    const TimePoint start_time = site_.get_time();
+    const CommitPoint commit_point = site_.get_commit_point(view);
+    SnapshotPageAccess snapshot = site_.open_snapshot(view, commit_point);
+    const RunContext& run = snapshot.get_context();
+    const UsageWindow window = read_value_usage(run, term_.window_start, settings_.max_counter_leaf_count);
+    const uint64_t live_size = sum_counters(window.usage);
+    if (!term_.pending_release) {
+      term_.pending_release = ReleaseValues{
+          view.applier.token, commit_point.epoch, commit_point.scn,
+          list_referenced_ranges(window, term_.window_start, run.stream_count), view.record.revision};
+      term_.release_time = start_time + settings_.release_delay;
+    }
+    const std::vector<SegmentUsage> segments = list_segment_usage(window, term_.window_start, stored_ranges);
+    // A stalled request says nothing about the cost.
+    const Duration duration = std::min(site_.get_time() - start_time, settings_.release_interval);
+    term_.examination_time =
+        start_time + std::max(settings_.release_interval, kReleaseIntervalFactor * duration);
+
+    if (!term_.window_scn) term_.window_scn = commit_point.scn;
+    // While a lagging site or a snapshot holds back deletion, a relocation would only take more space.
+    const bool is_deleted = storage.deletion_scn >= *term_.window_scn ||
+                            std::ranges::count(segments, 0, &SegmentUsage::live_size) == 0;
+    if (view.record.role == SiteRole::kPrimary) {
+      const RelocationLimits limits = update_limits(window.usage, storage);
+      if (!term_.scan && is_deleted) start_scan(run, window.usage, select_sparse_ranges(segments, limits));
+    }
+    record_sizes(window, live_size, stored_ranges);
+    if (!term_.scan && is_deleted) advance_window(window, live_size);
+    if (view.record.role == SiteRole::kPrimary) erase_counters(window.obsolete_keys);
+  }
+
+  void send_pending_release(const StorageStatus& storage) {
+    if (!term_.pending_release || site_.get_time() < term_.release_time) return;
+    const bool has_space =
+        !storage.view.is_disk_full && storage.free_disk_size >= settings_.min_free_disk_size;
+    if (has_space && site_.fetch_oldest_snapshot_scn() < term_.pending_release->scn) return;
+    const ReleaseValues request = *std::exchange(term_.pending_release, std::nullopt);
+    get_value_or_throw(site_.send_storage_request(request));
+  }
+
+  // The segments that are stored only for their values.
+  std::vector<StreamRange> list_value_segments(const StorageStatus& storage) {
+    std::vector<StreamRange> ranges = get_value_or_throw(site_.send_storage_request(ListSegments{})).ranges;
+    std::erase_if(ranges, [&](const StreamRange& range) {
+      return range.stream >= storage.streams.size() || range.end > storage.streams[range.stream].start.offset;
+    });
+    return ranges;
+  }
+
+  // A wrong counter could release a referenced value, so a detectably wrong one stops all releases.
+  static uint64_t sum_counters(const ValueUsage& usage) {
+    uint64_t live_size = 0;
+    for (const auto& [key, size] : usage) {
+      if (size < 0) {
+        throw TreeError(ErrorCode::kCorruption,
+                        fmt::format("negative live size: size={} thread={} offset={} tree_stamp={}", size,
+                                    key.granule_start.stream + 1, key.granule_start.offset, key.tree_stamp));
+      }
+      live_size += size;
+    }
+    return live_size;
+  }
+
+  void record_sizes(const UsageWindow& window, uint64_t live_size, std::span<const StreamRange> segments) {
+    const std::lock_guard lock(statistics_mutex_);
+    if (window.end == kEndOfStreams) statistics_.live_size = term_.earlier_live_size + live_size;
+    statistics_.stored_size = 0;
+    for (const StreamRange& segment : segments)
+      *statistics_.stored_size += segment.end.value - segment.start.value;
+  }
+
+  void advance_window(const UsageWindow& window, uint64_t live_size) {
+    const bool is_last = window.end == kEndOfStreams;
+    if (is_last && term_.window_start == ValuePosition{}) return;
+    term_.window_start = is_last ? ValuePosition{} : window.end;
+    term_.earlier_live_size = is_last ? 0 : term_.earlier_live_size + live_size;
+    term_.window_scn.reset();
+  }
+
+  RelocationLimits update_limits(const ValueUsage& usage, const StorageStatus& storage) {
+    const TimePoint now = site_.get_time();
+    RelocationLimits limits{storage.free_disk_size / kFreeSizeDivisor};
+    std::erase_if(term_.retry_times, [&](const auto& entry) { return entry.second <= now; });
+    for (const auto& [range, time] : term_.retry_times) limits.excluded_ranges.push_back(range);
+
+    // The copies go to this instance's stream, between redo like that since the previous release.
+    const StreamIndex stream = get_own_stream(instance_);
+    if (stream >= storage.streams.size()) return limits;
+    const RedoOffset tail = get_granule({stream, storage.streams[stream].tail.offset}).start;
+    const auto [previous_time, previous_tail] = term_.own_tail.value_or(std::pair(now, tail));
+    term_.own_tail = {now, tail};
+    if (tail > previous_tail) {
+      const double copied_size =
+          (now - previous_time) / 1.0s * static_cast<double>(settings_.relocation_rate);
+      limits.output_utilization =
+          (copied_size + static_cast<double>(get_live_size(usage, {stream, previous_tail, tail}))) /
+          (copied_size + static_cast<double>(tail.value - previous_tail.value));
+    }
+    return limits;
+  }
+
+  void start_scan(const RunContext& run, const ValueUsage& usage, std::vector<StreamRange> ranges) {
+    if (ranges.empty()) return;
+    std::set<uint64_t> tree_stamps;
+    for (const auto& [key, size] : usage) {
+      if (find_overlapping_range(ranges, get_granule(key.granule_start)) != nullptr)
+        tree_stamps.insert(key.tree_stamp);
+    }
+    std::vector<sql::TableRecord> tables = list_table_records(run);
+    std::erase_if(tables,
+                  [&](const sql::TableRecord& table) { return !tree_stamps.contains(table.tree.stamp); });
+    spdlog::info("relocating values: segment_count={} table_count={}", ranges.size(), tables.size());
+    term_.scan = std::make_unique<RelocationScan>(site_, settings_, std::move(ranges), std::move(tables));
+  }
+
+  void continue_scan(const SiteView& view) {
+    if (term_.scan->is_finished()) {
+      for (const StreamRange& range : term_.scan->get_ranges())
+        term_.retry_times[range] = site_.get_time() + settings_.retry_interval;
+      term_.scan.reset();
+      term_.window_scn.reset();
+      return;
+    }
+    const RelocationScan::Progress progress = term_.scan->run_step(view);
+    const std::lock_guard lock(statistics_mutex_);
+    statistics_.relocated_row_count += progress.row_count;
+    statistics_.relocated_size += progress.size;
+  }
+
+  // Erasing counters takes pages from all streams, so it waits for a full batch.
+  void erase_counters(std::span<const UsageKey> keys) {
+    const size_t key_count = settings_.max_batch_row_count;
+    for (size_t index = 0; index < std::min(keys.size() / key_count, kMaxErasureCount); ++index)
+      site_.commit_request(build_counter_erasure_request(keys.subspan(index * key_count, key_count)));
+  }
+
+  const InstanceId instance_;
+  const CollectorSettings settings_;
+  Engine& engine_;
+  const ViewSource get_view_;
+  Term term_;
+  mutable std::mutex statistics_mutex_;
+  CollectorStatistics statistics_;
+  CollectorSite site_;  // Last, because its destructor unwinds run_steps.
+};
+
+ValueCollector::ValueCollector(Runtime& runtime, const InstanceIdentity& identity,
+                               const CollectorSettings& settings, Engine& engine, ViewSource get_view)
+    : implementation_(
+          std::make_unique<Implementation>(runtime, identity, settings, engine, std::move(get_view))) {}
+
+ValueCollector::~ValueCollector() = default;
+
+CollectorStatistics ValueCollector::get_statistics() const { return implementation_->get_statistics(); }
+
+}  // namespace redoguard
