@@ -73,10 +73,14 @@ void Fiber::wait_for_wake(TimePoint deadline) {
   if (scheduler_.is_stopping_) throw FiberStopped{};
 }
 
-bool Fiber::yield_after_time_slice() {
-  if (TimePoint::clock::now() < scheduler_.slice_end_) return false;
+void Fiber::yield_to_scheduler() {
   scheduler_.make_ready(*this);
   wait_for_wake();
+}
+
+bool Fiber::yield_after_time_slice() {
+  if (TimePoint::clock::now() < scheduler_.slice_end_) return false;
+  yield_to_scheduler();
   return true;
 }
 

@@ -33,6 +33,8 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   void wake_fiber();
   // May return early, so callers test their condition in a loop.
   void wait_for_wake(TimePoint deadline = kNoDeadline);
+  // Returns after the scheduler has polled the sockets once.
+  void yield_to_scheduler();
   // Lets the other fibers run if this one has used up its time slice, and returns whether it did.
   bool yield_after_time_slice();
 

@@ -9,11 +9,16 @@ namespace {
 
 // For the FATAL response, which a client that does not read must not delay.
 constexpr Duration kFinalResponseTimeout = 1s;
+// Further clients wait in the listen queue for the slot of an excess connection.
+constexpr Duration kExcessStartupTimeout = 1s;
 
 class ClientConnection final : InputSource, SessionClient {
  public:
-  ClientConnection(ServerState& server, OwnedDescriptor descriptor)
-      : server_(server), socket_(std::move(descriptor)), reader_(*this, server.input_budget) {}
+  ClientConnection(ServerState& server, OwnedDescriptor descriptor, bool is_excess)
+      : server_(server),
+        is_excess_(is_excess),
+        socket_(std::move(descriptor)),
+        reader_(*this, server.input_budget) {}
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() override {
@@ -24,7 +29,7 @@ class ClientConnection final : InputSource, SessionClient {
     std::optional<sql::SqlError> fatal_error;
     try {
       std::optional<AdmittedClient> client =
-          admit_client(server_, socket_, reader_, address, startup_deadline_);
+          admit_client(server_, socket_, reader_, address, startup_deadline_, is_excess_);
       if (client) run_session(environment, *client);
     } catch (sql::SqlError& error) {
       fatal_error = std::move(error);
@@ -74,6 +79,7 @@ class ClientConnection final : InputSource, SessionClient {
         deadline = TimePoint::clock::now() + server_.settings.transfer_timeout;
       }
       if (deadline != kNoDeadline && TimePoint::clock::now() >= deadline) {
+        if (is_excess_) throw_too_many_connections(server_.settings);
         terminate_session(
             sqlstate::kProtocolViolation, "the client sent no complete message within {} ms",
             (session_ ? server_.settings.transfer_timeout : server_.settings.startup_timeout) / 1ms);
@@ -82,13 +88,27 @@ class ClientConnection final : InputSource, SessionClient {
     }
   }
 
+  size_t receive_available_bytes(char* buffer, size_t capacity) override {
+    try {
+      return socket_.receive_bytes(buffer, capacity);
+    } catch (const ConnectionClosed&) {
+      return 0;  // The requests that have arrived are served first.
+    }
+  }
+
   void send_bytes(ByteSpan bytes) override { socket_.send_bytes(bytes, server_.settings.transfer_timeout); }
   std::optional<ByteSpan> read_copy_data() override { return protocol_->read_copy_data(); }
   [[nodiscard]] bool is_disconnected() const override { return socket_.is_closed_by_peer(); }
-  bool take_cancel_request() override { return is_cancel_requested_ && is_cancel_requested_.exchange(false); }
+  [[nodiscard]] bool has_cancel_request() const override { return is_cancel_requested_; }
+  void clear_cancel_request() override { is_cancel_requested_.store(false, std::memory_order_relaxed); }
+  bool has_pipelined_request(bool is_expected) override {
+    return protocol_->has_pipelined_request(is_expected);
+  }
 
   ServerState& server_;
-  const TimePoint startup_deadline_ = TimePoint::clock::now() + server_.settings.startup_timeout;
+  const bool is_excess_;
+  const TimePoint startup_deadline_ =
+      TimePoint::clock::now() + (is_excess_ ? kExcessStartupTimeout : server_.settings.startup_timeout);
   ClientSocket socket_;
   MessageReader reader_;
   std::atomic<bool> is_cancel_requested_ = false;
@@ -100,9 +120,9 @@ class ClientConnection final : InputSource, SessionClient {
 }  // namespace
 
 void serve_connection(ServerState& server, SessionEnvironment& environment, OwnedDescriptor descriptor,
-                      const ClientAddress& address) {
+                      const ClientAddress& address, bool is_excess) {
   try {
-    ClientConnection(server, std::move(descriptor)).serve_client(environment, address);
+    ClientConnection(server, std::move(descriptor), is_excess).serve_client(environment, address);
   } catch (const ConnectionClosed&) {
     return;
   } catch (const std::exception& error) {

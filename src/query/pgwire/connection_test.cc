@@ -1,5 +1,7 @@
 #include <sys/socket.h>
 
+#include <deque>
+
 #include "query/pgwire/client_connection.h"
 #include "query/pgwire/testing/server_fixture.h"
 #include "query/program/backend_messages.h"
@@ -181,6 +183,18 @@ TEST_F(ConnectionTest, RefusesConnectionsPastTheLimit) {
   restart_server();
   const WireClient client = connect_client();
   EXPECT_THAT(connect_client().get_login_error(), HasSubstr("too many connections"));
+}
+
+TEST_F(ConnectionTest, ConnectionsFarPastTheLimitGet53300) {
+  settings_.max_connection_count = 1;
+  restart_server();
+  WireClient admitted_client = connect_client();
+  std::deque<WireClient> silent_clients;
+  while (silent_clients.size() < kMaxExcessConnectionCount + 20)
+    silent_clients.emplace_back(server_->get_port());
+  EXPECT_EQ(WireClient(server_->get_port()).exchange_messages(make_startup_packet()), "E(53300) EOF");
+  for (WireClient& client : silent_clients) EXPECT_EQ(client.read_responses(), "E(53300) EOF");
+  EXPECT_EQ(admitted_client.run_query("DELETE FROM accounts"), "C(DELETE 3) Z(I)");
 }
 
 TEST_F(ConnectionTest, NormalizesEncodingNames) {

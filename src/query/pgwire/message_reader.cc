@@ -11,10 +11,15 @@ namespace {
 
 constexpr size_t kNormalCapacity = 16 * kKibibyte;
 constexpr size_t kLengthSize = sizeof(uint32_t);
-// Query, Parse, Bind, CopyData, CopyFail and FunctionCall.
-constexpr std::string_view kLargeMessageTypes = "QPBdfF";
 
 }  // namespace
+
+size_t MessageReader::get_max_message_size(char type) {
+  // Query, Parse, Bind, CopyData, CopyFail and FunctionCall.
+  const bool may_be_large =
+      type == 'Q' || type == 'P' || type == 'B' || type == 'd' || type == 'f' || type == 'F';
+  return may_be_large ? kMaxMessageSize : kMaxSmallMessageSize;
+}
 
 ByteSpan MessageReader::read_startup_packet() {
   retained_offset_ = read_offset_;
@@ -34,9 +39,7 @@ FrontendMessage MessageReader::read_message(std::optional<uint64_t> retained_pos
 FrontendMessage MessageReader::read_typed_message(bool is_authenticated) {
   fill_buffer(1);
   FrontendMessage message{.type = buffer_[read_offset_], .position = get_position()};
-  const bool may_be_large =
-      is_authenticated && kLargeMessageTypes.find(message.type) != std::string_view::npos;
-  message.body = read_body(1, may_be_large ? kMaxMessageSize : kMaxSmallMessageSize);
+  message.body = read_body(1, is_authenticated ? get_max_message_size(message.type) : kMaxSmallMessageSize);
   return message;
 }
 
@@ -56,15 +59,28 @@ ByteSpan MessageReader::read_body(size_t length_offset, size_t max_size) {
 
 void MessageReader::fill_buffer(size_t unread_size) {
   while (end_offset_ - read_offset_ < unread_size) {
-    const size_t retained_size = end_offset_ - retained_offset_;
-    if (retained_size == 0) {
+    if (end_offset_ == retained_offset_) {
       move_to_buffer(kNormalCapacity);
     } else if (end_offset_ == capacity_) {
-      move_to_buffer(retained_size > capacity_ / 2 ? 2 * capacity_ : capacity_);
+      move_to_buffer(get_next_capacity());
     }
     end_offset_ +=
         source_.receive_bytes(&buffer_[end_offset_], capacity_ - end_offset_, has_buffered_input());
   }
+}
+
+size_t MessageReader::get_next_capacity() const {
+  return end_offset_ - retained_offset_ > capacity_ / 2 ? 2 * capacity_ : capacity_;
+}
+
+bool MessageReader::receive_available_input() {
+  if (end_offset_ == capacity_) {
+    if (get_next_capacity() > kMaxLookaheadCapacity || !charge_.set_size(get_next_capacity())) return false;
+    move_to_buffer(get_next_capacity());
+  }
+  const size_t size = source_.receive_available_bytes(&buffer_[end_offset_], capacity_ - end_offset_);
+  end_offset_ += size;
+  return size > 0;
 }
 
 void MessageReader::move_to_buffer(size_t capacity) {

@@ -12,6 +12,8 @@ class InputSource {
   virtual ~InputSource() = default;
   // Waits for at least one byte, or throws.
   virtual size_t receive_bytes(char* buffer, size_t capacity, bool is_inside_message) = 0;
+  // Neither waits nor throws; returns 0 if nothing has arrived.
+  virtual size_t receive_available_bytes(char* buffer, size_t capacity) = 0;
 };
 
 struct FrontendMessage {
@@ -28,6 +30,10 @@ class MessageReader {
   // Before authentication, and for messages that hold only names.
   static constexpr size_t kMaxSmallMessageSize = 10000;
   static constexpr size_t kMaxMessageSize = 128 * kMebibyte;
+  static constexpr size_t kMaxLookaheadCapacity = kMebibyte;
+
+  // For an authenticated client.
+  [[nodiscard]] static size_t get_max_message_size(char type);
 
   MessageReader(InputSource& source, MemoryBudget& budget) : source_(source), charge_(budget) {}
 
@@ -37,6 +43,12 @@ class MessageReader {
   // Keeps the input from `retained_position` on for rewind_input.
   [[nodiscard]] FrontendMessage read_message(std::optional<uint64_t> retained_position);
   void rewind_input(uint64_t position) { read_offset_ = position - base_position_; }
+  // Appends to the unread input what has arrived, and returns whether there was any. Invalidates the last
+  // message.
+  [[nodiscard]] bool receive_available_input();
+  [[nodiscard]] ByteSpan get_unread_input() const {
+    return {buffer_.get() + read_offset_, end_offset_ - read_offset_};
+  }
 
   [[nodiscard]] uint64_t get_position() const { return base_position_ + read_offset_; }
   [[nodiscard]] bool has_buffered_input() const { return read_offset_ < end_offset_; }
@@ -49,6 +61,8 @@ class MessageReader {
   FrontendMessage read_typed_message(bool is_authenticated);
   ByteSpan read_body(size_t length_offset, size_t max_size);
   void fill_buffer(size_t unread_size);
+  // For a full buffer.
+  [[nodiscard]] size_t get_next_capacity() const;
   void move_to_buffer(size_t capacity);
 
   InputSource& source_;

@@ -51,7 +51,10 @@ class ScriptedClient final : InputSource, SessionClient {
   }
   std::optional<ByteSpan> read_copy_data() override { return protocol_.read_copy_data(); }
   [[nodiscard]] bool is_disconnected() const override { return true; }
-  bool take_cancel_request() override { return false; }
+  [[nodiscard]] bool has_cancel_request() const override { return false; }
+  void clear_cancel_request() override {}
+  bool has_pipelined_request(bool /*is_expected*/) override { return protocol_.has_pipelined_request(false); }
+  size_t receive_available_bytes(char* /*buffer*/, size_t /*capacity*/) override { return 0; }
 
   ByteSpan input_;
   size_t piece_size_;

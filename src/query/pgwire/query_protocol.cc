@@ -46,11 +46,11 @@ ObjectReference read_object_reference(FieldReader& fields) {
 
 void QueryProtocol::serve_requests() {
   while (true) {
-    const FrontendMessage message = reader_.read_message(coordinator_.get_retained_position());
-    if (message.type == 'X') return;
+    message_ = reader_.read_message(coordinator_.get_retained_position());
+    if (message_.type == 'X') return;
     // As in PostgreSQL, a CancelRequest for an idle session has no effect.
-    if (std::exchange(is_ready_for_query_, false)) session_.get_context().client.take_cancel_request();
-    process_message(message);
+    if (std::exchange(is_ready_for_query_, false)) session_.get_context().client.clear_cancel_request();
+    process_message(message_);
     const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
     if (retained_position && !coordinator_.is_rewind_pending() &&
         reader_.get_position() - *retained_position > kMaxRetainedInputSize) {
@@ -80,7 +80,8 @@ void QueryProtocol::process_message(const FrontendMessage& message) {
       if (coordinator_.stop_deferring()) session_.send_output();
       return;
     case 'Q':
-      if (!is_skipping_until_sync_ && coordinator_.release_input()) run_query(message.body);
+      if (is_skipping_until_sync_) return;
+      if (coordinator_.has_postponed_commits() || coordinator_.release_input()) run_query(message);
       return;
     case 'F':
       if (is_skipping_until_sync_ || !coordinator_.release_input()) return;
@@ -153,30 +154,47 @@ void QueryProtocol::run_bind(FieldReader& fields) {
   session_.bind_portal(request);
 }
 
-// The position of a step is the index of its statement.
-void QueryProtocol::run_query(ByteSpan body) {
-  coordinator_.prepared_statements.remove_unnamed_entry();
+// The position of a step is that of the message plus the index of its statement.
+void QueryProtocol::run_query(const FrontendMessage& message) {
+  if (coordinator_.has_postponed_commits()) {
+    // A rewind then returns to an earlier message, which may need the statement.
+    coordinator_.prepared_statements.set_entry({}, nullptr);
+  } else {
+    coordinator_.prepared_statements.remove_unnamed_entry();
+  }
   coordinator_.portals.remove_unnamed_entry();
   std::vector<sql::ParsedStatement> statements;
-  bool has_succeeded = session_.run_step(0, [&] {
-    FieldReader fields(body);
+  bool has_succeeded = session_.run_step(message.position, [&] {
+    FieldReader fields(message.body);
     const std::string_view query = fields.read_c_string();
     fields.check_end();
     statements = session_.parse_query(query);
   });
   for (size_t index = 0; has_succeeded && index < statements.size();) {
-    has_succeeded = session_.run_step(
-        index, [&] { session_.execute_query_statement(statements[index], index + 1 == statements.size()); });
-    index = coordinator_.take_rewind_position().value_or(index + 1);
+    has_later_statement_ = index + 1 < statements.size();
+    has_succeeded = session_.run_step(message.position + index, [&] {
+      session_.execute_query_statement(statements[index], !has_later_statement_);
+    });
+    if (coordinator_.is_rewind_pending() && coordinator_.get_retained_position() < message.position) break;
+    index = coordinator_.take_rewind_position().value_or(message.position + index + 1) - message.position;
   }
-  send_ready_for_query();
+  has_later_statement_ = false;
+  if (!coordinator_.is_rewind_pending()) send_ready_for_query();
 }
 
 void QueryProtocol::send_ready_for_query() {
   session_.send_ready_for_query();
+  if (coordinator_.has_postponed_commits()) return;
   is_ready_for_query_ = true;
+  lookahead_.reset_wait_time();
   clear_buffer(bind_request_.parameters, SessionContext::kMaxRetainedBufferSize);
   clear_buffer(bind_request_.result_formats, SessionContext::kMaxRetainedBufferSize);
+}
+
+bool QueryProtocol::has_pipelined_request(bool is_expected) {
+  // Repeating a round that began inside a Query message would also repeat the statements before it.
+  return !has_later_statement_ && coordinator_.get_retained_position() <= message_.position &&
+         lookahead_.has_next_request(message_.type == 'E', is_expected);
 }
 
 std::optional<ByteSpan> QueryProtocol::read_copy_data() {

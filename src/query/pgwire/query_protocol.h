@@ -1,7 +1,7 @@
 #pragma once
 
 #include "query/pgwire/field_reader.h"
-#include "query/pgwire/message_reader.h"
+#include "query/pgwire/pipeline_lookahead.h"
 #include "query/session/session.h"
 
 namespace redoguard {
@@ -15,26 +15,30 @@ class QueryProtocol {
   static constexpr size_t kMaxRetainedInputSize = 64 * kMebibyte;
 
   QueryProtocol(MessageReader& reader, Session& session)
-      : reader_(reader), session_(session), coordinator_(session.get_coordinator()) {}
+      : reader_(reader), lookahead_(reader), session_(session), coordinator_(session.get_coordinator()) {}
 
   // Returns at Terminate.
   void serve_requests();
-  // Implements SessionClient::read_copy_data.
+  // These implement the methods of SessionClient.
   std::optional<ByteSpan> read_copy_data();
+  bool has_pipelined_request(bool is_expected);
   // Whether the last message was answered with ReadyForQuery outside a transaction.
   [[nodiscard]] bool is_idle() const;
 
  private:
   void process_message(const FrontendMessage& message);
   void run_extended_step(const FrontendMessage& message);
-  void run_query(ByteSpan body);
+  void run_query(const FrontendMessage& message);
   void run_parse(FieldReader& fields);
   void run_bind(FieldReader& fields);
   void send_ready_for_query();
 
   MessageReader& reader_;
+  PipelineLookahead lookahead_;
   Session& session_;
   TransactionCoordinator& coordinator_;
+  FrontendMessage message_;           // The one that serve_requests is processing.
+  bool has_later_statement_ = false;  // In the current Query message.
   bool is_ready_for_query_ = true;
   bool is_skipping_until_sync_ = false;
   BindRequest bind_request_;

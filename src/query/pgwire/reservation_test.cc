@@ -124,6 +124,37 @@ TEST_F(ReservationTest, PreviewSeesOwnWritesAndFinishesItsPortals) {
   EXPECT_EQ(read_balances(), "D(100) D(101) D(100)");
 }
 
+TEST_F(ReservationTest, PreviewRepeatsOnlyTheWritesThatItCanSee) {
+  WireClient client = reserve_account(1);
+  client.run_query(
+      "INSERT INTO accounts VALUES (4, 4); INSERT INTO accounts VALUES (5, 5); DELETE FROM accounts WHERE id "
+      "= 2");
+  client.run_query("UPDATE accounts SET id = 6 WHERE id = 5");
+  EXPECT_EQ(client.run_query("SELECT sum(balance) FROM accounts"), "T(sum) D(209) C(SELECT 1) Z(T)");
+  client.run_query("ROLLBACK; BEGIN; " + format_locking_read(1));
+  client.run_query("INSERT INTO accounts VALUES (5, 5); UPDATE accounts SET id = 6 WHERE id = 5");
+  client.run_query("INSERT INTO accounts VALUES (4, 4)");
+  // A preview that repeated that INSERT would now fail.
+  connect_client().run_query("INSERT INTO accounts VALUES (4, 0)");
+  EXPECT_EQ(client.run_query(format_locking_read(6)), "T(balance) D(5) C(SELECT 1) Z(T)");
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
+TEST_F(ReservationTest, PreviewReadsAndReplacesItsOwnLargeValues) {
+  connect_client().run_query(
+      "CREATE TABLE notes (id int PRIMARY KEY, note text, copy text);"
+      "INSERT INTO notes VALUES (1, repeat('a', 5000))");
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  WireClient client = reserve_account(1);
+  client.run_query("INSERT INTO notes VALUES (2, repeat('b', 5000))");
+  client.run_query("UPDATE notes SET copy = note, note = note || 'c'");
+  constexpr std::string_view kQuery = "SELECT substr(note, 5000), substr(copy, 5000) FROM notes";
+  EXPECT_THAT(client.run_query(kQuery), EndsWith("D(ac,a) D(bc,b) C(SELECT 2) Z(T)"));
+  EXPECT_EQ(client.run_query("COMMIT"), kCommitted);
+  EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+  EXPECT_THAT(client.run_query(kQuery), EndsWith("D(ac,a) D(bc,b) C(SELECT 2) Z(I)"));
+}
+
 TEST_F(ReservationTest, TransactionContinuesOnSnapshotAfterPreview) {
   connect_client().run_query("CREATE TABLE notes (note text)");
   WireClient client = reserve_account(1);

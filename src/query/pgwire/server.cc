@@ -36,19 +36,20 @@ struct CountedClient {
   CountedClient(AcceptedClient accepted_client, ServerState& server_state, SessionThread& session_thread)
       : client(std::move(accepted_client)), server(server_state), thread(session_thread) {
     ++server.accepted_connection_count;
-    ++server.connection_count;
+    ++(is_excess ? server.excess_connection_count : server.connection_count);
     ++thread.connection_count;
   }
   CountedClient(const CountedClient&) = delete;
   CountedClient& operator=(const CountedClient&) = delete;
   ~CountedClient() {
     --thread.connection_count;
-    --server.connection_count;
+    --(is_excess ? server.excess_connection_count : server.connection_count);
   }
 
   AcceptedClient client;
   ServerState& server;
   SessionThread& thread;
+  const bool is_excess = server.connection_count >= server.settings.max_connection_count;
 };
 
 class ThreadedServer final : public PgwireServer {
@@ -107,6 +108,10 @@ class ThreadedServer final : public PgwireServer {
     Fiber& fiber = Fiber::get_current();
     const PolledSocket socket(std::move(listener_.descriptor));
     while (!state_.is_draining) {
+      if (state_.excess_connection_count >= kMaxExcessConnectionCount) {
+        fiber.wait_for_wake(TimePoint::clock::now() + 1ms);
+        continue;
+      }
       Result<std::optional<AcceptedClient>> accepted = accept_client(socket.get_descriptor());
       if (!accepted) {
         spdlog::warn("{}", accepted.error().message);
@@ -122,14 +127,13 @@ class ThreadedServer final : public PgwireServer {
   }
 
   void start_connection(AcceptedClient client) {
-    if (state_.connection_count >= state_.settings.max_connection_count + kMaxExcessConnectionCount) return;
     SessionThread& thread = **std::ranges::min_element(
         threads_, {}, [](const auto& candidate) { return candidate->connection_count.load(); });
-    thread.scheduler.post_fiber(
-        [counted = std::make_shared<CountedClient>(std::move(client), state_, thread)] {
-          serve_connection(counted->server, counted->thread.environment,
-                           std::move(counted->client.descriptor), counted->client.address);
-        });
+    thread.scheduler.post_fiber([counted =
+                                     std::make_shared<CountedClient>(std::move(client), state_, thread)] {
+      serve_connection(counted->server, counted->thread.environment, std::move(counted->client.descriptor),
+                       counted->client.address, counted->is_excess);
+    });
   }
 
   // Wakes the sessions of `scheduler` when they may have to close, and frees the stack pages that they no

@@ -12,7 +12,7 @@
 
 namespace redoguard {
 
-// Connections past max_connection_count that are accepted, to be told 53300 or to cancel a statement.
+// Connections past max_connection_count that are served at a time, to be told 53300 or to cancel a statement.
 inline constexpr uint64_t kMaxExcessConnectionCount = 256;
 
 // The sessions that a CancelRequest can reach. Thread-safe.
@@ -54,7 +54,8 @@ struct ServerState {
   UserRegistry user_registry{settings.users_file};
   CancelRegistry cancel_registry;
   std::atomic<bool> is_draining = false;
-  std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> connection_count = 0;  // Without the excess ones.
+  std::atomic<uint64_t> excess_connection_count = 0;
   std::atomic<uint64_t> accepted_connection_count = 0;
   std::atomic<uint64_t> authentication_failure_count = 0;
 };

@@ -57,7 +57,7 @@ class StartupExchange {
                   const ClientAddress& address, TimePoint deadline)
       : server_(server), socket_(socket), reader_(reader), address_(address), deadline_(deadline) {}
 
-  std::optional<AdmittedClient> run_exchange() {
+  std::optional<AdmittedClient> run_exchange(bool is_excess) {
     bool has_requested_tls = false;
     bool has_requested_gss = false;
     while (true) {
@@ -77,7 +77,7 @@ class StartupExchange {
         break;
       }
     }
-    check_admission();
+    check_admission(is_excess);
     authenticate_user();
     if (client_.identity.database_name != server_.settings.database_name) {
       throw sql::SqlError(sqlstate::kInvalidCatalogName,
@@ -138,7 +138,7 @@ class StartupExchange {
     end_message(length_offset, output_);
   }
 
-  void check_admission() {
+  void check_admission(bool is_excess) {
     // 57P03 is the only error on which libpq tries the next host.
     const Engine::Access access = server_.engine.get_access();
     if (server_.is_draining) sql::throw_error(sqlstate::kCannotConnectNow, "the instance is shutting down");
@@ -146,10 +146,7 @@ class StartupExchange {
       sql::throw_error(sqlstate::kCannotConnectNow, "the instance is starting, fenced or not yet up to date");
     }
     client_.identity.access = access;
-    if (server_.connection_count > server_.settings.max_connection_count) {
-      sql::throw_error(sqlstate::kTooManyConnections, "too many connections: max_connection_count={}",
-                       server_.settings.max_connection_count);
-    }
+    if (is_excess) throw_too_many_connections(server_.settings);
     if (!address_.is_loopback && !socket_.is_encrypted()) {
       sql::throw_error(sqlstate::kInvalidAuthorization, "TLS is required for a connection from host {}",
                        address_.host);
@@ -227,8 +224,13 @@ class StartupExchange {
 }  // namespace
 
 std::optional<AdmittedClient> admit_client(ServerState& server, ClientSocket& socket, MessageReader& reader,
-                                           const ClientAddress& address, TimePoint deadline) {
-  return StartupExchange(server, socket, reader, address, deadline).run_exchange();
+                                           const ClientAddress& address, TimePoint deadline, bool is_excess) {
+  return StartupExchange(server, socket, reader, address, deadline).run_exchange(is_excess);
+}
+
+void throw_too_many_connections(const PgwireSettings& settings) {
+  sql::throw_error(sqlstate::kTooManyConnections, "too many connections: max_connections={}",
+                   settings.max_connection_count);
 }
 
 }  // namespace redoguard

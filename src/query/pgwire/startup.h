@@ -19,6 +19,7 @@ struct AdmittedClient {
 // nullopt after a CancelRequest. Throws sql::SqlError or SessionTerminated to refuse the client.
 [[nodiscard]] std::optional<AdmittedClient> admit_client(ServerState& server, ClientSocket& socket,
                                                          MessageReader& reader, const ClientAddress& address,
-                                                         TimePoint deadline);
+                                                         TimePoint deadline, bool is_excess);
+[[noreturn]] void throw_too_many_connections(const PgwireSettings& settings);
 
 }  // namespace redoguard

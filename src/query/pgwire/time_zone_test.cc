@@ -61,6 +61,18 @@ TEST_F(TimeZoneUpdateTest, ZoneInValueFollowsTheFile) {
             "E(0A000) Z(I)");
 }
 
+TEST_F(TimeZoneUpdateTest, CheckResolvesZoneNamesInCopyOutsideBlock) {
+  WireClient client = connect_client();
+  client.run_query("CREATE TABLE times (id int, t text CHECK (t::timestamptz >= '2030-01-01 04:00+00'))");
+  for (const auto& [row, expected_responses] :
+       {std::pair("1\t2030-01-01 12:00 Test/Zone\n", "C(COPY 1) Z(I)"),
+        {"2\t2030-01-01 11:00 Test/Zone\n", "E(23514) Z(I)"}}) {
+    client.exchange_messages(make_query("COPY times FROM STDIN"), "G");
+    EXPECT_EQ(client.exchange_messages(make_message('d', row) + make_message('c')), expected_responses);
+  }
+  EXPECT_EQ(read_times(), "T(t) D(2030-01-01 12:00 Test/Zone) C(SELECT 1) Z(I)");
+}
+
 TEST_F(TimeZoneUpdateTest, TableLiteralsKeepTheirValues) {
   connect_client().run_query(
       "SET TimeZone = 'Test/Zone'; CREATE TABLE times "

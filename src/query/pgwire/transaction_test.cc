@@ -16,6 +16,13 @@ class TransactionTest : public ServerFixture {
     return make_statement("BEGIN") + make_statement(kAddToBalance, {"-10", "1"}) +
            make_statement(kAddToBalance, {"10", "2"}) + make_statement("COMMIT") + make_sync();
   }
+  void send_held_transfer(WireClient& client, MemoryEngine::Behavior behavior) {
+    const uint64_t submission_count = engine_.get_counters().submission_count;
+    behavior.holds_commits = true;
+    engine_.set_behavior(behavior);
+    client.send_bytes(make_transfer());
+    wait_until([&] { return engine_.get_counters().submission_count > submission_count; });
+  }
   void change_balance(int account_id) {
     ASSERT_EQ(connect_client().run_query(
                   fmt::format("UPDATE accounts SET balance = balance + 1 WHERE id = {}", account_id)),
@@ -175,18 +182,34 @@ TEST_F(TransactionTest, EachCommitOutcomeHasItsSqlstateAndNoSuccessTag) {
   }
 }
 
-TEST_F(TransactionTest, CancelAndTimeoutDoNotInterruptSubmittedCommit) {
+TEST_F(TransactionTest, CancelTimeoutAndDisconnectionEndCommitWithoutRecord) {
   WireClient client = connect_client();
-  // The first statement on a table also submits a request for its definition.
-  ASSERT_EQ(client.run_query("DELETE FROM accounts"), "C(DELETE 3) Z(I)");
-  ASSERT_EQ(client.run_query("SET statement_timeout = 1"), "C(SET) Z(I)");
-  const uint64_t submission_count = engine_.get_counters().submission_count;
-  engine_.set_behavior({.holds_commits = true});
-  client.send_bytes(make_query("DELETE FROM accounts"));
-  wait_until([&] { return engine_.get_counters().submission_count > submission_count; });
+  send_held_transfer(client, {});
   client.cancel_statement();
-  engine_.set_behavior({.commit_outcome = CommitOutcome::kUnknown});
-  EXPECT_EQ(client.read_responses(), "E(08007) Z(I)");
+  EXPECT_EQ(client.read_responses(), "E(57014) Z(I)");
+  EXPECT_EQ(client.run_query("SET statement_timeout = 1; DELETE FROM accounts"), "E(57014) Z(I)");
+
+  std::optional<WireClient> closed_client = connect_client();
+  send_held_transfer(*closed_client, {});
+  const uint64_t cancellation_count = engine_.get_counters().cancellation_count;
+  closed_client.reset();
+  wait_until([&] { return engine_.get_counters().cancellation_count > cancellation_count; });
+  engine_.set_behavior({});
+  EXPECT_EQ(client.exchange_messages(make_transfer()), kTransferResponses);
+  EXPECT_EQ(read_balances(), "D(90) D(110) D(100)");
+}
+
+TEST_F(TransactionTest, CancelAfterTheRecordGivesTheRealOutcome) {
+  for (const auto& [outcome, expected_responses] : {std::pair(CommitOutcome::kCommitted, kTransferResponses),
+                                                    {CommitOutcome::kUnknown, "E(08007) Z(I)"}}) {
+    WireClient client = connect_client();
+    send_held_transfer(client, {.ignores_cancellation = true});
+    const uint64_t cancellation_count = engine_.get_counters().cancellation_count;
+    client.cancel_statement();
+    wait_until([&] { return engine_.get_counters().cancellation_count > cancellation_count; });
+    engine_.set_behavior({.commit_outcome = outcome});
+    EXPECT_EQ(client.read_responses(), expected_responses);
+  }
 }
 
 TEST_F(TransactionTest, UnconfirmedRowsErrorsAndDescriptionsAreWithheld) {

@@ -76,6 +76,8 @@ struct StatementOptions {
   ByteSpan time_zone = "UTC";
   uint32_t time_zone_checksum = 0;  // See sql::NamedTimeZone.
   uint64_t row_limit = 0;           // The result is only the first rows; 0 is no limit.
+  WallTime::duration
+      time_offset{};  // From ProgramHeader::transaction_time to now(), in a group of transactions.
   ByteSpan digest;
   ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
 

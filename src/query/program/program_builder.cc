@@ -30,7 +30,8 @@ ProgramStatement make_program_statement(const LoggedStatement& logged) {
           .needs_description = logged.plan == nullptr,
           .block = logged.parameters,
           .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
-                      logged.time_zone.checksum, logged.row_limit, logged.digest, logged.session_answers}};
+                      logged.time_zone.checksum, logged.row_limit, logged.time_offset, logged.digest,
+                      logged.session_answers}};
 }
 
 void ProgramBuilder::remove_last_description(const LoggedStatement& next_statement) {

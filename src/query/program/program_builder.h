@@ -16,6 +16,7 @@ struct LoggedStatement {
   Bytes result_formats;
   sql::NamedTimeZone time_zone;
   uint64_t row_limit = 0;
+  WallTime::duration time_offset{};
   Bytes digest;
   Bytes session_answers;
 };

@@ -12,6 +12,7 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxRetainedResultSize = kMebibyte;
+constexpr size_t kMaxTemporaryValuesSize = RecordingPageAccess::kMaxPreviewPageCount * kPageSize;
 // Larger programs and statements are planned only when they run.
 constexpr uint32_t kMaxPreplannedStatementCount = 256;
 constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
@@ -36,12 +37,13 @@ ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus 
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
  public:
   ResultCollector(const ProgramStatement& statement, const sql::Plan& plan, sql::TimeZone time_zone,
-                  size_t max_message_size, Bytes& messages)
+                  size_t max_message_size, Bytes& messages, const Bytes& temporary_values)
       : statement_(statement),
         plan_(plan),
         time_zone_(time_zone),
         max_message_size_(max_message_size),
-        messages_(messages) {}
+        messages_(messages),
+        temporary_values_(temporary_values) {}
 
   [[nodiscard]] Bytes finish_digest(uint64_t row_count) {
     digest_.add_row(messages_);  // Notices, or a RowDescription that no row has followed.
@@ -62,7 +64,10 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     }
   }
 
-  void check_for_interrupt() override {}
+  void check_for_interrupt() override {
+    if (temporary_values_.size() > kMaxTemporaryValuesSize)
+      throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
   void report_notice(std::string_view code, std::string_view message) override {
     append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), messages_);
   }
@@ -82,10 +87,6 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
-    // A session cannot repeat a COPY, because the client sends its data once.
-    if (plan_.kind == sql::StatementKind::kCopyFrom && statement_.action == StatementAction::kReport) {
-      sql::throw_unsupported("a cast of text with a time zone name in a COPY outside a transaction block");
-    }
     for (const SessionAnswers::TimeZoneVersion& version : get_answers().time_zones) {
       if (version.requested_name != name) continue;
       return sql::find_time_zone_version(version.name, version.checksum)
@@ -113,6 +114,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   sql::TimeZone time_zone_;
   size_t max_message_size_;
   Bytes& messages_;
+  const Bytes& temporary_values_;
   uint64_t row_count_ = 0;
   ResultDigest digest_;
   std::unique_ptr<SessionAnswers> answers_;
@@ -145,6 +147,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
                                                      std::span<const RowAddress> located_rows) {
   clear_buffer(results_, kMaxRetainedResultSize);
   clear_buffer(messages_, kMaxRetainedResultSize);
+  clear_buffer(temporary_values_, kMaxRetainedResultSize);
   const ProgramHeader& header = program.header;
   Outcome outcome{ProgramStatus::kCompleted};
   std::optional<uint64_t> catalog_stamp =
@@ -152,6 +155,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   if (catalog_stamp && located_rows.empty() && !run.control.is_sliced())
     plan_statements(program, *catalog_stamp, run);
   sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
+  if (header.reservation.kind == ProgramKind::kPreview) context.temporary_values = &temporary_values_;
   ByteSpan statements = program.statements;
   ProgramStatement statement;
   for (uint32_t index = 0; index < header.statement_count && catalog_stamp; ++index) {
@@ -164,6 +168,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     outcome.statement_index = index;
     outcome.status = ProgramStatus::kMalformed;
     if (!take_statement(program, statements, statement)) break;
+    context.transaction_time = header.transaction_time + statement.options.time_offset;
     context.time_zone = select_time_zone(statement.options);
     // A planning error belongs to the Parse message, if there was one, which only the session can answer
     // again.
@@ -239,7 +244,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   if (statement.needs_description && plan.returns_rows) append_row_description(plan.columns, {}, messages_);
   ResultCollector collector(statement, plan, context.time_zone,
                             kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize),
-                            messages_);
+                            messages_, temporary_values_);
   context.session = &collector;
   uint64_t row_count = 0;
   try {

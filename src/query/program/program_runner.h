@@ -48,6 +48,7 @@ class ProgramRunner {
   std::string unavailable_time_zone_name_;
   Bytes messages_;
   Bytes results_;
+  Bytes temporary_values_;
   std::vector<RowAddress> rows_;
 };
 

@@ -1,6 +1,7 @@
 #include "query/program/program_submission.h"
 
 #include "common/base/reused_buffer.h"
+#include "query/program/preview_reduction.h"
 #include "query/program/service_program.h"
 
 namespace redoguard {
@@ -93,6 +94,7 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
   values.reserve(builder_.get_position().parameter_size + kExpectedProgramSize);
   const bool has_values = reservation.kind == ProgramKind::kCommit && !has_inline_values_;
   const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize};
+  std::vector<PreviewStatement> preview;
   for (size_t index = 0; index < statements_.size(); ++index) {
     if (index % kInterruptCheckInterval == kInterruptCheckInterval - 1) check_for_interrupt();
     const LoggedStatement& logged = builder_.get_statements()[index];
@@ -104,19 +106,28 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
       statement.definition = cached.definition;
     statement.block.offset = program.size();
     // Another session may replace the cached plan while this one yields.
-    if (const sql::PlanPointer plan = find_plan(index) != nullptr ? cached.plan : nullptr) {
+    const sql::PlanPointer plan = find_plan(index) != nullptr ? cached.plan : nullptr;
+    if (plan != nullptr) {
       statement.tree = plan->tree;
       statement.block_kind = workspace->executor.precompute_block(
-          *plan, parameters, {transaction_time_, logged.time_zone.zone, origin_}, output,
+          *plan, parameters, {transaction_time_ + logged.time_offset, logged.time_zone.zone, origin_}, output,
           check_for_interrupt);
       const ByteSpan block = ByteSpan(program).substr(statement.block.offset);
       request.placement.add_row(plan->tree.stamp, block.empty() ? block : sql::get_precomputed_key(block));
     }
     if (statement.block_kind == sql::BlockKind::kParameters) program.append(parameters);
     statement.block.size = program.size() - statement.block.offset;
-    append_statement(statement, workspace->statements);
+    if (reservation.kind == ProgramKind::kPreview) {
+      preview.push_back({statement, plan});
+    } else {
+      append_statement(statement, workspace->statements);
+    }
   }
-  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), reservation},
+  omit_unrelated_writes(preview, program);
+  for (const PreviewStatement& kept : preview) append_statement(kept.statement, workspace->statements);
+  const size_t statement_count =
+      reservation.kind == ProgramKind::kPreview ? preview.size() : statements_.size();
+  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statement_count), reservation},
                  workspace->statements, program);
   if (program.size() > kMaxCopiedProgramSize) {
     request.program = SharedBytes(std::exchange(program, {}));

@@ -44,6 +44,24 @@ ReservationRequest ProgramSubmitter::make_request(ProgramKind kind, WallTime tra
                                  kMaxReservationDuration)};
 }
 
+CommitResult ProgramSubmitter::submit_request(CommitRequest request) {
+  request.cancellation = stop_source_.get_token();
+  const char* reason = nullptr;
+  auto result = await_callback<CommitResult>(
+      [&](auto callback) {
+        context_.environment.engine.submit_commit(std::move(request), std::move(callback));
+      },
+      [&] {
+        if (reason != nullptr) return kNoDeadline;
+        reason = context_.find_cancellation_reason();
+        if (reason == nullptr) return context_.get_deadline();
+        std::exchange(stop_source_, {}).request_stop();
+        return kNoDeadline;
+      });
+  if (result.outcome == CommitOutcome::kCancelled && reason != nullptr) result.output = reason;
+  return result;
+}
+
 CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime transaction_time) {
   ReservationRequest request = make_request(ProgramKind::kCommit, transaction_time);
   const TimePoint start_time = TimePoint::clock::now();
@@ -51,22 +69,15 @@ CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime t
                                context_.environment.settings.origin);
   BusyPoller::record_commit_activity();
   for (TimePoint submission_time = start_time;; submission_time = TimePoint::clock::now()) {
-    context_.check_user();
     request.ignores_reservations = submission_time - start_time > kMaxCommitDelay;
     CommitRequest commit_request;
     if (const std::optional<sql::SqlError> cancellation = capture_statement_error([&] {
           commit_request = submission.build_request(request, [this] { context_.yield_to_other_sessions(); });
+          context_.check_for_cancellation();
         })) {
-      return {CommitOutcome::kRolledBack,
-              {},
-              encode_value(OutputHeader{ProgramStatus::kAborted}) +
-                  encode_value(make_statement_failure(*cancellation))};
+      return {CommitOutcome::kCancelled, {}, cancellation->what()};
     }
-    auto result = await_callback<CommitResult>(
-        [&](auto callback) {
-          context_.environment.engine.submit_commit(std::move(commit_request), std::move(callback));
-        },
-        [] { return kNoDeadline; });
+    CommitResult result = submit_request(std::move(commit_request));
     if (submission.handle_result(result)) continue;
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (has_output(result)) has_reservations_ = false;
@@ -89,14 +100,11 @@ std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, W
     CommitRequest preview_request =
         submission.build_request(request, [this] { context_.yield_to_other_sessions(); });
     builder.restore_parameters();
-    auto result = await_callback<CommitResult>(
-        [&](auto callback) {
-          context_.environment.engine.submit_commit(std::move(preview_request), std::move(callback));
-        },
-        [this] {
-          if (context_.client.is_disconnected()) throw ConnectionClosed{};
-          return context_.check_for_cancellation();
-        });
+    context_.check_for_cancellation();
+    CommitResult result = submit_request(std::move(preview_request));
+    context_.check_user();
+    if (result.outcome == CommitOutcome::kCancelled)
+      throw sql::SqlError(sqlstate::kQueryCanceled, result.output);
     if (submission.handle_result(result)) continue;
     if (!has_status(result, ProgramStatus::kQueued)) {
       if (reservation_time_ == WallTime{}) reservation_time_ = get_wall_time();
@@ -104,7 +112,6 @@ std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, W
       return std::move(result.output);
     }
     wait_before_resubmission(submission_time);
-    context_.check_for_cancellation();
   }
 }
 

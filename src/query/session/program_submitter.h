@@ -22,8 +22,8 @@ class ProgramSubmitter {
 
   [[nodiscard]] bool should_reserve_rows(const sql::Statement& statement) const;
 
-  // Waits for the outcome, which is never ProgramStatus::kQueued; nothing but the end of the server
-  // interrupts that.
+  // Waits for the outcome, which is never ProgramStatus::kQueued. The output of kCancelled is the message for
+  // the client.
   [[nodiscard]] CommitResult submit_commit(ProgramBuilder& builder, WallTime transaction_time);
   // Returns the output, or nullopt unless its status is kCompleted. `builder` keeps its parameters. Throws
   // 57014 if it is cancelled while waiting.
@@ -39,9 +39,12 @@ class ProgramSubmitter {
 
  private:
   [[nodiscard]] ReservationRequest make_request(ProgramKind kind, WallTime transaction_time);
+  // Cancels the request if the statement is cancelled, and still waits: its record may already exist.
+  [[nodiscard]] CommitResult submit_request(CommitRequest request);
   void release_reservations();
 
   SessionContext& context_;
+  std::stop_source stop_source_;
   Duration attempt_duration_{};  // Of the last transaction that failed or had reservations.
 
   // Of the current transaction.

@@ -76,6 +76,7 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
 std::vector<sql::ParsedStatement> Session::parse_query(std::string_view query) {
   std::vector<sql::ParsedStatement> statements = context_.environment.parser.parse_simple_query(query);
   if (statements.empty()) {
+    if (coordinator_.has_postponed_commits() && !coordinator_.stop_deferring()) return statements;
     append_message(BackendMessage::kEmptyQueryResponse, {}, context_.output);
     end_round_trip();
   }
@@ -328,6 +329,8 @@ void Session::close_portal(std::string_view name) {
 }
 
 bool Session::end_round_trip() {
+  if (transaction_.state.block == TransactionBlock::kIdle && coordinator_.has_postponed_commits())
+    return true;
   return transaction_.state.block == TransactionBlock::kImplicit ? coordinator_.commit_transaction()
                                                                  : coordinator_.preview_round();
 }
@@ -342,7 +345,7 @@ void Session::send_ready_for_query() {
   context_.variables.report_changes(context_.output);
   const TransactionBlock block = transaction_.state.block;
   if (context_.is_on_standby) context_.refresh_access();
-  if (block == TransactionBlock::kIdle &&
+  if (block == TransactionBlock::kIdle && !coordinator_.has_postponed_commits() &&
       std::exchange(reported_hot_standby_, context_.is_on_standby) != context_.is_on_standby) {
     append_parameter_status("in_hot_standby", context_.is_on_standby ? "on" : "off", context_.output);
   }
@@ -350,7 +353,7 @@ void Session::send_ready_for_query() {
                       : block == TransactionBlock::kExplicit ? 'T'
                                                              : 'I';
   append_message(BackendMessage::kReadyForQuery, {&status, 1}, context_.output);
-  send_output();
+  if (!coordinator_.has_postponed_commits()) send_output();
 }
 
 }  // namespace redoguard

@@ -61,6 +61,7 @@ class Session {
 
   // Called between steps, once nothing is deferred.
   void send_output();
+  // Only appends the response while commits are postponed.
   void send_ready_for_query();
 
  private:

@@ -5,6 +5,12 @@
 #include "query/session/errors.h"
 
 namespace redoguard {
+namespace {
+
+// As in PostgreSQL, a short statement completes although its client closes without reading the response.
+constexpr Duration kDisconnectionDelay = 100ms;
+
+}  // namespace
 
 SessionContext::SessionContext(SessionEnvironment& session_environment, SessionClient& session_client,
                                SessionIdentity session_identity)
@@ -35,24 +41,30 @@ void SessionContext::check_access() {
   }
 }
 
-void SessionContext::start_statement_timer() {
+void SessionContext::start_statement_timer(Duration extension, TimePoint max_deadline) {
   const Duration timeout = variables.get_values().statement_timeout;
-  statement_deadline_ = timeout == 0s ? kNoDeadline : TimePoint::clock::now() + timeout;
+  statement_deadline_ =
+      timeout == 0s ? max_deadline : std::min(TimePoint::clock::now() + timeout + extension, max_deadline);
+}
+
+const char* SessionContext::find_cancellation_reason() {
+  if (client.has_cancel_request()) return "canceling statement due to user request";
+  if (disconnection_deadline_ == kNoDeadline && client.is_disconnected())
+    disconnection_deadline_ = TimePoint::clock::now() + kDisconnectionDelay;
+  if (get_deadline() == kNoDeadline || TimePoint::clock::now() < get_deadline()) return nullptr;
+  return get_deadline() == statement_deadline_
+             ? "canceling statement due to statement timeout"
+             : "canceling statement because the client has closed the connection";
 }
 
 TimePoint SessionContext::check_for_cancellation() {
   check_user();
-  if (client.take_cancel_request()) {
-    sql::throw_error(sqlstate::kQueryCanceled, "canceling statement due to user request");
-  }
-  if (statement_deadline_ != kNoDeadline && TimePoint::clock::now() >= statement_deadline_) {
-    sql::throw_error(sqlstate::kQueryCanceled, "canceling statement due to statement timeout");
-  }
-  return statement_deadline_;
+  if (const char* reason = find_cancellation_reason()) throw sql::SqlError(sqlstate::kQueryCanceled, reason);
+  return get_deadline();
 }
 
 void SessionContext::yield_to_other_sessions() {
-  if (Fiber::get_current().yield_after_time_slice() && client.is_disconnected()) throw ConnectionClosed{};
+  Fiber::get_current().yield_after_time_slice();
   check_for_cancellation();
 }
 

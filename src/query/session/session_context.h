@@ -52,8 +52,12 @@ class SessionClient {
   // The next CopyData, valid until the next call; nullopt for CopyDone. Throws SqlError for CopyFail.
   virtual std::optional<ByteSpan> read_copy_data() = 0;
   [[nodiscard]] virtual bool is_disconnected() const = 0;
-  // Whether a CancelRequest has arrived since the last call.
-  virtual bool take_cancel_request() = 0;
+  // Whether a CancelRequest has arrived since clear_cancel_request.
+  [[nodiscard]] virtual bool has_cancel_request() const = 0;
+  virtual void clear_cancel_request() = 0;
+  // Whether the round trip ends with the current commit, the round can be repeated from a later message, and
+  // the whole next round trip has arrived. With `is_expected`, it may wait briefly for that.
+  virtual bool has_pipelined_request(bool is_expected) = 0;
 };
 
 struct SessionIdentity {
@@ -82,9 +86,15 @@ class SessionContext {
   void check_user() const;
   // Like check_user, and also throws if refresh_access fails.
   void check_access();
-  void start_statement_timer();
-  // Throws 57014 after a CancelRequest or statement_timeout. Includes check_user. Returns the statement's
-  // deadline.
+  // The deadline is after statement_timeout plus `extension`, and at most `max_deadline`.
+  void start_statement_timer(Duration extension = {}, TimePoint max_deadline = kNoDeadline);
+  // nullptr unless a CancelRequest, statement_timeout or a closed connection ends the statement.
+  [[nodiscard]] const char* find_cancellation_reason();
+  // When find_cancellation_reason must be called again, unless the fiber is woken earlier.
+  [[nodiscard]] TimePoint get_deadline() const {
+    return std::min(statement_deadline_, disconnection_deadline_);
+  }
+  // Throws 57014 if there is such a reason. Includes check_user. Returns get_deadline.
   TimePoint check_for_cancellation();
   // Like check_for_cancellation, and lets the other sessions of the thread run now and then.
   void yield_to_other_sessions();
@@ -112,6 +122,7 @@ class SessionContext {
 
  private:
   TimePoint statement_deadline_ = kNoDeadline;
+  TimePoint disconnection_deadline_ = kNoDeadline;
 };
 
 }  // namespace redoguard

@@ -151,6 +151,16 @@ void SnapshotExecution::log_result(bool is_suspended) {
 void SnapshotExecution::copy_rows_from_client() {
   transaction_.snapshot.pin_snapshot();
   transfer_copy_data(true);
+  finish_copy();
+}
+
+void SnapshotExecution::execute_received_copy(size_t log_index) {
+  log_index_ = log_index;
+  start_execution();
+  finish_copy();
+}
+
+void SnapshotExecution::finish_copy() {
   transaction_.snapshot.confirm_reads();
   log_result(false);
   append_command_complete(*request_.statement, result_row_count_, context_.output);

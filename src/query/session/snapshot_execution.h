@@ -21,11 +21,14 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   void copy_rows_from_client();
   // Receives the data of COPY FROM STDIN without running it, and returns the statement for a program.
   [[nodiscard]] LoggedStatement receive_copy_data();
+  // Runs such a statement, which is logged at `log_index`, after all.
+  void execute_received_copy(size_t log_index);
 
  private:
   void start_execution();
   bool fetch_buffered_rows();
   void transfer_copy_data(bool is_executed);
+  void finish_copy();
   uint64_t execute_plan(ByteSpan parameters, const RunContext& run);
   // Accounts for the row at `row_offset` of the output.
   void finish_row(size_t row_offset);

@@ -88,6 +88,8 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   ProgramBuilder& program = transaction.program;
   const bool has_result = statement.action == StatementAction::kReport;
   statement.reserves_rows = has_result && submitter_.should_reserve_rows(*statement.statement);
+  statement.time_offset = transaction.state.start_time - group_.get_start_time(transaction.state.start_time);
+  has_deferred_schema_change_ |= statement.statement->kind >= sql::StatementKind::kCreateTable;
   // A rewind could not restore a replaced statement of an earlier round.
   if (has_deferred_statement_) program.remove_last_description(statement);
   const size_t index = program.add_statement(std::move(statement));
@@ -100,6 +102,11 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
 
 bool TransactionCoordinator::stop_deferring() {
   if (!is_deferring()) return true;
+  if (has_postponed_commits()) {
+    group_.exclude_current_transaction();
+    rewind_round(Mode::kDeferring);
+    return false;
+  }
   mode_ = Mode::kOnSnapshot;
   if (!has_deferred_statement_) return true;
   rewind_round(Mode::kOnSnapshot);
@@ -113,7 +120,7 @@ bool TransactionCoordinator::release_input() {
 }
 
 void TransactionCoordinator::rewind_round(Mode next_mode) {
-  REDOGUARD_CHECK(can_rewind());
+  REDOGUARD_CHECK(can_rewind() && !has_postponed_commits());
   prepared_statements.undo_changes(0);
   portals.undo_changes(0);
   if (rewind_point_->state.block == TransactionBlock::kIdle) {
@@ -127,7 +134,7 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
   context_.output.resize(rewind_point_->output_size);
   context_.completed_output_size = context_.output.size();
   gaps_.clear();
-  has_deferred_statement_ = false;
+  has_deferred_statement_ = has_deferred_schema_change_ = false;
   ++deferral_id_;
   mode_ = next_mode;
   is_rewind_pending_ = true;
@@ -144,7 +151,7 @@ bool TransactionCoordinator::needs_preview(const sql::Statement& statement) cons
 
 bool TransactionCoordinator::can_preview() {
   const std::span<const LoggedStatement> statements = transaction.program.get_statements();
-  if (!is_deferring() || gaps_.empty() ||
+  if (!is_deferring() || gaps_.empty() || has_postponed_commits() ||
       !needs_preview(*statements[gaps_.back().statement_index].statement) ||
       statements.size() > kMaxPreviewStatementCount || transaction.program.get_size() > kMaxPreviewSize) {
     return false;
@@ -212,6 +219,50 @@ void TransactionCoordinator::begin_block() {
   transaction.state.block = TransactionBlock::kExplicit;
 }
 
+bool TransactionCoordinator::should_postpone_commit() {
+  // The next transaction is planned without the changes of the group.
+  return is_deferring() && rewind_point_->state.block == TransactionBlock::kIdle &&
+         !has_deferred_schema_change_ && group_.can_grow() &&
+         transaction.program.get_size() < TransactionGroup::kMaxProgramSize &&
+         context_.client.has_pipelined_request(group_.expects_request());
+}
+
+void TransactionCoordinator::postpone_commit() {
+  group_.postpone_commit(transaction.state.start_time, gaps_.size());
+  context_.variables.commit_changes();
+  portals.clear_entries();
+  transaction.state = {};
+  transaction.snapshot.release_snapshot();
+}
+
+CommitResult TransactionCoordinator::submit_commit() {
+  const WallTime start_time = group_.get_start_time(transaction.state.start_time);
+  // The statements that run again have each had their own timeout.
+  const bool repeats_statements = transaction.program.get_statement_count() > gaps_.size();
+  context_.start_statement_timer(
+      repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : 0s,
+      has_postponed_commits() ? TimePoint::clock::now() + TransactionGroup::kMaxExecutionDelay : kNoDeadline);
+  return submitter_.submit_commit(transaction.program, start_time);
+}
+
+bool TransactionCoordinator::split_group(const CommitResult& result) {
+  if (!has_postponed_commits() || has_status(result, ProgramStatus::kCompleted) ||
+      result.outcome == CommitOutcome::kUnknown || result.outcome == CommitOutcome::kUnavailable ||
+      result.outcome == CommitOutcome::kNotPrimary) {
+    return false;
+  }
+  REDOGUARD_CHECK(result.outcome != CommitOutcome::kCommitted);
+  if (has_status(result, ProgramStatus::kStatementFailed)) {
+    OutputHeader header;
+    Decoder(result.output).read_value(header);
+    group_.isolate_failure(header.result_count);
+  } else {
+    group_.separate_transactions();
+  }
+  rewind_round(Mode::kDeferring);
+  return true;
+}
+
 bool TransactionCoordinator::commit_transaction() {
   if (!transaction.state.has_write) {
     if (!stop_deferring()) return false;
@@ -219,7 +270,14 @@ bool TransactionCoordinator::commit_transaction() {
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
-  const CommitResult result = submitter_.submit_commit(transaction.program, transaction.state.start_time);
+  // A DROP TABLE is admitted on a full disk only in a program of its own.
+  if (has_postponed_commits() && has_deferred_schema_change_) return stop_deferring();
+  if (should_postpone_commit()) {
+    postpone_commit();
+    return true;
+  }
+  const CommitResult result = submit_commit();
+  if (split_group(result)) return false;
   CommitCounters& counters = context_.environment.counters;
   switch (result.outcome) {
     case CommitOutcome::kCommitted:
@@ -227,9 +285,10 @@ bool TransactionCoordinator::commit_transaction() {
       [[fallthrough]];
     case CommitOutcome::kRolledBack:
       return handle_program_output(result.output);
+    case CommitOutcome::kCancelled:
+      fail_round({sqlstate::kQueryCanceled, result.output}, TransactionBlock::kIdle);
     case CommitOutcome::kUnavailable:
     case CommitOutcome::kValuesExpired:
-    case CommitOutcome::kCancelled:
       fail_commit(counters.refused_commit_count,
                   {sqlstate::kCannotConnectNow, "the transaction was not committed: " + result.output});
     case CommitOutcome::kNotPrimary:
@@ -268,12 +327,14 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   }
   if (is_completed) {
     fill_gaps(decoder, header.result_count);
-    ++counters.commit_count;
+    counters.commit_count += group_.get_postponed_count() + 1;
+    group_.finish_group(true);
     context_.variables.commit_changes();
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
   if (has_failed) {
+    group_.finish_group(false);
     // As if the steps after the failed statement had been skipped.
     const OutputGap gap = gaps_[header.result_count];
     context_.output.resize(gap.output_offset);
@@ -289,6 +350,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
     rewind_round(Mode::kOnSnapshot);
     return false;
   }
+  if (header.status == ProgramStatus::kNeedsSession && !gaps_.empty()) return commit_copy_from_snapshot();
   StatementConflict conflict;
   decoder.read_value(conflict);
   record_conflict(conflict);
@@ -299,6 +361,17 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
     return false;
   }
   fail_commit(counters.serialization_failure_count, make_serialization_failure());
+}
+
+// A COPY is the only statement that is deferred on a snapshot. It cannot be rewound, because the client sends
+// its data once.
+bool TransactionCoordinator::commit_copy_from_snapshot() {
+  const size_t index = gaps_.back().statement_index;
+  gaps_.clear();
+  transaction.program.restore_parameters();
+  SnapshotExecution(context_, transaction, transaction.program.get_statement(index))
+      .execute_received_copy(index);
+  return commit_transaction();
 }
 
 void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, bool is_preview) {
@@ -334,7 +407,7 @@ void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, 
 }
 
 void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error) {
-  ++counter;
+  counter += group_.get_postponed_count() + 1;
   fail_round(std::move(error), TransactionBlock::kIdle);
 }
 
@@ -347,6 +420,12 @@ void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock ne
     context_.completed_output_size = rewind_point_->output_size;
   }
   context_.output.resize(context_.completed_output_size);
+  if (has_postponed_commits()) context_.variables = rewind_point_->variables;
+  for (size_t count = group_.get_postponed_count(); count > 0; --count) {
+    append_report(Severity::kError, error, context_.output);
+    append_message(BackendMessage::kReadyForQuery, "I", context_.output);
+  }
+  group_.finish_group(false);
   roll_back_transaction(next_block);
   throw std::move(error);
 }
@@ -370,10 +449,11 @@ void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
 }
 
 void TransactionCoordinator::end_round() {
+  REDOGUARD_CHECK(!has_postponed_commits());
   mode_ = Mode::kBetweenRounds;
   rewind_point_.reset();
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
-  has_deferred_statement_ = false;
+  has_deferred_statement_ = has_deferred_schema_change_ = false;
   retry_count_ = 0;
   prepared_statements.forget_changes();
   portals.forget_changes();

@@ -4,6 +4,7 @@
 #include "query/session/errors.h"
 #include "query/session/portal.h"
 #include "query/session/program_submitter.h"
+#include "query/session/transaction_group.h"
 
 namespace redoguard {
 
@@ -14,7 +15,11 @@ namespace redoguard {
 // write, one program fills the gaps. If it reserves rows, or an earlier round has, a *preview* fills them: a
 // program that runs the transaction so far on the current pages and rolls back. If anything else happens, the
 // coordinator undoes the round's effects and asks the caller to repeat its steps, which then run on the
-// snapshot. Methods throw sql::SqlError.
+// snapshot.
+//
+// If the client has already sent its next transaction, a commit is *postponed*: the round continues, and one
+// program commits the whole group. If any transaction of a group fails or cannot be deferred, the round is
+// repeated in smaller groups. Methods throw sql::SqlError.
 class TransactionCoordinator {
  public:
   explicit TransactionCoordinator(SessionContext& context)
@@ -49,6 +54,8 @@ class TransactionCoordinator {
   void begin_block();
   // Returns false if the round was rewound.
   [[nodiscard]] bool commit_transaction();
+  // The client must not see the output yet.
+  [[nodiscard]] bool has_postponed_commits() const { return !group_.is_empty(); }
   void roll_back_transaction(TransactionBlock next_block);
   // Called before the client sees the output.
   void end_round();
@@ -81,7 +88,13 @@ class TransactionCoordinator {
 
   [[nodiscard]] bool can_rewind() const;
   void rewind_round(Mode next_mode);
+  [[nodiscard]] bool should_postpone_commit();
+  void postpone_commit();
+  [[nodiscard]] CommitResult submit_commit();
+  // Rewinds the round and returns true unless `result` holds for each transaction of the group.
+  bool split_group(const CommitResult& result);
   bool handle_program_output(ByteSpan program_output);
+  bool commit_copy_from_snapshot();
   [[nodiscard]] bool can_preview();
   void fill_gaps(Decoder& results, uint32_t result_count, bool is_preview = false);
   void record_conflict(const StatementConflict& conflict);
@@ -95,7 +108,9 @@ class TransactionCoordinator {
   std::optional<RewindPoint> rewind_point_;
   bool is_rewind_pending_ = false;
   bool has_deferred_statement_ = false;
+  bool has_deferred_schema_change_ = false;
   std::vector<OutputGap> gaps_;
+  TransactionGroup group_;
   uint64_t deferral_id_ = 1;
   uint32_t retry_count_ = 0;
 };

@@ -57,6 +57,9 @@ struct ExecutionContext {
   SessionFunctions* session = nullptr;        // nullptr on a writer.
   TimeZoneResolver* zone_resolver = nullptr;  // Takes the place of `session` for the zone names in values.
   WorkMeter* work_meter = nullptr;            // Set by the running statement.
+  // Only for a run that will be rolled back. Its large values are kept here, so that its results do not
+  // depend on the allocation and usage pages, which every commit of such a value changes.
+  Bytes* temporary_values = nullptr;
 };
 
 class RowSink {

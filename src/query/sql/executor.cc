@@ -121,7 +121,7 @@ Execution::Execution(const Plan& executed_plan, ExecutionBuffers& reused_buffers
       context(execution_context),
       sink(row_sink) {
   if (run != nullptr) buffers.store.attach_run(*run);
-  buffers.large_values.attach_run(run, plan.tree, this);
+  buffers.large_values.attach_run(run, plan.tree, this, context.temporary_values);
   // ON CONFLICT DO UPDATE reads two rows.
   const size_t row_size = body.table ? 2 * body.table->columns.size() : 0;
   if (buffers.row.size() < row_size) buffers.row.resize(row_size);

@@ -18,10 +18,12 @@ constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
 
 }  // namespace
 
-void LargeValueStore::attach_run(const RunContext* run, const TreeId& tree, WorkMeter* work_meter) {
+void LargeValueStore::attach_run(const RunContext* run, const TreeId& tree, WorkMeter* work_meter,
+                                 Bytes* temporary_values) {
   run_ = run;
   tree_ = tree;
   work_meter_ = work_meter;
+  temporary_values_ = temporary_values;
   load_count_ = 0;
   prefetched_references_.clear();
   prefetched_pages_.clear();
@@ -38,6 +40,11 @@ void LargeValueStore::release_buffers() {
 std::optional<ByteSpan> LargeValueStore::load_stored_bytes(const LargeValue& value) {
   if (work_meter_ != nullptr) work_meter_->add_cost(size_t{value.size} + value.stored_size);
   if (!value.is_reference()) return value.payload;
+  if (temporary_values_ != nullptr && value.location == ValueLocation::kRequest) {
+    ByteSpan bytes = *temporary_values_;
+    std::ignore = take_bytes(bytes, value.get_reference().position.offset.value);
+    return take_bytes(bytes, value.stored_size);
+  }
   ++load_count_;
   if (value.location != ValueLocation::kOverflow) return run_->values.read_value(get_stream_reference(value));
   return load_value(*run_, tree_, value.get_overflow_value(), loaded_bytes_);
@@ -94,12 +101,15 @@ ByteSpan LargeValueStore::replace_listed_values(const Table& table, ByteSpan old
     }
     row_value_.append(copied_end, value.encoding.data() - copied_end);
     copied_end = value.encoding.data() + value.encoding.size();
-    if (value.location == ValueLocation::kRequest || value.location == ValueLocation::kStream) {
+    if (temporary_values_ != nullptr) {
+      add_temporary_value(value);
+    } else if (value.location == ValueLocation::kRequest || value.location == ValueLocation::kStream) {
       add_stream_value(table.tree, value);
     } else {
       add_overflow_value(table.tree, value);
     }
   }
+  if (temporary_values_ != nullptr) old_values_.clear();
   // Only now, because a new value may be a copy of an old one.
   for (const LargeValue& value : old_values_) {
     if (value.location == ValueLocation::kStream)
@@ -114,6 +124,13 @@ void LargeValueStore::add_stream_value(const TreeId& tree, const LargeValue& val
   const ValueReference reference = get_stream_reference(value);
   append_referenced_value(value, ValueLocation::kStream, reference, row_value_);
   count_value_usage(*run_, tree, reference, 1);
+}
+
+void LargeValueStore::add_temporary_value(const LargeValue& value) {
+  if (value.is_reference()) return append_large_value(value, row_value_);
+  append_referenced_value(value, ValueLocation::kRequest,
+                          {{0, {temporary_values_->size()}}, value.stored_size}, row_value_);
+  temporary_values_->append(value.payload);
 }
 
 // Overflow pages have one owner, so a second reference to them becomes a copy.

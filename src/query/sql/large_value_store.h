@@ -9,8 +9,10 @@ namespace redoguard::sql {
 // the pointers of a TreeStore valid.
 class LargeValueStore final : public ValueLoader {
  public:
-  // The rows that it reads are from `tree`. Without `run`, it can load only inline values.
-  void attach_run(const RunContext* run, const TreeId& tree, WorkMeter* work_meter = nullptr);
+  // The rows that it reads are from `tree`. Without `run`, it can load only inline values. See
+  // ExecutionContext for `temporary_values`.
+  void attach_run(const RunContext* run, const TreeId& tree, WorkMeter* work_meter = nullptr,
+                  Bytes* temporary_values = nullptr);
   void release_buffers();
 
   std::optional<ByteSpan> load_stored_bytes(const LargeValue& value) override;
@@ -36,10 +38,12 @@ class LargeValueStore final : public ValueLoader {
   // These append to `row_value_`.
   void add_stream_value(const TreeId& tree, const LargeValue& value);
   void add_overflow_value(const TreeId& tree, LargeValue value);
+  void add_temporary_value(const LargeValue& value);
 
   const RunContext* run_ = nullptr;
   TreeId tree_;
   WorkMeter* work_meter_ = nullptr;
+  Bytes* temporary_values_ = nullptr;
   uint64_t load_count_ = 0;
   Bytes loaded_bytes_;
 

@@ -98,6 +98,13 @@ bool is_plan_valid(const Plan& plan, const RunContext& run) {
   return !plan.reads_table || read_catalog_stamp(run) == plan.catalog_stamp;
 }
 
+bool assigns_key(const Plan& plan) {
+  if (const auto* insert = std::get_if<InsertPlan>(&plan.body->operation))
+    return insert->conflict_update.assigns_key;
+  const auto* modify = std::get_if<ModifyPlan>(&plan.body->operation);
+  return modify != nullptr && modify->update && modify->update->assigns_key;
+}
+
 bool is_key_lookup(const Plan& plan) {
   const auto* select = std::get_if<SelectPlan>(&plan.body->operation);
   return plan.kind == StatementKind::kSelect && select->source.is_single_key;

@@ -49,6 +49,8 @@ using PlanPointer = std::shared_ptr<const Plan>;
 [[nodiscard]] inline bool can_precompute(const Plan& plan) {
   return plan.tree != TreeId{} && !plan.uses_session_functions;
 }
+// Whether `plan` can move a row to another key.
+[[nodiscard]] bool assigns_key(const Plan& plan);
 // Whether `plan` is a SELECT of at most one row by its whole key.
 [[nodiscard]] bool is_key_lookup(const Plan& plan);
 

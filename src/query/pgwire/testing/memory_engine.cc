@@ -66,7 +66,7 @@ void MemoryEngine::confirm_read(const CommitPoint& /*snapshot*/, const ScnVector
 void MemoryEngine::submit_commit(CommitRequest request, CommitCallback callback) {
   const std::lock_guard lock(mutex_);
   ++counters_.submission_count;
-  Submission submission{std::move(request.program), std::nullopt, std::move(callback)};
+  Submission submission{std::move(request.program), std::nullopt, std::move(callback), request.cancellation};
   if (!request.values.empty()) {
     submission.values = pages_.append_values(counters_.submission_count % behavior_.access.stream_count,
                                              std::move(request.values));
@@ -76,6 +76,25 @@ void MemoryEngine::submit_commit(CommitRequest request, CommitCallback callback)
   } else {
     run_submission(std::move(submission));
   }
+  if (!held_commits_.empty() || !suspended_programs_.empty()) watch_cancellation(request.cancellation);
+}
+
+void MemoryEngine::watch_cancellation(const std::stop_token& cancellation) {
+  stop_callbacks_.emplace_back(cancellation, [this] {
+    const std::lock_guard lock(mutex_);
+    ++counters_.cancellation_count;
+    const auto end_if_cancelled = [this](const Submission& submission) {
+      if (behavior_.ignores_cancellation || !submission.cancellation.stop_requested()) return false;
+      submission.callback({CommitOutcome::kCancelled});
+      return true;
+    };
+    std::erase_if(held_commits_, end_if_cancelled);
+    absl::erase_if(suspended_programs_, [&](const auto& entry) {
+      if (!end_if_cancelled(entry.second.submission)) return false;
+      executor_->cancel_wait(entry.first);
+      return true;
+    });
+  });
 }
 
 CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& wait_id) {

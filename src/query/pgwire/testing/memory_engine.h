@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <mutex>
 
 #include "common/protocol/engine.h"
@@ -16,7 +17,8 @@ class MemoryEngine final : public Engine, SnapshotSource {
     Access access{.mode = AccessMode::kReadWrite, .stream_count = 4};
     // Any other outcome than kCommitted is reported without running the program.
     CommitOutcome commit_outcome = CommitOutcome::kCommitted;
-    bool holds_commits = false;  // Programs wait until this is cleared.
+    bool holds_commits = false;         // Programs wait until this is cleared.
+    bool ignores_cancellation = false;  // As a writer does once the record exists.
     std::optional<ErrorCode> confirmation_error;
     std::optional<ErrorCode> fetch_error;
     Duration lag{};
@@ -25,6 +27,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
     uint64_t snapshot_count = 0;
     uint64_t submission_count = 0;
     uint64_t suspension_count = 0;
+    uint64_t cancellation_count = 0;
   };
 
   void set_behavior(const Behavior& behavior);
@@ -46,6 +49,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
     SharedBytes program;
     std::optional<ValuePosition> values;
     CommitCallback callback;
+    std::stop_token cancellation;
   };
   struct SuspendedProgram {
     Submission submission;
@@ -64,6 +68,8 @@ class MemoryEngine final : public Engine, SnapshotSource {
 
   void run_submission(Submission submission);
   void resume_programs();
+  // Makes a stop request end the held and suspended programs that have `cancellation`.
+  void watch_cancellation(const std::stop_token& cancellation);
   CommitResult run_program(const Submission& submission, uint64_t& wait_id);
 
   mutable std::recursive_mutex mutex_;
@@ -76,6 +82,8 @@ class MemoryEngine final : public Engine, SnapshotSource {
   std::vector<Submission> held_commits_;
   absl::flat_hash_map<uint64_t, SuspendedProgram> suspended_programs_;
   TimePoint time_;
+  // Never removed: that would wait for a running callback, which waits for `mutex_`.
+  std::list<std::stop_callback<std::function<void()>>> stop_callbacks_;
 };
 
 }  // namespace redoguard
