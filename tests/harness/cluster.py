@@ -101,7 +101,7 @@ def run_cluster(
     `settings` are keys of the configuration file, `arguments` further options of `dev up`, and `environment`
     further variables of every process.
     """
-    all_settings: dict[str, object] = {"session_threads": 2, "apply_threads": 2, "network_threads": 1}
+    all_settings: dict[str, object] = {"session_threads": 2, "apply_threads": 2}
     all_settings.update(settings or {})
     up_arguments = ["--instances", instance_count, "--cache-size", cache_size, "--share-cores", *arguments]
     for key, value in all_settings.items():

@@ -40,7 +40,7 @@ void DrainController::leave_site(std::function<void()> callback) {
 }
 
 Future<Result<WriterStatus>> DrainController::request_writer_status(InstanceId instance) {
-  return clients_.send_request(identity_.site, instance, Service::kWriter, GetWriterStatus{},
+  return clients_.send_request(identity_.site, instance, Service::kLog, GetWriterStatus{},
                                settings_.slow_append_threshold);
 }
 

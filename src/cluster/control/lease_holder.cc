@@ -173,9 +173,8 @@ Task<Result<bool>> LeaseHolder::release_lease() {
   on_change_();
   // The writer answers after it has processed the state without a lease. A new primary may acknowledge a
   // write as soon as the release is stored, and this instance must not serve a read that misses it.
-  const Result<WriterStatus> barrier =
-      co_await clients_.send_request(identity_.site, identity_.instance, Service::kWriter, GetWriterStatus{},
-                                     settings_.write_lease_duration);
+  const Result<WriterStatus> barrier = co_await clients_.send_request(
+      identity_.site, identity_.instance, Service::kLog, GetWriterStatus{}, settings_.write_lease_duration);
   if (!barrier && barrier.error().code == ErrorCode::kTimeout) co_return tl::unexpected(barrier.error());
 
   const ClusterObserver::ObservedLease observed = get_own_lease();

@@ -113,7 +113,7 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_standby_change(const RoleIn
 Task<bool> PrimarySupervisor::is_degradation_change_due(const ClusterConfiguration& configuration) {
   const Duration timeout = context_.settings.downgrade_timeout;
   const Result<WriterStatus> writer = co_await context_.clients.send_request(
-      context_.identity.site, context_.identity.instance, Service::kWriter, GetWriterStatus{}, timeout);
+      context_.identity.site, context_.identity.instance, Service::kLog, GetWriterStatus{}, timeout);
   const TimePoint now = context_.loop.get_time();
   const bool is_continuous =
       std::exchange(observed_term_, configuration.protection_term) == configuration.protection_term &&

@@ -272,7 +272,7 @@ Task<Result<Scn>> PromotionDriver::fetch_final_scn(const RoleInputs& inputs) {
   std::vector<Future<Result<WriterStatus>>> requests;
   for (const Assignment& member : before->storage.view.members) {
     requests.push_back(context_.clients.send_request(configuration.primary_site, member.instance,
-                                                     Service::kWriter, GetWriterStatus{}, timeout));
+                                                     Service::kLog, GetWriterStatus{}, timeout));
   }
   Scn final_scn;
   for (const auto& request : requests) {

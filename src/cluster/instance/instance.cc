@@ -1,7 +1,5 @@
 #include "cluster/instance/instance.h"
 
-#include "common/base/check.h"
-
 namespace redoguard {
 namespace {
 
@@ -17,8 +15,9 @@ AccessMode get_access_mode(const InstanceState& state) {
 
 Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const InstanceSettings& settings,
                    ProgramExecutor& executor, const ConfigurationStoreFactory& create_store)
-    : snapshot_timeout_(settings.writer.commit_timeout),
-      writer_(runtime, identity, settings.writer, settings.shipping, executor),
+    : snapshot_timeout_(settings.log.commit_timeout),
+      writer_(runtime, identity, settings.writer, settings.log, executor),
+      log_(runtime, identity, settings.log, settings.shipping, writer_),
       receiver_(runtime, identity, settings.shipping),
       applier_(runtime, identity, settings.applier),
       snapshot_reader_(runtime, identity, settings.snapshot),
@@ -31,7 +30,7 @@ void Instance::distribute_state(const InstanceState& state) {
   applier_.update_state(state);
   snapshot_reader_.update_state(state);
   receiver_.update_state(state);
-  writer_.update_state(state);
+  log_.update_state(state);
 
   const std::lock_guard lock(access_mutex_);
   view_ = state.view;
@@ -51,31 +50,29 @@ std::optional<SiteView> Instance::get_view() const {
 }
 
 Engine::Access Instance::get_access() const {
-  const TimePoint now = writer_.get_time();
+  const TimePoint now = log_.get_time();
   const uint64_t reset_count = snapshot_reader_.get_reset_count();
   const std::lock_guard lock(access_mutex_);
   // Until the writer has adopted a promotion, snapshots would lack the commits of the old primary.
-  const bool is_promotion_pending = access_.mode == AccessMode::kReadWrite && writer_.is_standby();
+  const bool is_promotion_pending = access_.mode == AccessMode::kReadWrite && log_.is_standby();
   return {now < access_deadline_ && !is_promotion_pending ? access_.mode : AccessMode::kUnavailable,
           access_.generation + reset_count, access_.stream_count};
 }
 
 void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
-  writer_.get_read_gate().get_snapshot_floor(
-      [this, callback = std::move(callback)](Result<Scn> floor) mutable {
-        if (!floor) return callback(tl::unexpected(floor.error()));
-        snapshot_reader_.wait_for_commit_point(*floor, snapshot_timeout_, std::move(callback));
-      });
+  log_.get_read_gate().get_snapshot_floor([this, callback = std::move(callback)](Result<Scn> floor) mutable {
+    if (!floor) return callback(tl::unexpected(floor.error()));
+    snapshot_reader_.wait_for_commit_point(*floor, snapshot_timeout_, std::move(callback));
+  });
 }
 
 void Instance::confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                             std::function<void(Result<>)> callback) {
-  writer_.get_read_gate().confirm_read(snapshot, dependencies, std::move(callback));
+  log_.get_read_gate().confirm_read(snapshot, dependencies, std::move(callback));
 }
 
 void Instance::submit_commit(CommitRequest request, CommitCallback callback) {
-  REDOGUARD_CHECK(request.values.empty(), "the writer stores no values: size={}", request.values.size());
-  writer_.submit_commit(std::move(request.program), request.placement, std::move(callback));
+  log_.submit_commit(std::move(request), std::move(callback));
 }
 
 }  // namespace redoguard

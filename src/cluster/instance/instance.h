@@ -11,6 +11,7 @@
 namespace redoguard {
 
 struct InstanceSettings {
+  LogSettings log;
   WriterSettings writer;
   ShippingSettings shipping;
   ApplierSettings applier;
@@ -42,6 +43,7 @@ class Instance final : public Engine {
 
   Duration snapshot_timeout_;
   Writer writer_;
+  Log log_;
   Receiver receiver_;
   Applier applier_;
   SnapshotReader snapshot_reader_;

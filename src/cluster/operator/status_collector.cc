@@ -81,7 +81,7 @@ Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callba
     request_from_instances<GetLinkReport>(site, Service::kAgent, completions, [own](auto id, auto report) {
       own->links[id] = std::move(report);
     });
-    request_from_instances<GetWriterStatus>(site, Service::kWriter, completions, [own](auto id, auto status) {
+    request_from_instances<GetWriterStatus>(site, Service::kLog, completions, [own](auto id, auto status) {
       own->writers[id] = std::move(status);
     });
     request_from_instances<GetReceiverStatus>(

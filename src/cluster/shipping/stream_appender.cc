@@ -44,7 +44,13 @@ Duration StreamAppender::get_oldest_pending_age() const {
 
 void StreamAppender::open_stream() {
   storage_.emplace(loop_, storage_address_);
-  storage_->send_request(OpenStream{stream_, token_}, kStorageTimeout, [this](Result<StreamPosition> tail) {
+  storage_->handle_notification<FramesAccepted>([this](const FramesAccepted& accepted) {
+    accepted_scn_ = accepted.end.scn;
+    callbacks_.on_accepted();
+  });
+  storage_->handle_notification<DurableVector>(callbacks_.on_durable_vector);
+  const OpenStream request{stream_, token_, callbacks_.on_durable_vector != nullptr};
+  storage_->send_request(request, kStorageTimeout, [this](Result<StreamPosition> tail) {
     if (!tail) return schedule_reopen(tail.error());
     if (!is_open_) {
       is_open_ = is_connected_ = true;
@@ -88,11 +94,12 @@ void StreamAppender::send_appends() {
       frames = SharedBytes(std::move(joined));
     }
     sent_offset_ = end_offset;
-    storage_->send_request(AppendFrames{stream_, token_, std::move(frames)}, kStorageTimeout,
-                           [this](Result<StreamPosition> end) {
-                             if (!end) return schedule_reopen(end.error());
-                             complete_appends(end->offset);
-                           });
+    storage_->send_request(
+        AppendFrames{stream_, token_, std::move(frames), callbacks_.on_accepted != nullptr}, kStorageTimeout,
+        [this](Result<StreamPosition> end) {
+          if (!end) return schedule_reopen(end.error());
+          complete_appends(end->offset);
+        });
   }
 }
 

@@ -19,6 +19,9 @@ class StreamAppender {
   struct Callbacks {
     std::function<void()> on_open;  // Once, when the tail is known.
     std::function<void(const FrameBatch&)> on_durable;
+    // These two are optional.
+    std::function<void()> on_accepted;
+    std::function<void(const DurableVector&)> on_durable_vector;
   };
 
   StreamAppender(EventLoop& loop, const std::string& site, StreamIndex stream, FencingToken token,
@@ -33,6 +36,8 @@ class StreamAppender {
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] FencingToken get_token() const { return token_; }
   [[nodiscard]] const StreamPosition& get_durable_tail() const { return durable_tail_; }
+  // Only the death of the storage process can lose the frames up to the first one with this SCN.
+  [[nodiscard]] Scn get_accepted_scn() const { return std::max(accepted_scn_, durable_tail_.scn); }
   [[nodiscard]] const StreamPosition& get_appended_tail() const {
     return pending_.empty() ? durable_tail_ : pending_.back().batch.end;
   }
@@ -65,6 +70,7 @@ class StreamAppender {
   std::unique_ptr<Timer> send_timer_;
   bool is_open_ = false;
   bool is_connected_ = false;
+  Scn accepted_scn_;
   StreamPosition durable_tail_;
   std::deque<PendingAppend> pending_;
   RedoOffset sent_offset_;

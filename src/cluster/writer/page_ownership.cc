@@ -12,7 +12,7 @@ constexpr size_t kMaxLoadPageCount = 256;
 constexpr Duration kLoadTimeout = 60s;
 constexpr Duration kLoadRetryDelay = 10ms;
 constexpr size_t kEvictionStepCount = 1024;
-constexpr size_t kFormattedCacheDivisor = 16;
+constexpr double kMaxFormattedCacheFraction = 1.0 / 16;
 constexpr size_t kFillingPageCount = 16;
 
 using State = WriterPage::State;
@@ -25,30 +25,46 @@ std::shared_ptr<Page> copy_page(const char* content) {
 
 }  // namespace
 
-PageOwnership::PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
-                             const WriterSettings& settings, PeerGroup& peers,
-                             std::function<void(WriterPage&)> on_arrival,
-                             std::function<void(WriterPage&, const Error&)> on_damage)
+PageOwnership::PageOwnership(EventLoop& loop, std::string site, const WriterSettings& settings,
+                             MemberLinks& links, Callbacks callbacks)
     : loop_(loop),
+      site_(std::move(site)),
       settings_(settings),
-      peers_(peers),
-      on_arrival_(std::move(on_arrival)),
-      on_damage_(std::move(on_damage)),
-      applier_(loop, {site, view.applier.instance, Service::kApplier}),
-      applier_token_(view.applier.token),
-      epoch_(view.record.configuration.epoch),
+      links_(links),
+      callbacks_(std::move(callbacks)),
       retry_timer_(loop.create_timer([this] {
         // One request each, so that a damaged page fails only the transactions that need it.
         for (const PageId page_id : std::exchange(failed_loads_, {})) load_pages({page_id});
-      })) {
+      })) {}
+
+void PageOwnership::change_membership(const SiteView& view) {
+  loop_.announce_bulk_work(pages_.size() * kPageSize);
+  pages_.clear();
+  directory_.clear();
+  formatted_queue_.clear();
+  eviction_queue_.clear();
+  transfer_queue_.clear();
+  unsent_hints_.clear();
+  unsent_loads_.clear();
+  failed_loads_.clear();
+  applier_.emplace(loop_, Address{site_, view.applier.instance, Service::kApplier});
+  applier_token_ = view.applier.token;
+  epoch_ = view.record.configuration.epoch;
+  const bool is_applier = view.applier.instance == links_.get_instance();
+  capacity_ = (settings_.cache_size + (is_applier ? 0 : settings_.applier_cache_size)) / kPageSize;
   // Growing a large table would stall commits for milliseconds.
-  pages_.reserve(2 * settings.cache_size / kPageSize);
-  directory_.reserve(2 * settings.cache_size / kPageSize);
+  pages_.reserve(2 * capacity_);
+  directory_.reserve(2 * capacity_);
+}
+
+InstanceId PageOwnership::get_page_home(PageId page_id) const {
+  const std::span<const Assignment> writers = links_.get_stream_writers();
+  return writers[get_home_stream(page_id, writers.size())].instance;
 }
 
 template <typename T>
 void PageOwnership::deliver_message(InstanceId instance, T message) {
-  if (instance != peers_.get_instance()) return peers_.send_message(instance, std::move(message));
+  if (instance != links_.get_instance()) return links_.send_message(instance, std::move(message));
   message.header.sender = instance;
   process_message(message);
 }
@@ -75,8 +91,8 @@ WriterPage& PageOwnership::request_page(PageId page_id) {
   WriterPage& page = get_or_create_page(page_id, eviction_queue_);
   if (page.state == State::kNotOwned) {
     page.state = State::kRequested;
-    page.tenure_number = ++last_tenure_number_;
-    deliver_message(peers_.get_page_home(page_id), RequestPage{{}, page_id, page.tenure_number});
+    page.generation = ++last_generation_;
+    deliver_message(get_page_home(page_id), RequestPage{.page_id = page_id, .generation = page.generation});
   } else if (page.is_held() && !page.content) {
     start_load(page);
   }
@@ -87,48 +103,51 @@ WriterPage* PageOwnership::claim_page(PageId page_id) {
   if (WriterPage* page = find_page(page_id); page != nullptr && page->state != State::kNotOwned) {
     return page->is_held() ? page : nullptr;
   }
-  const Tenure tenure{peers_.get_instance(), ++last_tenure_number_};
-  if (peers_.get_page_home(page_id) != tenure.instance || !directory_.emplace(page_id, tenure).second)
+  const OwnershipGeneration generation{links_.get_instance(), ++last_generation_};
+  if (get_page_home(page_id) != generation.instance || !directory_.emplace(page_id, generation).second)
     return nullptr;
   WriterPage& page = get_or_create_page(page_id, formatted_queue_);
   // The transactions that filled a page are no sign that it will be used again.
   if (formatted_queue_.size() > kFillingPageCount)
     formatted_queue_.rbegin()[kFillingPageCount]->is_referenced = false;
   page.state = State::kOwned;
-  page.tenure_number = tenure.number;
+  page.generation = generation.number;
   page.content.reset();
   page.dependencies = {};
   return &page;
 }
 
 void PageOwnership::unpin_page(WriterPage& page) {
-  --page.pin_count;
-  transfer_if_possible(page);
+  REDOGUARD_CHECK(page.pin_count > 0, "page_id={}", page.page_id);
+  if (--page.pin_count > 0) return;
+  if (!page.is_in_eviction_queue) eviction_queue_.push_back(&page);
+  page.is_in_eviction_queue = true;
+  queue_transfer(page);
 }
 
 void PageOwnership::process_message(const RequestPage& message) {
-  const Tenure previous =
-      std::exchange(directory_[message.page_id], {message.header.sender, message.tenure_number});
-  if (previous == Tenure{}) return deliver_message(message.header.sender, GrantPage{{}, message.page_id});
-  deliver_message(previous.instance,
-                  TransferPage{{}, message.page_id, previous.number, message.header.sender});
+  const OwnershipGeneration previous =
+      std::exchange(directory_[message.page_id], {message.header.sender, message.generation});
+  if (previous == OwnershipGeneration{})
+    return deliver_message(message.header.sender, GrantPage{.page_id = message.page_id});
+  deliver_message(previous.instance, TransferPage{.page_id = message.page_id,
+                                                  .generation = previous.number,
+                                                  .successor = message.header.sender});
 }
 
 void PageOwnership::process_message(const TransferPage& message) {
   WriterPage* page = find_page(message.page_id);
-  if (page == nullptr || page->state == State::kNotOwned || page->tenure_number != message.tenure_number) {
-    // That tenure ended with an eviction, and its ReleasePage crossed this message.
-    return deliver_message(message.successor, GrantPage{{}, message.page_id});
+  if (page == nullptr || page->state == State::kNotOwned || page->generation != message.generation) {
+    // That generation ended with an eviction, and its ReleasePage crossed this message.
+    return deliver_message(message.successor, GrantPage{.page_id = message.page_id});
   }
   page->successor = message.successor;
-  transfer_if_possible(*page);
+  queue_transfer(*page);
 }
 
 void PageOwnership::process_message(const GrantPage& message) {
   WriterPage* page = find_page(message.page_id);
   REDOGUARD_CHECK(page != nullptr && page->state == State::kRequested, "page_id={}", message.page_id);
-  page->last_origin = message.last_origin;
-  page->contention_horizon = loop_.get_time() + message.contention;
   if (message.page.size() != kPageSize) return start_load(*page);
   ++transfer_count_;
   install_content(*page, message.page.data(), message.dependencies);
@@ -136,7 +155,8 @@ void PageOwnership::process_message(const GrantPage& message) {
 
 void PageOwnership::process_message(const ReleasePage& message) {
   const auto entry = directory_.find(message.page_id);
-  if (entry != directory_.end() && entry->second == Tenure{message.header.sender, message.tenure_number}) {
+  if (entry != directory_.end() &&
+      entry->second == OwnershipGeneration{message.header.sender, message.generation}) {
     directory_.erase(entry);
   }
 }
@@ -158,14 +178,14 @@ void PageOwnership::publish_hint(PageId page_id) {
   unsent_hints_.push_back({page_id, copy_page(get_object_bytes(*page.content).data())});
 }
 
-void PageOwnership::send_durable_hints() {
+void PageOwnership::send_accepted_hints(Scn accepted_scn) {
   const auto end = std::ranges::find_if(
-      unsent_hints_, [this](const UnsentHint& hint) { return hint.content->header.scn > durable_scn_; });
+      unsent_hints_, [&](const UnsentHint& hint) { return hint.content->header.scn > accepted_scn; });
   // Only the newest version of each page.
   absl::flat_hash_set<PageId> sent_pages;
   for (auto hint = std::make_reverse_iterator(end); hint != unsent_hints_.rend(); ++hint) {
     if (!sent_pages.insert(hint->page_id).second) continue;
-    peers_.broadcast_message(
+    links_.broadcast_message(
         ReplaceHint{{}, hint->page_id, {hint->content, get_object_bytes(*hint->content)}});
   }
   unsent_hints_.erase(unsent_hints_.begin(), end);
@@ -186,7 +206,7 @@ void PageOwnership::send_page_loads() {
 
 void PageOwnership::load_pages(std::vector<PageId> page_ids) {
   const GetCurrentPages request{applier_token_, epoch_, membership_scn_, page_ids};
-  applier_.send_request(
+  applier_->send_request(
       request, kLoadTimeout, [this, page_ids = std::move(page_ids)](Result<PageVersions> versions) {
         if (!versions && versions.error().code == ErrorCode::kCorruption && page_ids.size() == 1)
           return report_damage(*find_page(page_ids.front()), versions.error());
@@ -209,8 +229,8 @@ void PageOwnership::install_content(WriterPage& page, const char* content, const
   page.content = copy_page(content);
   page.dependencies = dependencies;
   page.state = State::kOwned;
-  on_arrival_(page);
-  transfer_if_possible(page);
+  callbacks_.on_arrival(page);
+  queue_transfer(page);
 }
 
 // Without content the page can still move on or be formatted, and the next request asks the applier again.
@@ -218,53 +238,67 @@ void PageOwnership::report_damage(WriterPage& page, const Error& damage) {
   page.content.reset();
   page.dependencies = {};
   page.state = State::kOwned;
-  on_damage_(page, damage);
-  transfer_if_possible(page);
+  callbacks_.on_damage(page, damage);
+  queue_transfer(page);
 }
 
-void PageOwnership::transfer_if_possible(WriterPage& page) {
-  if (page.successor == InstanceId{} || page.state != State::kOwned || page.pin_count > 0) return;
-  if (page.dependencies[get_own_stream(peers_.get_instance())] > durable_scn_) {
-    if (!std::exchange(page.is_awaiting_flush, true)) pages_awaiting_flush_.push_back(&page);
-    return;
+void PageOwnership::queue_transfer(WriterPage& page) {
+  if (page.successor == InstanceId{} || page.is_in_transfer_queue) return;
+  page.is_in_transfer_queue = true;
+  transfer_queue_.push_back(&page);
+}
+
+void PageOwnership::send_pages(Scn accepted_scn) {
+  // Before the transfers, so that a split leaf arrives after its new parent.
+  send_accepted_hints(accepted_scn);
+  for (WriterPage* page : std::exchange(transfer_queue_, {})) {
+    page->is_in_transfer_queue = false;
+    if (page->state != State::kOwned || page->pin_count > 0) continue;
+    if (page->own_change_scn > accepted_scn) {
+      queue_transfer(*page);
+    } else {
+      transfer_page(*page);
+    }
   }
-  GrantPage grant{
-      {}, page.page_id, page.dependencies, page.last_origin, page.contention_horizon - loop_.get_time()};
+}
+
+void PageOwnership::transfer_page(WriterPage& page) {
+  GrantPage grant{.page_id = page.page_id, .dependencies = page.dependencies};
   if (page.content) grant.page = {page.content, get_object_bytes(*page.content)};
   if (!page.is_hint) page.content.reset();
   page.state = State::kNotOwned;
   deliver_message(std::exchange(page.successor, {}), std::move(grant));
-  if (!page.waiters.empty()) request_page(page.page_id);
+  if (page.has_waiters()) request_page(page.page_id);
 }
 
-void PageOwnership::advance_durable_scn(Scn scn) {
-  durable_scn_ = scn;
-  // Before the transfers, so that a split leaf arrives after its new parent.
-  send_durable_hints();
-  for (WriterPage* page : std::exchange(pages_awaiting_flush_, {})) {
-    page->is_awaiting_flush = false;
-    transfer_if_possible(*page);
-  }
+bool PageOwnership::discard_content(WriterPage& page) const {
+  if (page.is_referenced || !is_published(page)) return false;
+  page.content.reset();
+  return true;
 }
 
-void PageOwnership::evict_pages(Scn published_scn) {
-  const size_t capacity = settings_.cache_size / kPageSize;
-  for (size_t skip_count = 0; pages_.size() > capacity && skip_count < kEvictionStepCount;) {
+void PageOwnership::evict_pages() {
+  for (size_t skip_count = 0;
+       formatted_queue_.size() + eviction_queue_.size() > capacity_ && skip_count < kEvictionStepCount;) {
     std::deque<WriterPage*>& queue =
-        formatted_queue_.size() > capacity / kFormattedCacheDivisor ? formatted_queue_ : eviction_queue_;
+        formatted_queue_.size() > kMaxFormattedCacheFraction * capacity_ ? formatted_queue_ : eviction_queue_;
     WriterPage* page = queue.front();
     queue.pop_front();
-    const bool is_idle = page->state == State::kNotOwned ||
-                         (page->state == State::kOwned && page->successor == InstanceId{} &&
-                          page->pin_count == 0 && page->dependencies.get_maximum() <= published_scn);
-    if (std::exchange(page->is_referenced, false) || !is_idle || !page->waiters.empty()) {
+    if (page->pin_count > 0) {
+      page->is_in_eviction_queue = false;
+      continue;
+    }
+    const bool is_idle = page->state == State::kNotOwned || (page->is_held() && is_published(*page));
+    if (page->is_referenced || !is_idle || page->has_waiters()) {
+      page->is_referenced = false;
       eviction_queue_.push_back(page);
       ++skip_count;
       continue;
     }
     const PageId page_id = page->page_id;
     if (page->state == State::kOwned) {
-      deliver_message(peers_.get_page_home(page_id), ReleasePage{{}, page_id, page->tenure_number});
+      deliver_message(get_page_home(page_id),
+                      ReleasePage{.page_id = page_id, .generation = page->generation});
     }
     pages_.erase(page_id);
   }

@@ -4,28 +4,37 @@
 
 #include <deque>
 
-#include "cluster/writer/cached_page.h"
-#include "cluster/writer/peer_group.h"
+#include "cluster/writer/messages.h"
+#include "cluster/writer/settings.h"
+#include "cluster/writer/writer_page.h"
 #include "common/protocol/applier_messages.h"
 
 namespace redoguard {
 
-// One writer's pages and its part of the ownership directory, for one membership.
+// One writer's pages and its part of the ownership directory.
 //
 // The home of a page remembers only its last requester and tells that one who comes next, so the requesters
-// form a queue and a transfer takes three messages. A page leaves only after its redo is durable, and is
+// form a queue and a transfer takes three messages. A page leaves only after its redo is accepted, and is
 // evicted only after the applier has published it; so the applier has the newest version of every page that
 // nobody owns.
 class PageOwnership {
  public:
-  // `on_arrival` gets each page that has become readable, and pins it for its waiters. `on_damage` gets each
-  // page that the applier cannot supply, and refuses its waiters.
-  PageOwnership(EventLoop& loop, const std::string& site, const SiteView& view,
-                const WriterSettings& settings, PeerGroup& peers, std::function<void(WriterPage&)> on_arrival,
-                std::function<void(WriterPage&, const Error&)> on_damage);
+  struct Callbacks {
+    std::function<void(WriterPage&)> on_arrival;  // The page has become readable. Pins it for its waiters.
+    std::function<void(WriterPage&, const Error&)>
+        on_damage;  // The applier cannot supply it. Ends its waiters.
+  };
 
-  // All changes of earlier memberships are at or below `scn`. Required before the first request_page.
-  void set_membership_scn(Scn scn) { membership_scn_ = scn; }
+  PageOwnership(EventLoop& loop, std::string site, const WriterSettings& settings, MemberLinks& links,
+                Callbacks callbacks);
+
+  // Drops all pages, of which none may be pinned or awaited, and the directory.
+  void change_membership(const SiteView& view);
+  // All changes of earlier memberships are at or below `membership_scn`. Required before request_page.
+  void set_applier_scns(Scn membership_scn, Scn published_scn) {
+    membership_scn_ = membership_scn;
+    published_scn_ = published_scn;
+  }
 
   [[nodiscard]] WriterPage* find_page(PageId page_id) {
     const auto page = pages_.find(page_id);
@@ -39,13 +48,17 @@ class PageOwnership {
   // Returns the page, possibly without content, if it is held or can be taken without a message.
   [[nodiscard]] WriterPage* claim_page(PageId page_id);
   void unpin_page(WriterPage& page);
-  // Sends the present version of an owned page to the other instances, as a hint, once it is durable.
+  // Sends the present version of an owned page to the other instances, as a hint, once it is accepted.
   void publish_hint(PageId page_id);
 
-  // The own stream is durable up to `scn`.
-  void advance_durable_scn(Scn scn);
+  // Frees the content of an owned page, unless it is in use or the applier could not supply it again.
+  bool discard_content(WriterPage& page) const;
+
+  // Sends the hints and the unpinned pages that others have asked for, as far as the own stream is accepted.
+  void send_pages(Scn accepted_scn);
   void send_page_loads();
-  void evict_pages(Scn published_scn);
+  void evict_pages();
+  [[nodiscard]] size_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] uint64_t get_transfer_count() const { return transfer_count_; }
 
@@ -61,6 +74,7 @@ class PageOwnership {
     std::shared_ptr<const Page> content;
   };
 
+  [[nodiscard]] InstanceId get_page_home(PageId page_id) const;
   template <typename T>
   void deliver_message(InstanceId instance, T message);
   WriterPage& get_or_create_page(PageId page_id, std::deque<WriterPage*>& queue);
@@ -68,31 +82,36 @@ class PageOwnership {
   void load_pages(std::vector<PageId> page_ids);
   void install_content(WriterPage& page, const char* content, const ScnVector& dependencies);
   void report_damage(WriterPage& page, const Error& damage);
-  void send_durable_hints();
-  void transfer_if_possible(WriterPage& page);
+  void send_accepted_hints(Scn accepted_scn);
+  void queue_transfer(WriterPage& page);
+  void transfer_page(WriterPage& page);
+  [[nodiscard]] bool is_published(const WriterPage& page) const {
+    return page.dependencies.get_maximum() <= published_scn_;
+  }
 
   EventLoop& loop_;
+  std::string site_;
   const WriterSettings& settings_;
-  PeerGroup& peers_;
-  std::function<void(WriterPage&)> on_arrival_;
-  std::function<void(WriterPage&, const Error&)> on_damage_;
-  RpcClient applier_;
+  MemberLinks& links_;
+  Callbacks callbacks_;
+  std::optional<RpcClient> applier_;
   FencingToken applier_token_;
   Epoch epoch_;
   Scn membership_scn_;
-  Scn durable_scn_;
+  Scn published_scn_;
+  size_t capacity_ = 0;
   absl::flat_hash_map<PageId, std::unique_ptr<WriterPage>> pages_;
-  // Every page is in one of these. Most formatted pages are filled once and never used again, so they are
-  // evicted first; one that is used again moves to the other queue, which is in second-chance order.
+  // Every unpinned page is in one of these. Most formatted pages are filled once and never used again, so
+  // they are evicted first; one that is used again moves to the other queue, which is in second-chance order.
   std::deque<WriterPage*> formatted_queue_;
   std::deque<WriterPage*> eviction_queue_;
-  absl::flat_hash_map<PageId, Tenure> directory_;
-  std::vector<WriterPage*> pages_awaiting_flush_;
-  std::vector<UnsentHint> unsent_hints_;  // In SCN order. Their redo is not durable yet.
+  absl::flat_hash_map<PageId, OwnershipGeneration> directory_;
+  std::vector<WriterPage*> transfer_queue_;
+  std::vector<UnsentHint> unsent_hints_;  // In SCN order. Their redo is not accepted yet.
   std::vector<PageId> unsent_loads_;
   std::vector<PageId> failed_loads_;
   std::unique_ptr<Timer> retry_timer_;
-  uint64_t last_tenure_number_ = 0;
+  uint64_t last_generation_ = 0;
   uint64_t transfer_count_ = 0;
 };
 

@@ -20,7 +20,8 @@ struct TestInstance {
   TestInstance(Environment& environment, InstanceId instance)
       : identity{.site = "a", .instance = instance},
         loop(environment.create_process({"a", instance}).create_loop("writer")) {
-    peers.change_membership(make_view());
+    links.change_membership(make_view());
+    ownership.change_membership(make_view());
     server.handle_notification<ReplaceHint>([this](const ReplaceHint& message, PeerId) {
       ++received_count;
       ownership.process_message(message);
@@ -29,10 +30,10 @@ struct TestInstance {
 
   InstanceIdentity identity;
   EventLoop& loop;
-  WriterSettings settings;
+  WriterSettings settings{.cache_size = 1024 * kPageSize};
   ScnClock clock;
-  PeerGroup peers{loop, identity, settings, clock};
-  PageOwnership ownership{loop, "a", make_view(), settings, peers, {}, {}};
+  MemberLinks links{loop, identity, Service::kWriter, clock};
+  PageOwnership ownership{loop, "a", settings, links, {}};
   RpcServer server{loop, Service::kWriter};
   size_t received_count = 0;
 };
@@ -46,8 +47,8 @@ class HintTest : public testing::Test {
     owner_.ownership.publish_hint(kPageId);
   }
 
-  void advance_durable_scn(uint64_t scn) {
-    owner_.ownership.advance_durable_scn({scn});
+  void advance_accepted_scn(uint64_t scn) {
+    owner_.ownership.send_pages({scn});
     environment_.get_scheduler().run_for(1s);
   }
 
@@ -61,16 +62,16 @@ class HintTest : public testing::Test {
   WriterPage& owned_page_ = *owner_.ownership.claim_page(kPageId);
 };
 
-TEST_F(HintTest, SendsOnlyTheNewestDurableVersion) {
+TEST_F(HintTest, SendsOnlyTheNewestAcceptedVersion) {
   for (const uint64_t scn : {10, 20, 30}) publish_version(scn);
-  advance_durable_scn(9);
+  advance_accepted_scn(9);
   EXPECT_EQ(reader_.received_count, 0);
-  advance_durable_scn(29);
+  advance_accepted_scn(29);
   ASSERT_EQ(reader_.received_count, 1);
   const WriterPage& hint = *reader_.ownership.find_page(kPageId);
   EXPECT_EQ(hint.content->header.scn, Scn{20});
   EXPECT_FALSE(hint.is_readable());
-  advance_durable_scn(30);
+  advance_accepted_scn(30);
   EXPECT_EQ(hint.content->header.scn, Scn{30});
 }
 
@@ -85,13 +86,12 @@ TEST_F(HintTest, ReplacesNeitherANewerHintNorAnOwnedPage) {
 TEST(EvictionTest, KeepsReusedPagesBesideAStreamOfFormattedOnes) {
   Environment environment(1);
   TestInstance instance(environment, {1});
-  instance.settings.cache_size = 1024 * kPageSize;
   PageId next_page_id;
   const auto format_page = [&] {
-    while (instance.peers.get_page_home(next_page_id) != InstanceId{1}) ++next_page_id.value;
+    while (get_home_stream(next_page_id, 2) != 0) ++next_page_id.value;
     WriterPage* page = instance.ownership.claim_page({next_page_id.value++});
     page->is_referenced = true;  // Several transactions fill it.
-    instance.ownership.evict_pages(kMaxScn);
+    instance.ownership.evict_pages();
     return page->page_id;
   };
   std::vector<PageId> reused_page_ids(100);

@@ -2,29 +2,49 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <list>
-
-#include "common/protocol/commit.h"
+#include "cluster/log/program_task.h"
+#include "cluster/log/transaction_table.h"
 
 namespace redoguard {
 
-// A submitted program that has not run to its end yet.
-struct WriterTransaction {
-  SharedBytes program;
-  ProgramPlacement placement;
-  CommitCallback callback;  // Empty once answered, and if another instance forwarded the program.
-  InstanceId origin;        // The instance of the client.
-  uint64_t forward_id = 0;  // Not 0 if another instance forwarded it.
-  bool may_forward = true;
-  bool is_finished = false;  // Answered, forwarded or returned; only its pins remain.
-  bool is_large = false;
-  bool is_sliced = false;       // Its further runs are in slices.
-  bool has_sliced_run = false;  // One of those has started.
+class FetchedValues;
+
+// Orders sliced runs across instances. The lower one is older, and wins a conflict.
+struct RunPriority {
+  Scn start_scn;
+  InstanceId instance;
+
+  friend auto operator<=>(const RunPriority&, const RunPriority&) = default;
+};
+
+// A program at its executor, from its arrival until it has a result. It has no record.
+struct WriterTransaction : TransactionNode {
+  enum class State : uint8_t {
+    kReady,
+    kInBatch,       // Only within ShortRunner::run_batch.
+    kAwaitingPage,  // In the queue of needed_pages[pinned_count].
+    kAwaitingValues,
+    kAwaitingUnlock,  // It needs a page that the sliced run has locked.
+    kAwaitingReservation,
+    kAwaitingSlicedRun,
+    kInSlicedRun,
+    kCount,
+  };
+
+  State state{};
+  bool is_sliced = false;      // Its further runs are in slices.
+  bool was_unblocked = false;  // It precedes the next sliced run.
+  uint32_t run_count = 0;      // Of its short runs, or of its sliced ones.
+  uint32_t value_wait_count = 0;
+  ProgramTask task;
   TimePoint deadline;
-  uint32_t run_count = 0;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
   size_t pinned_count = 0;                       // This prefix of needed_pages is pinned.
-  std::list<WriterTransaction>::iterator position;
+  std::shared_ptr<FetchedValues> values;         // nullptr until it reads a value.
+  std::optional<RunPriority> priority;           // From its first sliced run.
+  uint64_t wait_id = 0;                          // In kAwaitingReservation.
 };
+
+using ExecutionState = WriterTransaction::State;
 
 }  // namespace redoguard

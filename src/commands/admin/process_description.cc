@@ -33,7 +33,6 @@ ProcessDescription describe_process(const Config& config) {
   add_setting("checkpoint_interval", fmt::format("{}ms", config.checkpoint_interval / 1ms));
   add_setting("session_threads", config.session_threads);
   add_setting("apply_threads", config.apply_threads);
-  add_setting("network_threads", config.network_threads);
   add_setting("max_connections", config.max_connections);
   add_setting("client_tls", config.client_tls);
   add_setting("tls_on_loopback", config.tls_on_loopback);

@@ -46,7 +46,6 @@ std::string format_settings(const ClusterLayout& layout, const MachineSize& mach
       {"redo_retention", "4GiB"},
       {"session_threads", std::to_string(std::clamp(machine.core_count / 16, 1U, 8U))},
       {"apply_threads", std::to_string(std::clamp(machine.core_count / 8, 1U, 8U))},
-      {"network_threads", std::to_string(std::min(machine.core_count / 24, 2U))},
       {"client_tls", "false"}};
   for (const auto& [key, value] : layout.settings) settings[key] = value;
   std::string text;

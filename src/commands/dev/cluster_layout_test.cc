@@ -31,7 +31,6 @@ TEST(ClusterLayoutTest, UsesConsecutivePorts) {
 TEST(ClusterLayoutTest, SizesToTheMachineUnlessOverridden) {
   ClusterLayout layout;
   EXPECT_EQ(make_config(layout).cache_size, 1536 * kMebibyte);
-  EXPECT_EQ(make_config(layout).network_threads, 0);
   EXPECT_GT(make_config(layout, {32, 128 * kGibibyte}).apply_threads, make_config(layout).apply_threads);
   layout.change_setting("cache_size", "64MiB");
   layout.change_setting("assisted_shipping", "false");
@@ -42,16 +41,16 @@ TEST(ClusterLayoutTest, SizesToTheMachineUnlessOverridden) {
 TEST(ClusterLayoutTest, DedicatesCoresOnlyOnALargeMachine) {
   std::vector<uint32_t> cores(32);
   std::iota(cores.begin(), cores.end(), 8);
-  const CorePlan plan = plan_cores(cores, {4, 2, 1});
+  const CorePlan plan = plan_cores(cores, {4, 2});
   const Config config =
       parse_config(format_config_file({}, {32, 128 * kGibibyte}, plan).value(), "/redoguard.toml").value();
-  const DedicatedCores expected_cores = {{"writer", 8},     {"network-0", 9}, {"session-0", 10},
+  const DedicatedCores expected_cores = {{"writer", 8},     {"log", 9},       {"session-0", 10},
                                          {"session-1", 11}, {"receiver", 24}, {"apply", 25}};
   EXPECT_EQ(config.sites[0].instances[0].dedicated_cores, expected_cores);
   EXPECT_TRUE(config.sites[2].storage.dedicated_cores.empty());
   EXPECT_EQ(plan.shared_cores, std::vector(cores.begin() + 24, cores.end()));
-  EXPECT_TRUE(plan_cores(cores, {8, 2, 1}).entries.empty());
-  EXPECT_TRUE(plan_cores({0, 1}, {1, 1, 0}).shared_cores.empty());
+  EXPECT_TRUE(plan_cores(cores, {8, 2}).entries.empty());
+  EXPECT_TRUE(plan_cores({0, 1}, {1, 1}).shared_cores.empty());
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ Result<CorePlan> make_core_plan(const ClusterDirectory& files, const ClusterLayo
   return format_config_file(layout, machine)
       .and_then([&](const std::string& text) { return parse_config(text, files.config_file); })
       .map([&](const Config& config) {
-        return plan_cores(cores, {layout.instance_count, config.session_threads, config.network_threads});
+        return plan_cores(cores, {layout.instance_count, config.session_threads});
       });
 }
 

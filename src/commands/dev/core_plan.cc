@@ -33,9 +33,7 @@ CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& coun
     site_a_instances.push_back(instances[0]);
     all_instances.insert(all_instances.end(), instances.begin(), instances.end());
     dedicate_core(instances, "writer");
-    for (uint32_t index = 0; index < counts.network_thread_count; ++index) {
-      dedicate_core(instances, fmt::format("network-{}", index));
-    }
+    dedicate_core(instances, "log");
     for (uint32_t index = 0; index < counts.session_thread_count; ++index) {
       dedicate_core(instances, fmt::format("session-{}", index));
     }

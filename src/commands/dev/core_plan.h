@@ -22,7 +22,6 @@ struct CorePlan {
 struct ThreadCounts {
   uint32_t instance_count = 0;
   uint32_t session_thread_count = 0;
-  uint32_t network_thread_count = 0;
 };
 
 // Dedicates nothing unless enough of `cores` remain for apply, page writes and site c.

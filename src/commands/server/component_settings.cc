@@ -24,6 +24,7 @@ InstanceSettings make_instance_settings(const Config& config) {
   settings.applier.cache_size = config.cache_size / 2;
   settings.applier.version_history_size = config.cache_size / 4;
   settings.writer.cache_size = config.cache_size / 8;
+  settings.writer.applier_cache_size = settings.applier.cache_size;
   settings.snapshot.cache_size = config.cache_size / 8;
   settings.applier.handoff_log_size = get_handoff_log_size(config);
   settings.applier.change_buffer_size = std::min(settings.applier.change_buffer_size, config.cache_size / 4);

@@ -11,7 +11,7 @@ InstanceMonitor::InstanceMonitor(Runtime& runtime, const InstanceIdentity& ident
                                  const ConfigurationStoreFactory& create_store)
     : loop_(runtime.create_loop("monitor")),
       collector_(loop_, identity.sites, create_store, kRequestTimeout),
-      writer_client_(loop_, {identity.site, identity.instance, Service::kWriter}),
+      writer_client_(loop_, {identity.site, identity.instance, Service::kLog}),
       applier_client_(loop_, {identity.site, identity.instance, Service::kApplier}) {}
 
 void InstanceMonitor::collect_sample(Callback callback) {

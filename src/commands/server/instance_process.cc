@@ -20,9 +20,7 @@ namespace {
 constexpr Duration kSessionDrainTimeout = 5s;
 constexpr Duration kLeaveTimeout = 10s;
 // The event loops of the components, the etcd clients and the HTTP listener.
-constexpr uint32_t kFixedThreadCount = 10;
-// With fewer cores a network thread cannot run beside the writer, and only adds a thread switch per message.
-constexpr size_t kMinCoreCountForNetworkThreads = 3;
+constexpr uint32_t kFixedThreadCount = 12;
 
 }  // namespace
 
@@ -30,13 +28,10 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   const SignalWaiter signals({SIGTERM, SIGINT});
   const auto instance_config = config.find_instance(process);
   if (!instance_config) return tl::unexpected(instance_config.error());
-  const size_t core_count = list_allowed_cores().size();
   if (auto result = dedicate_cores((*instance_config)->dedicated_cores); !result) return result;
-  reserve_heap(config.cache_size / 4,
-               kFixedThreadCount + config.session_threads + config.apply_threads + config.network_threads);
+  reserve_heap(config.cache_size / 4, kFixedThreadCount + config.session_threads + config.apply_threads);
   const auto runtime = IoRuntime::create_for_process(config, process);
   if (!runtime) return tl::unexpected(runtime.error());
-  if (core_count >= kMinCoreCountForNetworkThreads) (*runtime)->offload_sockets("writer");
 
   const InstanceIdentity identity{config.get_topology(), process.site, process.instance};
   const ConfigurationStoreFactory create_store = make_etcd_store_factory(config, process);

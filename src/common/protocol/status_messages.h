@@ -1,6 +1,6 @@
 #pragma once
 
-// Status requests to Service::kWriter and Service::kReceiver. Both answer kUnavailable without the role.
+// Status requests to Service::kLog and Service::kReceiver. Both answer kUnavailable without the role.
 
 #include "common/protocol/cluster.h"
 #include "common/runtime/rpc.h"

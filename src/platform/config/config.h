@@ -108,7 +108,6 @@ struct Config {
   Duration checkpoint_interval = 30s;
   uint32_t session_threads = 4;
   uint32_t apply_threads = 4;
-  uint32_t network_threads = 2;
   uint32_t max_connections = 10000;
   bool client_tls = true;  // Without it only loopback clients can connect.
   bool tls_on_loopback = false;

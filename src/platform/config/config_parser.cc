@@ -52,7 +52,7 @@ class ConfigParser {
     root.read_duration("checkpoint_interval", config_.checkpoint_interval, 100ms);
     root.read_integer("session_threads", config_.session_threads, 1, 64);
     root.read_integer("apply_threads", config_.apply_threads, 1, 64);
-    root.read_integer("network_threads", config_.network_threads, 0, 16);
+    root.read_integer("network_threads", obsolete_network_thread_count_, 0, 16);
     root.read_integer("max_connections", config_.max_connections, 1, 100000);
     root.read_boolean("client_tls", config_.client_tls);
     root.read_boolean("tls_on_loopback", config_.tls_on_loopback);
@@ -80,6 +80,7 @@ class ConfigParser {
       read_port(entry, "postgres_port", instance.host, instance.postgres_port);
       read_port(entry, "http_port", instance.host, instance.http_port);
       read_dedicated_cores(entry, list_instance_threads(), instance.dedicated_cores);
+      replace_network_cores(instance.dedicated_cores);
     });
     if (site.instances.empty() || site.instances.size() > kMaxStreamCount) {
       reader.reject_value("instances", fmt::format("expected 1 to {} instances", kMaxStreamCount));
@@ -87,14 +88,20 @@ class ConfigParser {
   }
 
   [[nodiscard]] std::vector<std::string> list_instance_threads() const {
-    std::vector<std::string> names = {"writer", "receiver", "apply"};
-    for (uint32_t index = 0; index < config_.network_threads; ++index) {
+    std::vector<std::string> names = {"writer", "log", "receiver", "apply"};
+    for (uint32_t index = 0; index < obsolete_network_thread_count_; ++index) {
       names.push_back(fmt::format("network-{}", index));
     }
     for (uint32_t index = 0; index < config_.session_threads; ++index) {
       names.push_back(fmt::format("session-{}", index));
     }
     return names;
+  }
+
+  // The log thread does the work of the network threads of release 0.3.0, so it gets the first one's core.
+  static void replace_network_cores(DedicatedCores& cores) {
+    if (const auto first = cores.find("network-0"); first != cores.end()) cores.emplace("log", first->second);
+    std::erase_if(cores, [](const auto& entry) { return entry.first.starts_with("network-"); });
   }
 
   static void read_dedicated_cores(TableReader& process, const std::vector<std::string>& thread_names,
@@ -179,6 +186,7 @@ class ConfigParser {
   }
 
   Config config_;
+  uint32_t obsolete_network_thread_count_ = 2;
   std::map<std::string, std::string> resource_owners_;
 };
 

@@ -14,13 +14,7 @@ class ThreadRuntime final : public IoRuntime {
  public:
   ThreadRuntime(Config config, ProcessName process, std::unique_ptr<Authenticator> authenticator)
       : config_(std::move(config)), process_(std::move(process)) {
-    std::vector<LoopThread*> network_loops;
-    for (uint32_t index = 0; process_.instance.value != 0 && index < config_.network_threads; ++index) {
-      const std::string name = fmt::format("network-{}", index);
-      network_loops.push_back(&create_loop(name));
-      monitor_loop(name, *network_loops.back());
-    }
-    network_.emplace(std::move(authenticator), registry_, std::move(network_loops));
+    network_.emplace(std::move(authenticator), registry_, std::vector<LoopThread*>());
   }
 
   ~ThreadRuntime() override {

@@ -91,9 +91,10 @@ TEST_P(StalledLoopTest, InstanceIsEvictedOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PartialFailure, StalledLoopTest,
-                         testing::Values(std::pair("a", "writer"), std::pair("a", "apply"),
-                                         std::pair("a", "apply-1"), std::pair("b", "receiver"),
-                                         std::pair("b", "apply"), std::pair("b", "apply-1")));
+                         testing::Values(std::pair("a", "writer"), std::pair("a", "log"),
+                                         std::pair("a", "apply"), std::pair("a", "apply-1"),
+                                         std::pair("b", "receiver"), std::pair("b", "apply"),
+                                         std::pair("b", "apply-1")));
 
 TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
   check_scenario(

@@ -145,7 +145,7 @@ TEST(RegressionTest, DeposedPrimaryWithPausedStorageRefusesCommitsImmediately) {
         scenario.cluster.resume_host({"a"});
       },
       {.adjust_settings = [](ClusterSettings& settings) {
-        settings.instance.writer.standby_silence_limit = 200ms;
+        settings.instance.log.standby_silence_limit = 200ms;
       }});
 }
 
@@ -290,7 +290,6 @@ TEST(ScenarioTest, NoInstanceLeavesWhenAllShareASlowDisk) {
 TEST(RegressionTest, QueuesOfSlicedProgramsDrainAfterASlowDisk) {
   const auto slice_all_programs = [](ClusterSettings& settings) {
     settings.instance.writer.max_unsliced_work_count = 0;
-    settings.instance.writer.sliced_page_timeout = 200ms;
   };
   for (const uint64_t first_seed : {62, 106})
     check_scenario(run_load_on_slow_disk, {.seed = first_seed, .adjust_settings = slice_all_programs});
@@ -373,7 +372,7 @@ TEST(RegressionTest, ReadOnAPromotedInstanceWhoseWriterStreamIsLate) {
     scenario.cluster.stop_host({"a"});
     // The standby's commit point stays behind the last acknowledged commits.
     for (SimulatedLoop& loop : scenario.cluster.get_node(host).process->get_loops()) {
-      if (loop.get_name() == "writer") loop.stall_thread(500ms);
+      if (loop.get_name() == "log") loop.stall_thread(500ms);
     }
     scenario.run_for(1s);
     scenario.cluster.start_host({"a"});

@@ -171,7 +171,7 @@ TEST(RolesTest, SwitchoverWaitsForPendingAppends) {
         scenario.run_until_primary("c");
       },
       {.adjust_settings = [](ClusterSettings& settings) {
-        settings.instance.writer.commit_timeout = 500ms;
+        settings.instance.log.commit_timeout = 500ms;
         settings.storage.disk_hang_timeout = 10s;
       }});
 }

@@ -43,15 +43,14 @@ void draw_collector_settings(Scheduler& scheduler, CollectorSettings& collector)
 }
 
 void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
-  WriterSettings& writer = settings.writer;
+  LogSettings& log = settings.log;
   ShippingSettings& shipping = settings.shipping;
-  writer.tick_interval = 20ms;
-  writer.gossip_interval = writer.heartbeat_interval = 50ms;
-  writer.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
-  writer.lazy_heartbeat_delay = std::max<Duration>(writer.heartbeat_delay, 10ms);
-  writer.max_pending_frame_count = scheduler.draw_element({1, 1, 3});
-  writer.pipelined_frame_size = 1;
-  writer.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
+  log.tick_interval = 20ms;
+  log.gossip_interval = log.heartbeat_interval = 50ms;
+  log.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
+  log.lazy_heartbeat_delay = std::max<Duration>(log.heartbeat_delay, 10ms);
+  log.round_interval = scheduler.draw_element({400us, 3000us});
+  log.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
   shipping.keepalive_interval = 50ms;
   shipping.idle_probe_interval = 100ms;
   settings.applier.tick_interval = 25ms;
@@ -70,15 +69,17 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   settings.storage.max_spare_redo_size = 8 * settings.storage.segment_size;
   settings.storage.max_retained_redo_size = scheduler.draw_element({4, 256, 256, 256}) * kMebibyte;
 
+  LogSettings& log = settings.instance.log;
+  log.commit_timeout = 4s;
+  log.late_stream_margin = scheduler.draw_element({0ms, 5ms, 60000ms});
+  // With the highest value, programs run at their origin and only pages move.
+  log.min_placement_access_count = scheduler.draw_element({4, 4, 32, 1'000'000});
+
   WriterSettings& writer = settings.instance.writer;
   writer.cache_size = scheduler.draw_element({12, 64, 4096}) * kPageSize;
-  writer.commit_timeout = 4s;
-  writer.contention_interval = scheduler.draw_element({1ms, 10ms, 200ms});
-  writer.sharing_interval = scheduler.draw_element({0ms, 0ms, 20ms, 100ms});
-  // A payment does about 100 units of work. With the lower limits, many or all programs run in slices.
-  writer.max_unsliced_work_count = scheduler.draw_element({0, 100, 200, 200, 2048});
+  // A payment does about 40 units of work. With the lower limits, many or all programs run in slices.
+  writer.max_unsliced_work_count = scheduler.draw_element({0, 40, 100, 200, 2048});
   writer.slice_work_count = scheduler.draw_element({1, 32, 256});
-  writer.sliced_page_timeout = scheduler.draw_element({1ms, 20ms, 200ms});
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);

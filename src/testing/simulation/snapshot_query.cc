@@ -50,11 +50,18 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
     return pages;
   }
 
+  std::vector<SharedBytes> find_values(std::span<const ValueReference> references) {
+    std::vector<SharedBytes> values;
+    for (const ValueReference& reference : references) values.push_back(values_[reference]);
+    return values;
+  }
+
   void run_query() {
     SnapshotPageAccess pages([this](std::span<const PageId> page_ids) { return find_pages(page_ids); },
-                             access_.stream_count, 0);
+                             access_.stream_count, 0, std::bind_front(&SnapshotQuery::find_values, this));
     const SqlResult result = reader_(make_statements(read_.query), pages.get_context());
-    if (pages.is_incomplete()) return fetch_pages(pages.get_missing_pages());
+    if (!pages.get_missing_pages().empty()) return fetch_pages(pages.get_missing_pages());
+    if (pages.is_incomplete()) return fetch_values();
     read_.result = parse_query_result(read_.query, result);
     engine_.confirm_read(read_.snapshot, pages.get_dependencies(),
                          continue_with<void>([this](const Result<>&) {
@@ -72,6 +79,20 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
         }));
   }
 
+  void fetch_values() {
+    using Values = std::vector<SharedBytes>;
+    std::vector<ValueReference> references;
+    for (const auto& [reference, value] : values_) {
+      if (value.empty()) references.push_back(reference);
+    }
+    engine_.get_snapshot_source().fetch_values(
+        references, read_.snapshot, continue_with<Values>([this, references](const Result<Values>& values) {
+          for (size_t index = 0; index < references.size(); ++index)
+            values_[references[index]] = values->at(index);
+          run_query();
+        }));
+  }
+
   Engine& engine_;
   EventLoop& loop_;
   SqlReader reader_;
@@ -79,6 +100,7 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
   std::function<void(Result<CompletedRead>)> callback_;
   CompletedRead read_;
   std::map<PageId, SnapshotPagePointer> pages_;
+  std::map<ValueReference, SharedBytes> values_;
 };
 
 }  // namespace

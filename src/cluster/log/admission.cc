@@ -1,0 +1,56 @@
+#include "cluster/log/admission.h"
+
+namespace redoguard {
+
+Admission decide_admission(const LogContext& context, const StreamSet& streams, TimePoint now) {
+  const LogSettings& settings = context.settings;
+  const InstanceState& state = context.state;
+  const ProtectionTracker& protection = context.protection;
+  const StreamAppender& appender = streams.get_own_stream().get_appender();
+  const ApplyProgress& progress = streams.get_apply_progress();
+  const Duration lease_overrun =
+      now - std::max(context.start_time, std::min(state.membership_deadline, state.write_lease_deadline));
+  const Duration silence = protection.get_standby_silence();
+
+  if (context.is_leaving) return {.block_reason = "this instance is leaving the site", .is_outage = true};
+  if (state.view->is_disk_full && !appender.get_failure().empty())
+    return {.block_reason = "the primary's disk is full, and so is its reserve", .is_outage = true};
+  if (silence > settings.standby_silence_limit || !protection.has_standby_answered()) {
+    // A promoted standby becomes silent, which must not make an instance without a lease queue commits again.
+    return {.block_reason = "the synchronous standby is unreachable or has not caught up",
+            .is_outage = std::max(silence, lease_overrun) > settings.outage_timeout};
+  }
+  if (lease_overrun >= 0s)
+    return {.block_reason = "this instance has no valid lease",
+            .is_outage = lease_overrun > settings.outage_timeout};
+  if (context.links.has_silent_peer()) return {"another instance of the primary does not answer"};
+  if (!context.is_open) return {"the instances are reconfiguring"};
+  if (!context.get_configuration().switchover_target.empty()) return {"a switchover is in progress"};
+  if (appender.get_pending_size() >= settings.max_unflushed_size) return {"redo writes are slow"};
+  if (std::max(progress.backlog_size, protection.get_backlog_size()) > settings.max_backlog_size)
+    return {"redo apply is too far behind"};
+  if (std::max(progress.checkpoint_age_size, protection.get_checkpoint_age_size()) >
+      settings.max_checkpoint_age_size)
+    return {"the checkpoint is too far behind"};
+  if (progress.should_pause_commits || protection.should_pause_commits())
+    return {.block_reason = "redo apply is slower than the commits", .is_pacing = true};
+  const Shipper* shipper = streams.find_synchronous_shipper();
+  const uint64_t credit_size =
+      std::min(settings.max_unflushed_size, shipper != nullptr ? shipper->get_commit_credit() : UINT64_MAX);
+  if (appender.get_pending_size() >= credit_size)
+    return {.block_reason = "the link to the synchronous standby is slower than the commits",
+            .is_pacing = true};
+  return {.credit_size = credit_size - appender.get_pending_size()};
+}
+
+const char* find_reply_block_reason(const LogContext& context, const StreamSet& streams, TimePoint now) {
+  const Duration timeout = context.settings.outage_timeout;
+  if (context.state.has_stalled_loop) return "a loop of this instance has stalled";
+  const Shipper* shipper = streams.find_synchronous_shipper();
+  if (shipper != nullptr && now - shipper->get_delivery_time() > timeout)
+    return "no redo reaches the synchronous standby";
+  const Duration append_age = streams.get_own_stream().get_appender().get_oldest_pending_age();
+  return append_age > timeout ? "a redo write does not complete" : nullptr;
+}
+
+}  // namespace redoguard

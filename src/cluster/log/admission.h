@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cluster/log/stream_set.h"
+
+namespace redoguard {
+
+// Whether values may be appended and programs may run. A full disk is judged for each program instead.
+struct Admission {
+  const char* block_reason = nullptr;  // Why they may not.
+  bool is_outage = false;              // That has lasted too long to keep clients waiting.
+  bool is_pacing = false;              // The reason comes and goes, so commits are only slower.
+  // The bytes of values, and of records, that may be added. One request or batch may exceed it.
+  uint64_t credit_size = 0;
+
+  [[nodiscard]] bool is_granted() const { return block_reason == nullptr; }
+};
+
+[[nodiscard]] Admission decide_admission(const LogContext& context, const StreamSet& streams, TimePoint now);
+// Why commits that are admitted would not be acknowledged; nullptr if they would.
+[[nodiscard]] const char* find_reply_block_reason(const LogContext& context, const StreamSet& streams,
+                                                  TimePoint now);
+
+}  // namespace redoguard

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/log/program_task.h"
+#include "cluster/log/transaction_table.h"
+#include "common/protocol/site_view.h"
+
+namespace redoguard {
+
+// A request at its origin, from its submission until it has a result.
+struct ClientTransaction : TransactionNode {
+  enum class State : uint8_t {
+    kAwaitingFrame,  // These three concern its values.
+    kAwaitingAcceptance,
+    kAwaitingProtection,  // Only while the own stream is late.
+    kAwaitingDispatch,
+    kExecuting,   // From here on it may have a record.
+    kInDoubt,     // Its executor has left.
+    kRecovering,  // The executor's stream is being searched for its receipt.
+    kCount,
+  };
+
+  State state{};
+  bool needs_coordinator = false;
+  uint64_t number = 0;
+  TimePoint deadline;
+  CommitRequest request;
+  CommitCallback callback;
+  std::optional<StoredValues> values;
+  Assignment executor;
+  RedoOffset executor_offset;  // Its record cannot precede this frame boundary of the executor's stream.
+
+  [[nodiscard]] bool may_have_record() const { return state >= State::kExecuting; }
+};
+
+}  // namespace redoguard

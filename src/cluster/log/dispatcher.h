@@ -1,0 +1,68 @@
+#pragma once
+
+#include "cluster/log/forwarding_queue.h"
+#include "cluster/log/log_stream.h"
+#include "cluster/log/outcome_recovery.h"
+#include "cluster/log/reply_gate.h"
+#include "cluster/log/writer_proxy.h"
+
+namespace redoguard {
+
+// The origin's part of a commit: it waits until the values of a request are stored, sends the program to its
+// executor, and passes the result to the ReplyGate.
+class Dispatcher {
+ public:
+  Dispatcher(LogContext& context, const RouteTable& routes, const WriterControl& control, WriterProxy& writer,
+             ReplyGate& replies, std::function<void()> on_progress);
+
+  void add_request(CommitRequest request, CommitCallback callback, TimePoint now);
+  // The value blocks that the next frame should hold. Only the first one may exceed `credit_size`.
+  [[nodiscard]] std::vector<ByteSpan> list_value_blocks(uint64_t credit_size);
+  // The first `block_count` of those blocks are in a frame, from `values` on.
+  void record_appended_values(size_t block_count, StoredValues values);
+  // Sends every program whose values are ready in `own_stream`. Requires admission.
+  void dispatch_programs(const LogStream& own_stream);
+  void process_result(const ResultHeader& result, ByteSpan output, TimePoint now);
+
+  // Call it after MemberLinks::change_membership.
+  void find_departed_executors();
+  void recover_outcomes() { recovery_.start_next_scan(); }
+  // Ends the requests that are cancelled or expired and cannot have a record, and cancels running programs.
+  void expire_requests(const Expiry& expiry);
+  // Requires that the results of the own writer have been processed, and that none of its other records is
+  // appended.
+  void end_all_requests(const Expiry& expiry);
+
+  [[nodiscard]] bool is_empty() const { return transactions_.is_empty(); }
+  [[nodiscard]] bool may_have_records() const {
+    return transactions_.has_transactions(State::kExecuting) ||
+           transactions_.has_transactions(State::kInDoubt) ||
+           transactions_.has_transactions(State::kRecovering);
+  }
+
+ private:
+  using State = ClientTransaction::State;
+
+  [[nodiscard]] RoutingKey get_routing_key(const ClientTransaction& transaction) const;
+  [[nodiscard]] ClientTransaction* find_transaction(const TransactionId& id);
+  void send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances);
+  void process_receipt(const Receipt& receipt);
+  void finish_transaction(ClientTransaction& transaction, const ResultHeader& result, ByteSpan output,
+                          TimePoint now);
+  void fail_transaction(ClientTransaction& transaction, CommitOutcome outcome, ByteSpan reason);
+  void report_unknown_outcome(ClientTransaction& transaction);
+  void erase_transaction(ClientTransaction& transaction);
+
+  LogContext& context_;
+  const RouteTable& routes_;
+  const WriterControl& control_;
+  WriterProxy& writer_;
+  ReplyGate& replies_;
+  TransactionTable<ClientTransaction> transactions_;
+  absl::flat_hash_map<uint64_t, ClientTransaction*> transactions_by_number_;
+  uint64_t last_number_;
+  ForwardingQueue<ForwardedPrograms> forwarded_programs_;
+  OutcomeRecovery recovery_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,111 @@
+#include "cluster/log/log.h"
+
+#include "cluster/log/primary_log.h"
+
+namespace redoguard {
+
+Log::Log(Runtime& runtime, InstanceIdentity identity, LogSettings settings,
+         ShippingSettings shipping_settings, WriterEndpoint& writer)
+    : loop_(runtime.create_monitored_loop("log")),
+      planner_loop_(runtime.create_loop("placement")),
+      identity_(std::move(identity)),
+      settings_(settings),
+      shipping_settings_(shipping_settings),
+      writer_(writer),
+      server_(loop_, Service::kLog),
+      signal_(loop_, [this] { process_signal(); }),
+      read_gate_(loop_, settings_) {
+  handle_peer_messages<PeerState, ReportSamples, AnnounceRoutes, ForwardedPrograms, ForwardedResults,
+                       CancelProgram>();
+  handle_link_messages(server_, [this] { return primary_ ? &primary_->get_links() : nullptr; });
+  server_.handle_request<GetWriterStatus>([this](GetWriterStatus, auto responder) {
+    if (primary_) return server_.send_response(responder, primary_->get_status());
+    server_.send_response(responder, make_error(ErrorCode::kUnavailable, "{}", get_refusal().output));
+  });
+}
+
+Log::~Log() = default;
+
+template <typename... Messages>
+void Log::handle_peer_messages() {
+  (server_.handle_notification<Messages>([this](Messages message, PeerId) {
+    if (!primary_) return;
+    primary_->process_message(std::move(message));
+    primary_->schedule_batch();
+  }),
+   ...);
+}
+
+void Log::update_state(const InstanceState& state) {
+  loop_.post_task([this, state] { apply_state(state); });
+}
+
+void Log::apply_state(const InstanceState& state) {
+  state_ = state;
+  const std::optional<SiteView>& view = state_.view;
+  const StreamIndex stream = get_own_stream(identity_.instance);
+  const bool holds_stream = view && view->record.role == SiteRole::kPrimary &&
+                            stream < view->stream_writers.size() &&
+                            view->stream_writers[stream].instance == identity_.instance;
+  if (primary_ && (!holds_stream || primary_->get_token() != view->stream_writers[stream].token))
+    end_primary_role();
+  const bool is_standby =
+      view && view->record.role == SiteRole::kStandby && view->verification.protection_term != 0;
+  if (is_standby) is_standby_ = true;
+  if (view) read_gate_.update_configuration(view->record.configuration);
+  if (primary_) {
+    primary_->update_state(state_);
+  } else if (holds_stream) {
+    start_primary_role();
+  } else {
+    // A standby applies only what may be revealed.
+    read_gate_.update_limits(ScnVector::make_uniform(kMaxScn, kMaxStreamCount),
+                             {{}, is_standby ? state_.membership_deadline : TimePoint{}});
+    process_signal();
+  }
+  is_standby_ = is_standby;
+}
+
+void Log::start_primary_role() {
+  const auto channel = std::make_shared<WriterChannel>(get_own_stream(identity_.instance),
+                                                       state_.view->record.configuration.get_start_scn(),
+                                                       signal_, writer_.get_signal());
+  primary_ = std::make_unique<PrimaryLog>(
+      PrimaryLog::Dependencies{loop_, planner_loop_, identity_, settings_, shipping_settings_, submissions_,
+                               signal_, read_gate_, statistics_, channel},
+      state_);
+  read_gate_.set_clock({channel, &channel->get_clock()});
+  writer_.attach_channel(channel);
+}
+
+void Log::end_primary_role() {
+  const CommitResult refusal = get_refusal();
+  primary_->end_requests(refusal.outcome, refusal.output);
+  primary_.reset();
+  read_gate_.set_clock(nullptr);
+  writer_.attach_channel(nullptr);
+}
+
+CommitResult Log::get_refusal() const {
+  if (state_.view && state_.view->record.role != SiteRole::kPrimary) {
+    return {CommitOutcome::kNotPrimary, {}, fmt::format("site {} is not the primary", identity_.site)};
+  }
+  return {CommitOutcome::kUnavailable,
+          {},
+          fmt::format("instance {} of site {} is starting or has lost its storage", identity_.instance,
+                      identity_.site)};
+}
+
+void Log::submit_commit(CommitRequest request, CommitCallback callback) {
+  submissions_.add_request(std::move(request), std::move(callback));
+  signal_.notify_loop();
+}
+
+void Log::process_signal() {
+  if (primary_) return primary_->schedule_batch();
+  signal_.enable_notifications();
+  submissions_.take_requests(
+      [this](const CommitRequest&, const CommitCallback& callback) { callback(get_refusal()); });
+}
+
+}  // namespace redoguard

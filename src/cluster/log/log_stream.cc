@@ -1,0 +1,63 @@
+#include "cluster/log/log_stream.h"
+
+namespace redoguard {
+
+LogStream::LogStream(LogContext& context, StreamIndex stream, FencingToken token,
+                     StreamAppender::Callbacks callbacks)
+    : context_(context),
+      stream_(stream),
+      appender_(context.loop, context.identity.site, stream, token,
+                {[this, on_open = std::move(callbacks.on_open)] {
+                   context_.clock.advance_to(appender_.get_durable_tail().scn);
+                   recent_frames_.emplace(appender_.get_durable_tail().offset);
+                   on_open();
+                 },
+                 [this, on_durable = std::move(callbacks.on_durable)](const FrameBatch& batch) {
+                   recent_frames_->add_batch(batch);
+                   on_durable(batch);
+                 },
+                 std::move(callbacks.on_accepted), std::move(callbacks.on_durable_vector)}) {}
+
+RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks) {
+  const StreamPosition start = appender_.get_appended_tail();
+  const TimePoint now = context_.loop.get_time();
+  const Scn protected_scn = context_.protection.get_protected_vector()[stream_];
+  while (!sealed_frames_.empty() && sealed_frames_.front().scn <= protected_scn) sealed_frames_.pop_front();
+  if (last_scn > start.scn) sealed_frames_.push_back({last_scn, start.offset, now});
+  heartbeat_time_ = now + context_.settings.heartbeat_interval;
+
+  size_t size = frame.size();
+  for (const ByteSpan block : value_blocks) size += block.size();
+  context_.loop.announce_bulk_work(size);
+  const FrameHeader header{.database_id = context_.get_configuration().database_id,
+                           .epoch = context_.get_configuration().epoch,
+                           .last_scn = last_scn,
+                           .time = leased_time_ != WallTime{} ? leased_time_ : start.time,
+                           .stream = stream_};
+  const StreamPosition end = seal_frame(frame, header, start, value_blocks);
+  const RedoOffset values_offset = load_unaligned<FrameHeader>(frame.data()).get_values_offset();
+  appender_.append_frames(SharedBytes(std::move(frame)), end);
+  return values_offset;
+}
+
+TimePoint LogStream::append_heartbeat_if_due(Scn scn, TimePoint now, Duration delay) {
+  if (!appender_.is_open()) return TimePoint::max();
+  if (scn > appender_.get_appended_tail().scn) heartbeat_time_ = std::min(heartbeat_time_, now + delay);
+  if (appender_.get_pending_count() > 0) return TimePoint::max();
+  if (now >= heartbeat_time_) append_frame(Bytes(sizeof(FrameHeader), 0), scn, {});
+  return heartbeat_time_;
+}
+
+bool LogStream::is_late() const {
+  const ScnVector& protected_vector = context_.protection.get_protected_vector();
+  const auto oldest =
+      std::ranges::upper_bound(sealed_frames_, protected_vector[stream_], {}, &SealedFrame::scn);
+  if (oldest == sealed_frames_.end()) return false;
+  if (appender_.get_appended_tail().offset.value - oldest->offset.value > context_.settings.late_stream_size)
+    return true;
+  const auto later = std::ranges::lower_bound(
+      sealed_frames_, oldest->time + context_.settings.late_stream_margin, {}, &SealedFrame::time);
+  return later != sealed_frames_.end() && later->scn <= protected_vector.get_maximum();
+}
+
+}  // namespace redoguard

@@ -1,0 +1,51 @@
+#pragma once
+
+// Messages between the logs of one site, to Service::kLog.
+
+#include "cluster/log/member_links.h"
+#include "cluster/log/program_task.h"
+
+namespace redoguard {
+
+struct PeerState {
+  static constexpr uint16_t kType = 303;
+  PeerHeader header;
+  Scn announced_scn;      // The sender waits for a state whose clock has reached it.
+  bool is_ready = false;  // The sender's clock has passed the tails of its streams and its writer's records.
+  bool is_draining = false;
+  std::optional<WallTime> leased_time;  // Of the sender's last round, if it held the write lease then.
+  std::array<RedoOffset, kMaxStreamCount> durable_offsets{};  // Of the streams that the sender writes.
+};
+
+// To the coordinator.
+struct ReportSamples {
+  static constexpr uint16_t kType = 304;
+  PeerHeader header;
+  std::vector<AccessSample> samples;
+};
+
+struct AnnounceRoutes {
+  static constexpr uint16_t kType = 305;
+  PeerHeader header;
+  uint64_t version = 0;  // The highest one counts.
+  RouteTable routes;
+};
+
+// Unlike the messages above, the following ones stay valid for as long as both ends are members.
+template <typename Header, uint16_t Type>
+struct ForwardedBatch {
+  static constexpr uint16_t kType = Type;
+  Assignment sender;
+  Assignment addressee;
+  std::vector<Header> headers;
+  SharedBytes parts;  // See visit_parts.
+};
+using ForwardedPrograms = ForwardedBatch<TaskHeader, 306>;
+using ForwardedResults = ForwardedBatch<ResultHeader, 307>;
+
+struct CancelProgram {
+  static constexpr uint16_t kType = 308;
+  TransactionId id;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,80 @@
+#include "cluster/log/peer_group.h"
+
+namespace redoguard {
+
+void PeerGroup::reset_states() {
+  own_state_.is_ready = false;
+  peers_ = {};
+}
+
+void PeerGroup::process_state(const PeerState& state) {
+  Peer& peer = peers_[get_own_stream(state.header.sender)];
+  // The peer discards states that arrive before it has seen this membership.
+  const bool is_first_state = peer.state.header.membership_id != state.header.membership_id;
+  peer.is_state_due = peer.is_state_due || is_first_state || state.announced_scn > peer.sent_clock;
+  peer.state = state;
+}
+
+void PeerGroup::send_pending_states() {
+  for (const InstanceId instance : links_.get_peers()) {
+    const Peer& peer = peers_[get_own_stream(instance)];
+    if (peer.is_state_due ||
+        own_state_.announced_scn > std::max(peer.sent_announced_scn, peer.state.header.clock))
+      send_state(instance);
+  }
+}
+
+void PeerGroup::broadcast_state() {
+  for (const InstanceId instance : links_.get_peers()) send_state(instance);
+}
+
+void PeerGroup::send_state(InstanceId instance) {
+  Peer& peer = peers_[get_own_stream(instance)];
+  peer.sent_clock = clock_.get_scn();
+  peer.sent_announced_scn = own_state_.announced_scn;
+  peer.is_state_due = false;
+  links_.send_message(instance, own_state_);
+}
+
+WallTime PeerGroup::update_leased_time(TimePoint write_lease_deadline) {
+  // The lease is checked last, because the process may pause between the two readings.
+  own_state_.leased_time = loop_.get_wall_time();
+  if (loop_.get_time() < write_lease_deadline) return *own_state_.leased_time;
+  own_state_.leased_time.reset();
+  WallTime leased_time;
+  for (const Peer& peer : peers_)
+    leased_time = std::max(leased_time, peer.state.leased_time.value_or(leased_time));
+  return leased_time;
+}
+
+const PeerState& PeerGroup::get_state(InstanceId instance) const {
+  return instance == links_.get_instance() ? own_state_ : peers_[get_own_stream(instance)].state;
+}
+
+bool PeerGroup::are_all_ready() const {
+  return std::ranges::all_of(links_.get_stream_writers(), [this](const Assignment& writer) {
+    return get_state(writer.instance).is_ready;
+  });
+}
+
+Scn PeerGroup::get_confirmed_scn() const {
+  Scn confirmed_scn = kMaxScn;
+  for (const InstanceId instance : links_.get_peers())
+    confirmed_scn = std::min(confirmed_scn, get_state(instance).header.clock);
+  return confirmed_scn;
+}
+
+PeerGroup::InstanceList PeerGroup::list_available_instances() const {
+  InstanceList instances;
+  for (InstanceId instance{1}; instance.value <= links_.get_stream_writers().size(); ++instance.value) {
+    const PeerState& state = get_state(instance);
+    if (state.is_ready && !state.is_draining && state.leased_time) instances.push_back(instance);
+  }
+  return instances;
+}
+
+RedoOffset PeerGroup::get_durable_offset(StreamIndex stream) const {
+  return get_state(links_.get_stream_writers()[stream].instance).durable_offsets[stream];
+}
+
+}  // namespace redoguard

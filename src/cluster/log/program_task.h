@@ -1,0 +1,86 @@
+#pragma once
+
+// What the origin of a transaction and its executor exchange.
+
+#include "cluster/placement/route_table.h"
+
+namespace redoguard {
+
+struct TransactionId {
+  InstanceId origin;    // The instance of the client.
+  uint64_t number = 0;  // Each incarnation counts from a random value.
+
+  friend auto operator<=>(const TransactionId&, const TransactionId&) = default;
+};
+
+// CommitRequest::values in a frame that storage has accepted.
+struct StoredValues {
+  ValuePosition position;
+  Scn scn;  // Of that frame. No earlier frame of the stream has it.
+};
+
+enum class TaskKind : uint8_t {
+  kWrite,
+  kFreeSpace,  // Admitted on a full disk.
+  kShortRead,  // So is this one. It never waits for admission, because its session can use a snapshot
+               // instead.
+};
+
+[[nodiscard]] inline TaskKind get_task_kind(const ProgramPlacement& placement) {
+  if (placement.is_short_read) return TaskKind::kShortRead;
+  return placement.frees_space ? TaskKind::kFreeSpace : TaskKind::kWrite;
+}
+
+struct TaskHeader {
+  TransactionId id;
+  RoutingKey routing_key;
+  std::optional<StoredValues> values;
+  Duration reservation_lifetime{};  // See ProgramPlacement.
+  TaskKind kind = TaskKind::kWrite;
+  uint32_t size = 0;  // Of the program.
+};
+
+struct ProgramTask {
+  TaskHeader header;
+  SharedBytes program;
+};
+
+enum class Disposition : uint8_t {
+  kFinished,
+  kReturned,          // Not run. The origin selects an executor again.
+  kNeedsCoordinator,  // Not run, because it needs reserved pages.
+};
+
+struct ResultHeader {
+  TransactionId id;
+  Disposition disposition = Disposition::kFinished;
+  CommitOutcome outcome = CommitOutcome::kUnavailable;
+  Scn scn;
+  ScnVector dependencies;  // The client may see the result once these are protected.
+  uint32_t record_size = 0;
+  uint32_t size = 0;  // Of the output.
+};
+
+// Why transactions end without a result, and which ones.
+struct Expiry {
+  TimePoint time;  // Those whose deadline is at or before it.
+  CommitOutcome refusal = CommitOutcome::kUnavailable;
+  std::string reason;
+
+  // A transaction that has a record, with `scn`, is never refused.
+  [[nodiscard]] CommitOutcome get_outcome(Scn scn) const {
+    return scn == Scn{} ? refusal : CommitOutcome::kUnknown;
+  }
+};
+
+// `bytes` is the concatenation of one part for each of `headers`, of that header's `size`.
+template <typename Header>
+void visit_parts(const std::vector<Header>& headers, const SharedBytes& bytes, auto visit) {
+  size_t offset = 0;
+  for (const Header& header : headers) {
+    visit(header, bytes.get_slice(offset, header.size));
+    offset += header.size;
+  }
+}
+
+}  // namespace redoguard

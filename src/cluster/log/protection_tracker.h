@@ -1,0 +1,84 @@
+#pragma once
+
+#include "cluster/shipping/messages.h"
+#include "common/protocol/cluster.h"
+#include "common/protocol/failure_timing.h"
+#include "common/runtime/failure_detector.h"
+
+namespace redoguard {
+
+// Knows, for one epoch, up to which SCN of each stream redo is protected as the configuration requires.
+class ProtectionTracker {
+ public:
+  // What the previous epoch's cut kept counts as protected, so a promoted site without a standby serves
+  // reads.
+  explicit ProtectionTracker(const ClusterConfiguration& configuration)
+      : stream_count_(configuration.stream_count),
+        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), stream_count_)) {}
+
+  void adopt_configuration(const ClusterConfiguration& configuration, Scn clock, TimePoint now) {
+    if (std::exchange(term_, configuration.protection_term) == configuration.protection_term) return;
+    requires_standby_ = configuration.requires_standby();
+    synchronous_site_ = configuration.synchronous_site;
+    standby_detector_.record_progress(now);
+    has_acknowledgement_ = false;
+    backlog_size_ = checkpoint_age_size_ = 0;
+    should_pause_commits_ = false;
+    // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
+    // streams.
+    for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
+    process_primary_vector({});
+  }
+
+  void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement,
+                               TimePoint now) {
+    if (!is_synchronous(site) || acknowledgement.protecting_term != term_) return;
+    standby_detector_.record_progress(now);
+    has_acknowledgement_ = true;
+    backlog_size_ = acknowledgement.backlog_size;
+    checkpoint_age_size_ = acknowledgement.checkpoint_age_size;
+    should_pause_commits_ = acknowledgement.should_pause_commits;
+    for (StreamIndex stream = 0; stream < acknowledgement.streams.size(); ++stream) {
+      protected_[stream] = std::max(protected_[stream], acknowledgement.streams[stream].durable_scn);
+    }
+  }
+
+  // The durable vector of the primary's storage. It matters only without a standby, because a standby gets
+  // only frames that are durable on the primary.
+  void process_primary_vector(const ScnVector& durable) {
+    primary_durable_.merge_from(durable);
+    if (!requires_standby_) protected_.merge_from(primary_durable_);
+  }
+
+  void count_standby_silence(TimePoint now) { standby_detector_.count_silence(now); }
+
+  [[nodiscard]] bool is_synchronous(const std::string& site) const {
+    return requires_standby_ && site == synchronous_site_;
+  }
+  [[nodiscard]] bool has_standby_answered() const { return !requires_standby_ || has_acknowledgement_; }
+  [[nodiscard]] Duration get_standby_silence() const {
+    return requires_standby_ ? standby_detector_.get_silence() : Duration{};
+  }
+  [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
+  [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(stream_count_); }
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+  [[nodiscard]] uint64_t get_backlog_size() const { return backlog_size_; }
+  [[nodiscard]] uint64_t get_checkpoint_age_size() const { return checkpoint_age_size_; }
+  [[nodiscard]] bool should_pause_commits() const { return should_pause_commits_; }
+
+ private:
+  StreamIndex stream_count_;
+  ScnVector protected_;
+  ScnVector primary_durable_;
+  uint64_t term_ = 0;
+  bool requires_standby_ = true;
+  std::string synchronous_site_;
+  FailureDetector standby_detector_{
+      failure_timing::kOutageTimeout, failure_timing::kStandbySilenceLimit / 2, {}};
+  bool has_acknowledgement_ = false;  // In this term.
+  uint64_t backlog_size_ = 0;
+  uint64_t checkpoint_age_size_ = 0;
+  bool should_pause_commits_ = false;
+};
+
+}  // namespace redoguard

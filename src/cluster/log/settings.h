@@ -1,0 +1,51 @@
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/protocol/failure_timing.h"
+#include "common/redo/value_reference.h"
+
+namespace redoguard {
+
+struct LogSettings {
+  Duration tick_interval = 5ms;
+  Duration gossip_interval = failure_timing::kWriterGossipInterval;
+  // Under load, the log takes new requests and seals a frame once in this time. Each frame costs every site
+  // messages, wake-ups and padding, whatever its size.
+  Duration round_interval = 400us;
+  Duration heartbeat_interval = 50ms;  // The longest time between two frames of a stream.
+  // How long a stream without records stays behind the clock: while the site has readers, which wait for its
+  // commit points, and otherwise. Each heartbeat is a durable write on every site.
+  Duration heartbeat_delay = 1ms;
+  Duration lazy_heartbeat_delay = 10ms;
+
+  uint64_t reference_horizon = kReferenceHorizon;
+  // Even an idle clock advances by `reference_horizon` in this time, so that unreferenced values can be
+  // deleted.
+  Duration horizon_duration = 28s;
+  // A program would stall its executor if its values were protected late. So it waits for their protection at
+  // its origin, if the origin's stream is this far behind another one or has this many unprotected bytes.
+  Duration late_stream_margin = 5ms;
+  uint64_t late_stream_size = 8 * kMebibyte;
+
+  // New commits wait while the synchronous standby has been silent for this long.
+  Duration standby_silence_limit = failure_timing::kStandbySilenceLimit;
+  // After this long without the standby or a lease, new commits are refused and those in redo end with an
+  // unknown outcome.
+  Duration outage_timeout = failure_timing::kOutageTimeout;
+  // The longest wait for admission, for pages or for protection otherwise.
+  Duration commit_timeout = 10s;
+
+  // New commits wait while one of these is exceeded, locally or on the synchronous standby.
+  uint64_t max_unflushed_size = 32 * kMebibyte;
+  uint64_t max_backlog_size = 512 * kMebibyte;
+  uint64_t max_checkpoint_age_size = 8 * kGibibyte;
+
+  size_t min_placement_access_count = 128;  // See RoutePlanner.
+
+  // The timeout of a wait that includes the transfer of `size` bytes: 1 s more for each 16 MiB.
+  [[nodiscard]] Duration get_commit_timeout(uint64_t size) const {
+    return commit_timeout + std::chrono::milliseconds(size / (16 * kKibibyte));
+  }
+};
+
+}  // namespace redoguard

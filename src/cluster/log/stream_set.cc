@@ -1,0 +1,125 @@
+#include "cluster/log/stream_set.h"
+
+#include "common/base/mutation.h"
+
+namespace redoguard {
+
+StreamSet::StreamSet(LogContext& context, const ShippingSettings& shipping_settings,
+                     std::function<void()> on_progress)
+    : context_(context), shipping_settings_(shipping_settings), on_progress_(std::move(on_progress)) {
+  for (const SiteTopology& site : context.identity.sites) {
+    if (site.name == context.identity.site) continue;
+    shippers_.push_back(std::make_unique<Shipper>(context.loop, context.identity, site, shipping_settings,
+                                                  static_cast<ShipperHost&>(*this)));
+  }
+}
+
+void StreamSet::change_membership() {
+  const SiteView& view = *context_.state.view;
+  if (!feed_ || feed_->get_applier_token() != view.applier.token) {
+    feed_.emplace(context_.loop, context_.identity.site, view.applier, view.record.configuration.epoch,
+                  on_progress_);
+    offer_frames(context_.own_stream, {});
+  }
+  for (StreamIndex stream = 0; stream < view.stream_writers.size(); ++stream) {
+    const Assignment& assignment = view.stream_writers[stream];
+    if (const auto current = streams_.find(stream); current != streams_.end()) {
+      if (current->second->get_appender().get_token() == assignment.token) continue;
+      for (const auto& shipper : shippers_) shipper->remove_stream(stream);
+      streams_.erase(current);
+    }
+    if (assignment.instance == context_.identity.instance) add_stream(stream, assignment.token);
+  }
+}
+
+void StreamSet::add_stream(StreamIndex stream, FencingToken token) {
+  StreamAppender::Callbacks callbacks;
+  callbacks.on_open = [this, stream] {
+    LogStream& opened = *streams_.at(stream);
+    context_.peers.get_own_state().durable_offsets[stream] = opened.get_appender().get_durable_tail().offset;
+    for (const auto& shipper : shippers_) shipper->add_stream(stream, opened.get_recent_frames());
+    on_progress_();
+  };
+  callbacks.on_durable = [this, stream](const FrameBatch& batch) { process_durable_frames(stream, batch); };
+  if (stream == context_.own_stream) {
+    callbacks.on_accepted = on_progress_;
+    callbacks.on_durable_vector = [this](const DurableVector& durable) {
+      if (durable.epoch != context_.get_configuration().epoch) return;
+      context_.protection.process_primary_vector(durable.scns);
+      if (!context_.get_configuration().requires_standby()) on_progress_();
+    };
+  }
+  streams_[stream] = std::make_unique<LogStream>(context_, stream, token, std::move(callbacks));
+}
+
+void StreamSet::process_durable_frames(StreamIndex stream, const FrameBatch& batch) {
+  context_.peers.get_own_state().durable_offsets[stream] = batch.end.offset;
+  RedoOffset needed_offset = batch.end.offset;
+  for (const auto& shipper : shippers_) {
+    shipper->ship_stream(stream);
+    needed_offset = std::min(needed_offset, shipper->get_needed_offset(stream));
+  }
+  offer_frames(stream, batch.frames);
+  streams_.at(stream)->get_recent_frames().trim_batches(needed_offset, shipping_settings_.recent_frames_size);
+  on_progress_();
+}
+
+void StreamSet::offer_frames(StreamIndex stream, const SharedBytes& frames) {
+  offered_protected_scn_ = context_.protection.get_protected_scn();
+  feed_->offer_frames(stream, offered_protected_scn_, frames);
+}
+
+void StreamSet::set_leased_time(WallTime leased_time) {
+  for (const auto& [index, stream] : streams_) stream->set_leased_time(leased_time);
+}
+
+TimePoint StreamSet::append_heartbeats(Scn sealable_scn, TimePoint now) {
+  const LogSettings& settings = context_.settings;
+  const Duration delay =
+      get_apply_progress().may_delay_offers ? settings.lazy_heartbeat_delay : settings.heartbeat_delay;
+  TimePoint next_time = TimePoint::max();
+  for (const auto& [index, stream] : streams_) {
+    const Scn scn = index == context_.own_stream ? sealable_scn : context_.clock.get_scn();
+    next_time = std::min(next_time, stream->append_heartbeat_if_due(scn, now, delay));
+  }
+  return next_time;
+}
+
+void StreamSet::maintain_links() {
+  for (const auto& shipper : shippers_) shipper->maintain_link();
+  // The applier writes no page before it learns that the page is protected.
+  if (context_.protection.get_protected_scn() > offered_protected_scn_) offer_frames(context_.own_stream, {});
+}
+
+bool StreamSet::are_all_open() const {
+  return std::ranges::all_of(streams_,
+                             [](const auto& entry) { return entry.second->get_appender().is_open(); });
+}
+
+const Shipper* StreamSet::find_synchronous_shipper() const {
+  for (const auto& shipper : shippers_) {
+    if (context_.protection.is_synchronous(shipper->get_site())) return shipper.get();
+  }
+  return nullptr;
+}
+
+ShipperState StreamSet::get_shipper_state(const std::string& site) const {
+  const ProtectionTracker& protection = context_.protection;
+  const Scn clock = context_.clock.get_scn();
+  const TimePoint now = context_.loop.get_time();
+  const bool may_apply_all =
+      protection.is_synchronous(site) || is_mutation_enabled(Mutation::kIgnoreAsynchronousApplyLimit);
+  return {.database_id = context_.get_configuration().database_id,
+          .epoch = context_.get_configuration().epoch,
+          .protection_term = now < context_.state.membership_deadline ? protection.get_term() : 0,
+          .clock = clock,
+          .apply_limit = may_apply_all ? clock : protection.get_protected_scn(),
+          .holds_write_lease = now < context_.state.write_lease_deadline};
+}
+
+void StreamSet::process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) {
+  context_.protection.process_acknowledgement(site, acknowledgement, context_.loop.get_time());
+  if (context_.protection.is_synchronous(site)) on_progress_();
+}
+
+}  // namespace redoguard

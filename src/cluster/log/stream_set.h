@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/log/log_stream.h"
+#include "cluster/shipping/applier_feed.h"
+#include "cluster/shipping/shipper.h"
+
+namespace redoguard {
+
+// The streams that one primary instance writes, and the delivery of their durable frames to the standbys and
+// to the site's applier.
+class StreamSet final : private ShipperHost {
+ public:
+  // `on_progress` runs when a stream opens, when frames become accepted, durable or protected, and when the
+  // applier reports.
+  StreamSet(LogContext& context, const ShippingSettings& shipping_settings,
+            std::function<void()> on_progress);
+
+  // Adopts the stream writers and the applier of the current view.
+  void change_membership();
+  void set_leased_time(WallTime leased_time);
+  // The own stream follows `sealable_scn`, and adopted ones the clock. Returns when the next heartbeat is
+  // due.
+  TimePoint append_heartbeats(Scn sealable_scn, TimePoint now);
+  // Call it every tick.
+  void maintain_links();
+
+  [[nodiscard]] bool are_all_open() const;
+  [[nodiscard]] LogStream& get_own_stream() const { return *streams_.at(context_.own_stream); }
+  [[nodiscard]] const ApplyProgress& get_apply_progress() const { return feed_->get_progress(); }
+  [[nodiscard]] std::span<const std::unique_ptr<Shipper>> get_shippers() const { return shippers_; }
+  // nullptr if commits wait for no standby.
+  [[nodiscard]] const Shipper* find_synchronous_shipper() const;
+
+ private:
+  void add_stream(StreamIndex stream, FencingToken token);
+  void process_durable_frames(StreamIndex stream, const FrameBatch& batch);
+  void offer_frames(StreamIndex stream, const SharedBytes& frames);
+
+  [[nodiscard]] ShipperState get_shipper_state(const std::string& site) const override;
+  void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) override;
+
+  LogContext& context_;
+  const ShippingSettings& shipping_settings_;
+  std::function<void()> on_progress_;
+  std::map<StreamIndex, std::unique_ptr<LogStream>> streams_;
+  std::vector<std::unique_ptr<Shipper>> shippers_;
+  std::optional<ApplierFeed> feed_;
+  Scn offered_protected_scn_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/log/program_task.h"
+#include "cluster/log/scn_clock.h"
+#include "cluster/log/wakeup_signal.h"
+#include "common/protocol/site_view.h"
+
+namespace redoguard {
+
+inline constexpr const char* kDiskFullReason = "the primary's disk is full";
+inline constexpr const char* kCancellationReason = "the transaction was cancelled";
+
+// What the log allows its writer to do.
+struct WriterControl {
+  std::shared_ptr<const SiteView> view;  // Replaced only with the membership.
+  // All changes of earlier memberships are at or below it. Valid unless there is a `block_reason`.
+  Scn membership_scn;
+  const char* block_reason = nullptr;  // Why no program may run.
+  bool is_outage = false;              // All programs are refused with that reason.
+  bool is_disk_full = false;           // Programs that free no space are refused.
+  bool returns_forwarded_programs = false;
+  bool returns_own_programs = false;
+  Scn accepted_scn;  // Storage has accepted the writer's records up to it.
+
+  // Why a program that has not run is refused at once; nullptr if it runs or waits.
+  [[nodiscard]] const char* find_refusal(TaskKind kind) const {
+    if (is_disk_full && kind == TaskKind::kWrite) return kDiskFullReason;
+    return is_outage || kind == TaskKind::kShortRead ? block_reason : nullptr;
+  }
+  friend bool operator==(const WriterControl&, const WriterControl&) = default;
+};
+
+struct WriterInput {
+  WriterControl control;
+  // A change of these two does not wake the writer.
+  Scn published_scn;              // Of the applier.
+  uint64_t max_records_size = 0;  // Programs start only while the sum over all records is below it.
+  std::vector<ProgramTask> tasks;
+  std::vector<TransactionId> cancellations;
+};
+
+// Records for one frame, with the results of all programs that ended meanwhile.
+struct RecordBatch {
+  // From this size on, a frame is never copied and gets no further records or values.
+  static constexpr size_t kLargeSize = 512 * kKibibyte;
+
+  Bytes frame = Bytes(sizeof(FrameHeader), 0);  // Room for the header, then the records.
+  Scn last_scn;                                 // Of the last record; 0 without one.
+  std::vector<ResultHeader> results;
+  Bytes outputs;
+
+  [[nodiscard]] bool is_large() const { return frame.size() + outputs.size() >= kLargeSize; }
+};
+
+struct WriterReport {
+  uint64_t membership_id = 0;  // The writer makes no further record with the pages of an earlier one.
+  bool has_lost_messages = false;
+  uint64_t page_transfer_count = 0;
+  uint64_t cached_page_count = 0;
+};
+
+struct WriterOutput {
+  std::vector<RecordBatch> batches;
+  // At least the SCN of every record so far, and below that of every later one.
+  Scn sealable_scn;
+  std::vector<AccessSample> samples;
+  WriterReport report;
+};
+
+// Connects the log loop and the writer loop of one incarnation. Each function is for one of the two.
+class WriterChannel {
+ public:
+  WriterChannel(StreamIndex stream, Scn start_scn, WakeupSignal& log_signal, WakeupSignal& writer_signal)
+      : clock_(start_scn), stream_(stream), log_signal_(log_signal), writer_signal_(writer_signal) {}
+
+  [[nodiscard]] ScnClock& get_clock() { return clock_; }
+
+  // Log: takes the tasks and cancellations out of `input`.
+  void send_input(WriterInput& input);
+  // Log. With `needs_new_scn`, sealable_scn is newly issued unless the writer has unpublished records.
+  [[nodiscard]] WriterOutput take_output(bool needs_new_scn);
+
+  // Writer: replaces the content of `input`.
+  void take_input(WriterInput& input);
+  // Writer. The stream stays below the result until the next publish_batch.
+  [[nodiscard]] Scn issue_scn();
+  // Writer: empties `batch`, which must hold the records of all SCNs that were issued and used.
+  void publish_batch(RecordBatch& batch);
+  void publish_report(const WriterReport& report, std::vector<AccessSample> samples);
+
+ private:
+  ScnClock clock_;
+  bool has_unpublished_scn_ = false;  // Only the writer uses it.
+  StreamIndex stream_;
+  WakeupSignal& log_signal_;
+  WakeupSignal& writer_signal_;
+
+  alignas(64) std::mutex input_mutex_;
+  WriterInput input_;
+
+  alignas(64) std::mutex output_mutex_;
+  WriterOutput output_;
+  std::optional<Scn> first_unpublished_scn_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,59 @@
+#include "cluster/log/writer_proxy.h"
+
+#include "common/base/check.h"
+#include "common/base/mutation.h"
+
+namespace redoguard {
+
+void WriterProxy::add_task(const TaskHeader& header, SharedBytes program) {
+  ++task_count_;
+  input_.tasks.push_back({header, std::move(program)});
+}
+
+void WriterProxy::send_input(const WriterControl& control, Scn published_scn, uint64_t max_records_size) {
+  input_.max_records_size = max_records_size;
+  input_.control = control;
+  input_.published_scn = published_scn;
+  channel_.send_input(input_);
+}
+
+void WriterProxy::add_results(const std::vector<ResultHeader>& results, const SharedBytes& outputs,
+                              TimePoint deadline) {
+  REDOGUARD_CHECK(results.size() <= task_count_, "result_count={} task_count={}", results.size(),
+                  task_count_);
+  task_count_ -= results.size();
+  visit_parts(results, outputs, [&](const ResultHeader& header, SharedBytes output) {
+    if (!is_mutation_enabled(Mutation::kPlainLamportClock))
+      context_.peers.announce_scn(header.dependencies.get_maximum());
+    if (header.scn != Scn{}) ++context_.statistics.commit_count;
+    results_.add_reply(header.dependencies, deadline, {header, std::move(output)});
+  });
+}
+
+void WriterProxy::release_results(Scn accepted_scn) {
+  const Scn confirmed_scn =
+      is_mutation_enabled(Mutation::kPlainLamportClock) ? kMaxScn : context_.peers.get_confirmed_scn();
+  ScnVector limit = ScnVector::make_uniform(confirmed_scn, kMaxStreamCount);
+  if (!is_mutation_enabled(Mutation::kAnswerBeforeAccepted))
+    limit[context_.own_stream] = std::min(confirmed_scn, accepted_scn);
+  results_.release_covered(
+      limit, [this](const HeldResult& result) { deliver_result(result.header, result.output); });
+  forwarded_results_.send_batches();
+}
+
+void WriterProxy::expire_results(const Expiry& expiry) {
+  results_.release_expired(expiry.time, [&](const HeldResult& result) {
+    deliver_result({.id = result.header.id,
+                    .outcome = expiry.get_outcome(result.header.scn),
+                    .size = static_cast<uint32_t>(expiry.reason.size())},
+                   SharedBytes(expiry.reason));
+  });
+  forwarded_results_.send_batches();
+}
+
+void WriterProxy::deliver_result(const ResultHeader& header, const SharedBytes& output) {
+  if (header.id.origin == context_.identity.instance) return on_own_result_(header, output.get_span());
+  forwarded_results_.add_part(context_.links.get_member(header.id.origin), header, output);
+}
+
+}  // namespace redoguard

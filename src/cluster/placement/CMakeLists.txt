@@ -1,0 +1,1 @@
+redoguard_add_component(placement DEPENDS redoguard_protocol)

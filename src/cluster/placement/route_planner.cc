@@ -1,0 +1,167 @@
+#include "cluster/placement/route_planner.h"
+
+#include <numeric>
+
+#include "cluster/placement/row_groups.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxAccessCount = 8192;
+constexpr Duration kMaxSampleAge = 5s;
+constexpr double kMinNewAccessFraction = 0.125;
+// Costs per run, where 1 is that of executing all runs on one instance.
+constexpr double kTransferCost = 8;  // If all its leaves come from another instance.
+constexpr double kForwardingCost = 0.3;
+constexpr double kMinCostReduction = 0.2;
+
+// Used pages per instance.
+class InstanceLoads {
+ public:
+  void add_load(InstanceId instance, double load) { loads_[get_own_stream(instance)] += load; }
+  [[nodiscard]] double get_load(InstanceId instance) const { return loads_[get_own_stream(instance)]; }
+  [[nodiscard]] double get_total() const { return std::accumulate(loads_.begin(), loads_.end(), 0.0); }
+  [[nodiscard]] double get_maximum() const { return std::ranges::max(loads_); }
+  // The one of `instances` that has nearly all the load.
+  [[nodiscard]] std::optional<InstanceId> find_dominant_instance(
+      std::span<const InstanceId> instances) const {
+    constexpr double kMinFraction = 0.9;
+    for (const InstanceId instance : instances) {
+      if (get_load(instance) > kMinFraction * get_total()) return instance;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::array<double, kMaxStreamCount> loads_{};
+};
+
+struct SampledWorkload {
+  const std::deque<AccessSample>& samples;
+  std::span<const InstanceId> instances;
+  std::vector<LeafAccess> accesses;  // Ascending.
+
+  [[nodiscard]] InstanceId get_executor(const RouteTable& routes, size_t sample_index) const {
+    return select_executor(routes, samples[sample_index].key, samples[sample_index].origin, instances);
+  }
+};
+
+// The cost of the samples from `first_index` on. An access counts as a transfer if the preceding one in key
+// order ran elsewhere: that finds shared ranges even if no leaf was sampled twice.
+double estimate_cost(const SampledWorkload& workload, const RouteTable& routes, size_t first_index) {
+  InstanceLoads executed;
+  InstanceLoads originated;
+  double cost = 0;
+  const LeafAccess* next_previous = nullptr;
+  for (const LeafAccess& access : workload.accesses) {
+    const LeafAccess* previous = std::exchange(next_previous, &access);
+    if (access.sample_index < first_index) continue;
+    const AccessSample& sample = workload.samples[access.sample_index];
+    const double load = static_cast<double>(sample.page_count) / sample.leaves.size();
+    const InstanceId executor = workload.get_executor(routes, access.sample_index);
+    executed.add_load(executor, load);
+    originated.add_load(sample.origin, load);
+    if (executor != sample.origin) cost += kForwardingCost * load;
+    if (previous != nullptr && previous->leaf.tree_stamp == access.leaf.tree_stamp &&
+        workload.get_executor(routes, previous->sample_index) != executor) {
+      cost += kTransferCost * load;
+    }
+  }
+  // Sessions cost more than runs, so an instance can execute as much as it originates.
+  return (cost + std::max(executed.get_maximum(), originated.get_maximum())) / executed.get_total();
+}
+
+// Returns the instance of each group. The largest group chooses first.
+std::vector<InstanceId> assign_groups(const SampledWorkload& workload, const RowGroups& groups,
+                                      const RouteTable& current_routes) {
+  struct GroupLoad {
+    size_t group = 0;
+    InstanceLoads executed;
+    InstanceLoads originated;
+    bool needs_coordinator = false;
+  };
+  std::vector<GroupLoad> loads(groups.group_count);
+  for (size_t group = 0; group < loads.size(); ++group) loads[group].group = group;
+  double total_load = 0;
+  for (size_t index = 0; index < workload.samples.size(); ++index) {
+    const AccessSample& sample = workload.samples[index];
+    GroupLoad& load = loads[groups.sample_groups[index]];
+    load.executed.add_load(workload.get_executor(current_routes, index), sample.page_count);
+    load.originated.add_load(sample.origin, sample.page_count);
+    load.needs_coordinator |= sample.key.needs_coordinator;
+    total_load += sample.page_count;
+  }
+  std::ranges::stable_sort(loads, std::greater(),
+                           [](const GroupLoad& load) { return load.executed.get_total(); });
+
+  const double tolerated_imbalance = total_load / workload.instances.size() / 2;
+  InstanceLoads assigned;
+  const auto select_instance = [&](const GroupLoad& load) {
+    if (load.needs_coordinator) return workload.instances.front();
+    if (const auto origin = load.originated.find_dominant_instance(workload.instances)) return *origin;
+    const InstanceId least_loaded = std::ranges::min(
+        workload.instances, {}, [&](InstanceId instance) { return assigned.get_load(instance); });
+    const InstanceId current =
+        load.executed.find_dominant_instance(workload.instances).value_or(least_loaded);
+    return assigned.get_load(current) <= assigned.get_load(least_loaded) + tolerated_imbalance ? current
+                                                                                               : least_loaded;
+  };
+  std::vector<InstanceId> instances(groups.group_count);
+  for (const GroupLoad& load : loads) {
+    instances[load.group] = select_instance(load);
+    assigned.add_load(instances[load.group], load.executed.get_total());
+  }
+  return instances;
+}
+
+RouteTable fit_routes(const SampledWorkload& workload, const RouteTable& current_routes) {
+  const RowGroups groups = find_row_groups(workload.accesses, workload.samples.size());
+  const std::vector<InstanceId> instances = assign_groups(workload, groups, current_routes);
+  RouteTable routes;
+  for (const auto& [start, group] : groups.ranges) {
+    const KeyRoute* previous = find_route(routes, start);
+    if (previous == nullptr || previous->instance != instances[group])
+      routes.push_back({start, instances[group]});
+  }
+  return routes;
+}
+
+}  // namespace
+
+void RoutePlanner::add_samples(std::vector<AccessSample> samples, TimePoint now) {
+  for (AccessSample& sample : samples) {
+    access_count_ += sample.leaves.size();
+    samples_.push_back(std::move(sample));
+    sample_times_.push_back(now);
+  }
+  while (access_count_ > kMaxAccessCount ||
+         (!samples_.empty() && now - sample_times_.front() > kMaxSampleAge)) {
+    access_count_ -= samples_.front().leaves.size();
+    samples_.pop_front();
+    sample_times_.pop_front();
+    if (fitted_sample_count_ > 0) --fitted_sample_count_;
+  }
+}
+
+std::optional<RouteTable> RoutePlanner::plan_routes(const RouteTable& current_routes,
+                                                    std::span<const InstanceId> available_instances) {
+  SampledWorkload workload{samples_, available_instances};
+  size_t new_access_count = 0;
+  for (size_t index = 0; index < samples_.size(); ++index) {
+    for (const KeyPosition& leaf : samples_[index].leaves) workload.accesses.push_back({leaf, index});
+    if (index >= fitted_sample_count_) new_access_count += samples_[index].leaves.size();
+  }
+  if (new_access_count < min_access_count_ || new_access_count < kMinNewAccessFraction * access_count_)
+    return std::nullopt;
+  std::ranges::sort(workload.accesses);
+
+  const size_t first_new_index = std::exchange(fitted_sample_count_, samples_.size());
+  if (candidate_ && estimate_cost(workload, *candidate_, first_new_index) + kMinCostReduction <
+                        estimate_cost(workload, current_routes, first_new_index)) {
+    return std::exchange(candidate_, std::nullopt);
+  }
+  candidate_ = fit_routes(workload, current_routes);
+  return std::nullopt;
+}
+
+}  // namespace redoguard

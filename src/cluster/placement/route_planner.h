@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/placement/route_table.h"
+
+namespace redoguard {
+
+// Plans routes from the samples of all instances. A plan takes effect only if it beats the current routes on
+// later samples, which it was not fitted to. So neither noise nor keys that keep increasing move any work.
+class RoutePlanner {
+ public:
+  // Each decision needs at least `min_access_count` leaves in new samples.
+  explicit RoutePlanner(size_t min_access_count) : min_access_count_(min_access_count) {}
+
+  void add_samples(std::vector<AccessSample> samples, TimePoint now);
+  // Returns the routes that should replace `current_routes`. `available_instances` is ascending and not
+  // empty.
+  [[nodiscard]] std::optional<RouteTable> plan_routes(const RouteTable& current_routes,
+                                                      std::span<const InstanceId> available_instances);
+
+ private:
+  size_t min_access_count_;
+  std::deque<AccessSample> samples_;
+  std::deque<TimePoint> sample_times_;
+  size_t access_count_ = 0;
+  size_t fitted_sample_count_ = 0;  // The candidate was planned from this many of the oldest samples.
+  std::optional<RouteTable> candidate_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,137 @@
+#include "cluster/placement/route_planner.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace redoguard {
+namespace {
+
+constexpr uint64_t kPayments = 1;
+constexpr uint64_t kAccounts = 2;
+constexpr uint64_t kLeafRowCount = 100;
+
+class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  using DrawSample = std::function<AccessSample()>;
+
+  static AccessSample make_sample(InstanceId origin, std::vector<KeyPosition> rows) {
+    const RoutingKey key{rows.front()};
+    for (KeyPosition& row : rows) row.key_prefix[1] -= row.key_prefix[1] % kLeafRowCount;
+    return {key, origin, rows.size(), rows};
+  }
+
+  InstanceId draw_origin() { return instances_[random_() % instances_.size()]; }
+  // The frequency of an account is inversely proportional to its number.
+  KeyPosition draw_account(uint64_t ledger) {
+    return {kAccounts,
+            {ledger, static_cast<uint64_t>(std::pow(1e7, std::uniform_real_distribution()(random_)))}};
+  }
+  AccessSample draw_payment(InstanceId origin, uint64_t ledger, uint64_t creditor_ledger) {
+    return make_sample(
+        origin,
+        {{kPayments, {ledger, last_payment_id_ += 50}}, draw_account(ledger), draw_account(creditor_ledger)});
+  }
+
+  // Returns how often the routes changed.
+  int run_workload(Duration duration, const DrawSample& draw_sample) {
+    int change_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
+      std::vector<AccessSample> samples(128);
+      std::ranges::generate(samples, draw_sample);
+      planner_.add_samples(std::move(samples), now_);
+      if (auto routes = planner_.plan_routes(routes_, instances_)) {
+        routes_ = std::move(*routes);
+        ++change_count;
+      }
+    }
+    return change_count;
+  }
+
+  std::map<InstanceId, int> count_executions(const DrawSample& draw_sample) {
+    std::map<InstanceId, int> counts;
+    for (int index = 0; index < 1000; ++index) {
+      const AccessSample sample = draw_sample();
+      ++counts[select_executor(routes_, sample.key, sample.origin, instances_)];
+    }
+    return counts;
+  }
+
+  void expect_single_executor(InstanceId instance, const DrawSample& draw_sample) {
+    EXPECT_EQ(count_executions(draw_sample)[instance], 1000);
+  }
+
+  void expect_even_distribution(const DrawSample& draw_sample) {
+    std::map<InstanceId, int> counts = count_executions(draw_sample);
+    for (const InstanceId instance : instances_) EXPECT_GT(counts[instance], 150) << instance.value;
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  std::vector<InstanceId> instances_{{1}, {2}, {3}, {4}};
+  RoutePlanner planner_{128};
+  RouteTable routes_;
+  TimePoint now_;
+  uint64_t last_payment_id_ = 0;
+};
+
+TEST_P(RoutePlannerTest, SharedAccountsMoveToOneInstanceOnce) {
+  const auto draw_sample = [this] { return draw_payment(draw_origin(), 0, 0); };
+  EXPECT_EQ(run_workload(200ms, draw_sample), 1);
+  EXPECT_EQ(run_workload(20s, draw_sample), 0);
+  expect_single_executor({1}, draw_sample);
+  expect_single_executor({1}, [this] { return make_sample(draw_origin(), {draw_account(0)}); });
+  instances_.erase(instances_.begin());
+  expect_single_executor({2}, draw_sample);
+}
+
+TEST_P(RoutePlannerTest, ClientsWithTheirOwnRowsStayAtTheirOrigin) {
+  EXPECT_EQ(run_workload(10s,
+                         [this] {
+                           const InstanceId origin = draw_origin();
+                           return draw_payment(origin, origin.value, origin.value);
+                         }),
+            0);
+}
+
+TEST_P(RoutePlannerTest, LedgersWithFewPaymentsBetweenThemAreSeparated) {
+  run_workload(1s, [this] { return draw_payment(draw_origin(), 0, 0); });
+  const auto draw_sample = [this] {
+    const uint64_t ledger = random_() % 4;
+    return draw_payment(draw_origin(), ledger,
+                        random_() % 20 == 0 ? (ledger + 1 + random_() % 3) % 4 : ledger);
+  };
+  run_workload(5s, draw_sample);
+  expect_even_distribution(draw_sample);
+  EXPECT_EQ(run_workload(20s, draw_sample), 0);
+}
+
+TEST_P(RoutePlannerTest, UnrelatedTablesAreSeparated) {
+  const auto draw_sample = [this] {
+    const uint64_t tree_stamp = 1 + random_() % 4;
+    return make_sample(draw_origin(), {{tree_stamp, {0, random_()}}, {tree_stamp, {0, random_()}}});
+  };
+  run_workload(3s, draw_sample);
+  expect_even_distribution(draw_sample);
+  EXPECT_EQ(routes_.size(), 4);
+}
+
+TEST_P(RoutePlannerTest, AnIncreasingKeyDoesNotMoveWork) {
+  const auto draw_sample = [this] {
+    return make_sample(draw_origin(), {{kPayments, {0, last_payment_id_ += 50}}});
+  };
+  EXPECT_EQ(run_workload(10s, draw_sample), 1);
+  EXPECT_EQ(count_executions(draw_sample).size(), 1);
+}
+
+TEST_P(RoutePlannerTest, WorkFollowsTheOnlyOrigin) {
+  run_workload(1s, [this] { return draw_payment(draw_origin(), 0, 0); });
+  const auto draw_sample = [this] { return draw_payment({3}, 0, 0); };
+  run_workload(5s, draw_sample);
+  expect_single_executor({3}, draw_sample);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RoutePlannerTest, testing::Range<uint32_t>(0, 8));
+
+}  // namespace
+}  // namespace redoguard

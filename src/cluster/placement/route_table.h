@@ -1,0 +1,50 @@
+#pragma once
+
+#include "common/protocol/commit.h"
+
+namespace redoguard {
+
+// `instance` runs the programs from `start` up to the next route of the same tree.
+struct KeyRoute {
+  KeyPosition start;
+  InstanceId instance;
+
+  friend bool operator==(const KeyRoute&, const KeyRoute&) = default;
+};
+
+// Ascending. The first route of each tree starts at the empty key.
+using RouteTable = std::vector<KeyRoute>;
+
+// nullptr if the tree of `position` has no route.
+[[nodiscard]] inline const KeyRoute* find_route(const RouteTable& routes, const KeyPosition& position) {
+  const auto next = std::ranges::upper_bound(routes, position, {}, &KeyRoute::start);
+  return next != routes.begin() && next[-1].start.tree_stamp == position.tree_stamp ? &next[-1] : nullptr;
+}
+
+// What decides where one program runs.
+struct RoutingKey {
+  KeyPosition position;
+  bool needs_coordinator = false;  // It has row reservations, or needs pages that were reserved.
+};
+
+// `available_instances` is ascending. The first one is the coordinator, which also replaces an absent one.
+[[nodiscard]] inline InstanceId select_executor(const RouteTable& routes, const RoutingKey& key,
+                                                InstanceId origin,
+                                                std::span<const InstanceId> available_instances) {
+  if (available_instances.empty()) return origin;
+  if (key.needs_coordinator) return available_instances.front();
+  const KeyRoute* route = find_route(routes, key.position);
+  if (route == nullptr) return origin;
+  return std::ranges::count(available_instances, route->instance) > 0 ? route->instance
+                                                                      : available_instances.front();
+}
+
+// One finished run, which represents all runs of its instance since the previous sample.
+struct AccessSample {
+  RoutingKey key;
+  InstanceId origin;
+  uint64_t page_count = 0;          // Used by the represented runs.
+  std::vector<KeyPosition> leaves;  // Not empty. Only some, if the run used many.
+};
+
+}  // namespace redoguard

@@ -1,0 +1,34 @@
+#include "cluster/writer/access_sampler.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kInterval = 25ms;
+constexpr size_t kSamplesPerInterval = 24;
+constexpr size_t kMaxSampledPageCount = 24;
+
+}  // namespace
+
+void AccessSampler::add_sample(const TaskHeader& task, std::span<WriterPage* const> pages) {
+  AccessSample sample{task.routing_key, task.id.origin, std::exchange(unsampled_page_count_, 0)};
+  const size_t page_count = std::min(pages.size(), kMaxSampledPageCount);
+  for (size_t index = 0; index < page_count; ++index) {
+    const Page* content = pages[index * pages.size() / page_count]->content.get();
+    if (content == nullptr) continue;
+    if (const std::optional<KeyPosition> leaf = executor_.locate_leaf(*content))
+      sample.leaves.push_back(*leaf);
+  }
+  if (sample.leaves.empty()) return;
+  samples_.push_back(std::move(sample));
+  // The rate has risen since the previous interval.
+  if (samples_.size() > kSamplesPerInterval) pages_per_sample_ = interval_page_count_ / kSamplesPerInterval;
+}
+
+std::vector<AccessSample> AccessSampler::take_samples(TimePoint now) {
+  if (now < interval_end_time_) return {};
+  interval_end_time_ = now + kInterval;
+  pages_per_sample_ = std::exchange(interval_page_count_, 0) / kSamplesPerInterval;
+  return std::exchange(samples_, {});
+}
+
+}  // namespace redoguard

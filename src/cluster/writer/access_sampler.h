@@ -1,0 +1,31 @@
+#pragma once
+
+#include "cluster/writer/writer_page.h"
+
+namespace redoguard {
+
+// Selects a few runs per interval for the RoutePlanner, each with a probability in proportion to its pages.
+class AccessSampler {
+ public:
+  explicit AccessSampler(const ProgramExecutor& executor) : executor_(executor) {}
+
+  void record_run(const TaskHeader& task, std::span<WriterPage* const> pages) {
+    interval_page_count_ += pages.size();
+    unsampled_page_count_ += pages.size();
+    if (unsampled_page_count_ >= pages_per_sample_) add_sample(task, pages);
+  }
+  // Empty until the interval has ended.
+  [[nodiscard]] std::vector<AccessSample> take_samples(TimePoint now);
+
+ private:
+  void add_sample(const TaskHeader& task, std::span<WriterPage* const> pages);
+
+  const ProgramExecutor& executor_;
+  std::vector<AccessSample> samples_;
+  uint64_t interval_page_count_ = 0;
+  uint64_t unsampled_page_count_ = 0;
+  uint64_t pages_per_sample_ = 0;
+  TimePoint interval_end_time_;
+};
+
+}  // namespace redoguard

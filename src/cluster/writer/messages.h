@@ -1,0 +1,76 @@
+#pragma once
+
+// Messages between the writers of one site, to Service::kWriter.
+
+#include "cluster/log/member_links.h"
+#include "cluster/writer/transaction.h"
+
+namespace redoguard {
+
+// One instance's ownership of one page, from its request until it transfers or releases the page.
+struct OwnershipGeneration {
+  InstanceId instance;
+  uint64_t number = 0;
+
+  friend bool operator==(const OwnershipGeneration&, const OwnershipGeneration&) = default;
+};
+
+// Requester to the page's home.
+struct RequestPage {
+  static constexpr uint16_t kType = 311;
+  PeerHeader header;
+  PageId page_id;
+  uint64_t generation = 0;
+};
+
+// Home to the previous requester, which may still be waiting for the page or may have released it.
+struct TransferPage {
+  static constexpr uint16_t kType = 312;
+  PeerHeader header;
+  PageId page_id;
+  uint64_t generation = 0;
+  InstanceId successor;
+};
+
+// To the requester. Without `page`, the applier has the newest version.
+struct GrantPage {
+  static constexpr uint16_t kType = 313;
+  PeerHeader header;
+  PageId page_id;
+  ScnVector dependencies;
+  SharedBytes page;
+};
+
+// Owner to home, after eviction.
+struct ReleasePage {
+  static constexpr uint16_t kType = 314;
+  PeerHeader header;
+  PageId page_id;
+  uint64_t generation = 0;
+};
+
+// Coordinator to all: for `lifetime`, it runs the programs that need one of these pages.
+struct ReservePages {
+  static constexpr uint16_t kType = 315;
+  PeerHeader header;
+  std::vector<PageId> page_ids;
+  Duration lifetime{};
+};
+
+// To all, repeatedly, while a sliced run waits for the page.
+struct DemandPage {
+  static constexpr uint16_t kType = 316;
+  PeerHeader header;
+  PageId page_id;
+  RunPriority priority;
+};
+
+// Owner to all, once storage has accepted the change. It conveys no ownership and no dependency.
+struct ReplaceHint {
+  static constexpr uint16_t kType = 318;
+  PeerHeader header;
+  PageId page_id;
+  SharedBytes page;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,176 @@
+#include "cluster/writer/primary_writer.h"
+
+namespace redoguard {
+namespace {
+
+// After this many batches of short runs, the loop runs one slice and serves its connections.
+constexpr size_t kMaxConsecutiveBatchCount = 4;
+
+WriterInput take_first_input(WriterChannel& channel) {
+  WriterInput input;
+  channel.take_input(input);
+  return input;
+}
+
+}  // namespace
+
+PrimaryWriter::PrimaryWriter(const Dependencies& dependencies)
+    : signal_(dependencies.signal),
+      channel_(dependencies.channel),
+      input_(take_first_input(*channel_)),
+      context_{.loop = dependencies.loop,
+               .identity = dependencies.identity,
+               .settings = dependencies.settings,
+               .log_settings = dependencies.log_settings,
+               .executor = dependencies.executor,
+               .channel = *channel_,
+               .stream_count = input_.control.view->record.configuration.stream_count,
+               .schedule_batch = [this] { schedule_batch(); },
+               .page_callbacks = {std::bind_front(&PrimaryWriter::process_page_arrival, this),
+                                  std::bind_front(&PrimaryWriter::process_page_damage, this)}},
+      short_run_(context_.loop, get_own_stream(context_.identity.instance), context_.stream_count,
+                 context_.ownership),
+      reservations_(context_),
+      short_runner_(context_, short_run_, reservations_),
+      sliced_runner_(context_, short_run_, reservations_),
+      batch_timer_(context_.loop.create_timer([this] { process_batch(); })),
+      tick_timer_(context_.loop.create_timer([this] { process_tick(); })) {
+  apply_input();
+  schedule_batch();
+  tick_timer_->start_after(context_.log_settings.tick_interval);
+}
+
+PrimaryWriter::~PrimaryWriter() {
+  context_.loop.announce_bulk_work(context_.ownership.get_page_count() * kPageSize);
+}
+
+void PrimaryWriter::process_batch() {
+  signal_.enable_notifications();
+  channel_->take_input(input_);
+  apply_input();
+  if (input_.control.block_reason == nullptr && run_transactions()) {
+    signal_.disable_notifications();
+    schedule_batch();
+  }
+  context_.committer.publish_results();
+  context_.ownership.send_pages(
+      is_mutation_enabled(Mutation::kTransferBeforeAccepted) ? kMaxScn : input_.control.accepted_scn);
+  context_.ownership.send_page_loads();
+  context_.ownership.evict_pages();
+}
+
+void PrimaryWriter::apply_input() {
+  const WriterControl& control = input_.control;
+  context_.batch_time = context_.loop.get_time();
+  if (control.view != view_) change_membership();
+  context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
+  for (ProgramTask& task : input_.tasks) {
+    WriterTransaction& transaction = context_.transactions.add_transaction(ExecutionState::kReady);
+    transaction.deadline =
+        context_.batch_time + context_.log_settings.get_commit_timeout(task.program.size());
+    transaction.task = std::move(task);
+  }
+  if (control.block_reason != nullptr || control.is_disk_full || control.returns_forwarded_programs ||
+      !input_.cancellations.empty()) {
+    std::ranges::sort(input_.cancellations);
+    context_.transactions.visit_transactions(std::bind_front(&PrimaryWriter::enforce_control, this));
+  }
+}
+
+void PrimaryWriter::change_membership() {
+  view_ = input_.control.view;
+  sliced_runner_.abort_run();
+  context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
+    // The coordinator may change.
+    if (transaction.state == ExecutionState::kAwaitingReservation) return reservations_.end_wait(transaction);
+    if (transaction.needed_pages.empty()) return;
+    context_.acquirer.release_pages(transaction);
+    context_.transactions.set_state(transaction, ExecutionState::kReady);
+  });
+  context_.links.change_membership(*view_);
+  context_.committer.publish_results();
+  publish_report();
+  context_.ownership.change_membership(*view_);
+}
+
+bool PrimaryWriter::run_transactions() {
+  const auto has_credit = [this] { return context_.committer.get_records_size() < input_.max_records_size; };
+  const auto can_run_batch = [&] {
+    reservations_.resume_granted_programs();
+    return context_.transactions.has_transactions(ExecutionState::kReady) && has_credit();
+  };
+  for (size_t batch_count = 0; batch_count < kMaxConsecutiveBatchCount && can_run_batch(); ++batch_count) {
+    if (batch_count == 0) context_.loop.record_commit_activity();
+    short_runner_.run_batch();
+    context_.committer.publish_results();
+  }
+  return (has_credit() && sliced_runner_.run_slice()) || can_run_batch();
+}
+
+void PrimaryWriter::enforce_control(WriterTransaction& transaction) {
+  const WriterControl& control = input_.control;
+  const TaskHeader& task = transaction.task.header;
+  const bool is_own = task.id.origin == context_.identity.instance;
+  if (std::ranges::binary_search(input_.cancellations, task.id)) {
+    end_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
+  } else if (const char* reason = control.find_refusal(task.kind)) {
+    end_transaction(transaction, CommitOutcome::kUnavailable, reason);
+  } else if (is_own ? control.returns_own_programs : control.returns_forwarded_programs) {
+    end_transaction(transaction, std::nullopt, {});
+  }
+}
+
+void PrimaryWriter::end_transaction(WriterTransaction& transaction, std::optional<CommitOutcome> outcome,
+                                    ByteSpan reason) {
+  if (transaction.state == ExecutionState::kAwaitingReservation) return reservations_.end_wait(transaction);
+  if (transaction.state == ExecutionState::kInSlicedRun) sliced_runner_.abort_run();
+  if (outcome) return context_.committer.answer_transaction(transaction, *outcome, reason);
+  context_.committer.return_transaction(transaction, Disposition::kReturned);
+}
+
+void PrimaryWriter::process_page_arrival(WriterPage& page) {
+  if (page.is_awaited_by_sliced_run) ++page.pin_count;
+  page.is_awaited_by_sliced_run = false;
+  context_.acquirer.process_arrival(page);
+  schedule_batch();
+}
+
+void PrimaryWriter::process_page_damage(WriterPage& page, const Error& damage) {
+  if (page.is_awaited_by_sliced_run)
+    end_transaction(sliced_runner_.get_transaction(), CommitOutcome::kDamaged, damage.message);
+  while (!page.waiters.empty())
+    end_transaction(page.waiters.front(), CommitOutcome::kDamaged, damage.message);
+  schedule_batch();
+}
+
+void PrimaryWriter::process_tick() {
+  tick_timer_->start_after(context_.log_settings.tick_interval);
+  const TimePoint now = context_.loop.get_time();
+  context_.links.maintain_links(now);
+  sliced_runner_.demand_awaited_page();
+  publish_report();
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + context_.log_settings.gossip_interval;
+    reservations_.expire_reserved_pages(now);
+    const char* reason = input_.control.block_reason != nullptr
+                             ? input_.control.block_reason
+                             : "timed out waiting for pages or for other transactions";
+    // The time of the last batch: after a stall of this loop, what has queued up is read before a deadline
+    // counts.
+    context_.transactions.visit_transactions([&](WriterTransaction& transaction) {
+      if (transaction.deadline <= context_.batch_time)
+        end_transaction(transaction, CommitOutcome::kUnavailable, reason);
+    });
+  }
+  schedule_batch();
+}
+
+void PrimaryWriter::publish_report() {
+  channel_->publish_report({.membership_id = view_->membership_id,
+                            .has_lost_messages = context_.links.has_lost_messages(),
+                            .page_transfer_count = context_.ownership.get_transfer_count(),
+                            .cached_page_count = context_.ownership.get_page_count()},
+                           context_.sampler.take_samples(context_.loop.get_time()));
+}
+
+}  // namespace redoguard

@@ -1,0 +1,102 @@
+#include "cluster/writer/short_runner.h"
+
+#include "common/base/prefetch.h"
+#include "common/base/reused_buffer.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxBatchSize = 64 * kKibibyte;  // A batch ends with the program that exceeds it.
+// A row can get another value while the transaction waits for the old one. A sliced run locks the row.
+constexpr uint32_t kMaxValueWaitCount = 3;
+
+}  // namespace
+
+void ShortRunner::run_batch() {
+  Batch batch = take_ready_transactions();
+  if (batch.size() > 1) prepare_batch(batch);
+  for (const BatchEntry& entry : batch) run_transaction(*entry.transaction, entry.prepared_index);
+  REDOGUARD_CHECK(!context_.transactions.has_transactions(ExecutionState::kInBatch));
+}
+
+ShortRunner::Batch ShortRunner::take_ready_transactions() {
+  Batch batch;
+  for (size_t size = 0; batch.size() < ProgramExecutor::kMaxBatchProgramCount && size < kMaxBatchSize;) {
+    WriterTransaction* transaction = context_.transactions.find_first(ExecutionState::kReady);
+    if (transaction == nullptr) break;
+    transaction->was_unblocked = false;
+    if (!context_.acquirer.pin_pages(*transaction)) continue;
+    if (transaction->is_sliced) {
+      // Ahead of the first runs, because its pins can hold up other instances.
+      context_.transactions.set_state_with_priority(*transaction, ExecutionState::kAwaitingSlicedRun);
+    } else if (transaction->task.program.size() > context_.settings.max_unsliced_size) {
+      queue_for_slices(*transaction);
+    } else {
+      context_.transactions.set_state(*transaction, ExecutionState::kInBatch);
+      batch.push_back({transaction});
+      size += transaction->task.program.size();
+    }
+  }
+  return batch;
+}
+
+void ShortRunner::prepare_batch(Batch& batch) {
+  absl::InlinedVector<ByteSpan, ProgramExecutor::kMaxBatchProgramCount> programs;
+  for (BatchEntry& entry : batch) {
+    const ByteSpan program = entry.transaction->task.program.get_span();
+    // For a later run it would make the pages that were loaded for it count as used twice.
+    if (entry.transaction->run_count > 0 || program.size() > kPageSize) continue;
+    // Another thread wrote the program, so it is not in this core's cache.
+    prefetch_bytes(program);
+    entry.prepared_index = programs.size();
+    programs.push_back(program);
+  }
+  run_.start_run(context_.settings.max_unsliced_work_count, nullptr);
+  context_.executor.prepare_batch(programs, run_.get_context());
+}
+
+void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index) {
+  ++transaction.run_count;
+  clear_buffer(output_, kMebibyte);
+  run_.start_run(context_.settings.max_unsliced_work_count, &transaction);
+  const ProgramOutcome outcome = run_.execute_program(context_.executor, prepared_index, output_);
+  if (!run_.is_incomplete()) return reservations_.finish_run(transaction, run_, outcome, output_);
+
+  run_.roll_back_changes();
+  if (run_.exceeds_work_limit()) {
+    queue_for_slices(transaction);
+  } else if (run_.needs_locked_page()) {
+    context_.acquirer.release_pages(transaction);
+    context_.transactions.set_state(transaction, ExecutionState::kAwaitingUnlock);
+  } else if (run_.get_missing_pages().empty()) {
+    wait_for_values(transaction);
+  } else if (!transaction.task.header.routing_key.needs_coordinator &&
+             reservations_.is_any_page_reserved(run_.get_missing_pages())) {
+    context_.committer.return_transaction(transaction, Disposition::kNeedsCoordinator);
+  } else {
+    context_.acquirer.request_pages(transaction, run_);
+  }
+}
+
+void ShortRunner::wait_for_values(WriterTransaction& transaction) {
+  // Only a sliced run knows that the row still references a value which cannot be read.
+  if (transaction.values->take_failure() || transaction.value_wait_count == kMaxValueWaitCount)
+    return queue_for_slices(transaction);
+  ++transaction.value_wait_count;
+  context_.acquirer.release_pages(transaction);
+  context_.transactions.set_state(transaction, ExecutionState::kAwaitingValues);
+  transaction.values->send_requests(context_.value_storage, [this, &transaction] {
+    context_.transactions.set_state_with_priority(transaction, ExecutionState::kReady);
+    context_.schedule_batch();
+  });
+  REDOGUARD_CHECK(transaction.values->is_waiting());
+}
+
+void ShortRunner::queue_for_slices(WriterTransaction& transaction) {
+  transaction.is_sliced = true;
+  transaction.run_count = 0;
+  context_.acquirer.release_pages(transaction);
+  context_.transactions.set_state(transaction, ExecutionState::kAwaitingSlicedRun);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/writer/reservation_waits.h"
+#include "cluster/writer/short_run.h"
+
+namespace redoguard {
+
+// Runs the ready transactions in batches, and decides what each one that is incomplete waits for.
+class ShortRunner {
+ public:
+  ShortRunner(WriterContext& context, ShortRun& run, ReservationWaits& reservations)
+      : context_(context), run_(run), reservations_(reservations) {}
+
+  void run_batch();
+
+ private:
+  struct BatchEntry {
+    WriterTransaction* transaction = nullptr;
+    std::optional<size_t> prepared_index;
+  };
+  using Batch = absl::InlinedVector<BatchEntry, ProgramExecutor::kMaxBatchProgramCount>;
+
+  [[nodiscard]] Batch take_ready_transactions();
+  void prepare_batch(Batch& batch);
+  void run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index);
+  void wait_for_values(WriterTransaction& transaction);
+  void queue_for_slices(WriterTransaction& transaction);
+
+  WriterContext& context_;
+  ShortRun& run_;
+  ReservationWaits& reservations_;
+  Bytes output_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,352 @@
+#include "cluster/writer/sliced_run.h"
+
+#include "cluster/log/receipts.h"
+
+namespace redoguard {
+namespace {
+
+// A run waits for this many single pages, and one more per kLockedPagesPerRequest. Beyond that it is faster
+// to find all missing pages, request them together and run again.
+constexpr size_t kMinRequestCount = 4;
+constexpr size_t kLockedPagesPerRequest = 16;
+// Later runs wait for every page, so that the transaction ends even if its pages keep changing.
+constexpr uint32_t kMaxCollectingRunCount = 6;
+constexpr size_t kAnnotationPartSize = 64 * kKibibyte;
+constexpr size_t kLockSize = 384;  // The entries of one page in the run, in the cache and in the directory.
+constexpr uint64_t kMaxUnreleasedSize = 4 * kMebibyte;
+
+}  // namespace
+
+SlicedRun::SlicedRun(WriterContext& writer, ShortRun& short_run, WriterTransaction& transaction)
+    : WriterRun(writer.loop, get_own_stream(writer.identity.instance), writer.stream_count),
+      writer_(writer),
+      short_run_(short_run),
+      transaction_(transaction),
+      generator_([this] { run_program(); }) {
+  set_request_values(transaction.task.header.values);
+}
+
+SlicedRun::Progress SlicedRun::run_slice() {
+  REDOGUARD_CHECK(progress_ != Progress::kEnded);
+  progress_ = Progress::kRunnable;
+  slice_work_count_ = 0;
+  if (!generator_.advance_body()) progress_ = Progress::kEnded;
+  return progress_;
+}
+
+void SlicedRun::count_work(size_t unit_count) {
+  slice_work_count_ += unit_count;
+  if (slice_work_count_ < writer_.settings.slice_work_count) return;
+  const uint64_t size =
+      memory_size_ + annotation_size_ + (transaction_.values ? transaction_.values->get_size() : 0);
+  if (size > writer_.settings.max_run_memory_size) {
+    fail_run(
+        CommitOutcome::kTooLarge,
+        fmt::format("the pages and values that the transaction holds exceed {} bytes: locked_page_count={}",
+                    writer_.settings.max_run_memory_size, locked_pages_.size()));
+  }
+  generator_.pause_body();
+}
+
+void SlicedRun::wait_for_event() {
+  progress_ = Progress::kWaiting;
+  generator_.pause_body();
+}
+
+void SlicedRun::fail_run(CommitOutcome outcome, std::string reason) {
+  failure_ = {outcome, {}, std::move(reason)};
+  progress_ = Progress::kEnded;
+  generator_.pause_body();
+}
+
+void SlicedRun::run_program() {
+  outcome_ = writer_.executor.execute_program(transaction_.task.program.get_span(), std::nullopt,
+                                              get_context(), output_);
+  if (outcome_.should_commit && !is_incomplete()) run_deferred_actions();
+  if (!outcome_.should_commit || is_incomplete() || failure_) return;
+  build_record();
+  // A reader may have started to load a page that has no content. Its arrival would overwrite the new one.
+  while (std::ranges::any_of(used_pages_,
+                             [](const WriterPage* page) { return page->state != WriterPage::State::kOwned; }))
+    wait_for_event();
+}
+
+void SlicedRun::run_deferred_actions() try {
+  for (; !deferred_actions_.empty(); deferred_actions_.pop_front()) {
+    deferred_actions_.front()(get_context());
+    count_work(1);
+  }
+} catch (const std::runtime_error& error) {
+  failure_ = {CommitOutcome::kDamaged, {}, error.what()};
+}
+
+void SlicedRun::build_record() {
+  uint64_t changes_size = 0;
+  for (LockedPage& locked : locked_pages_) {
+    if (!locked.is_written) continue;
+    changes_size += locked.writes.prepare_change();
+    count_work(1);
+  }
+  if (changes_size == 0) return;
+  record_size_ = sizeof(RecordHeader) + changes_size + annotation_size_;
+  if (record_size_ > kMaxRecordSize) return;
+  frame_.reserve(sizeof(FrameHeader) + record_size_ + kMaxReceiptOutputSize + 2 * kFrameAlignment);
+  frame_.resize(sizeof(FrameHeader) + sizeof(RecordHeader));
+  for (const LockedPage& locked : locked_pages_) {
+    if (!locked.is_written) continue;
+    locked.writes.append_change(locked.page->page_id, *locked.copy, frame_);
+    count_work(kPageWorkCount);
+  }
+  for (; !annotation_parts_.empty(); annotation_parts_.pop_front()) {
+    frame_.append(annotation_parts_.front());
+    count_work(annotation_parts_.front().size() / kPageSize * kPageWorkCount);
+  }
+}
+
+void SlicedRun::commit_changes(Scn scn, Bytes& frame) {
+  REDOGUARD_CHECK(frame.size() == sizeof(FrameHeader), "frame_size={}", frame.size());
+  const ScnVector page_dependencies = add_own_dependency(scn);
+  store_unaligned(frame_.data() + sizeof(FrameHeader),
+                  RecordHeader{static_cast<uint32_t>(record_size_), static_cast<uint32_t>(annotation_size_),
+                               scn, dependencies_});
+  frame = std::move(frame_);
+  for (LockedPage& locked : locked_pages_) {
+    if (!locked.is_written) continue;
+    REDOGUARD_CHECK(locked.copy->header.scn < scn, "page_id={} scn={}", locked.page->page_id, scn);
+    locked.copy->header.scn = scn;
+    // The old content is freed with the run, after the record has been published.
+    locked.page->content.swap(locked.copy);
+    locked.page->own_change_scn = scn;
+    locked.page->dependencies = page_dependencies;
+  }
+  unlock_pages();
+}
+
+void SlicedRun::roll_back_changes() { unlock_pages(); }
+
+void SlicedRun::unlock_pages() {
+  loop_.announce_bulk_work(memory_size_);
+  for (WriterPage* page : used_pages_) {
+    page->lock = PageLock::kNone;
+    writer_.ownership.unpin_page(*page);
+  }
+  for (WriterPage* page : separate_pins_) writer_.ownership.unpin_page(*page);
+  if (awaited_page_ == nullptr) return;
+  const bool has_arrived = !awaited_page_->is_awaited_by_sliced_run;
+  if (has_arrived) writer_.ownership.unpin_page(*awaited_page_);
+  awaited_page_->is_awaited_by_sliced_run = false;
+}
+
+WriterPage* SlicedRun::acquire_page(PageId page_id, bool needs_content) {
+  PageOwnership& ownership = writer_.ownership;
+  WriterPage* page = needs_content ? ownership.find_page(page_id) : ownership.claim_page(page_id);
+  if (page != nullptr && (needs_content ? page->is_readable() : page->is_held())) {
+    ++page->pin_count;
+    return page;
+  }
+  if (page == nullptr || page->state == WriterPage::State::kNotOwned) ++request_count_;
+  if (is_incomplete() || should_collect_missing_pages()) {
+    // The next run starts with these pages pinned.
+    const bool has_room = missing_pages_.size() * kPageSize <= writer_.settings.max_run_memory_size / 4;
+    if (has_room && missing_page_index_.insert(page_id).second) record_missing_page(page_id);
+    return nullptr;
+  }
+  // Its arrival clears the flag and adds the pin.
+  awaited_page_ = &ownership.request_page(page_id);
+  awaited_page_->is_awaited_by_sliced_run = true;
+  while (awaited_page_->is_awaited_by_sliced_run) wait_for_event();
+  return std::exchange(awaited_page_, nullptr);
+}
+
+bool SlicedRun::should_collect_missing_pages() const {
+  return request_count_ > kMinRequestCount + locked_pages_.size() / kLockedPagesPerRequest &&
+         transaction_.run_count <= kMaxCollectingRunCount && !has_discarded_content_;
+}
+
+std::optional<PageId> SlicedRun::get_requested_page() const {
+  if (awaited_page_ == nullptr || awaited_page_->state != WriterPage::State::kRequested) return std::nullopt;
+  return awaited_page_->page_id;
+}
+
+SlicedRun::LockedPage* SlicedRun::find_locked_page(PageId page_id) const {
+  if (last_written_ != nullptr && last_written_->page->page_id == page_id) return last_written_;
+  const auto found = locked_page_index_.find(page_id);
+  return found == locked_page_index_.end() ? nullptr : found->second;
+}
+
+SlicedRun::LockedPage* SlicedRun::lock_page(PageId page_id, bool needs_content) {
+  LockedPage* locked = find_locked_page(page_id);
+  if (locked != nullptr && (locked->copy || locked->release_count == release_count_)) return locked;
+  WriterPage* page = acquire_page(page_id, needs_content);
+  if (page == nullptr) return nullptr;
+  if (locked != nullptr) {
+    writer_.ownership.unpin_page(*page);
+  } else {
+    page->lock = PageLock::kRead;
+    used_pages_.push_back(page);
+    dependencies_.merge_from(page->dependencies);
+    locked = locked_page_index_[page_id] = &locked_pages_.emplace_back(LockedPage{page});
+    memory_size_ += kLockSize;
+  }
+  if (page->content && !locked->holds_content) {
+    locked->holds_content = true;
+    memory_size_ += kPageSize;
+  }
+  locked->release_count = release_count_;
+  if (needs_content) {
+    recent_pages_.push_back(locked);
+    recent_size_ += kPageSize;
+  }
+  count_work(kPageWorkCount);
+  return locked;
+}
+
+bool SlicedRun::release_memory() {
+  const uint64_t retained_size = writer_.ownership.get_capacity() * kPageSize / 4;
+  if (recent_size_ < std::min(kMaxUnreleasedSize, retained_size)) return false;
+  for (LockedPage* locked : older_pages_) {
+    const bool is_needed = locked->copy || locked->release_count == release_count_;
+    if (is_needed || memory_size_ <= retained_size || !writer_.ownership.discard_content(*locked->page))
+      continue;
+    locked->holds_content = false;
+    memory_size_ -= kPageSize;
+    has_discarded_content_ = true;
+  }
+  if (transaction_.values) transaction_.values->release_old_values();
+  older_pages_ = std::exchange(recent_pages_, {});
+  recent_size_ = 0;
+  ++release_count_;
+  return true;
+}
+
+const Page* SlicedRun::read_page(PageId page_id) {
+  const LockedPage* locked = lock_page(page_id, true);
+  return locked != nullptr ? locked->get_content() : nullptr;
+}
+
+const Page* SlicedRun::read_hint(PageId page_id) {
+  if (find_locked_page(page_id) != nullptr) return read_page(page_id);
+  if (const auto found = hints_.find(page_id); found != hints_.end()) return found->second.get();
+  WriterPage* page = writer_.ownership.find_page(page_id);
+  const bool is_cached = page != nullptr && page->content;
+  if (!is_cached) page = acquire_page(page_id, true);
+  if (page == nullptr) return nullptr;
+  page->is_hint = page->is_referenced = true;
+  const Page* hint = (hints_[page_id] = std::make_unique<Page>(*page->content)).get();
+  memory_size_ += kPageSize;
+  if (!is_cached) writer_.ownership.unpin_page(*page);
+  return hint;
+}
+
+Page& SlicedRun::provide_copy(LockedPage& locked) {
+  if (!locked.copy) {
+    locked.page->lock = PageLock::kWrite;
+    locked.copy = allocate_page();
+    memory_size_ += kPageSize;
+  }
+  return *locked.copy;
+}
+
+const Page* SlicedRun::open_page_for_write(PageId page_id) {
+  LockedPage* locked = lock_page(page_id, true);
+  if (locked == nullptr) return nullptr;
+  if (!locked->copy) provide_copy(*locked) = *locked->page->content;
+  return locked->copy.get();
+}
+
+const Page* SlicedRun::format_page(PageId page_id) {
+  LockedPage* locked = lock_page(page_id, false);
+  if (locked == nullptr) return nullptr;
+  provide_copy(*locked) = {};
+  locked->writes.reset_ranges(true);
+  locked->is_written = true;
+  return locked->copy.get();
+}
+
+void SlicedRun::write_bytes(PageId page_id, size_t offset, ByteSpan bytes) {
+  if (bytes.empty()) return;
+  if (last_written_ == nullptr || last_written_->page->page_id != page_id) {
+    last_written_ = find_locked_page(page_id);
+    REDOGUARD_CHECK(last_written_ != nullptr && last_written_->copy, "page_id={}", page_id);
+    last_written_->is_written = true;
+  }
+  last_written_->writes.add_range(offset, bytes.size());
+  std::memmove(last_written_->copy->body + offset, bytes.data(), bytes.size());
+}
+
+void SlicedRun::prefetch_pages(std::span<const PageId> page_ids) {
+  for (const PageId page_id : page_ids) {
+    // Content without ownership is a hint.
+    const WriterPage* page = writer_.ownership.find_page(page_id);
+    if (page == nullptr || (!page->content && page->lock != PageLock::kWrite))
+      writer_.ownership.request_page(page_id);
+  }
+}
+
+std::optional<ByteSpan> SlicedRun::read_value(const ValueReference& reference) {
+  FetchedValues& cache = provide_fetched_values(transaction_);
+  recent_size_ += reference.size;
+  while (cache.find_value(reference) == nullptr && cache.is_waiting()) wait_for_event();
+  // A request for several values fails as a whole, so only the second one is sure to judge this value alone.
+  for (int request_count = 0; cache.find_value(reference) == nullptr; ++request_count) {
+    if (request_count == 2) {
+      const Error error = *cache.take_failure();
+      fail_run(error.code == ErrorCode::kCorruption ? CommitOutcome::kDamaged : CommitOutcome::kUnavailable,
+               "cannot read a stored value: " + error.message);
+    }
+    prefetch_values({&reference, 1});
+    while (cache.is_waiting()) wait_for_event();
+  }
+  return cache.find_value(reference)->get_span();
+}
+
+void SlicedRun::prefetch_values(std::span<const ValueReference> references) {
+  FetchedValues& cache = provide_fetched_values(transaction_);
+  for (const ValueReference& reference : references) {
+    cache.request_value(reference);
+    count_work(get_value_work_count(reference));
+  }
+  cache.send_requests(writer_.value_storage, writer_.schedule_batch);
+}
+
+void SlicedRun::append_annotation(ByteSpan bytes) {
+  if (annotation_parts_.empty() || annotation_parts_.back().size() + bytes.size() > kAnnotationPartSize) {
+    annotation_parts_.emplace_back().reserve(kAnnotationPartSize);
+  }
+  annotation_parts_.back().append(bytes);
+  annotation_size_ += bytes.size();
+}
+
+bool SlicedRun::is_new_page(PageId page_id) const {
+  const LockedPage* locked = find_locked_page(page_id);
+  return locked != nullptr && locked->writes.is_format();
+}
+
+void SlicedRun::defer_action(std::optional<PageId> page_id, Action action) {
+  const LockedPage* locked = page_id ? find_locked_page(*page_id) : nullptr;
+  if (locked != nullptr && locked->copy) return action(get_context());
+  deferred_actions_.push_back(std::move(action));
+}
+
+bool SlicedRun::commit_separately(const Action& action) {
+  while (true) {
+    short_run_.start_run(SIZE_MAX, nullptr);
+    action(short_run_.get_context());
+    const bool is_complete = !short_run_.is_incomplete();
+    WriterPage* page = nullptr;
+    if (is_complete) {
+      writer_.committer.commit_internal_run(short_run_);
+      dependencies_.merge_from(short_run_.get_dependencies());
+    } else {
+      short_run_.roll_back_changes();
+      if (!short_run_.needs_locked_page()) page = acquire_page(short_run_.get_missing_pages().front(), true);
+    }
+    if (page == nullptr) {
+      for (WriterPage* pinned : std::exchange(separate_pins_, {})) writer_.ownership.unpin_page(*pinned);
+      return is_complete;
+    }
+    separate_pins_.push_back(page);
+  }
+}
+
+}  // namespace redoguard

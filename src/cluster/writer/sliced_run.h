@@ -1,0 +1,120 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "cluster/writer/short_run.h"
+#include "cluster/writer/writer_context.h"
+#include "common/fiber/generator.h"
+
+namespace redoguard {
+
+// One run of a large program, in slices between which other transactions commit. It pins and locks each page
+// that it uses, and writes to private copies that commit_changes installs in one step.
+//
+// Destruction unwinds the program and touches no page.
+class SlicedRun final : public WriterRun {
+ public:
+  enum class Progress : uint8_t { kRunnable, kWaiting, kEnded };
+
+  SlicedRun(WriterContext& writer, ShortRun& short_run, WriterTransaction& transaction);
+
+  // No slice may follow kEnded.
+  Progress run_slice();
+  // Whether the last slice did any work.
+  [[nodiscard]] bool has_advanced() const { return slice_work_count_ > 0; }
+  // The page that the run waits for, if another instance may hold it.
+  [[nodiscard]] std::optional<PageId> get_requested_page() const;
+
+  // These three require kEnded. Outcome and output are valid unless the run has failed or is incomplete.
+  [[nodiscard]] const std::optional<CommitResult>& get_failure() const { return failure_; }
+  [[nodiscard]] const ProgramOutcome& get_outcome() const { return outcome_; }
+  [[nodiscard]] ByteSpan get_output() const { return output_; }
+
+  // Both release the locks and pins. roll_back_changes is allowed at any time, and no slice may follow it.
+  void roll_back_changes() override;
+  // Requires a `frame` without records, which it replaces, because the record is too large to be copied.
+  void commit_changes(Scn scn, Bytes& frame) override;
+  [[nodiscard]] uint64_t prepare_record() override { return record_size_; }
+
+  const Page* read_page(PageId page_id) override;
+  const Page* read_hint(PageId page_id) override;
+  const Page* open_page_for_write(PageId page_id) override;
+  const Page* format_page(PageId page_id) override;
+  void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
+  void prefetch_pages(std::span<const PageId> page_ids) override;
+  std::optional<ByteSpan> read_value(const ValueReference& reference) override;
+  void prefetch_values(std::span<const ValueReference> references) override;
+  void append_annotation(ByteSpan bytes) override;
+  [[nodiscard]] bool is_new_page(PageId page_id) const override;
+  // Ends the slice if its work is done, and the run if it holds too much memory.
+  void count_work(size_t unit_count) override;
+  // A page that was only read keeps its lock, but may lose its content.
+  bool release_memory() override;
+  [[nodiscard]] bool is_sliced() const override { return true; }
+  void defer_action(std::optional<PageId> page_id, Action action) override;
+  bool commit_separately(const Action& action) override;
+
+ private:
+  struct LockedPage {
+    WriterPage* page = nullptr;
+    std::shared_ptr<Page> copy;  // nullptr unless the page is open for writing.
+    PageWrites writes;
+    bool is_written = false;
+    bool holds_content = false;  // The content of `page` counts in memory_size_.
+    uint32_t release_count = 0;  // That of the run when it last used the page.
+
+    [[nodiscard]] const Page* get_content() const { return copy ? copy.get() : page->content.get(); }
+  };
+
+  void run_program();
+  void run_deferred_actions();
+  void build_record();
+  void wait_for_event();
+  // Does not return: the run is destroyed without another slice.
+  void fail_run(CommitOutcome outcome, std::string reason);
+  // Returns the page with one more pin, or nullptr after recording it as missing.
+  WriterPage* acquire_page(PageId page_id, bool needs_content);
+  [[nodiscard]] bool should_collect_missing_pages() const;
+  [[nodiscard]] LockedPage* find_locked_page(PageId page_id) const;
+  LockedPage* lock_page(PageId page_id, bool needs_content);
+  Page& provide_copy(LockedPage& locked);
+  void unlock_pages();
+
+  WriterContext& writer_;
+  ShortRun& short_run_;
+  WriterTransaction& transaction_;
+  ProgramOutcome outcome_;
+  Bytes output_;
+  std::optional<CommitResult> failure_;
+  Progress progress_ = Progress::kRunnable;
+  size_t slice_work_count_ = 0;
+
+  size_t request_count_ = 0;  // Of the pages that the run requested one by one and waited for.
+  WriterPage* awaited_page_ = nullptr;
+  absl::flat_hash_set<PageId> missing_page_index_;
+  std::vector<WriterPage*> separate_pins_;  // For the separate transaction that is being tried.
+  std::deque<LockedPage> locked_pages_;
+  absl::flat_hash_map<PageId, LockedPage*> locked_page_index_;
+  LockedPage* last_written_ = nullptr;
+  // Copies, because other transactions change the pages in place.
+  absl::flat_hash_map<PageId, std::unique_ptr<Page>> hints_;
+
+  uint64_t memory_size_ = 0;  // Of locks, pages, copies and hints.
+  uint32_t release_count_ = 1;
+  uint64_t recent_size_ = 0;               // Of the pages and values that were used since the last release.
+  std::vector<LockedPage*> recent_pages_;  // Used since the last release.
+  std::vector<LockedPage*> older_pages_;   // Used before it.
+  bool has_discarded_content_ = false;
+
+  std::deque<Action> deferred_actions_;
+  std::deque<Bytes> annotation_parts_;
+  uint64_t annotation_size_ = 0;
+  uint64_t record_size_ = 0;
+  Bytes frame_;          // The record, after room for the frame's header.
+  Generator generator_;  // Last, so that the program is unwound first.
+};
+
+}  // namespace redoguard

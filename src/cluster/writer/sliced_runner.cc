@@ -1,0 +1,104 @@
+#include "cluster/writer/sliced_runner.h"
+
+namespace redoguard {
+namespace {
+
+// Only a run of this length extends the deadlines of the transactions behind it. Otherwise an overloaded
+// queue would never refuse any.
+Duration get_long_run_duration(const LogSettings& settings) { return settings.commit_timeout / 10; }
+
+}  // namespace
+
+bool SlicedRunner::run_slice() {
+  if (!run_) {
+    WriterTransaction* transaction = context_.transactions.find_first(ExecutionState::kAwaitingSlicedRun);
+    if (transaction == nullptr) return false;
+    if (std::ranges::any_of(context_.transactions.get_queue(ExecutionState::kReady),
+                            &WriterTransaction::was_unblocked))
+      return true;
+    start_run(*transaction);
+  }
+  const SlicedRun::Progress progress = run_->run_slice();
+  // The slice may have committed separate transactions. The record of the run itself must start a frame.
+  context_.committer.publish_results();
+  if (progress == SlicedRun::Progress::kEnded) {
+    finish_run();
+  } else if (run_->has_advanced()) {
+    extend_deadlines();
+  }
+  return progress != SlicedRun::Progress::kWaiting;
+}
+
+void SlicedRunner::start_run(WriterTransaction& transaction) {
+  context_.transactions.set_state(transaction, ExecutionState::kInSlicedRun);
+  ++transaction.run_count;
+  if (!transaction.priority)
+    transaction.priority = {context_.channel.get_clock().get_scn(), context_.identity.instance};
+  next_extension_time_ = context_.batch_time + get_long_run_duration(context_.log_settings);
+  run_ = std::make_unique<SlicedRun>(context_, short_run_, transaction);
+}
+
+void SlicedRunner::extend_deadlines() {
+  const TimePoint deadline = context_.batch_time + context_.log_settings.commit_timeout;
+  get_transaction().deadline = std::max(get_transaction().deadline, deadline);
+  if (context_.batch_time < next_extension_time_) return;
+  next_extension_time_ = context_.batch_time + get_long_run_duration(context_.log_settings);
+  for (const ExecutionState state : {ExecutionState::kAwaitingSlicedRun, ExecutionState::kAwaitingUnlock}) {
+    for (WriterTransaction& transaction : context_.transactions.get_queue(state))
+      transaction.deadline = std::max(transaction.deadline, deadline);
+  }
+}
+
+void SlicedRunner::finish_run() {
+  WriterTransaction& transaction = get_transaction();
+  if (const std::optional<CommitResult> failure = run_->get_failure()) {
+    abort_run();
+    return context_.committer.answer_transaction(transaction, failure->outcome, failure->output);
+  }
+  unblock_transactions();
+  if (run_->is_incomplete()) {
+    run_->roll_back_changes();
+    context_.acquirer.request_pages(transaction, *run_);
+  } else {
+    reservations_.finish_run(transaction, *run_, run_->get_outcome(), run_->get_output());
+  }
+  context_.committer.publish_results();
+  run_.reset();
+}
+
+void SlicedRunner::abort_run() {
+  if (!run_) return;
+  run_->roll_back_changes();
+  run_.reset();
+  context_.acquirer.release_pages(get_transaction());
+  context_.transactions.set_state(get_transaction(), ExecutionState::kReady);
+  unblock_transactions();
+}
+
+void SlicedRunner::unblock_transactions() {
+  for (auto& queue = context_.transactions.get_queue(ExecutionState::kAwaitingUnlock); !queue.empty();) {
+    queue.back().was_unblocked = true;
+    context_.transactions.set_state_with_priority(queue.back(), ExecutionState::kReady);
+  }
+}
+
+void SlicedRunner::demand_awaited_page() {
+  if (const std::optional<PageId> page_id = run_ ? run_->get_requested_page() : std::nullopt)
+    context_.links.broadcast_message(
+        DemandPage{.page_id = *page_id, .priority = *get_transaction().priority});
+}
+
+void SlicedRunner::process_demand(const DemandPage& demand) {
+  const WriterPage* page = context_.ownership.find_page(demand.page_id);
+  if (page == nullptr || page->successor == InstanceId{} || page->pin_count == 0) return;
+  context_.acquirer.revoke_pins(*page);
+  if (page->pin_count == 0) return;
+  REDOGUARD_CHECK(run_, "page_id={} pin_count={}", page->page_id, page->pin_count);
+  WriterTransaction& transaction = get_transaction();
+  if (!run_->get_requested_page() || *transaction.priority < demand.priority) return;
+  abort_run();
+  // The next run starts only after the older one has released the page.
+  transaction.needed_pages = {demand.page_id};
+}
+
+}  // namespace redoguard

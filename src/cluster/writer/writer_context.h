@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/log/settings.h"
+#include "cluster/writer/committer.h"
+
+namespace redoguard {
+
+// The state that the parts of a PrimaryWriter share.
+struct WriterContext {
+  EventLoop& loop;
+  const InstanceIdentity& identity;
+  const WriterSettings& settings;
+  const LogSettings& log_settings;
+  ProgramExecutor& executor;
+  WriterChannel& channel;
+  const StreamIndex stream_count;
+  const std::function<void()> schedule_batch;
+  const PageOwnership::Callbacks page_callbacks;
+
+  MemberLinks links{loop, identity, Service::kWriter, channel.get_clock()};
+  RpcClient value_storage{loop, {identity.site, {}, Service::kPageStorage}};
+  PageOwnership ownership{loop, identity.site, settings, links, page_callbacks};
+  TransactionTable<WriterTransaction> transactions;
+  PageAcquirer acquirer{ownership, transactions};
+  AccessSampler sampler{executor};
+  Committer committer{channel, log_settings.reference_horizon, transactions, acquirer, sampler};
+  TimePoint batch_time;
+};
+
+}  // namespace redoguard
