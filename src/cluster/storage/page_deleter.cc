@@ -7,6 +7,7 @@ namespace {
 
 // Nearby ranges share one request to the file system, which covers this many pages.
 constexpr uint64_t kListingPageCount = uint64_t{1} << 16;
+constexpr size_t kStepPageCount = 512;
 
 }  // namespace
 
@@ -54,7 +55,7 @@ Task<> PageDeleter::run_deletion(PageDeletion deletion, uint64_t writer_sequence
       continue;
     }
     std::vector<PageId> page_ids;
-    while (range != ranges.end() && page_ids.size() * kPageSize < settings_.deallocation_step_size) {
+    while (range != ranges.end() && page_ids.size() < kStepPageCount) {
       page_ids.push_back({range->start.value++});
       if (range->start == range->end) ++range;
     }

@@ -179,7 +179,9 @@ Task<> RedoStream::prepare_segments() {
 void RedoStream::start_writes() {
   while (writes_.size() < context_.settings.max_redo_write_count) {
     const RedoOffset start = writes_.empty() ? written_end_ : writes_.back().end;
-    if (start >= scheduled_end_) return;
+    if (start >= scheduled_end_ ||
+        start.value - written_end_.value >= context_.settings.max_in_flight_redo_size)
+      return;
     const uint64_t end = std::min({scheduled_end_.value, map_.get_segment_end(start).value,
                                    start.value + context_.settings.max_redo_write_size});
     std::vector<ByteSpan> parts;

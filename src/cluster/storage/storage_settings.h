@@ -41,15 +41,17 @@ struct StorageSettings {
   uint64_t max_spare_redo_size = 4 * kGibibyte;
   Duration spare_lifetime = 10s;
   // Space returns to the file system in steps of this size, each of which may block appends.
-  uint64_t deallocation_step_size = 4 * kMebibyte;
+  uint64_t deallocation_step_size = kMebibyte;
   // is_disk_full is set while the free space is below this.
   uint64_t reserved_disk_size = kGibibyte;
   // Redo that only other sites need is recycled to keep this much free beyond reserved_disk_size. It covers
   // the redo and pages that are written until the recycling takes effect.
   uint64_t disk_headroom_size = kGibibyte;
 
-  uint64_t max_redo_write_size = 2 * kMebibyte;
-  uint32_t max_redo_write_count = 4;  // In flight per stream.
+  uint64_t max_redo_write_size = kMebibyte;
+  // Per stream. An append beyond the count misses a flush, and the size bounds the wait of the other streams.
+  uint32_t max_redo_write_count = 32;
+  uint64_t max_in_flight_redo_size = 4 * kMebibyte;
   // An asynchronous standby writes its frames once they have this size or have waited this long.
   uint64_t lazy_flush_size = kMebibyte;
   Duration lazy_flush_delay = 5ms;
@@ -90,6 +92,7 @@ struct StorageSettings {
     settings.reserved_disk_size = kMebibyte;
     settings.disk_headroom_size = kMebibyte;
     settings.max_redo_write_size = 32 * kKibibyte;
+    settings.max_redo_write_count = 4;
     settings.spare_lifetime = 2s;
     settings.max_frame_index_size = 2 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;

@@ -11,30 +11,26 @@ namespace {
 // A write that takes longer joins a later flush, so that it does not delay the other streams.
 constexpr Duration kWriteTimeout = 2ms;
 
-int get_option(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
-
 }  // namespace
 
 Result<std::unique_ptr<GroupWriter>> GroupWriter::create_writer(Directory& directory,
                                                                 DiskJobHandler write_durably) {
   auto writer = std::make_unique<GroupWriter>(directory, std::move(write_durably));
-  for (int index = 0; index < get_option("GROUP_THREADS", 1); ++index) {
-    io_uring& ring = writer->rings_.emplace_back();
-    if (Result<> result = initialize_ring(ring, directory); !result) return tl::unexpected(result.error());
-    writer->threads_.emplace_back(&GroupWriter::run_thread, writer.get(), std::ref(ring));
-  }
+  if (Result<> result = initialize_ring(writer->ring_, directory); !result)
+    return tl::unexpected(result.error());
+  writer->thread_ = std::thread(&GroupWriter::run_thread, writer.get());
   return writer;
 }
 
 GroupWriter::~GroupWriter() {
-  if (threads_.empty()) return;
+  if (!thread_.joinable()) return;
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  condition_.notify_all();
-  for (auto& thread : threads_) thread.join();
-  for (auto& ring : rings_) io_uring_queue_exit(&ring);
+  condition_.notify_one();
+  thread_.join();
+  io_uring_queue_exit(&ring_);
 }
 
 void GroupWriter::submit_job(std::unique_ptr<DiskJob> job) {
@@ -57,15 +53,12 @@ GroupWriter::Jobs GroupWriter::take_jobs(bool waits) {
   return jobs;
 }
 
-void GroupWriter::run_thread(io_uring& ring_) {
+void GroupWriter::run_thread() {
   set_up_thread("durable-write");
-  const bool is_staged = get_option("GROUP_STAGED", 0);
   for (unsigned in_flight_count = 0;;) {
-    std::unique_lock stage_lock(stage_mutex_, std::defer_lock);
-    if (is_staged && in_flight_count == 0) stage_lock.lock();
     Jobs jobs = take_jobs(in_flight_count == 0);
     if (jobs.empty() && in_flight_count == 0) return;
-    const unsigned started_count = start_writes(ring_, std::move(jobs));
+    const unsigned started_count = start_writes(std::move(jobs));
     in_flight_count += started_count;
     io_uring_cqe* completion = nullptr;
     __kernel_timespec timeout{0, kWriteTimeout / 1ns};
@@ -80,12 +73,11 @@ void GroupWriter::run_thread(io_uring& ring_) {
       finish_write(*write, completion->res, written_jobs);
       io_uring_cqe_seen(&ring_, completion);
     }
-    if (stage_lock) stage_lock.unlock();
     flush_writes(std::move(written_jobs));
   }
 }
 
-unsigned GroupWriter::start_writes(io_uring& ring_, Jobs jobs) {
+unsigned GroupWriter::start_writes(Jobs jobs) {
   std::ranges::sort(jobs, {},
                     [](const auto& job) { return std::tie(job->request.file_name, job->request.offset); });
   unsigned started_count = 0;

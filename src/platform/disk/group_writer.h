@@ -31,20 +31,19 @@ class GroupWriter {
     uint64_t size = 0;
   };
 
-  void run_thread(io_uring& ring_);
+  void run_thread();
   // Empty if the writer stops, or if no job is queued and `waits` is false.
   Jobs take_jobs(bool waits);
   // Returns the number of requests.
-  unsigned start_writes(io_uring& ring_, Jobs jobs);
+  unsigned start_writes(Jobs jobs);
   // Moves the jobs that succeeded to `written_jobs`.
   void finish_write(MergedWrite& write, int result, Jobs& written_jobs);
   void flush_writes(Jobs jobs);
 
   Directory& directory_;
   DiskJobHandler write_durably_;
-  std::deque<io_uring> rings_;
-  std::vector<std::thread> threads_;
-  std::mutex stage_mutex_;
+  io_uring ring_{};
+  std::thread thread_;
 
   std::mutex mutex_;
   std::condition_variable condition_;
