@@ -248,10 +248,12 @@ class Applier::Implementation {
 
   void handle_request(const GetPageDigests& request, Responder<GetPageDigests> responder) {
     if (!has_open_role()) return server_.send_response(responder, tl::unexpected(make_role_error()));
-    if (!check_page_count(responder, request.page_count)) return;
-    std::vector<PageAsOf> pages(request.page_count);
-    for (size_t index = 0; index < pages.size(); ++index)
-      pages[index] = {{request.first_page_id.value + index}, request.scn};
+    std::vector<PageAsOf> pages;
+    for (const PageRange& range : request.ranges) {
+      for (PageId page_id = range.start; page_id < range.end && pages.size() <= kMaxRequestPageCount;
+           ++page_id.value)
+        pages.push_back({page_id, request.scn});
+    }
     start_query(responder, QueryKind::kDigests, std::move(pages), request.scn,
                 [this](const PageQuery& query) -> Result<PageDigests> {
                   if (const auto error = find_first_error(query)) return tl::unexpected(*error);

@@ -187,7 +187,7 @@ TEST(ApplierTest, ReadsPredecessorOfUncachedFormatUntilItIsOverwritten) {
   EXPECT_EQ(site.compare_pages(1, old_scn), 0);
   ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
   EXPECT_EQ(site.compare_pages(1, old_scn), 1);
-  EXPECT_TRUE(site.call_applier(GetPageDigests{old_scn, {0}, 1})->digests[0].is_replaced);
+  EXPECT_TRUE(site.call_applier(GetPageDigests{old_scn, {{{0}, {1}}}})->digests[0].is_replaced);
 }
 
 TEST(ApplierTest, CurrentPagesWaitForMinimumScn) {
@@ -205,7 +205,7 @@ TEST(ApplierTest, RefusesWrongTokenWrongEpochAndOversizedRequest) {
   const FencingToken token = site.view.applier.token;
   EXPECT_EQ(site.call_applier(GetCurrentPages{{99}, {1}}).error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(site.call_applier(GetCurrentPages{token, {2}}).error().code, ErrorCode::kUnavailable);
-  EXPECT_EQ(site.call_applier(GetPageDigests{.page_count = UINT32_MAX}).error().code,
+  EXPECT_EQ(site.call_applier(GetPageDigests{.ranges = {{{0}, {UINT32_MAX}}}}).error().code,
             ErrorCode::kLimitExceeded);
 }
 
@@ -213,7 +213,7 @@ TEST(ApplierTest, DigestsMatchOldVersions) {
   TestSite site(SiteRole::kStandby, make_large_cache_settings());
   const Scn scn = site.commit_random_records(100, 10);
   ASSERT_TRUE(site.wait_until_published(site.commit_random_records(100, 10)));
-  const PageDigests actual = site.call_applier(GetPageDigests{scn, {0}, 11}).value();
+  const PageDigests actual = site.call_applier(GetPageDigests{scn, {{{0}, {11}}}}).value();
   EXPECT_EQ(actual.page_limit, PageId{10});
   for (uint64_t page_id = 0; page_id <= 10; ++page_id) {
     const Page& page = site.get_version({page_id}, scn).page;
@@ -269,7 +269,7 @@ TEST(ApplierTest, DamagedPageIsRefusedUntilFormatted) {
   site.assign_applier({2});
   const Scn damaged_scn = site.commit_random_records(5, 3);
   EXPECT_EQ(site.read_pages(0, 1, damaged_scn)->descriptions[0].error->code, ErrorCode::kCorruption);
-  EXPECT_TRUE(site.call_applier(GetPageDigests{damaged_scn, {0}, 1})->digests[0].is_damaged);
+  EXPECT_TRUE(site.call_applier(GetPageDigests{damaged_scn, {{{0}, {1}}}})->digests[0].is_damaged);
   site.commit_pages(0, {0}, {0});
   site.append_heartbeats();
   EXPECT_EQ(site.compare_pages(3, site.last_scn), 0);

@@ -1,5 +1,7 @@
 #include "cluster/storage/page_deleter.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/storage/deallocation.h"
 
 namespace redoguard::storage {
@@ -47,6 +49,8 @@ Task<std::vector<PageRange>> PageDeleter::find_allocated_ranges(const std::vecto
 
 Task<> PageDeleter::run_deletion(PageDeletion deletion, uint64_t writer_sequence) {
   std::vector<PageRange> ranges = co_await find_allocated_ranges(deletion.pages);
+  if (!ranges.empty())
+    spdlog::info("deleting unused pages: scn={} range_count={}", deletion.scn, ranges.size());
   for (auto range = ranges.begin();
        range != ranges.end() && writer_sequence == store_.get_writer_sequence();) {
     if (permitted_scn_ < deletion.scn) {

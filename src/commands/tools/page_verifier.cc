@@ -5,8 +5,11 @@
 #include <thread>
 
 #include "commands/tools/current_record.h"
+#include "commands/tools/page_selection.h"
 #include "commands/tools/value_verifier.h"
 #include "common/protocol/applier_messages.h"
+#include "query/collector/reference_scan.h"
+#include "query/tree/page_allocator.h"
 
 namespace redoguard {
 namespace {
@@ -15,6 +18,10 @@ constexpr uint64_t kMaxChunkPageCount = 4096;
 constexpr uint64_t kMinChunkPageCount = 128;
 constexpr uint64_t kMaxReportedPageCount = 100;
 constexpr Duration kRetryInterval = 100ms;
+
+bool is_absent(const PageDigest& digest) {
+  return digest.scn == Scn{} && !digest.is_damaged && !digest.is_replaced;
+}
 
 class PageVerifier {
  public:
@@ -50,7 +57,7 @@ class PageVerifier {
     uint64_t chunk_page_count = kMaxChunkPageCount;
     auto deadline = std::chrono::steady_clock::now() + timeout_;
     Result<> result = select_scn(false);
-    while (!result || next_page_id_.value == 0 || next_page_id_ < page_limit_) {
+    while (!result || !first_scn_ || !selection_.is_empty() || selected_end_ < page_limit_) {
       if (result) result = compare_chunk(chunk_page_count);
       const auto now = std::chrono::steady_clock::now();
       if (result) {
@@ -83,35 +90,112 @@ class PageVerifier {
       published_scns.push_back(status->progress.published_scn);
     }
     scn_ = selects_newest ? std::ranges::max(published_scns) : std::ranges::min(published_scns);
+    free_extent_pages_.reset();
     return {};
   }
 
-  Result<> compare_chunk(uint64_t page_count) {
-    std::vector<std::future<Result<PageDigests>>> responses;
-    responses.reserve(sites_.size());
+  // Returns the responses of all sites, from their appliers or their storage.
+  template <typename Request>
+  Result<std::vector<typename Request::Response>> send_to_all_sites(const Request& request, Service service) {
+    std::vector<std::future<Result<typename Request::Response>>> futures;
+    futures.reserve(sites_.size());
     for (const Address& applier : sites_) {
-      responses.push_back(client_.start_request(
-          applier, GetPageDigests{scn_, next_page_id_, static_cast<uint32_t>(page_count)}, timeout_));
+      const Address address = service == Service::kApplier ? applier : Address{applier.site, {}, service};
+      futures.push_back(client_.start_request(address, request, timeout_));
     }
-    std::vector<PageDigests> chunks;
-    for (size_t index = 0; index < sites_.size(); ++index) {
-      Result<PageDigests> chunk = responses[index].get();
-      if (chunk && chunk->digests.size() != page_count) {
-        chunk = make_error(ErrorCode::kCorruption, "digest_count={} page_count={}", chunk->digests.size(),
-                           page_count);
+    std::vector<typename Request::Response> responses;
+    for (auto& future : futures) {
+      auto response = future.get();
+      if (!response) {
+        return make_error(response.error().code, "cannot read pages of site {} at SCN {}: {}",
+                          sites_[responses.size()].site, scn_, response.error().message);
       }
-      if (!chunk) {
-        return make_error(chunk.error().code, "cannot read pages of site {} at SCN {}: {}",
-                          sites_[index].site, scn_, chunk.error().message);
-      }
-      chunks.push_back(std::move(*chunk));
+      responses.push_back(std::move(*response));
     }
-    if (next_page_id_.value == 0) {
-      if (Result<> result = find_page_limit(chunks); !result) return result;
+    return responses;
+  }
+
+  Result<> select_next_extents() {
+    const PageRange extents{selected_end_, {selected_end_.value + kMaxListedPageCount}};
+    const auto responses = send_to_all_sites(ListStoredPages{extents}, Service::kPageStorage);
+    if (!responses) return tl::unexpected(responses.error());
+    std::vector<PageRange> stored_ranges;
+    for (const PageRanges& stored : *responses)
+      std::ranges::copy(stored.ranges, std::back_inserter(stored_ranges));
+    selection_.add_extents(extents, stored_ranges);
+    selected_end_ = extents.end;
+    return {};
+  }
+
+  Result<> compare_chunk(uint64_t max_page_count) {
+    if (selection_.is_empty()) {
+      if (Result<> result = select_next_extents(); !result) return result;
+    }
+    const std::vector<PageId> page_ids = selection_.list_next_pages(max_page_count);
+    GetPageDigests request{scn_};
+    for (const PageId page_id : page_ids) append_page_range(request.ranges, {page_id, {page_id.value + 1}});
+    const auto chunks = send_to_all_sites(request, Service::kApplier);
+    if (!chunks) return tl::unexpected(chunks.error());
+    for (const PageDigests& chunk : *chunks) {
+      if (chunk.digests.size() != page_ids.size()) {
+        return make_error(ErrorCode::kCorruption, "digest_count={} does not match page_count={}",
+                          chunk.digests.size(), page_ids.size());
+      }
+    }
+    const Result<std::vector<bool>> is_deleted = find_deleted_pages(page_ids, *chunks);
+    if (!is_deleted) return tl::unexpected(is_deleted.error());
+    if (!first_scn_) {
+      if (Result<> result = find_page_limit(*chunks); !result) return result;
       first_scn_ = scn_;
     }
-    for (size_t index = 0; index < page_count; ++index, ++next_page_id_.value) compare_page(chunks, index);
+    for (size_t index = 0; index < page_ids.size(); ++index) {
+      if (!(*is_deleted)[index]) compare_page(page_ids[index], *chunks, index);
+      const auto has_page = [&](const PageDigests& chunk) { return !is_absent(chunk.digests[index]); };
+      selection_.remove_page(page_ids[index], std::ranges::any_of(*chunks, has_page));
+    }
     return {};
+  }
+
+  // Returns for each page whether it is unused and some site lacks it. Each site deletes such pages at its
+  // own time.
+  Result<std::vector<bool>> find_deleted_pages(const std::vector<PageId>& page_ids,
+                                               const std::vector<PageDigests>& chunks) try {
+    std::map<size_t, std::vector<size_t>> page_indexes;  // By the index of a site that has these pages.
+    for (size_t index = 0; index < page_ids.size(); ++index) {
+      const auto get_digest = [&](const PageDigests& chunk) { return chunk.digests[index]; };
+      const auto holder = std::ranges::find_if(
+          chunks, [](const PageDigest& digest) { return digest.scn != Scn{}; }, get_digest);
+      if (holder != chunks.end() && std::ranges::any_of(chunks, is_absent, get_digest) &&
+          std::ranges::none_of(chunks, &PageDigest::is_damaged, get_digest)) {
+        page_indexes[holder - chunks.begin()].push_back(index);
+      }
+    }
+    std::vector<bool> is_deleted(page_ids.size());
+    if (page_indexes.empty()) return is_deleted;
+    const auto statuses = get_value_or_throw(send_to_all_sites(GetStorageStatus{}, Service::kStorage));
+    if (std::ranges::any_of(statuses,
+                            [&](const StorageStatus& status) { return status.page_deletion_scn > scn_; })) {
+      return make_error(ErrorCode::kSnapshotTooOld, "a site has deleted pages of SCN {}", scn_);
+    }
+    for (const auto& [site_index, indexes] : page_indexes) {
+      SnapshotPageAccess snapshot = open_applier_snapshot(
+          statuses[site_index].view, scn_, [this, applier = sites_[site_index]](const GetPagesAsOf& request) {
+            return client_.send_request(applier, request, timeout_);
+          });
+      const RunContext& run = snapshot.get_context();
+      if (!free_extent_pages_) free_extent_pages_ = list_free_extent_pages(run);
+      std::vector<PageId> owned_page_ids;
+      for (const size_t index : indexes) {
+        is_deleted[index] = contains_page(*free_extent_pages_, page_ids[index]);
+        if (!is_deleted[index]) owned_page_ids.push_back(page_ids[index]);
+      }
+      run.pages.prefetch_pages(owned_page_ids);
+      for (const size_t index : indexes)
+        is_deleted[index] = is_deleted[index] || is_page_of_earlier_tree(run, page_ids[index]);
+    }
+    return is_deleted;
+  } catch (const TreeError& error) {
+    return make_error(error.get_code(), "{}", error.what());
   }
 
   // Every site has applied `scn_` by now, so the limit covers all pages that existed at that SCN.
@@ -124,7 +208,7 @@ class PageVerifier {
     return {};
   }
 
-  void compare_page(const std::vector<PageDigests>& chunks, size_t index) {
+  void compare_page(PageId page_id, const std::vector<PageDigests>& chunks, size_t index) {
     std::optional<PageDigest> reference;
     bool differs = false;
     bool is_replaced = false;
@@ -138,7 +222,7 @@ class PageVerifier {
     if (is_replaced) ++replaced_page_count_;
     if (!is_replaced && reference->scn != Scn{}) ++used_page_count_;
     if (!differs || ++differing_page_count_ > kMaxReportedPageCount) return;
-    output_ << fmt::format("page {} differs at SCN {}:", next_page_id_, scn_);
+    output_ << fmt::format("page {} differs at SCN {}:", page_id, scn_);
     for (size_t site = 0; site < sites_.size(); ++site) {
       const PageDigest& digest = chunks[site].digests[index];
       output_ << fmt::format(" {}=({})", sites_[site].site,
@@ -163,7 +247,7 @@ class PageVerifier {
     }
     const std::string scns = first_scn_ == scn_
                                  ? fmt::format("at SCN {}", scn_)
-                                 : fmt::format("each at one SCN from {} to {}", first_scn_, scn_);
+                                 : fmt::format("each at one SCN from {} to {}", *first_scn_, scn_);
     output_ << fmt::format("{} pages are {} {}, {}\n", used_page_count_,
                            sites_.size() > 1 ? "identical on sites" : "intact on site", names, scns);
     std::vector<std::string> sites(sites_.size());
@@ -180,9 +264,11 @@ class PageVerifier {
   std::ostream& output_;
   std::vector<Address> sites_;  // Of their appliers.
   std::vector<std::string> skipped_sites_;
-  Scn first_scn_;
+  std::optional<Scn> first_scn_;
   Scn scn_;
-  PageId next_page_id_;
+  std::optional<std::vector<PageRange>> free_extent_pages_;  // As of scn_.
+  PageSelection selection_;
+  PageId selected_end_;
   PageId page_limit_;
   uint64_t used_page_count_ = 0;
   uint64_t replaced_page_count_ = 0;

@@ -43,14 +43,16 @@ struct SiteProcesses {
       applier.send_response(responder, ApplierStatus{{.published_scn = published_scn}});
     });
     applier.handle_request<GetPageDigests>([=, this](GetPageDigests request, auto responder) {
-      if (request.scn < oldest_scn && request.first_page_id.value != 0) {
+      if (request.scn < oldest_scn && request.ranges.front().start != PageId{}) {
         return applier.send_response(responder, make_error(ErrorCode::kSnapshotTooOld, "expired"));
       }
       PageDigests response{{}, {kPageCount}};
-      for (PageId page_id = request.first_page_id; response.digests.size() < request.page_count;
-           ++page_id.value) {
-        const PageDigest digest = page_id.value < kPageCount ? PageDigest{request.scn, 7} : PageDigest{};
-        response.digests.push_back(changed_digests.contains(page_id) ? changed_digests.at(page_id) : digest);
+      for (const PageRange& range : request.ranges) {
+        for (PageId page_id = range.start; page_id < range.end; ++page_id.value) {
+          const PageDigest digest = page_id.value < kPageCount ? PageDigest{request.scn, 7} : PageDigest{};
+          response.digests.push_back(changed_digests.contains(page_id) ? changed_digests.at(page_id)
+                                                                       : digest);
+        }
       }
       applier.send_response(responder, response);
     });
@@ -127,6 +129,13 @@ TEST_F(ToolsTest, NamesDifferingAndDamagedPages) {
   EXPECT_THAT(run_verification().error().message, HasSubstr("2 pages differ"));
   EXPECT_THAT(output.str(), HasSubstr("page 3 differs at SCN 10: a=(scn=10 checksum=00000007) b=(damaged)"));
   EXPECT_THAT(output.str(), HasSubstr("page 9999 differs"));
+}
+
+TEST_F(ToolsTest, NamesAUsedPageThatOneSiteLacks) {
+  start_site("a");
+  start_site("b", {{{5000}, {}}});
+  EXPECT_THAT(run_verification().error().message, HasSubstr("1 pages differ"));
+  EXPECT_THAT(output.str(), HasSubstr("page 5000 differs"));
 }
 
 TEST_F(ToolsTest, FailsAfterSkippingASite) {

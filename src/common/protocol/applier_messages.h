@@ -6,6 +6,7 @@
 
 #include "common/protocol/apply_credit.h"
 #include "common/protocol/cluster.h"
+#include "common/redo/page_range.h"
 #include "common/runtime/rpc.h"
 
 namespace redoguard {
@@ -172,14 +173,13 @@ struct PageDigests {
   PageId page_limit;  // No page at or above it was changed by this applier; see StorageStatus::page_limit.
 };
 
-// Digests of `page_count` pages from `first_page_id`, as of `scn`, once it is published. Fails with
+// Digests of the pages of `ranges`, as of `scn`, once it is published. Fails with
 // kSnapshotTooOld if a version is no longer retained. Needs no token.
 struct GetPageDigests {
   static constexpr uint16_t kType = 207;
   using Response = PageDigests;
   Scn scn;
-  PageId first_page_id;
-  uint32_t page_count = 0;
+  std::vector<PageRange> ranges;
 };
 
 }  // namespace redoguard

@@ -25,7 +25,7 @@ class CollectorSite {
 
   template <typename Request>
   Result<typename Request::Response> send_storage_request(const Request& request) {
-    RpcClient& client = std::is_same_v<Request, ReadValues> ? page_storage_ : storage_;
+    RpcClient& client = std::is_same_v<Request, GetStorageStatus> ? storage_ : page_storage_;
     return coroutine_.send_request(client, request, request_timeout_);
   }
 

@@ -8,6 +8,7 @@
 #include "query/collector/relocation_plan.h"
 #include "query/collector/relocation_scan.h"
 #include "query/program/relocation_program.h"
+#include "query/tree/page_allocator.h"
 
 namespace redoguard {
 namespace {
@@ -104,8 +105,9 @@ class ValueCollector::Implementation {
     const uint64_t live_size = sum_counters(window.usage);
     if (!term_.pending_release) {
       term_.pending_release = ReleaseValues{
-          view.applier.token, commit_point.epoch, commit_point.scn,
-          list_referenced_ranges(window, term_.window_start, run.stream_count), view.record.revision};
+          view.applier.token,   commit_point.epoch,
+          commit_point.scn,     list_referenced_ranges(window, term_.window_start, run.stream_count),
+          view.record.revision, list_free_extent_pages(run)};
       term_.release_time = start_time + settings_.release_delay;
     }
     const std::vector<SegmentUsage> segments = list_segment_usage(window, term_.window_start, stored_ranges);

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/protocol/failure_timing.h"
+#include "query/tree/page_allocator.h"
 #include "testing/simulation/fault_injector.h"
 #include "testing/simulation/history_checker.h"
 #include "testing/simulation/simulation_log.h"
@@ -218,6 +219,18 @@ class Simulation {
     }
   }
 
+  // Each site deletes such a page at its own time.
+  bool is_page_unused(const std::string& site, PageId page_id) {
+    if (free_extent_pages_ && contains_page(*free_extent_pages_, page_id)) return true;
+    const SiteView view = operator_.get_status().state.statuses.at(site).storage.view;
+    const Scn scn = ask_applier(site, GetApplierStatus{}).progress.published_scn;
+    SnapshotPageAccess snapshot = open_applier_snapshot(
+        view, scn, [&](const GetPagesAsOf& request) { return ask_applier(site, request); });
+    const RunContext& run = snapshot.get_context();
+    if (!free_extent_pages_) free_extent_pages_ = list_free_extent_pages(run);
+    return contains_page(*free_extent_pages_, page_id) || is_page_of_earlier_tree(run, page_id);
+  }
+
   // No page changes any more, so each site is read at its own commit point.
   void compare_pages() {
     PageId page_limit;
@@ -226,8 +239,8 @@ class Simulation {
       const Scn scn = ask_applier(site, GetApplierStatus{}).progress.published_scn;
       PageDigests result;
       for (uint64_t index = 0; index < page_count; index += kDigestPageCount) {
-        const auto count = static_cast<uint32_t>(std::min(page_count - index, kDigestPageCount));
-        const PageDigests part = ask_applier(site, GetPageDigests{scn, {index}, count});
+        const PageRange range{{index}, {std::min(page_count, index + kDigestPageCount)}};
+        const PageDigests part = ask_applier(site, GetPageDigests{scn, {range}});
         result.page_limit = part.page_limit;
         std::ranges::copy(part.digests, std::back_inserter(result.digests));
       }
@@ -242,6 +255,10 @@ class Simulation {
       const std::vector<PageDigest>& expected = digests.begin()->second;
       for (size_t index = 0; index < actual.size(); ++index) {
         if (actual[index] == expected[index] && !actual[index].is_damaged) continue;
+        const bool is_absent = actual[index].scn == Scn{};
+        if (!actual[index].is_damaged && is_absent != (expected[index].scn == Scn{}) &&
+            is_page_unused(is_absent ? digests.begin()->first : site, {index}))
+          continue;
         throw Violation("pages differ: page_id={} site={} scn={} is_damaged={} other_site={} other_scn={}",
                         index, site, actual[index].scn, actual[index].is_damaged, digests.begin()->first,
                         expected[index].scn);
@@ -259,6 +276,7 @@ class Simulation {
   FaultInjector faults_;
   RpcPool clients_;
   Scn final_scn_;
+  std::optional<std::vector<PageRange>> free_extent_pages_;  // Of the final state.
 };
 
 }  // namespace
