@@ -36,15 +36,14 @@ class Authenticator::Handshake : public std::enable_shared_from_this<Handshake> 
 
   void run_client() {
     write_object(hello_, [this] {
-      start_tls(asio::ssl::stream_base::client,
-                [this] { read_object(challenge_, [this] { answer_challenge(); }); });
+      start_tls(false, [this] { read_object(challenge_, [this] { answer_challenge(); }); });
     });
   }
 
   void run_server() {
     challenge_.nonce = generate_nonce();
     challenge_.server_proof = compute_proof("server");
-    start_tls(asio::ssl::stream_base::server, [this] {
+    start_tls(true, [this] {
       write_object(challenge_, [this] {
         read_object(client_proof_, [this] { callback_(check_proof(client_proof_, "client")); });
       });
@@ -57,30 +56,70 @@ class Authenticator::Handshake : public std::enable_shared_from_this<Handshake> 
   auto make_handler(Step next_step) {
     return [self = shared_from_this(), next_step = std::move(next_step)](std::error_code error, size_t = 0) {
       if (!error) return next_step();
-      const bool is_tls_error = error.category() == asio::error::get_ssl_category();
-      self->callback_(make_error(is_tls_error ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
-                                 "handshake failed: {}", error.message()));
+      self->fail_handshake({ErrorCode::kUnavailable, error.message()});
     };
   }
 
-  template <typename T>
-  void write_object(const T& object, Step next_step) {
-    stream_.visit_stream([&](auto& stream) {
-      asio::async_write(stream, asio::buffer(&object, sizeof(T)), make_handler(std::move(next_step)));
-    });
+  void fail_handshake(const Error& error) {
+    callback_(make_error(error.code, "handshake failed: {}", error.message));
   }
 
-  template <typename T>
-  void read_object(T& object, Step next_step) {
-    stream_.visit_stream([&](auto& stream) {
-      asio::async_read(stream, asio::buffer(&object, sizeof(T)), make_handler(std::move(next_step)));
-    });
+  void write_object(const auto& object, Step next_step) {
+    if (!stream_.tls) {
+      return asio::async_write(stream_.socket, asio::buffer(get_object_bytes(object)),
+                               make_handler(std::move(next_step)));
+    }
+    const Result<size_t> size = stream_.tls->encrypt_pieces(std::array{get_object_bytes(object)}, SIZE_MAX);
+    if (!size) return fail_handshake(size.error());
+    write_tls_output(std::move(next_step));
   }
 
-  void start_tls(asio::ssl::stream_base::handshake_type side, Step next_step) {
+  void write_tls_output(Step next_step) {
+    asio::async_write(stream_.socket, asio::buffer(stream_.tls->get_output()),
+                      make_handler([this, next_step = std::move(next_step)] {
+                        stream_.tls->consume_output(stream_.tls->get_output().size());
+                        next_step();
+                      }));
+  }
+
+  void read_object(auto& object, const Step& next_step) {
+    read_bytes({reinterpret_cast<char*>(&object), sizeof(object)}, next_step);
+  }
+
+  void read_bytes(std::span<char> buffer, const Step& next_step) {
+    if (!stream_.tls)
+      return asio::async_read(stream_.socket, asio::buffer(buffer.data(), buffer.size()),
+                              make_handler(next_step));
+    while (!buffer.empty()) {
+      const Result<size_t> size = stream_.tls->read_bytes(buffer);
+      if (!size) return fail_handshake(size.error());
+      if (*size == 0) return wait_for_input([this, buffer, next_step] { read_bytes(buffer, next_step); });
+      buffer = buffer.subspan(*size);
+    }
+    next_step();
+  }
+
+  void wait_for_input(Step next_step) {
+    stream_.socket.async_wait(TcpSocket::wait_read, make_handler(std::move(next_step)));
+  }
+
+  void start_tls(bool is_server, const Step& next_step) {
     if (hello_.uses_tls == 0) return next_step();
-    stream_.tls.emplace(stream_.socket, authenticator_.tls_context_);
-    stream_.tls->async_handshake(side, make_handler(std::move(next_step)));
+    std::error_code error;
+    stream_.socket.non_blocking(true, error);
+    if (error) return fail_handshake({ErrorCode::kUnavailable, error.message()});
+    stream_.tls = std::make_unique<TlsSession>(authenticator_.tls_context_.native_handle(),
+                                               stream_.socket.native_handle(), is_server);
+    continue_tls(next_step);
+  }
+
+  void continue_tls(const Step& next_step) {
+    // After a failure, the output is an alert that tells the peer the reason.
+    write_tls_output([this, next_step, is_complete = stream_.tls->continue_handshake()] {
+      if (!is_complete) return fail_handshake(is_complete.error());
+      if (*is_complete) return next_step();
+      wait_for_input([this, next_step] { continue_tls(next_step); });
+    });
   }
 
   void answer_challenge() {

@@ -2,6 +2,8 @@
 
 // Connection setup; README.md has the sequence.
 
+#include <asio/ssl/context.hpp>
+
 #include "common/runtime/runtime.h"
 #include "platform/config/config.h"
 #include "platform/io/socket_stream.h"

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "platform/io/local_connection.h"
 #include "platform/io/socket_network.h"
 
@@ -13,24 +11,23 @@ namespace {
 class ThreadRuntime final : public IoRuntime {
  public:
   ThreadRuntime(Config config, ProcessName process, std::unique_ptr<Authenticator> authenticator)
-      : config_(std::move(config)), process_(std::move(process)) {
-    network_.emplace(std::move(authenticator), registry_, std::vector<LoopThread*>());
-  }
+      : config_(std::move(config)),
+        process_(std::move(process)),
+        network_(std::move(authenticator), registry_) {}
 
   ~ThreadRuntime() override {
     stop_threads();
-    for (const auto& loop : loops_) loop->discard_handlers();
+    for (const auto& loop : loops_) loop->discard_tasks();
   }
 
   Result<> listen_on_internal_port() {
-    return config_.find_endpoint(process_).and_then([this](const Endpoint& endpoint) {
-      return network_->listen_on_endpoint(create_loop("acceptor"), endpoint, process_);
-    });
+    return config_.find_endpoint(process_).and_then(
+        [this](const Endpoint& endpoint) { return network_.listen_on_endpoint(endpoint, process_); });
   }
 
   LoopThread& create_loop(const std::string& name) override {
     const std::lock_guard lock(mutex_);
-    loops_.push_back(std::make_unique<Loop>(*this, name, offloaded_loop_names_.contains(name)));
+    loops_.push_back(std::make_unique<Loop>(*this, name));
     if (is_running_) loops_.back()->start_thread();
     return *loops_.back();
   }
@@ -41,14 +38,10 @@ class ThreadRuntime final : public IoRuntime {
     std::_Exit(EXIT_FAILURE);
   }
 
-  void offload_sockets(const std::string& loop_name) override {
-    const std::lock_guard lock(mutex_);
-    offloaded_loop_names_.insert(loop_name);
-  }
-
   void start_threads() override {
     const std::lock_guard lock(mutex_);
     is_running_ = true;
+    network_.start_thread();
     for (const auto& loop : loops_) loop->start_thread();
   }
 
@@ -60,42 +53,39 @@ class ThreadRuntime final : public IoRuntime {
       for (const auto& loop : loops_) loops.push_back(loop.get());
     }
     for (LoopThread* loop : loops) loop->stop_thread();
+    network_.stop_thread();
   }
 
  private:
   class Loop final : public LoopThread {
    public:
-    Loop(ThreadRuntime& runtime, const std::string& name, bool has_offloaded_sockets)
-        : LoopThread(name), runtime_(runtime), has_offloaded_sockets_(has_offloaded_sockets) {}
+    Loop(ThreadRuntime& runtime, const std::string& name) : LoopThread(name), runtime_(runtime) {}
 
     std::unique_ptr<Connection> open_connection(const Address& address) override {
       const ProcessName target{address.site, address.instance};
       if (target == runtime_.process_)
         return open_local_connection(*this, runtime_.registry_, address.service);
-      return runtime_.network_->open_connection(*this, has_offloaded_sockets_,
-                                                runtime_.config_.find_endpoint(target, runtime_.process_),
-                                                make_hello(target, address.service));
+      return runtime_.network_.open_connection(*this,
+                                               runtime_.config_.find_endpoint(target, runtime_.process_),
+                                               make_hello(target, address.service));
     }
 
     std::unique_ptr<Listener> listen_for_service(
         Service service, std::function<void(std::unique_ptr<Connection>)> on_accept) override {
-      return runtime_.registry_.register_service(service,
-                                                 {*this, has_offloaded_sockets_, std::move(on_accept)});
+      return runtime_.registry_.register_service(service, {*this, std::move(on_accept)});
     }
 
    private:
     ThreadRuntime& runtime_;
-    bool has_offloaded_sockets_;
   };
 
   const Config config_;
   const ProcessName process_;
   ServiceRegistry registry_;
   std::mutex mutex_;
-  std::set<std::string> offloaded_loop_names_;
   bool is_running_ = false;
   std::vector<std::unique_ptr<Loop>> loops_;
-  std::optional<SocketNetwork> network_;
+  SocketNetwork network_;
 };
 
 Result<std::unique_ptr<ThreadRuntime>> create_runtime(const Config& config, const ProcessName& process) {

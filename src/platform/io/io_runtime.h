@@ -15,9 +15,6 @@ class IoRuntime : public Runtime {
   // For command-line tools: opens connections and accepts none.
   [[nodiscard]] static Result<std::unique_ptr<IoRuntime>> create_for_client(const Config& config);
 
-  // Loops named `loop_name` that are created afterwards leave their socket reads and writes to network
-  // threads, which saves their CPU time and costs one thread switch per message.
-  virtual void offload_sockets(const std::string& loop_name) = 0;
   virtual void start_threads() = 0;
   // Joins all threads. Tasks posted afterwards never run.
   virtual void stop_threads() = 0;

@@ -34,20 +34,16 @@ Bytes make_pattern(size_t size, uint64_t seed) {
   return bytes;
 }
 
-enum class Path : uint8_t { kLocal, kSocket, kOffloaded, kTls, kOffloadedTls };
+enum class Path : uint8_t { kLocal, kSocket, kTls };
 
 class ConnectionTest : public testing::TestWithParam<Path> {
  protected:
   void SetUp() override {
     const Path path = GetParam();
     Config& config = cluster_.get_config();
-    config.tls_on_loopback = path == Path::kTls || path == Path::kOffloadedTls;
+    config.tls_on_loopback = path == Path::kTls;
     server_runtime_ = IoRuntime::create_for_process(config, kServerProcess).value();
     client_runtime_ = IoRuntime::create_for_process(config, kClientProcess).value();
-    if (path == Path::kOffloaded || path == Path::kOffloadedTls) {
-      server_runtime_->offload_sockets("server");
-      client_runtime_->offload_sockets("client");
-    }
     server_loop_ = &server_runtime_->create_loop("server");
     client_loop_ = &(path == Path::kLocal ? server_runtime_ : client_runtime_)->create_loop("client");
     client_ = client_loop_->open_connection(kServerAddress);
@@ -171,9 +167,7 @@ TEST_P(ConnectionTest, QueuedSizeCountsWhatAStalledReceiverHasNotTaken) {
   stop_threads();
 }
 
-INSTANTIATE_TEST_SUITE_P(AllPaths, ConnectionTest,
-                         testing::Values(Path::kLocal, Path::kSocket, Path::kOffloaded, Path::kTls,
-                                         Path::kOffloadedTls));
+INSTANTIATE_TEST_SUITE_P(AllPaths, ConnectionTest, testing::Values(Path::kLocal, Path::kSocket, Path::kTls));
 
 class AuthenticationTest : public testing::Test {
  protected:

@@ -1,86 +1,85 @@
 #include "platform/io/local_connection.h"
 
-#include <atomic>
-#include <utility>
-
-#include "platform/io/batched_connection.h"
+#include "platform/io/channel.h"
 
 namespace redoguard {
 namespace {
 
-// Posts batches to the inbox of a known peer.
-class InboxTransport final : public Transport, public std::enable_shared_from_this<InboxTransport> {
+// Posts the messages of one iteration to its peer as one task. Headers are copied and payloads are shared.
+class LocalChannel final : public Channel {
  public:
-  InboxTransport(LoopThread& peer_loop, std::shared_ptr<Inbox> peer_inbox)
-      : peer_loop_(peer_loop), peer_inbox_(std::move(peer_inbox)) {}
+  using Channel::Channel;
 
-  void send_batch(MessageBatch batch) override {
-    queued_size_ += batch.get_encoded_size();
-    peer_loop_.post_task([self = shared_from_this(), batch = std::move(batch)]() mutable {
-      self->queued_size_ -= batch.get_encoded_size();
-      self->peer_inbox_->deliver_batch(std::move(batch));
-    });
-  }
-  [[nodiscard]] size_t get_queued_size() const override { return queued_size_; }
-  void close_transport() override {
-    peer_loop_.post_task([inbox = peer_inbox_] { inbox->deliver_close(); });
+  // Runs as a task, because the service's component may be constructed after the caller.
+  static void connect_channel(const std::shared_ptr<LocalChannel>& client,
+                              const std::shared_ptr<const RegisteredService>& service) {
+    if (client->is_closed()) return;
+    if (!service) return client->fail_channel();
+    auto server = std::make_shared<LocalChannel>(service->loop);
+    server->peer_ = client;
+    client->peer_ = server;
+    service->loop.post_task([service, server] { service->accept_connection(server->create_connection()); });
+    client->post_batch();
   }
 
  private:
-  LoopThread& peer_loop_;
-  std::shared_ptr<Inbox> peer_inbox_;
-  std::atomic<size_t> queued_size_ = 0;
-};
+  struct Entry {
+    Message message;  // Its header is set on delivery.
+    size_t header_size = 0;
+  };
+  struct Batch {
+    Bytes headers;
+    std::vector<Entry> entries;
+    size_t size = 0;
+  };
 
-// Finds the service only once the loop runs, because its component may be constructed after the caller.
-class ConnectingTransport final : public Transport {
- public:
-  ConnectingTransport(LoopThread& loop, std::shared_ptr<Inbox> inbox, ServiceRegistry& registry,
-                      Service service)
-      : loop_(loop), inbox_(std::move(inbox)), registry_(registry), service_(service) {}
-
-  void connect_once() {
-    if (!std::exchange(is_connecting_, false)) return;
-    const auto service = registry_.find_service(service_);
-    auto reverse_transport = std::make_shared<InboxTransport>(loop_, inbox_);
-    if (!service) return reverse_transport->close_transport();
-    auto peer_inbox = std::make_shared<Inbox>();
-    transport_ = std::make_shared<InboxTransport>(service->loop, peer_inbox);
-    service->loop.post_task([service, peer_inbox, reverse_transport] {
-      service->accept_connection(
-          std::make_unique<BatchedConnection>(service->loop, peer_inbox, reverse_transport));
-    });
+  void send_message(Message message) override {
+    if (!output_timer_) output_timer_ = get_loop().create_output_timer([this] { post_batch(); });
+    if (batch_.entries.empty()) output_timer_->start_after(0ns);
+    const ByteSpan header = std::exchange(message.header, {});
+    batch_.size += sizeof(Entry) + header.size() + message.payload.size();
+    batch_.headers.append(header);
+    batch_.entries.push_back({std::move(message), header.size()});
   }
 
-  void send_batch(MessageBatch batch) override {
-    connect_once();
-    if (transport_) transport_->send_batch(std::move(batch));
-  }
-  [[nodiscard]] size_t get_queued_size() const override {
-    return transport_ ? transport_->get_queued_size() : 0;
-  }
+  [[nodiscard]] size_t get_queued_size() const override { return batch_.size + posted_size_; }
+
   void close_transport() override {
-    is_connecting_ = false;
-    if (transport_) transport_->close_transport();
+    output_timer_.reset();
+    if (auto peer = peer_.lock()) peer->get_loop().post_task([peer] { peer->fail_channel(); });
   }
 
- private:
-  LoopThread& loop_;
-  std::shared_ptr<Inbox> inbox_;
-  ServiceRegistry& registry_;
-  Service service_;
-  bool is_connecting_ = true;
-  std::shared_ptr<InboxTransport> transport_;
+  void post_batch() {
+    const std::shared_ptr<Channel> peer = peer_.lock();
+    if (!peer || batch_.entries.empty()) return;
+    posted_size_ += batch_.size;
+    peer->get_loop().post_task(
+        [this, self = shared_from_this(), peer, batch = std::exchange(batch_, {})]() mutable {
+          posted_size_ -= batch.size;
+          ByteSpan headers = batch.headers;
+          for (auto& [message, header_size] : batch.entries) {
+            message.header = headers.substr(0, header_size);
+            headers.remove_prefix(header_size);
+            peer->deliver_message(std::exchange(message, {}));
+          }
+        });
+  }
+
+  std::weak_ptr<Channel> peer_;
+  std::unique_ptr<Timer> output_timer_;
+  Batch batch_;
+  std::atomic<size_t> posted_size_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<Connection> open_local_connection(LoopThread& loop, ServiceRegistry& registry,
                                                   Service service) {
-  auto inbox = std::make_shared<Inbox>();
-  auto transport = std::make_shared<ConnectingTransport>(loop, inbox, registry, service);
-  loop.post_task([transport] { transport->connect_once(); });
-  return std::make_unique<BatchedConnection>(loop, std::move(inbox), std::move(transport));
+  auto channel = std::make_shared<LocalChannel>(loop);
+  loop.post_task([channel, &registry, service] {
+    LocalChannel::connect_channel(channel, registry.find_service(service));
+  });
+  return channel->create_connection();
 }
 
 }  // namespace redoguard

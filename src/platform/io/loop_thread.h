@@ -1,33 +1,36 @@
 #pragma once
 
-#include <asio/io_context.hpp>
+#include <absl/container/btree_map.h>
+#include <sys/epoll.h>
+
 #include <mutex>
 #include <random>
 #include <thread>
 #include <vector>
 
+#include "common/fiber/owned_descriptor.h"
 #include "common/runtime/runtime.h"
 
 namespace redoguard {
 
 // CLOCK_BOOTTIME, which also advances while the machine is suspended, as leases require.
-struct BootClock {
-  using duration = Duration;
-  using rep = Duration::rep;
-  using period = Duration::period;
-  using time_point = TimePoint;
-  static constexpr bool is_steady = true;
-  static TimePoint now();
+[[nodiscard]] TimePoint read_boot_clock();
+
+class DescriptorWatcher {
+ public:
+  virtual ~DescriptorWatcher() = default;
+  // `events` are those of epoll_wait. They repeat in each iteration while their condition holds.
+  virtual void process_events(uint32_t events) = 0;
 };
 
-// The thread, tasks and timers of an EventLoop. One iteration runs the events that are ready, then the timers
-// with delay 0, then the output timers.
+// The thread, descriptors, tasks and timers of an EventLoop. One iteration serves the ready descriptors, the
+// posted tasks, the expired timers, the timers with delay 0, and then the output timers.
 class LoopThread : public EventLoop {
  public:
   explicit LoopThread(std::string name);
 
   void post_task(std::function<void()> task) override;
-  [[nodiscard]] TimePoint get_time() const override { return BootClock::now(); }
+  [[nodiscard]] TimePoint get_time() const override { return read_boot_clock(); }
   [[nodiscard]] WallTime get_wall_time() const override;
   [[nodiscard]] uint64_t generate_random() override { return random_generator_(); }
   void record_commit_activity() override;
@@ -36,53 +39,58 @@ class LoopThread : public EventLoop {
   // With delay 0 it runs last in the iteration.
   [[nodiscard]] std::unique_ptr<Timer> create_output_timer(std::function<void()> callback);
 
-  [[nodiscard]] asio::io_context& get_context() { return context_; }
-  // Whether the thread recently used much of a core. Called on the loop.
-  [[nodiscard]] bool is_busy();
-  // Thread-safe.
-  [[nodiscard]] bool has_commit_activity() const;
+  // `operation` is that of epoll_ctl. After EPOLL_CTL_DEL, `watcher` gets no further call. Returns false if
+  // the kernel lacks the resources.
+  bool change_watch(int operation, const OwnedDescriptor& descriptor, uint32_t events,
+                    DescriptorWatcher* watcher);
 
   void start_thread();
   void stop_thread();
-  // Destroys the pending tasks and handlers. They can own sockets of other loops, so it must be called on all
-  // loops before any is destroyed.
-  void discard_handlers();
+  // Destroys the pending tasks. They can own connections of other loops, so it must be called on all loops
+  // before any is destroyed.
+  void discard_tasks();
 
  private:
   class LoopTimer;
   struct TimerState;
   using TimerQueue = std::vector<std::shared_ptr<TimerState>>;
-  struct Context : asio::io_context {
-    using asio::io_context::io_context;
-    using asio::io_context::shutdown;
-  };
+  static constexpr size_t kMaxEventCount = 256;
 
+  void run_loop();
+  // Returns whether there is work.
+  bool collect_events(bool may_block);
+  void arm_deadline_timer();
   void run_tasks();
-  void enqueue_timer(std::shared_ptr<TimerState> timer);
+  void run_expired_timers(TimePoint now);
   void run_timers(TimerQueue& timers);
-  void finish_iteration();
 
   std::string name_;
-  Context context_{1};
   std::thread thread_;
   clockid_t cpu_clock_ = 0;
   std::atomic<pid_t> thread_id_ = 0;  // 0 until the thread runs and has set cpu_clock_.
   std::mt19937_64 random_generator_;
+  bool is_stopping_ = false;
 
-  std::atomic<TimePoint> commit_time_;
-  std::mutex task_mutex_;
-  std::vector<std::function<void()>> posted_tasks_;
-  bool is_discarding_ = false;
-  std::vector<std::function<void()>> running_tasks_;
+  OwnedDescriptor epoll_;
+  OwnedDescriptor wake_event_;
+  OwnedDescriptor deadline_timer_;
+  std::array<epoll_event, kMaxEventCount> event_buffer_{};
+  std::span<epoll_event> events_;
 
+  // By deadline and by the order of the calls.
+  absl::btree_map<std::pair<TimePoint, uint64_t>, TimerState*> deadlines_;
+  uint64_t schedule_count_ = 0;
+  TimePoint armed_deadline_;  // Of deadline_timer_.
   TimerQueue immediate_timers_;
   TimerQueue output_timers_;
   TimerQueue running_timers_;
-  bool is_finish_posted_ = false;
+  std::vector<std::function<void()>> running_tasks_;
 
-  TimePoint load_sample_time_;
-  Duration load_sample_cpu_time_{};
-  bool is_busy_ = false;
+  std::mutex task_mutex_;
+  std::vector<std::function<void()>> posted_tasks_;
+  std::atomic<bool> has_posted_tasks_ = false;  // Also read without the mutex.
+  bool is_blocking_ = false;                    // Only then does a task need a system call.
+  bool is_discarding_ = false;
 };
 
 }  // namespace redoguard

@@ -14,7 +14,6 @@ constexpr Duration kRunDuration = 1s;
 struct Path {
   const char* name;
   bool is_local = false;
-  bool is_offloaded = false;
   bool uses_tls = false;
 };
 
@@ -37,7 +36,6 @@ void measure_path(TestCluster& cluster, const Path& path, size_t payload_size, i
       IoRuntime::create_for_process(cluster.get_config(), {"a", InstanceId{1}}).value();
   const auto client_runtime =
       IoRuntime::create_for_process(cluster.get_config(), {"a", InstanceId{2}}).value();
-  if (path.is_offloaded) client_runtime->offload_sockets("client");
   EventLoop& loop = (path.is_local ? server_runtime : client_runtime)->create_loop("client");
   std::unique_ptr<Connection> server;
   const auto listener =
@@ -103,8 +101,7 @@ int main() {
   using namespace redoguard;
   TestCluster cluster;
   measure_timer(cluster);
-  for (const Path& path : {Path{"same process", true}, Path{"socket"}, Path{"offloaded", false, true},
-                           Path{"TLS", false, false, true}, Path{"offloaded TLS", false, true, true}}) {
+  for (const Path& path : {Path{"same process", true}, Path{"socket"}, Path{"TLS", false, true}}) {
     measure_path(cluster, path, 64, 1);
     measure_path(cluster, path, 8 * kKibibyte, 64);
     measure_path(cluster, path, 300 * kKibibyte, 8);

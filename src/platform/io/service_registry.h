@@ -8,7 +8,6 @@ namespace redoguard {
 
 struct RegisteredService {
   LoopThread& loop;
-  bool has_offloaded_sockets = false;
   std::function<void(std::unique_ptr<Connection>)> on_accept;
   bool is_listening = true;  // Accessed only on `loop`.
 

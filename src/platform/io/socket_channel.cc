@@ -1,195 +1,123 @@
 #include "platform/io/socket_channel.h"
 
-#include <netinet/tcp.h>
-
-#include <asio/write.hpp>
+#include <sys/socket.h>
 
 namespace redoguard {
 namespace {
 
-constexpr Duration kSetupTimeout = 10s;
-constexpr int kKeepaliveIntervalSeconds = 5;
-constexpr int kDeadPeerTimeoutMilliseconds = 30000;
-// An idle loop with offloaded sockets writes batches up to this size itself, to save the thread switch.
-constexpr size_t kMaxInlineWriteSize = 32 * kKibibyte;
-// Reading pauses while the owner has this much to process.
-constexpr size_t kMaxUndeliveredSize = 32 * kMebibyte;
-constexpr size_t kMaxChunksPerWrite = 512;
-// After this much the loop serves its other sockets, even if a fast reader never lets this one fill.
-constexpr size_t kMaxUninterruptedWriteSize = 8 * kMebibyte;
+constexpr size_t kMaxPiecesPerWrite = 128;
+// Of one socket in one iteration, so that bulk data delays the loop's other work by at most about 0.2 ms.
+constexpr size_t kMaxReadSize = 512 * kKibibyte;
+constexpr size_t kMaxWriteSize = 384 * kKibibyte;
 
 }  // namespace
 
-void configure_socket(TcpSocket& socket) {
-  const auto set_option = [&](int level, int name, int value) {
-    ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerTimeoutMilliseconds);
+SocketChannel::SocketChannel(LoopThread& loop, std::shared_ptr<ReceiveBufferPool> pool)
+    : Channel(loop),
+      parser_(std::move(pool)),
+      input_timer_(loop.create_timer([this] { read_messages(); })),
+      output_timer_(loop.create_output_timer([this] { write_messages(); })) {}
+
+void SocketChannel::start_transfer(AuthenticatedSocket socket) {
+  if (is_closed()) return;
+  on_cancellation_ = nullptr;
+  socket_ = std::move(socket);
+  watched_events_ = EPOLLIN;
+  if (!get_loop().change_watch(EPOLL_CTL_ADD, socket_.descriptor, watched_events_, this))
+    return fail_channel();
+  input_timer_->start_after(0ns);
+  output_timer_->start_after(0ns);
 }
 
-SocketChannel::SocketChannel(LoopThread& owner_loop, LoopThread& socket_loop,
-                             std::shared_ptr<ReceiveBufferPool> pool)
-    : owner_loop_(owner_loop),
-      socket_loop_(socket_loop),
-      stream_(socket_loop.get_context()),
-      parser_(std::move(pool)) {}
-
-std::unique_ptr<Connection> SocketChannel::create_connection() {
-  return std::make_unique<BatchedConnection>(owner_loop_, inbox_, shared_from_this());
+void SocketChannel::send_message(Message message) {
+  if (watched_events_ == EPOLLIN) output_timer_->start_after(0ns);
+  output_.append_message(std::move(message));
 }
 
-void SocketChannel::start_setup_timeout() {
-  setup_timer_ = socket_loop_.create_timer([this] { fail_channel(); });
-  setup_timer_->start_after(kSetupTimeout);
-}
-
-void SocketChannel::start_transfer() {
-  if (has_failed_) return;
-  setup_timer_.reset();
-  if (stream_.tls) {
-    encryptor_.emplace(stream_.tls->native_handle());
-  } else {
-    plain_descriptor_ = stream_.socket.native_handle();
-  }
-  is_writable_ = true;
-  write_queued();
-  read_next();
-}
-
-void SocketChannel::fail_channel() {
-  if (std::exchange(has_failed_, true)) return;
-  setup_timer_.reset();
-  // Closing here would let the owner's inline write reach a reused descriptor.
-  std::error_code error;
-  stream_.socket.shutdown(TcpSocket::shutdown_both, error);
-  stream_.socket.cancel(error);
-  owner_loop_.post_task([inbox = inbox_] { inbox->deliver_close(); });
+size_t SocketChannel::get_queued_size() const {
+  return output_.get_size() + (socket_.tls ? socket_.tls->get_output().size() : 0);
 }
 
 void SocketChannel::close_transport() {
-  socket_loop_.post_task([self = shared_from_this()] {
-    self->has_failed_ = true;
-    self->setup_timer_.reset();
-    std::error_code error;
-    self->stream_.socket.close(error);
-  });
+  if (on_cancellation_) std::exchange(on_cancellation_, nullptr)();
+  if (watched_events_ != 0) get_loop().change_watch(EPOLL_CTL_DEL, socket_.descriptor, 0, this);
+  socket_ = {};
+  output_ = {};
+  input_timer_.reset();
+  output_timer_.reset();
 }
 
-void SocketChannel::read_next() {
-  if (has_failed_) return;
-  const std::span<char> buffer = parser_.prepare_buffer();
-  stream_.visit_stream([&](auto& stream) {
-    stream.async_read_some(asio::buffer(buffer.data(), buffer.size()),
-                           [self = shared_from_this()](std::error_code error, size_t size) {
-                             if (error) return self->fail_channel();
-                             ++self->read_count_;
-                             self->deliver_batch(self->parser_.commit_bytes(size));
-                           });
-  });
+void SocketChannel::process_events(uint32_t events) {
+  if ((events & EPOLLOUT) != 0) output_timer_->start_after(0ns);
+  if ((events & ~EPOLLOUT) != 0) read_messages();
 }
 
-void SocketChannel::deliver_batch(MessageBatch batch) {
-  const size_t size = batch.get_encoded_size();
-  if (size == 0) return read_next();
-  if (&owner_loop_ == &socket_loop_) {
-    inbox_->deliver_batch(std::move(batch));
-    return read_next();
+void SocketChannel::read_messages() {
+  const auto self = shared_from_this();
+  for (size_t total_size = 0; total_size < kMaxReadSize;) {
+    const std::span<char> buffer = parser_.prepare_buffer();
+    const std::optional<size_t> size = read_bytes(buffer);
+    if (!size) return fail_channel();
+    if (*size == 0) return;
+    ++read_count_;
+    total_size += *size;
+    parser_.commit_bytes(*size);
+    while (const std::optional<Message> message = parser_.take_message()) deliver_message(*message);
+    if (is_closed()) return;
+    const bool may_have_input = socket_.tls ? socket_.tls->has_buffered_input() : *size == buffer.size();
+    if (!may_have_input) return;
   }
-  if (owner_loop_.has_commit_activity()) socket_loop_.record_commit_activity();
-  const bool is_paused = (undelivered_size_ += size) > kMaxUndeliveredSize;
-  owner_loop_.post_task([self = shared_from_this(), batch = std::move(batch), size, is_paused]() mutable {
-    self->undelivered_size_ -= size;
-    if (is_paused) self->socket_loop_.post_task([self] { self->read_next(); });
-    self->inbox_->deliver_batch(std::move(batch));
-  });
-  if (!is_paused) read_next();
+  if (socket_.tls) input_timer_->start_after(0ns);
 }
 
-void SocketChannel::send_batch(MessageBatch batch) {
-  const size_t size = batch.get_encoded_size();
-  const bool was_idle = queued_size_.fetch_add(size) == 0;
-  if (&owner_loop_ == &socket_loop_) {
-    if (has_failed_) return;
-    std::move(batch).append_encoding(output_);
-    return write_queued();
+std::optional<size_t> SocketChannel::read_bytes(std::span<char> buffer) const {
+  if (socket_.tls) {
+    const Result<size_t> size = socket_.tls->read_bytes(buffer);
+    return size ? std::optional(*size) : std::nullopt;
   }
-  auto chunks = std::make_shared<std::deque<SharedBytes>>();
-  std::move(batch).append_encoding(*chunks);
-  const int descriptor = plain_descriptor_;
-  if (was_idle && descriptor >= 0 && size <= kMaxInlineWriteSize && !owner_loop_.is_busy() &&
-      write_chunks(descriptor, *chunks) == 0) {
-    return;
+  const ssize_t size = ::recv(socket_.descriptor.get_number(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (size > 0) return size;
+  return size < 0 && errno == EAGAIN ? std::optional<size_t>(0) : std::nullopt;
+}
+
+void SocketChannel::write_messages() {
+  const std::optional<size_t> size = get_queued_size() == 0 ? 0 : write_bytes();
+  // The read side then reports the failure, once it has delivered what the peer sent.
+  if (!size) ::shutdown(socket_.descriptor.get_number(), SHUT_RDWR);
+  const uint32_t events = size && get_queued_size() != 0 ? EPOLLIN | EPOLLOUT : EPOLLIN;
+  if (std::exchange(watched_events_, events) != events)
+    get_loop().change_watch(EPOLL_CTL_MOD, socket_.descriptor, events, this);
+}
+
+std::optional<size_t> SocketChannel::write_bytes() {
+  std::array<ByteSpan, kMaxPiecesPerWrite> piece_buffer;
+  const std::span pieces = std::span(piece_buffer).first(output_.list_pieces(piece_buffer));
+  if (!socket_.tls) {
+    const std::optional<size_t> size = write_pieces(pieces, kMaxWriteSize);
+    output_.consume_bytes(size.value_or(0));
+    return size;
   }
-  socket_loop_.post_task([self = shared_from_this(), chunks = std::move(chunks)] {
-    if (self->has_failed_) return;
-    std::ranges::move(*chunks, std::back_inserter(self->output_));
-    self->write_queued();
-  });
-}
-
-void SocketChannel::write_queued() {
-  if (!is_writable_ || has_failed_ || output_.empty()) return;
-  if (stream_.tls) return write_queued_tls();
-  const int error_number = write_chunks(stream_.socket.native_handle(), output_);
-  if (error_number == 0) return;
-  is_writable_ = false;
-  if (error_number != EAGAIN) return stop_writing();
-  stream_.socket.async_wait(TcpSocket::wait_write, [self = shared_from_this()](std::error_code error) {
-    if (error) return self->fail_channel();
-    self->is_writable_ = true;
-    self->write_queued();
-  });
-}
-
-void SocketChannel::write_queued_tls() {
-  size_t plaintext_size = 0;
-  const ByteSpan ciphertext = encryptor_->encrypt_chunks(output_, plaintext_size);
-  if (ciphertext.empty()) return fail_channel();
-  is_writable_ = false;
-  const auto continue_until_done = [](std::error_code error, size_t) { return error ? 0 : SIZE_MAX; };
-  asio::async_write(stream_.socket, asio::buffer(ciphertext), continue_until_done,
-                    [self = shared_from_this(), plaintext_size](std::error_code error, size_t) {
-                      if (error) return self->stop_writing();
-                      self->consume_chunks(self->output_, plaintext_size);
-                      self->is_writable_ = true;
-                      self->write_queued();
-                    });
-}
-
-// The read side then reports the failure, once it has delivered what the peer sent.
-void SocketChannel::stop_writing() {
-  std::error_code error;
-  stream_.socket.shutdown(TcpSocket::shutdown_both, error);
-}
-
-int SocketChannel::write_chunks(int descriptor, std::deque<SharedBytes>& chunks) {
-  std::array<iovec, kMaxChunksPerWrite> vectors;
-  size_t total_size = 0;
-  while (!chunks.empty()) {
-    if (total_size >= kMaxUninterruptedWriteSize) return EAGAIN;
-    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(chunks.size(), vectors.size())};
-    for (size_t index = 0; index < message.msg_iovlen; ++index) {
-      vectors[index] = {const_cast<char*>(chunks[index].data()), chunks[index].size()};
-    }
-    const ssize_t written_size = ::sendmsg(descriptor, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (written_size < 0) return errno;
-    consume_chunks(chunks, written_size);
-    total_size += written_size;
+  if (socket_.tls->get_output().empty()) {
+    const Result<size_t> plaintext_size = socket_.tls->encrypt_pieces(pieces, kMaxWriteSize);
+    if (!plaintext_size) return std::nullopt;
+    output_.consume_bytes(*plaintext_size);
   }
-  return 0;
+  const std::optional<size_t> size = write_pieces(std::array{socket_.tls->get_output()}, SIZE_MAX);
+  socket_.tls->consume_output(size.value_or(0));
+  return size;
 }
 
-void SocketChannel::consume_chunks(std::deque<SharedBytes>& chunks, size_t size) {
-  queued_size_ -= size;
-  while (size != 0 && size >= chunks.front().size()) {
-    size -= chunks.front().size();
-    chunks.pop_front();
+std::optional<size_t> SocketChannel::write_pieces(std::span<const ByteSpan> pieces, size_t max_size) const {
+  std::array<iovec, kMaxPiecesPerWrite> vectors;
+  msghdr message{.msg_iov = vectors.data()};
+  for (; message.msg_iovlen < pieces.size() && max_size != 0; ++message.msg_iovlen) {
+    const ByteSpan piece = pieces[message.msg_iovlen].substr(0, max_size);
+    vectors[message.msg_iovlen] = {const_cast<char*>(piece.data()), piece.size()};
+    max_size -= piece.size();
   }
-  if (size != 0) chunks.front() = chunks.front().get_slice(size);
+  const ssize_t size = ::sendmsg(socket_.descriptor.get_number(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  return errno == EAGAIN ? std::optional<size_t>(0) : std::nullopt;
 }
 
 }  // namespace redoguard

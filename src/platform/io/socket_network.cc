@@ -3,7 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/connect.hpp>
+#include <asio/post.hpp>
 #include <asio/read.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "platform/io/context_thread.h"
 
 namespace redoguard {
 namespace {
@@ -11,165 +15,178 @@ namespace {
 using asio::ip::tcp;
 
 constexpr long kMaxPendingClientCount = 1024;
-constexpr Duration kHelloTimeout = 10s;
+constexpr Duration kSetupTimeout = 10s;
 constexpr Duration kAcceptRetryInterval = 10ms;
-
-std::string format_address(const tcp::endpoint& address) {
-  return format_endpoint({address.address().to_string(), address.port()});
-}
 
 }  // namespace
 
-struct SocketNetwork::PendingClient {
-  PendingClient(asio::io_context& context, std::shared_ptr<const void> client_token)
-      : socket(context), token(std::move(client_token)) {}
+// A connection before it is authenticated. Its pending operation owns it.
+struct SocketNetwork::Setup : std::enable_shared_from_this<Setup> {
+  // The socket is nullptr after a failure.
+  using Callback = std::function<void(std::shared_ptr<AuthenticatedSocket>)>;
 
-  TcpSocket socket;
-  std::shared_ptr<const void> token;
+  explicit Setup(asio::io_context& context) : stream{TcpSocket(context)}, timer(context) {}
+
+  void start_timeout() {
+    timer.expires_after(kSetupTimeout);
+    timer.async_wait([weak_self = weak_from_this()](std::error_code) {
+      if (const auto self = weak_self.lock()) self->end_setup(false);
+    });
+  }
+
+  // Only the first call runs the callback.
+  void end_setup(bool is_authenticated) {
+    std::error_code error;
+    std::shared_ptr<AuthenticatedSocket> socket;
+    if (is_authenticated) {
+      socket = std::make_shared<AuthenticatedSocket>(
+          AuthenticatedSocket{OwnedDescriptor(stream.socket.release(error)), std::move(stream.tls)});
+    }
+    // A TLS session may still read the descriptor, so its number must not be reused yet.
+    stream.socket.shutdown(TcpSocket::shutdown_both, error);
+    stream.socket.cancel(error);
+    if (callback) std::exchange(callback, nullptr)(std::move(socket));
+  }
+
+  SocketStream stream;
   tcp::endpoint address;
   Hello hello;
-  std::unique_ptr<Timer> timeout_timer;
+  std::shared_ptr<const void> token;
+  Callback callback;
+
+  asio::steady_timer timer;
 };
 
-SocketNetwork::SocketNetwork(std::unique_ptr<Authenticator> authenticator, ServiceRegistry& registry,
-                             std::vector<LoopThread*> network_loops)
-    : authenticator_(std::move(authenticator)),
-      registry_(registry),
-      network_loops_(std::move(network_loops)) {}
+SocketNetwork::SocketNetwork(std::unique_ptr<Authenticator> authenticator, ServiceRegistry& registry)
+    : authenticator_(std::move(authenticator)), registry_(registry) {}
 
-SocketNetwork::ChannelPointer SocketNetwork::create_channel(LoopThread& loop, bool is_offloaded) {
-  LoopThread* socket_loop = &loop;
-  if (is_offloaded && !network_loops_.empty()) {
-    socket_loop = network_loops_[offloaded_socket_count_++ % network_loops_.size()];
-  }
-  return std::make_shared<SocketChannel>(loop, *socket_loop, pool_);
+void SocketNetwork::start_thread() { thread_ = start_context_thread(context_, "handshake"); }
+
+void SocketNetwork::stop_thread() {
+  context_.stop();
+  if (thread_.joinable()) thread_.join();
 }
 
-std::unique_ptr<Connection> SocketNetwork::open_connection(LoopThread& loop, bool is_offloaded,
-                                                           const Result<Endpoint>& endpoint,
+std::unique_ptr<Connection> SocketNetwork::open_connection(LoopThread& loop, const Result<Endpoint>& endpoint,
                                                            const Hello& hello) {
-  const ChannelPointer channel = create_channel(loop, is_offloaded);
-  channel->get_socket_loop().post_task([this, channel, endpoint, hello] {
-    channel->start_setup_timeout();
-    if (endpoint) return resolve_endpoint(channel, *endpoint, hello);
+  const auto channel = std::make_shared<SocketChannel>(loop, pool_);
+  auto setup = std::make_shared<Setup>(context_);
+  setup->hello = hello;
+  setup->callback = [channel](const std::shared_ptr<AuthenticatedSocket>& socket) {
+    channel->get_loop().post_task([channel, socket] {
+      socket ? channel->start_transfer(std::move(*socket)) : channel->fail_channel();
+    });
+  };
+  channel->handle_cancellation([this, weak_setup = std::weak_ptr(setup)] {
+    asio::post(context_, [weak_setup] {
+      if (const auto cancelled = weak_setup.lock()) cancelled->end_setup(false);
+    });
+  });
+  asio::post(context_, [this, setup = std::move(setup), endpoint] {
+    setup->start_timeout();
+    if (endpoint) return resolve_endpoint(setup, *endpoint);
     log_failure("an unknown process", endpoint.error());
-    channel->fail_channel();
+    setup->end_setup(false);
   });
   return channel->create_connection();
 }
 
-void SocketNetwork::resolve_endpoint(const ChannelPointer& channel, const Endpoint& endpoint,
-                                     const Hello& hello) {
+void SocketNetwork::resolve_endpoint(const SetupPointer& setup, const Endpoint& endpoint) {
   std::error_code parse_error;
   const asio::ip::address address = asio::ip::make_address(endpoint.host, parse_error);
-  if (!parse_error) return connect_channel(channel, {tcp::endpoint(address, endpoint.port)}, hello);
-  auto resolver = std::make_shared<tcp::resolver>(channel->get_socket_loop().get_context());
-  resolver->async_resolve(endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service,
-                          [this, resolver, channel, endpoint, hello](
-                              std::error_code error, const tcp::resolver::results_type& results) {
-                            if (error)
-                              log_failure(format_endpoint(endpoint), {ErrorCode::kNotFound, error.message()});
-                            connect_channel(channel, {results.begin(), results.end()}, hello);
-                          });
+  if (!parse_error) return connect_socket(setup, {tcp::endpoint(address, endpoint.port)});
+  auto resolver = std::make_shared<tcp::resolver>(context_);
+  resolver->async_resolve(
+      endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service,
+      [this, resolver, setup, endpoint](std::error_code error, const tcp::resolver::results_type& results) {
+        if (error) log_failure(format_endpoint(endpoint), {ErrorCode::kNotFound, error.message()});
+        connect_socket(setup, {results.begin(), results.end()});
+      });
 }
 
-void SocketNetwork::connect_channel(const ChannelPointer& channel,
-                                    const std::vector<tcp::endpoint>& addresses, const Hello& hello) {
-  if (channel->has_failed()) return;
-  asio::async_connect(channel->get_stream().socket, addresses,
-                      [this, channel, hello](std::error_code error, const tcp::endpoint& address) {
-                        if (error || channel->has_failed()) return channel->fail_channel();
-                        configure_socket(channel->get_stream().socket);
+void SocketNetwork::connect_socket(const SetupPointer& setup, const std::vector<tcp::endpoint>& addresses) {
+  const auto is_pending = [setup](const std::error_code&, const tcp::endpoint&) {
+    return setup->callback != nullptr;
+  };
+  asio::async_connect(setup->stream.socket, addresses, is_pending,
+                      [this, setup](std::error_code error, const tcp::endpoint& address) {
+                        if (error) return setup->end_setup(false);
+                        setup->address = address;
+                        configure_socket(setup->stream.socket);
                         authenticator_->authenticate_to_server(
-                            channel->get_stream(), hello, [this, channel, address](Result<> result) {
-                              if (result) return channel->start_transfer();
-                              log_failure(format_address(address), result.error());
-                              channel->fail_channel();
-                            });
+                            setup->stream, setup->hello,
+                            std::bind_front(&SocketNetwork::finish_setup, this, setup));
                       });
 }
 
-Result<> SocketNetwork::listen_on_endpoint(LoopThread& accept_loop, const Endpoint& endpoint,
-                                           const ProcessName& process) {
+Result<> SocketNetwork::listen_on_endpoint(const Endpoint& endpoint, const ProcessName& process) {
   try {
-    tcp::resolver resolver(accept_loop.get_context());
+    tcp::resolver resolver(context_);
     const auto addresses =
         resolver.resolve(endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service);
-    acceptor_.emplace(accept_loop.get_context(), addresses.begin()->endpoint());
+    acceptor_.emplace(context_, addresses.begin()->endpoint());
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::kUnavailable, "{} cannot listen on {}: {}", format_process_name(process),
                       format_endpoint(endpoint), error.code().message());
   }
   process_ = process;
-  accept_loop_ = &accept_loop;
-  accept_retry_timer_ = accept_loop.create_timer([this] { accept_next(); });
   accept_next();
   return {};
 }
 
 void SocketNetwork::accept_next() {
-  if (pending_client_token_.use_count() > kMaxPendingClientCount) {
-    return accept_retry_timer_->start_after(kAcceptRetryInterval);
-  }
-  auto client = std::make_shared<PendingClient>(accept_loop_->get_context(), pending_client_token_);
-  acceptor_->async_accept(client->socket, client->address, [this, client](std::error_code error) {
+  if (pending_client_token_.use_count() > kMaxPendingClientCount) return retry_accept();
+  const auto setup = std::make_shared<Setup>(context_);
+  setup->token = pending_client_token_;
+  acceptor_->async_accept(setup->stream.socket, setup->address, [this, setup](std::error_code error) {
     if (error) {
       log_failure("a client", {ErrorCode::kIoError, "accept failed: " + error.message()});
-      return accept_retry_timer_->start_after(kAcceptRetryInterval);
+      return retry_accept();
     }
-    read_hello(client);
+    configure_socket(setup->stream.socket);
+    setup->start_timeout();
+    asio::async_read(setup->stream.socket, asio::buffer(&setup->hello, sizeof(Hello)),
+                     [this, setup](std::error_code read_error, size_t) {
+                       if (!read_error) authenticate_client(setup);
+                     });
     accept_next();
   });
 }
 
-void SocketNetwork::read_hello(const std::shared_ptr<PendingClient>& client) {
-  configure_socket(client->socket);
-  client->timeout_timer = accept_loop_->create_timer([&socket = client->socket] {
-    std::error_code error;
-    socket.close(error);
-  });
-  client->timeout_timer->start_after(kHelloTimeout);
-  asio::async_read(client->socket, asio::buffer(&client->hello, sizeof(Hello)),
-                   [this, client](std::error_code error, size_t) {
-                     client->timeout_timer.reset();
-                     if (!error) dispatch_client(client);
-                   });
+void SocketNetwork::retry_accept() {
+  const auto timer = std::make_shared<asio::steady_timer>(context_, kAcceptRetryInterval);
+  timer->async_wait([this, timer](std::error_code) { accept_next(); });
 }
 
-void SocketNetwork::dispatch_client(const std::shared_ptr<PendingClient>& client) {
-  if (auto result = authenticator_->check_hello(client->hello, process_, client->address.address());
-      !result) {
-    return log_failure(format_address(client->address), result.error());
-  }
-  const auto service = registry_.find_service(client->hello.service);
+void SocketNetwork::authenticate_client(const SetupPointer& setup) {
+  if (const auto result = authenticator_->check_hello(setup->hello, process_, setup->address.address());
+      !result)
+    return finish_setup(setup, result);
+  const auto service = registry_.find_service(setup->hello.service);
   if (!service) return;
-  const ChannelPointer channel = create_channel(service->loop, service->has_offloaded_sockets);
-  std::error_code error;
-  const int descriptor = client->socket.release(error);
-  if (error) return;
-  auto on_authenticated = [this, service, channel, client](Result<> result) {
-    if (!result) {
-      log_failure(format_address(client->address), result.error());
-      return channel->fail_channel();
-    }
-    // Transfer starts after on_accept has set the handlers.
-    service->loop.post_task([service, channel] {
+  setup->callback = [this, service,
+                     token = setup->token](const std::shared_ptr<AuthenticatedSocket>& socket) {
+    if (!socket) return;
+    service->loop.post_task([this, service, token, socket] {
+      const auto channel = std::make_shared<SocketChannel>(service->loop, pool_);
       service->accept_connection(channel->create_connection());
-      channel->get_socket_loop().post_task([channel] { channel->start_transfer(); });
+      channel->start_transfer(std::move(*socket));
     });
   };
-  channel->get_socket_loop().post_task([this, channel, client, descriptor, on_authenticated] {
-    std::error_code assign_error;
-    channel->get_stream().socket.assign(client->address.protocol(), descriptor, assign_error);
-    if (assign_error) return static_cast<void>(::close(descriptor));
-    channel->start_setup_timeout();
-    authenticator_->authenticate_client(channel->get_stream(), client->hello, on_authenticated);
-  });
+  authenticator_->authenticate_client(setup->stream, setup->hello,
+                                      std::bind_front(&SocketNetwork::finish_setup, this, setup));
+}
+
+void SocketNetwork::finish_setup(const SetupPointer& setup, const Result<>& result) {
+  if (!result)
+    log_failure(format_endpoint({setup->address.address().to_string(), setup->address.port()}),
+                result.error());
+  setup->end_setup(result.has_value());
 }
 
 void SocketNetwork::log_failure(std::string_view peer, const Error& error) {
-  const TimePoint now = BootClock::now();
-  if (error.code == ErrorCode::kUnavailable || now - last_log_time_.load() < 1s) return;
+  const TimePoint now = read_boot_clock();
+  if (error.code == ErrorCode::kUnavailable || now - last_log_time_ < 1s) return;
   last_log_time_ = now;
   spdlog::warn("no internal connection with {}: {}", peer, error.message);
 }

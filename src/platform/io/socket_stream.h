@@ -2,26 +2,32 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
-#include <asio/ssl.hpp>
-#include <optional>
+
+#include "platform/io/tls_session.h"
 
 namespace redoguard {
 
 using TcpSocket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 using TcpAcceptor = asio::basic_socket_acceptor<asio::ip::tcp, asio::io_context::executor_type>;
 
-// A TCP connection that may have switched to TLS.
+// A TCP connection during its handshake.
 struct SocketStream {
-  explicit SocketStream(asio::io_context& context) : socket(context) {}
-
-  template <typename Operation>
-  void visit_stream(Operation operation) {
-    if (tls) return operation(*tls);
-    operation(socket);
-  }
-
   TcpSocket socket;
-  std::optional<asio::ssl::stream<TcpSocket&>> tls;
+  std::unique_ptr<TlsSession> tls;
 };
+
+// Disables Nagle's algorithm, and makes the kernel close the connection to a dead peer.
+inline void configure_socket(TcpSocket& socket) {
+  constexpr int kKeepaliveIntervalSeconds = 5;
+  constexpr int kDeadPeerTimeoutMilliseconds = 30000;
+  const auto set_option = [&](int level, int name, int value) {
+    ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerTimeoutMilliseconds);
+}
 
 }  // namespace redoguard

@@ -1,4 +1,4 @@
-#include "platform/io/message_batch.h"
+#include "platform/io/message_parser.h"
 
 #include <gtest/gtest.h>
 
@@ -12,29 +12,27 @@ TEST(MessageParserTest, RestoresMessagesFromAnySegmentation) {
     std::mt19937 random(seed);
     const auto draw_size = [&] { return random() % (1U << (random() % 20)); };
     std::vector<std::pair<Bytes, Bytes>> expected_messages;
-    MessageBatch batch;
-    for (int index = 0; index < 60; ++index) {
-      const auto& [header, payload] =
-          expected_messages.emplace_back(Bytes(draw_size(), index), Bytes(draw_size(), ~index));
-      batch.append_message({1, 0, header, SharedBytes(payload)});
-    }
-    std::deque<SharedBytes> chunks;
-    std::move(batch).append_encoding(chunks);
-    Bytes stream;
-    for (const SharedBytes& chunk : chunks) stream += chunk.get_span();
-
-    MessageParser parser(std::make_shared<ReceiveBufferPool>());
     // Keeping the payloads shows that later reads do not overwrite them.
     std::vector<std::pair<Bytes, SharedBytes>> actual_messages;
-    for (size_t offset = 0; offset < stream.size();) {
+    MessageQueue queue;
+    MessageParser parser(std::make_shared<ReceiveBufferPool>());
+    for (int index = 0; index < 60 || queue.get_size() != 0;) {
+      for (; index < 60 && (queue.get_size() == 0 || random() % 40 < seed); ++index) {
+        const auto& [header, payload] =
+            expected_messages.emplace_back(Bytes(draw_size(), index), Bytes(draw_size(), ~index));
+        queue.append_message({1, 0, header, SharedBytes(payload)});
+      }
       const std::span<char> buffer = parser.prepare_buffer();
       ASSERT_FALSE(buffer.empty());
-      const size_t size = stream.copy(buffer.data(), std::min(buffer.size(), draw_size() + 1), offset);
-      offset += size;
-      parser.commit_bytes(size).visit_messages([&](const Message& message) {
-        actual_messages.emplace_back(message.header, message.payload);
-        return true;
-      });
+      const size_t max_size = std::min(buffer.size(), draw_size() + 1);
+      size_t size = 0;
+      std::array<ByteSpan, 5> pieces;
+      for (const ByteSpan piece : std::span(pieces).first(queue.list_pieces(pieces)))
+        size += piece.copy(buffer.data() + size, max_size - size);
+      queue.consume_bytes(size);
+      parser.commit_bytes(size);
+      while (const auto message = parser.take_message())
+        actual_messages.emplace_back(message->header, message->payload);
     }
     ASSERT_EQ(actual_messages.size(), expected_messages.size()) << "seed=" << seed;
     for (size_t index = 0; index < actual_messages.size(); ++index) {

@@ -1,0 +1,108 @@
+#include "platform/io/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "common/base/check.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+// TLS 1.3 allows 2^24.5 records per AES-GCM key, and OpenSSL never updates a key by itself. This limit is low
+// enough that a message of 40 MiB, as in the tests, crosses an update.
+constexpr uint64_t kRecordsPerKey = 2048;
+
+// BIO_s_mem would also clear each byte before and after its use.
+BIO* create_output_bio(Bytes& output) {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "output");
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<Bytes*>(BIO_get_data(bio))->append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(method,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  REDOGUARD_CHECK(bio != nullptr);
+  BIO_set_data(bio, &output);
+  BIO_set_init(bio, 1);
+  return bio;
+}
+
+}  // namespace
+
+TlsSession::TlsSession(SSL_CTX* context, int descriptor, bool is_server) : session_(SSL_new(context)) {
+  REDOGUARD_CHECK(session_ != nullptr);
+  SSL_set_bio(session_, BIO_new_socket(descriptor, BIO_NOCLOSE), create_output_bio(output_));
+  SSL_set_read_ahead(session_, 1);
+  // Messages carry their sizes, so a truncation needs no close_notify to be noticed.
+  SSL_set_options(session_, SSL_OP_IGNORE_UNEXPECTED_EOF);
+  (is_server ? SSL_set_accept_state : SSL_set_connect_state)(session_);
+}
+
+TlsSession::~TlsSession() { SSL_free(session_); }
+
+Result<bool> TlsSession::continue_handshake() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(session_);
+  if (result == 1) return true;
+  return check_failure(result).map([] { return false; });
+}
+
+Result<size_t> TlsSession::read_bytes(std::span<char> buffer) {
+  ERR_clear_error();
+  size_t size = 0;
+  const int result = SSL_read_ex(session_, buffer.data(), buffer.size(), &size);
+  if (result == 1) return size;
+  return check_failure(result).map([] { return size_t{0}; });
+}
+
+bool TlsSession::has_buffered_input() const { return SSL_has_pending(session_) == 1; }
+
+Result<size_t> TlsSession::encrypt_pieces(std::span<const ByteSpan> pieces, size_t max_size) {
+  size_t size = 0;
+  bool is_written = true;
+  for (ByteSpan piece : pieces) {
+    piece = piece.substr(0, max_size - size);
+    size += piece.size();
+    while (!piece.empty() && is_written) {
+      const ByteSpan part = piece.substr(0, kRecordSize - partial_record_.size());
+      piece.remove_prefix(part.size());
+      const ByteSpan record = part.size() == kRecordSize ? part : ByteSpan(partial_record_.append(part));
+      if (record.size() == kRecordSize) is_written = write_record(record);
+    }
+  }
+  if (is_written && (partial_record_.empty() || write_record(partial_record_))) return size;
+  return make_error(ErrorCode::kUnavailable, "the TLS session has failed");
+}
+
+void TlsSession::consume_output(size_t size) {
+  output_offset_ += size;
+  if (output_offset_ < output_.size()) return;
+  output_.clear();
+  output_offset_ = 0;
+}
+
+bool TlsSession::write_record(ByteSpan plaintext) {
+  if (++record_count_ % kRecordsPerKey == 0 && SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+    return false;
+  }
+  const int size = static_cast<int>(plaintext.size());
+  const bool is_written = SSL_write(session_, plaintext.data(), size) == size;
+  partial_record_.clear();
+  return is_written;
+}
+
+Result<> TlsSession::check_failure(int result) const {
+  const int error = SSL_get_error(session_, result);
+  if (error == SSL_ERROR_WANT_READ) return {};
+  const char* reason = error == SSL_ERROR_SSL ? ERR_reason_error_string(ERR_peek_error()) : nullptr;
+  ERR_clear_error();
+  if (reason == nullptr) return make_error(ErrorCode::kUnavailable, "connection closed");
+  return make_error(ErrorCode::kInvalidArgument, "{}", reason);
+}
+
+}  // namespace redoguard
