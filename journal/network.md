@@ -33,6 +33,33 @@ TLS 1.3 with AES-128-GCM, one connection, the loop doing its own I/O:
 18%. The profile then showed the receiver as the limit: asio reads 17 KB per system call, and the benchmark answers each read.
 The cipher alone runs at 3,970 MB/s (`openssl speed`). The next steps would be a read path without asio, or kernel TLS.
 
+## Version 0.4.0: epoll instead of asio
+
+The log loop now does its own socket I/O, so the network threads of the first section are deleted. What remained was asio's cost per message, read from its source:
+a read that fails with EAGAIN after each successful one, a further pass through `epoll_wait` for each posted handler, and two copies of all TLS input.
+The loops now call `epoll_wait` themselves. asio remains for connecting, accepting and the handshake, on one thread per process.
+
+Three alternating runs of `network_benchmark` at a load average of 26 to 28. Cells are messages per second, and in parentheses the sender's CPU time per message in µs.
+
+| Path | asio | epoll |
+|---|---|---|
+| Socket, 64 bytes, one in flight | 24,616 (18); 9,866 (39); 25,228 (19) | 37,901 (13); 36,347 (14); 9,597 (40) |
+| Socket, 8 KiB | 177,283 (3.7); 267,472 (1.8); 212,406 (4.4) | 352,333 (1.5); 237,568 (2.2); 263,169 (3.6) |
+| Socket, 300 KiB | 6,368; 5,678; 5,148 | 6,962; 4,951; 5,809 |
+| TLS, 8 KiB | 31,735 (26); 22,049 (23); 38,495 (25) | 37,941 (11); 63,140 (13); 69,952 (14) |
+| TLS, 300 KiB | 1,318; 1,242; 1,647 | 1,293; 1,817; 2,202 |
+
+The first row has two modes, probably by whether both threads shared a core. In the fast one a message costs 28% less; in the slow one the wake-up hides the gain.
+Plaintext bulk data gained nothing measurable, because it is the kernel's copy. With TLS, 44% of the samples are now in libcrypto, 43% in the kernel and 9% in libc, mostly copies.
+
+Not built:
+
+- **One copy for TLS output.** OpenSSL copies the plaintext into its record, and we copy the record into the batch. Avoiding the second copy costs a system call per 16 KiB. This kernel has no TLS offload.
+- **Vectored payloads.** The only joined payload on the commit path was the receiver's append, which [direct shipping](flow-control.md) removed.
+
+With one thread per pair of sites, two proxies carried 450 MB/s each at 66 to 72% of a core. The median round trips were 2.24 and 31.97 ms in one run, and 5.76 and 30.40 ms
+in another under `perf`, both at a load average near 40 without dedicated cores.
+
 ## Telling the proxy who is talking
 
 A link condition applies to a pair of processes. A port for each pair would take over a hundred ports per cluster. Instead each
