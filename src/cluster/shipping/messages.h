@@ -142,16 +142,4 @@ struct FramesStored {
   SharedBytes frames;  // In FrameLayout::kWithoutValues. Empty if the receiver does not keep up.
 };
 
-// Unused.
-struct RelayFrames {
-  static constexpr uint16_t kType = 405;
-  std::string site;
-};
-
-// Unused.
-struct RelayedAcknowledgement {
-  static constexpr uint16_t kType = 406;
-  std::string site;
-};
-
 }  // namespace redoguard

@@ -5,15 +5,8 @@
 #include <vector>
 
 #include "cluster/shipping/settings.h"
-#include "common/base/identifiers.h"
 
 namespace redoguard {
-
-// Unused.
-struct PeerLinkDelay {
-  InstanceId instance;
-  Duration delay;
-};
 
 using RouteIndex = uint32_t;
 inline constexpr RouteIndex kDirectRoute = 0;

@@ -86,7 +86,7 @@ void Shipper::send_report() {
   link_.send_report(report);
 }
 
-void Shipper::maintain_link(std::span<const PeerLinkDelay> /*unused*/) {
+void Shipper::maintain_link() {
   const TimePoint now = loop_.get_time();
   const uint64_t backlog_size = get_backlog_size();
   link_.maintain_routes(backlog_size > 0);

@@ -17,8 +17,6 @@ class ShipperHost {
   [[nodiscard]] virtual ShipperState get_shipper_state(const std::string& site) const = 0;
   // Only acknowledgements of the own database, epoch and history arrive here.
   virtual void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) = 0;
-  // Unused.
-  [[nodiscard]] virtual RpcClient* find_peer_client(InstanceId /*instance*/) { return nullptr; }
 };
 
 // Ships the streams that one primary instance writes to one standby, from wherever they end there.
@@ -33,12 +31,7 @@ class Shipper {
   // Call it when the tail of `stream` has advanced.
   void ship_stream(StreamIndex stream);
   // Call it every few milliseconds.
-  void maintain_link(std::span<const PeerLinkDelay> unused = {});
-
-  // Unused.
-  void relay_frames(const RelayFrames&) {}
-  void process_relayed_acknowledgement(const RelayedAcknowledgement&) {}
-  [[nodiscard]] std::optional<Duration> get_link_delay() const { return std::nullopt; }
+  void maintain_link();
 
   // If commits wait for this standby: how many bytes of redo the instance may issue beyond its RecentFrames.
   [[nodiscard]] uint64_t get_commit_credit() const { return backlog_limit_.get_credit(get_backlog_size()); }

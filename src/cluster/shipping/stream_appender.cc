@@ -8,7 +8,6 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kReopenDelay = 20ms;
-constexpr uint64_t kMaxJoinedSize = kMebibyte;
 // Membership detects a dead or hung storage service much earlier; this only has to allow the largest frame.
 constexpr Duration kStorageTimeout = 120s;
 
@@ -21,21 +20,14 @@ StreamAppender::StreamAppender(EventLoop& loop, const std::string& site, StreamI
       stream_(stream),
       token_(token),
       callbacks_(std::move(callbacks)),
-      reopen_timer_(loop.create_timer([this] { open_stream(); })),
-      send_timer_(loop.create_timer([this] { send_appends(); })) {
+      reopen_timer_(loop.create_timer([this] { open_stream(); })) {
   open_stream();
 }
 
 void StreamAppender::append_frames(SharedBytes frames, const StreamPosition& end) {
-  append_frames_lazily(std::move(frames), end, 0, 0s);
-}
-
-void StreamAppender::append_frames_lazily(SharedBytes frames, const StreamPosition& end, uint64_t batch_size,
-                                          Duration delay) {
   REDOGUARD_CHECK(is_open_);
   pending_.push_back({{get_appended_tail().offset, end, std::move(frames)}, loop_.get_time()});
-  if (end.offset.value - sent_offset_.value >= batch_size) return send_appends();
-  if (!send_timer_->is_scheduled()) send_timer_->start_after(delay);
+  send_append(pending_.back().batch);
 }
 
 Duration StreamAppender::get_oldest_pending_age() const {
@@ -55,7 +47,6 @@ void StreamAppender::open_stream() {
     if (!is_open_) {
       is_open_ = is_connected_ = true;
       durable_tail_ = *tail;
-      sent_offset_ = tail->offset;
       failure_.clear();
       return callbacks_.on_open();
     }
@@ -71,36 +62,17 @@ void StreamAppender::open_stream() {
     REDOGUARD_CHECK(*tail == durable_tail_, "thread={} offset={} expected_offset={}", stream_ + 1,
                     tail->offset, durable_tail_.offset);
     is_connected_ = true;
-    sent_offset_ = tail->offset;
-    send_appends();
+    for (const PendingAppend& append : pending_) send_append(append.batch);
   });
 }
 
-// Joins small batches into one request, which storage turns into one write.
-void StreamAppender::send_appends() {
-  send_timer_->cancel_schedule();
-  auto next = std::ranges::partition_point(
-      pending_, [this](const PendingAppend& append) { return append.batch.offset < sent_offset_; });
-  while (is_connected_ && next != pending_.end()) {
-    const auto first = next++;
-    while (next != pending_.end() && next->batch.end.offset.value - sent_offset_.value <= kMaxJoinedSize)
-      ++next;
-    const RedoOffset end_offset = std::prev(next)->batch.end.offset;
-    SharedBytes frames = first->batch.frames;
-    if (next != std::next(first)) {
-      Bytes joined;
-      joined.reserve(end_offset.value - sent_offset_.value);
-      for (auto append = first; append != next; ++append) joined += append->batch.frames.get_span();
-      frames = SharedBytes(std::move(joined));
-    }
-    sent_offset_ = end_offset;
-    storage_->send_request(
-        AppendFrames{stream_, token_, std::move(frames), callbacks_.on_accepted != nullptr}, kStorageTimeout,
-        [this](Result<StreamPosition> end) {
-          if (!end) return schedule_reopen(end.error());
-          complete_appends(end->offset);
-        });
-  }
+void StreamAppender::send_append(const FrameBatch& batch) {
+  if (!is_connected_) return;
+  const AppendFrames request{stream_, token_, batch.frames, callbacks_.on_accepted != nullptr};
+  storage_->send_request(request, kStorageTimeout, [this](Result<StreamPosition> end) {
+    if (!end) return schedule_reopen(end.error());
+    complete_appends(end->offset);
+  });
 }
 
 void StreamAppender::complete_appends(RedoOffset durable_offset) {

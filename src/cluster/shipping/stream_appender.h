@@ -29,9 +29,6 @@ class StreamAppender {
 
   // Requires is_open. `frames` continues get_appended_tail and ends at `end`.
   void append_frames(SharedBytes frames, const StreamPosition& end);
-  // Like append_frames, but waits up to `delay` for `batch_size` bytes, to save durable writes.
-  void append_frames_lazily(SharedBytes frames, const StreamPosition& end, uint64_t batch_size,
-                            Duration delay);
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] FencingToken get_token() const { return token_; }
@@ -56,7 +53,7 @@ class StreamAppender {
   };
 
   void open_stream();
-  void send_appends();
+  void send_append(const FrameBatch& batch);
   void complete_appends(RedoOffset durable_offset);
   void schedule_reopen(const Error& error);
 
@@ -67,13 +64,11 @@ class StreamAppender {
   Callbacks callbacks_;
   std::optional<RpcClient> storage_;
   std::unique_ptr<Timer> reopen_timer_;
-  std::unique_ptr<Timer> send_timer_;
   bool is_open_ = false;
   bool is_connected_ = false;
   Scn accepted_scn_;
   StreamPosition durable_tail_;
   std::deque<PendingAppend> pending_;
-  RedoOffset sent_offset_;
   std::string failure_;
 };
 
