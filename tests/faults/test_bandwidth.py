@@ -3,6 +3,8 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+
 from harness import wait_until
 
 MEBIBYTE = 2**20
@@ -59,5 +61,9 @@ def test_returning_standby_catches_up_over_a_slow_link_without_retransmission(st
     for index in range(document_count):
         insert_document(cluster, index)
     cluster.run_dev("start", "c.1")
-    wait_until(lambda: count_documents(cluster, "c.1") == document_count, "all documents on site c")
+    wait_until(
+        lambda: count_documents(cluster, "c.1") == document_count,
+        "all documents on site c",
+        ignored=(psycopg.OperationalError, psycopg.errors.UndefinedTable),
+    )
     assert_no_retransmission(cluster, "c")
