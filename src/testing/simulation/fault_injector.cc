@@ -63,6 +63,8 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"form-outdated-majority", &Self::form_outdated_majority, 2},
       {"restore-old-disks", &Self::restore_old_disks, 3},
       {"restart-standby-during-takeover", &Self::restart_standby_during_takeover, 2},
+      {"check-progress-during-fault", &Self::check_progress_during_fault, 3},
+      {"check-reported-readiness", &Self::check_reported_readiness, 2},
   };
   return kKinds;
 }
