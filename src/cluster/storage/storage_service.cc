@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/storage/stream_read_service.h"
+#include "common/protocol/loop_monitor.h"
 
 namespace redoguard {
 
@@ -14,7 +15,7 @@ class StorageServer {
   StorageServer(Runtime& runtime, Disk& disk, const StorageSettings& settings)
       : settings_(settings),
         loop_(runtime.create_loop("storage")),
-        page_loop_(runtime.create_loop("storage-pages")),
+        page_loop_(runtime.create_monitored_loop("storage-pages")),
         disk_(runtime, loop_, disk, last_write_time_),
         page_disk_(runtime, page_loop_, disk, last_write_time_),
         pages_(loop_, page_disk_, settings_),
@@ -25,6 +26,7 @@ class StorageServer {
         store_(disk_, page_loop_, pages_, membership_, settings_, [this] { schedule_durable_vector(); }),
         stream_reads_(store_, page_disk_, control_queue_),
         durable_vector_timer_(loop_.create_timer([this] { send_durable_vector(); })),
+        loop_monitor_(loop_, runtime.get_monitored_loops(), [] {}),
         timer_(loop_.create_timer([this] { run_periodic_checks(); })) {
     loop_.post_task([this] { control_queue_.enqueue_task(start_serving()); });
   }
@@ -160,6 +162,8 @@ class StorageServer {
 
   // A busy disk keeps completing writes, however long the probe waits in its queue.
   [[nodiscard]] bool is_disk_hung() {
+    // To its clients, a stalled page loop is a disk that answers no request.
+    if (!loop_monitor_.get_stalled_loop_name().empty()) return true;
     const std::optional<TimePoint> probe_time = store_.get_tail_recorder().get_pending_write_time();
     return probe_time &&
            loop_.get_time() - std::max(*probe_time, last_write_time_.load()) >= settings_.disk_hang_timeout;
@@ -209,6 +213,7 @@ class StorageServer {
   std::optional<RequestRouter> router_;
   absl::btree_set<PeerId> durable_vector_peers_;
   std::unique_ptr<Timer> durable_vector_timer_;
+  LoopMonitor loop_monitor_;
   std::unique_ptr<Timer> timer_;
   TimePoint last_maintenance_time_;
   std::vector<std::pair<PeerId, std::function<void()>>> withheld_answers_;

@@ -43,6 +43,19 @@ TEST(ScenarioTest, SynchronousStandbyTakesOverFromAHangingDisk) {
   });
 }
 
+// Storage kept renewing the memberships, while commits waited for pages.
+TEST(RegressionTest, SynchronousStandbyTakesOverFromAStalledPageLoop) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(1s);
+    auto& loops = scenario.cluster.get_node({"a"}).process->get_loops();
+    SimulatedLoop& loop = *std::ranges::find(loops, "storage-pages", &SimulatedLoop::get_name);
+    loop.change_stall_count(1);
+    scenario.run_until_primary("b", 2s);
+    loop.change_stall_count(-1);
+  });
+}
+
 TEST(ScenarioTest, CutFromTheSynchronousStandbyBlocksCommitsAndChangesNoRole) {
   check_scenario([](Scenario& scenario) {
     scenario.set_cut("a", "b", true);
