@@ -33,6 +33,9 @@ bool LeaseHolder::is_lease_needed() const {
 }
 
 bool LeaseHolder::can_renew_lease() const {
+  // Storage evicts nobody if all members have stalled, so only the end of their leases lets a standby take
+  // over.
+  if (member_.has_stalled_loop()) return false;
   const std::optional<ClusterRecord>& stored = observer_.get_snapshot().record;
   return is_lease_needed() && stored && !stored->promotion &&
          stored->get_epoch_id() == observer_.get_newest_record()->get_epoch_id() &&

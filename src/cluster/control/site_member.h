@@ -30,6 +30,7 @@ class SiteMember {
   [[nodiscard]] TimePoint get_verification_time() const { return verification_time_; }
   // Storage refuses connections or has stopped renewing memberships. An eviction alone is not a failure.
   [[nodiscard]] bool has_storage_failed() const { return has_storage_failed_; }
+  [[nodiscard]] bool has_stalled_loop() const { return get_health_().has_stalled_loop; }
   // Why storage does not admit this instance; empty if it has not refused since the last membership began.
   [[nodiscard]] const std::string& get_join_refusal() const { return join_refusal_; }
 

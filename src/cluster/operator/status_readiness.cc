@@ -42,6 +42,13 @@ void assess_apply(Readiness& readiness, const ClusterStatus& cluster, const Site
   }
   const InstanceAnswers& answers = all_answers.at(site.name);
   const SiteView& view = cluster.state.statuses.at(site.name).storage.view;
+  const auto has_fault = [&](const Assignment& member) {
+    return answers.agents.contains(member.instance) &&
+           !answers.agents.at(member.instance).instance_fault.empty();
+  };
+  if (std::ranges::all_of(view.members, has_fault)) {
+    readiness.add_failure(fmt::format("every instance of site {} has stalled", site.name));
+  }
   if (const Result<> progress = check_apply_progress(cluster, site, answers); !progress) {
     readiness.add_failure(progress.error().message);
   } else if (!answers.agents.contains(view.applier.instance)) {

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kSettlingTime = 3s;
 // For the longer intervals of a run without production timing.
 constexpr Duration kSlowTimingMargin = 500ms;
+// A standby gives a primary whose instances are still members 5 s to renew a lease.
+constexpr Duration kMaxStalledSiteTakeoverTime = 6500ms;
 
 }  // namespace
 
@@ -36,7 +38,8 @@ void FaultInjector::check_reported_readiness() {
     scheduler_.run_for(kSettlingTime);
   }
   operator_.wait_for_status();
-  if (operator_.get_status().accepts_commits == true) {
+  // This promises that some commits are acknowledged, so a second pair of accounts may prove it.
+  if (operator_.get_status().accepts_commits == true && !workload_.wait_for_commit(500ms)) {
     require_commit(failure_timing::kMaxRecoveryTime, "false report of accepted commits");
   }
   operator_.wait_for_status();
@@ -109,6 +112,10 @@ std::optional<Duration> FaultInjector::inject_lasting_fault() {
     }
     default:
       stall_host_thread(host);
+      if (site == operator_.get_configuration().primary_site && host.instance != InstanceId{} &&
+          disables_site && get_max_gap_without(site)) {
+        return kMaxStalledSiteTakeoverTime;
+      }
   }
   return disables_site ? get_max_gap_without(site) : failure_timing::kMaxRecoveryTime;
 }

@@ -52,6 +52,7 @@ struct RemovedTail {
   std::string site;
   Duration time{};
   Scn last_kept_scn;
+  Scn last_received_scn;  // An export includes the commits of other sites up to this.
 };
 
 struct History {

@@ -131,8 +131,8 @@ class HistoryChecker {
       throw Violation("lost commit precedes the reported time: {}", describe_attempt(attempt));
     }
     const auto includes_attempt = [&](const RemovedTail& tail) {
-      return tail.site == attempt.host.site && tail.time > attempt.start_time &&
-             tail.last_kept_scn < attempt.scn;
+      return (tail.site == attempt.host.site || attempt.scn <= tail.last_received_scn) &&
+             tail.time > attempt.start_time && tail.last_kept_scn < attempt.scn;
     };
     if (std::ranges::none_of(history_.removed_tails, includes_attempt)) {
       throw Violation("dropped commit was not exported: {}", describe_attempt(attempt));

@@ -237,6 +237,27 @@ TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
       {.adjust_settings = disable_link_evictions});
 }
 
+// Storage does not evict the last member, which kept renewing its write lease.
+TEST(RegressionTest, SiteWhoseOnlyInstanceHasStalledIsNeitherReadyNorPrimary) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const auto change_stall_count = [&](const std::string& site, int difference) {
+          auto& loops = scenario.cluster.get_node({site, {1}}).process->get_loops();
+          std::ranges::find(loops, "writer", &SimulatedLoop::get_name)->change_stall_count(difference);
+        };
+        change_stall_count("b", 1);
+        scenario.run_for(3s);
+        EXPECT_EQ(scenario.cluster_operator.get_status().sites[1].is_failover_ready, false);
+        change_stall_count("b", -1);
+        change_stall_count("a", 1);
+        scenario.run_until_primary("b", 7s);
+        change_stall_count("a", -1);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        for (SiteTopology& site : settings.sites) site.instance_count = 1;
+      }});
+}
+
 TEST(ScenarioTest, AsynchronousStandbyNeverPromotesItself) {
   check_scenario([](Scenario& scenario) {
     scenario.stop_site("a");

@@ -251,9 +251,11 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
         report.reasons, [&](const std::string& reason) { return reason.find(text) != std::string::npos; });
   };
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
-  const auto export_transactions = [this, site = report.name](const std::optional<EpochCut>& limit, Epoch) {
+  const auto export_transactions = [this, site = report.name,
+                                    last_scn = status->get_durable_vector().get_maximum()](
+                                       const std::optional<EpochCut>& limit, Epoch) {
     history_.removed_tails.push_back(
-        {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}});
+        {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}, last_scn});
     spdlog::info("operator exports transactions: site={} last_kept_scn={}", site,
                  history_.removed_tails.back().last_kept_scn);
     return Result<std::string>("exported");
