@@ -27,6 +27,8 @@ void SiteMember::handle_tick() {
   tick_timer_->start_after(settings_.membership_renewal_interval);
   storage_detector_.count_silence(loop_.get_time());
   if (storage_detector_.has_failed()) report_storage_failure("it does not answer");
+  // An instance that sends but does not receive would otherwise stay a member, although it can do no work.
+  if (storage_detector_.get_silence() > failure_timing::kMembershipLeaseDuration) return probe_storage();
   if (is_member()) return renew_membership();
   if (loop_.get_time() < rejoin_time_) return probe_storage();
   if (!is_joining_) join_site();
@@ -58,7 +60,11 @@ void SiteMember::join_site() {
 void SiteMember::probe_storage() {
   storage_.send_request(RenewMembership{}, settings_.storage_timeout,
                         [this](const Result<MembershipResponse>& response) {
-                          if (!response) process_request_error(response.error());
+                          if (response) return;
+                          process_request_error(response.error());
+                          const bool is_answered = response.error().code == ErrorCode::kFenced;
+                          if (is_answered && !is_member() && !is_joining_ && loop_.get_time() >= rejoin_time_)
+                            join_site();
                         });
 }
 
