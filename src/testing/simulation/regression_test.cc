@@ -172,6 +172,7 @@ TEST(ScenarioTest, LeaseOutlastsLostAnswersOfTheCoordinator) {
         scenario.cluster.get_store().disable_anomalies();
         const std::vector<Host> instances = scenario.cluster.list_instances("a");
         if (instances.size() == 1) return;
+        scenario.run_until_all_writable("a");
         scenario.environment.get_network().cut_link(instances[0], instances[1]);
         const auto has_lapsed = [&] {
           return scenario.workload.get_access_mode(instances[0]) != AccessMode::kReadWrite ||
@@ -191,6 +192,7 @@ TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
     if (instances.size() == 1) return;
     Network& network = scenario.environment.get_network();
     const std::vector<std::string> sites = scenario.cluster.list_sites();
+    scenario.run_until_all_writable("a");
     for (const std::string& site : sites) network.cut_link(instances[0], MemoryStore::get_member_host(site));
     const auto has_lapsed = [&] {
       return scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;

@@ -73,6 +73,14 @@ class Scenario : public ScenarioContext {
       throw Violation("site {} was not promoted: timeout_ms={}", site, timeout / 1ms);
   }
 
+  void run_until_all_writable(const std::string& site) {
+    for (const Host& host : cluster.list_instances(site)) {
+      const auto is_writable = [&] { return workload.get_access_mode(host) == AccessMode::kReadWrite; };
+      if (!environment.get_scheduler().run_until(is_writable, 2s))
+        throw Violation("instance {} is not writable", host.get_name());
+    }
+  }
+
   void expect_no_writable_instance(const std::string& site) {
     for (const Host& host : cluster.list_instances(site)) {
       if (workload.get_access_mode(host) == AccessMode::kReadWrite)
