@@ -53,6 +53,8 @@ void FaultInjector::stall_host_thread(const Host& host) {
   if (process == nullptr) return;
   SimulatedLoop& loop =
       *std::next(process->get_loops().begin(), scheduler_.draw_below(process->get_loops().size()));
+  // The clients that measure progress during a lasting fault run on the session loop.
+  if (fault_duration_ == kUntilEnded && &loop == cluster_.get_node(host).session_loop) return;
   spdlog::info("fault stalled thread: host={} thread={} duration_ms={}", process->get_host().get_name(),
                loop.get_name(), fault_duration_ / 1ms);
   loop.change_stall_count(1);

@@ -86,7 +86,7 @@ SqlStatement make_balance_change(const Program& program, uint32_t account, int64
           "log = $4 || substr(log, 1, greatest({}, {} * version - $5)::int) WHERE id = $1 RETURNING {}, log",
           (kLogEntryCount - 1) * kLogEntrySize, kLogEntrySize, kAccountColumns),
       {account, static_cast<uint64_t>(amount), program.payment.id, encode_log_entry(program.attempt_index),
-       kLogEntrySize * program.acknowledged_versions[amount < 0 ? 0 : 1]}};
+       kLogEntrySize * (program.acknowledged_versions[amount < 0 ? 0 : 1] - 1)}};
 }
 
 // The balances change first, so a duplicate key rolls writes back.

@@ -62,7 +62,8 @@ struct Program {
   uint64_t attempt_index = 0;
   uint64_t argument = 0;
   uint32_t message_size = 0;  // The content follows from `attempt_index`.
-  // Of the source and the destination. Their logs keep all later entries, however many outcomes are unknown.
+  // Of the source and the destination. Their logs keep these and all later entries, however many outcomes are
+  // unknown.
   std::array<uint64_t, 2> acknowledged_versions{};
 };
 
