@@ -74,6 +74,8 @@ ClientSocket::~ClientSocket() {
 
 size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
   if (tls_) {
+    // A read that finds nothing would still allocate and free a record buffer.
+    if (!socket_.is_readable && SSL_has_pending(tls_.get()) == 0 && !SSL_want_write(tls_.get())) return 0;
     size_t size = 0;
     const int result = SSL_read_ex(tls_.get(), buffer, capacity, &size);
     if (result != 1) check_tls_result(result);

@@ -31,11 +31,6 @@ FrontendMessage MessageReader::read_authentication_message() {
   return read_typed_message(false);
 }
 
-FrontendMessage MessageReader::read_message(std::optional<uint64_t> retained_position) {
-  retained_offset_ = retained_position ? *retained_position - base_position_ : read_offset_;
-  return read_typed_message(true);
-}
-
 FrontendMessage MessageReader::read_typed_message(bool is_authenticated) {
   fill_buffer(1);
   FrontendMessage message{.type = buffer_[read_offset_], .position = get_position()};
@@ -57,7 +52,7 @@ ByteSpan MessageReader::read_body(size_t length_offset, size_t max_size) {
   return body;
 }
 
-void MessageReader::fill_buffer(size_t unread_size) {
+void MessageReader::receive_input(size_t unread_size) {
   while (end_offset_ - read_offset_ < unread_size) {
     if (end_offset_ == retained_offset_) {
       move_to_buffer(kNormalCapacity);

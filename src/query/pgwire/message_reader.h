@@ -41,7 +41,10 @@ class MessageReader {
   [[nodiscard]] ByteSpan read_startup_packet();
   [[nodiscard]] FrontendMessage read_authentication_message();
   // Keeps the input from `retained_position` on for rewind_input.
-  [[nodiscard]] FrontendMessage read_message(std::optional<uint64_t> retained_position);
+  [[nodiscard]] FrontendMessage read_message(std::optional<uint64_t> retained_position) {
+    retained_offset_ = retained_position ? *retained_position - base_position_ : read_offset_;
+    return read_typed_message(true);
+  }
   void rewind_input(uint64_t position) { read_offset_ = position - base_position_; }
   // Appends to the unread input what has arrived, and returns whether there was any. Invalidates the last
   // message.
@@ -60,7 +63,10 @@ class MessageReader {
  private:
   FrontendMessage read_typed_message(bool is_authenticated);
   ByteSpan read_body(size_t length_offset, size_t max_size);
-  void fill_buffer(size_t unread_size);
+  void fill_buffer(size_t unread_size) {
+    if (end_offset_ - read_offset_ < unread_size) receive_input(unread_size);
+  }
+  void receive_input(size_t unread_size);
   // For a full buffer.
   [[nodiscard]] size_t get_next_capacity() const;
   void move_to_buffer(size_t capacity);

@@ -18,11 +18,11 @@ std::string_view read_name(FieldReader& fields) {
 }
 
 void read_format_codes(FieldReader& fields, Bytes& formats) {
-  formats.resize(fields.read_uint16());
-  for (char& format : formats) {
+  formats.clear();
+  for (size_t count = fields.read_uint16(); count > 0; --count) {
     const uint16_t code = fields.read_uint16();
     if (code > 1) sql::throw_error(sqlstate::kInvalidParameterValue, "unsupported format code: {}", code);
-    format = static_cast<char>(code);
+    formats.push_back(static_cast<char>(code));
   }
 }
 
@@ -46,11 +46,13 @@ ObjectReference read_object_reference(FieldReader& fields) {
 
 void QueryProtocol::serve_requests() {
   while (true) {
-    message_ = reader_.read_message(coordinator_.get_retained_position());
-    if (message_.type == 'X') return;
+    const FrontendMessage message = reader_.read_message(coordinator_.get_retained_position());
+    if (message.type == 'X') return;
     // As in PostgreSQL, a CancelRequest for an idle session has no effect.
     if (std::exchange(is_ready_for_query_, false)) session_.get_context().client.clear_cancel_request();
-    process_message(message_);
+    message_ = &message;
+    process_message(message);
+    message_ = nullptr;
     const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
     if (retained_position && !coordinator_.is_rewind_pending() &&
         reader_.get_position() - *retained_position > kMaxRetainedInputSize) {
@@ -193,8 +195,8 @@ void QueryProtocol::send_ready_for_query() {
 
 bool QueryProtocol::has_pipelined_request(bool is_expected) {
   // Repeating a round that began inside a Query message would also repeat the statements before it.
-  return !has_later_statement_ && coordinator_.get_retained_position() <= message_.position &&
-         lookahead_.has_next_request(message_.type == 'E', is_expected);
+  return !has_later_statement_ && coordinator_.get_retained_position() <= message_->position &&
+         lookahead_.has_next_request(message_->type == 'E', is_expected);
 }
 
 std::optional<ByteSpan> QueryProtocol::read_copy_data() {

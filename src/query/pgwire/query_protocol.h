@@ -37,8 +37,8 @@ class QueryProtocol {
   PipelineLookahead lookahead_;
   Session& session_;
   TransactionCoordinator& coordinator_;
-  FrontendMessage message_;           // The one that serve_requests is processing.
-  bool has_later_statement_ = false;  // In the current Query message.
+  const FrontendMessage* message_ = nullptr;  // During process_message.
+  bool has_later_statement_ = false;          // In the current Query message.
   bool is_ready_for_query_ = true;
   bool is_skipping_until_sync_ = false;
   BindRequest bind_request_;

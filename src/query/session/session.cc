@@ -247,17 +247,18 @@ void Session::describe_portal(std::string_view name) {
 
 void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_before_sync) {
   Portal& portal = *get_portal(name);
-  // A copy, because COMMIT destroys the portal.
-  const std::shared_ptr<const sql::Statement> statement = portal.prepared->statement;
-  if (!statement) {
+  const sql::Statement* statement = portal.prepared->statement.get();
+  if (statement == nullptr) {
     append_message(BackendMessage::kEmptyQueryResponse, {}, context_.output);
     return;
   }
-  transaction_.check_not_failed(statement.get());
+  transaction_.check_not_failed(statement);
   context_.start_statement_timer();
   const sql::Plan* plan = portal.prepared->plan.get();
   if (plan == nullptr) {
-    run_session_command(*statement, portal.result_formats, context_, coordinator_);
+    // COMMIT destroys the portal.
+    const std::shared_ptr<PreparedStatement> prepared = portal.prepared;
+    run_session_command(*prepared->statement, portal.result_formats, context_, coordinator_);
     return;
   }
   const bool is_started = portal.is_finished || portal.suspended_execution ||

@@ -72,18 +72,6 @@ void TransactionCoordinator::end_step() {
   }
 }
 
-bool TransactionCoordinator::can_rewind() const {
-  return rewind_point_ && rewind_point_->flush_count == context_.flush_count;
-}
-
-std::optional<uint64_t> TransactionCoordinator::get_retained_position() const {
-  return can_rewind() ? std::optional(rewind_point_->position) : std::nullopt;
-}
-
-std::optional<uint64_t> TransactionCoordinator::take_rewind_position() {
-  return std::exchange(is_rewind_pending_, false) ? std::optional(rewind_point_->position) : std::nullopt;
-}
-
 void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   ProgramBuilder& program = transaction.program;
   const bool has_result = statement.action == StatementAction::kReport;

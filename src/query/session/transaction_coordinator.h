@@ -29,9 +29,13 @@ class TransactionCoordinator {
   void begin_step(uint64_t position);
   void end_step();
   // The earliest step that the caller may have to repeat.
-  [[nodiscard]] std::optional<uint64_t> get_retained_position() const;
+  [[nodiscard]] std::optional<uint64_t> get_retained_position() const {
+    return can_rewind() ? std::optional(rewind_point_->position) : std::nullopt;
+  }
   // If set, the last step had no effect and the caller continues with the step at this position.
-  [[nodiscard]] std::optional<uint64_t> take_rewind_position();
+  [[nodiscard]] std::optional<uint64_t> take_rewind_position() {
+    return std::exchange(is_rewind_pending_, false) ? std::optional(rewind_point_->position) : std::nullopt;
+  }
   [[nodiscard]] bool is_rewind_pending() const { return is_rewind_pending_; }
 
   [[nodiscard]] bool is_deferring() const { return mode_ == Mode::kDeferring; }
@@ -86,7 +90,9 @@ class TransactionCoordinator {
     TransactionBlock block = TransactionBlock::kIdle;
   };
 
-  [[nodiscard]] bool can_rewind() const;
+  [[nodiscard]] bool can_rewind() const {
+    return rewind_point_ && rewind_point_->flush_count == context_.flush_count;
+  }
   void rewind_round(Mode next_mode);
   [[nodiscard]] bool should_postpone_commit();
   void postpone_commit();

@@ -23,10 +23,11 @@ static_assert(sizeof(EncodedReference) == 13);
               static_cast<uint8_t>(value.location), value.size, value.stored_size);
 }
 
-LargeValue make_inline_value(TypeId type, ByteSpan bytes, ByteSpan stored_bytes) {
-  const size_t character_count = type == TypeId::kBytea ? bytes.size() : count_characters(bytes);
-  return {ValueLocation::kInline, static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(character_count),
-          static_cast<uint32_t>(stored_bytes.size()), stored_bytes};
+LargeValue make_inline_value(TypeId type, ByteSpan bytes, ByteSpan stored_bytes,
+                             std::optional<size_t> character_count = {}) {
+  if (!character_count) character_count = type == TypeId::kBytea ? bytes.size() : count_characters(bytes);
+  return {ValueLocation::kInline, static_cast<uint32_t>(bytes.size()),
+          static_cast<uint32_t>(*character_count), static_cast<uint32_t>(stored_bytes.size()), stored_bytes};
 }
 
 bool is_large(TypeId type, Value value) {
@@ -86,12 +87,14 @@ ByteSpan Value::load_lazy_bytes() const {
   return {data, size_};
 }
 
-void compress_and_append_value(TypeId type, Value value, Bytes& output) {
+void compress_and_append_value(TypeId type, Value value, Bytes& output,
+                               std::optional<size_t> character_count) {
   if (!is_large(type, value)) return append_encoded_value(type, value, output);
   const ByteSpan bytes = value.get_bytes();
   const auto buffer = std::make_unique_for_overwrite<char[]>(get_max_frame_size(bytes.size()));
-  append_large_value(make_inline_value(type, bytes, compress_value(bytes, buffer.get()).value_or(bytes)),
-                     output);
+  append_large_value(
+      make_inline_value(type, bytes, compress_value(bytes, buffer.get()).value_or(bytes), character_count),
+      output);
 }
 
 void append_stored_value(TypeId type, Value value, Bytes& output, Bytes* request_values) {

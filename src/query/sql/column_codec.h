@@ -61,7 +61,8 @@ struct LazyBytes {
 }
 
 // Appends `value`, compressed if it is large and that saves space.
-void compress_and_append_value(TypeId type, Value value, Bytes& output);
+void compress_and_append_value(TypeId type, Value value, Bytes& output,
+                               std::optional<size_t> character_count = {});
 // Appends `value` without compressing or decompressing it. Bytes that belong outside a row go to
 // `request_values`, unless that is nullptr.
 void append_stored_value(TypeId type, Value value, Bytes& output, Bytes* request_values = nullptr);

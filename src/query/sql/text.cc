@@ -17,19 +17,22 @@ size_t skip_character(std::string_view text, size_t offset) {
 }
 
 constexpr size_t kBlockSize = 64;
+constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
 
-// Written so that the compiler vectorizes it.
+using ByteVector [[gnu::vector_size(16)]] = uint8_t;
+
 bool is_nonzero_ascii_block(const char* block) {
-  uint8_t bits = 0;
-  for (size_t index = 0; index < kBlockSize; ++index) {
-    const auto byte = static_cast<uint8_t>(block[index]);
-    bits |= byte | static_cast<uint8_t>(byte - 1);
+  ByteVector bits{};
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kBlockSize; offset += sizeof(bits)) {
+    const auto bytes = load_unaligned<ByteVector>(block + offset);
+    bits |= bytes | (bytes - 1);
   }
-  return bits < 0x80;
+  const auto words = std::bit_cast<std::array<uint64_t, 2>>(bits);
+  return ((words[0] | words[1]) & kLowBits << 7) == 0;
 }
 
 bool is_nonzero_ascii_word(const char* bytes) {
-  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
   const auto word = load_unaligned<uint64_t>(bytes);
   return ((word | (word - kLowBits)) & kLowBits << 7) == 0;
 }
@@ -49,11 +52,13 @@ size_t get_character_size(std::string_view text) {
 
 }  // namespace
 
-void validate_utf8(std::string_view text) {
+size_t validate_utf8(std::string_view text) {
+  size_t character_count = text.size();
   size_t offset = 0;
   while (offset < text.size()) {
+    while (offset + kBlockSize <= text.size() && is_nonzero_ascii_block(text.data() + offset))
+      offset += kBlockSize;
     const size_t block_end = std::min(offset + kBlockSize, text.size());
-    if (block_end - offset == kBlockSize && is_nonzero_ascii_block(text.data() + offset)) offset = block_end;
     while (offset + sizeof(uint64_t) <= block_end && is_nonzero_ascii_word(text.data() + offset))
       offset += sizeof(uint64_t);
     while (offset < block_end) {
@@ -64,8 +69,10 @@ void validate_utf8(std::string_view text) {
                     static_cast<uint8_t>(text[offset]));
       }
       offset += size;
+      character_count -= size - 1;
     }
   }
+  return character_count;
 }
 
 size_t count_characters(std::string_view text) {

@@ -12,8 +12,8 @@ namespace redoguard::sql {
 
 enum class WireFormat : uint8_t { kText = 0, kBinary = 1 };
 
-// Throws 22021 unless `text` is valid UTF-8 without a zero byte.
-void validate_utf8(std::string_view text);
+// Throws 22021 unless `text` is valid UTF-8 without a zero byte. Returns its number of characters.
+size_t validate_utf8(std::string_view text);
 
 // Validates one Bind parameter (nullopt is NULL) and appends it to `parameters`, the self-contained block
 // that Executor::execute_plan takes. `type` is the corresponding element of Plan::parameter_types.

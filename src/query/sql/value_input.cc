@@ -141,13 +141,15 @@ void append_parameter(TypeId type, WireFormat format, std::optional<ByteSpan> in
                       Bytes& parameters) {
   Arena arena;
   Value value;
+  std::optional<size_t> character_count;
   if (input && (format == WireFormat::kText || is_string_type(type))) {
-    validate_utf8(*input);
+    const size_t input_character_count = validate_utf8(*input);
+    if (is_string_type(type)) character_count = input_character_count;
     value = parse_text_value(type, *input, time_zone, arena);
   } else if (input) {
     value = parse_binary_value(type, *input, arena);
   }
-  compress_and_append_value(type, value, parameters);
+  compress_and_append_value(type, value, parameters, character_count);
 }
 
 }  // namespace redoguard::sql
