@@ -78,7 +78,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
   [[nodiscard]] std::span<const RowAddress> get_located_rows(size_t batch_index) const {
     const std::span rows(batch_rows_.data() + batch_row_offsets_[batch_index],
                          batch_rows_.data() + batch_row_offsets_[batch_index + 1]);
-    return rows.first(std::ranges::count(rows, PageId{}, &RowAddress::leaf) == 0 ? rows.size() : 0);
+    const auto has_leaf = [](const RowAddress& row) { return row.leaf.page_id != PageId{}; };
+    return rows.first(std::ranges::all_of(rows, has_leaf) ? rows.size() : 0);
   }
 
   ProgramStatus acquire_keys(const ReservationRequest& request, std::span<const ReservationKey> keys) {

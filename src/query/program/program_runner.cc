@@ -163,7 +163,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
       if (!locate_rows(program, statements, header.statement_count - index, run)) break;
       located_rows = rows_;
     }
-    const PageId leaf_hint = located_rows.front().leaf;
+    const LeafHint& leaf_hint = located_rows.front().leaf;
     located_rows = located_rows.subspan(1);
     outcome.statement_index = index;
     outcome.status = ProgramStatus::kMalformed;
@@ -232,7 +232,7 @@ sql::TimeZone ProgramRunner::select_time_zone(const StatementOptions& options) {
 }
 
 ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const sql::Plan& plan,
-                                      ByteSpan block, PageId leaf_hint, const RunContext& run,
+                                      ByteSpan block, const LeafHint& leaf_hint, const RunContext& run,
                                       sql::ExecutionContext& context) {
   if (statement.action == StatementAction::kDescribe) return ProgramStatus::kCompleted;
   const StatementOptions& options = statement.options;

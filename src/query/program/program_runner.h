@@ -40,7 +40,7 @@ class ProgramRunner {
                    const RunContext& run);
   sql::TimeZone select_time_zone(const StatementOptions& options);
   ProgramStatus run_plan(const ProgramStatement& statement, const sql::Plan& plan, ByteSpan block,
-                         PageId leaf_hint, const RunContext& run, sql::ExecutionContext& context);
+                         const LeafHint& leaf_hint, const RunContext& run, sql::ExecutionContext& context);
 
   StatementRegistry& registry_;
   sql::Executor executor_;

@@ -1,29 +1,42 @@
 #include "query/program/statement_registry.h"
 
 namespace redoguard {
+namespace {
+
+constexpr size_t kMaxRecentPlanCount = 16'384;
+
+}  // namespace
 
 tl::expected<sql::PlanPointer, ProgramStatus> StatementRegistry::get_plan(const ProgramStatement& statement,
                                                                           uint64_t catalog_stamp,
                                                                           const RunContext& run) {
-  const ByteSpan id = get_object_bytes(statement.id);
-  std::shared_ptr<const Registration> registration = registrations_.find_entry(id, {});
-  if (registration != nullptr) {
-    sql::PlanPointer plan = registration->plan.lock();
+  if (const auto found = recent_plans_.find(statement.id); found != recent_plans_.end()) {
+    sql::PlanPointer plan = found->second.lock();
     if (plan != nullptr && (!plan->reads_table || plan->catalog_stamp == catalog_stamp)) return plan;
-  } else if (statement.definition.empty()) {
-    return tl::unexpected(ProgramStatus::kUnknownStatement);
-  } else if (statement.id != StatementId{}) {
-    registration = std::make_shared<const Registration>(
-        Registration{Bytes(statement.definition), statement.definition.size()});
-    registrations_.store_entry(id, {}, registration);
   }
-  const auto definition = decode_value<StatementDefinition>(registration ? ByteSpan(registration->definition)
-                                                                         : statement.definition);
+  tl::expected<sql::PlanPointer, ProgramStatus> plan = plan_definition(statement, run);
+  if (plan && statement.id != StatementId{} && !run.control.is_incomplete()) {
+    if (recent_plans_.size() >= kMaxRecentPlanCount) recent_plans_.clear();
+    recent_plans_[statement.id] = *plan;
+  }
+  return plan;
+}
+
+tl::expected<sql::PlanPointer, ProgramStatus> StatementRegistry::plan_definition(
+    const ProgramStatement& statement, const RunContext& run) {
+  const ByteSpan id = get_object_bytes(statement.id);
+  const std::shared_ptr<const Registration> registration = registrations_.find_entry(id, {});
+  const ByteSpan encoded =
+      registration != nullptr ? ByteSpan(registration->definition) : statement.definition;
+  if (encoded.empty()) return tl::unexpected(ProgramStatus::kUnknownStatement);
+  if (registration == nullptr && statement.id != StatementId{})
+    registrations_.store_entry(
+        id, {}, std::make_shared<const Registration>(Registration{Bytes(encoded), encoded.size()}));
+  const auto definition = decode_value<StatementDefinition>(encoded);
   if (!definition) return tl::unexpected(ProgramStatus::kMalformed);
   sql::PlanPointer plan = plans_.get_plan(definition->text, get_types(definition->parameter_types), run);
   if (!definition->signature.empty() && definition->signature != encode_plan_signature(*plan))
     return tl::unexpected(ProgramStatus::kNeedsSession);
-  if (registration != nullptr && !run.control.is_incomplete()) registration->plan = plan;
   return plan;
 }
 

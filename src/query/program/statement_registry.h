@@ -17,14 +17,21 @@ class StatementRegistry {
                                                                        const RunContext& run);
 
  private:
+  struct IdHash {
+    size_t operator()(const StatementId& id) const { return size_t{id[0]} << 32 | id[1]; }
+  };
   struct Registration {
     Bytes definition;
     size_t memory_size = 0;
-    mutable std::weak_ptr<const sql::Plan> plan;  // Has the signature. `plans_` owns it.
   };
+
+  tl::expected<sql::PlanPointer, ProgramStatus> plan_definition(const ProgramStatement& statement,
+                                                                const RunContext& run);
 
   sql::PlanCache& plans_;
   sql::BoundedCache<Registration> registrations_;  // By identifier.
+  // These have the signature of their identifier, and `plans_` owns them.
+  absl::flat_hash_map<StatementId, std::weak_ptr<const sql::Plan>, IdHash> recent_plans_;
 };
 
 }  // namespace redoguard

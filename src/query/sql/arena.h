@@ -17,6 +17,15 @@ inline void check_work_memory(size_t size, std::string_view operation) {
               kMaxWorkMemorySize / kMebibyte);
 }
 
+// An idle session keeps only small buffers.
+template <typename... Buffers>
+void release_large_buffers(Buffers&... buffers) {
+  constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
+  ((buffers.capacity() * sizeof(typename Buffers::value_type) > kMaxRetainedSize ? Buffers().swap(buffers)
+                                                                                 : void()),
+   ...);
+}
+
 // Holds the bytes of computed values until release_memory. Small values need no heap allocation.
 class Arena {
  public:

@@ -8,9 +8,6 @@
 namespace redoguard::sql {
 namespace {
 
-// An idle session keeps only small buffers.
-constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
-
 void load_slots(Execution& execution, ByteSpan parameters) {
   ExecutionBuffers& buffers = execution.buffers;
   std::vector<Value>& slots = buffers.slots;
@@ -134,10 +131,8 @@ Execution::~Execution() {
   buffers.statement_arena.release_memory();
   buffers.row_arena.release_memory();
   buffers.large_values.release_buffers();
-  for (Bytes* bytes : {&buffers.key, &buffers.proposed_value, &buffers.new_key, &buffers.new_value}) {
-    if (bytes->capacity() > kMaxRetainedSize) Bytes().swap(*bytes);
-  }
-  if (buffers.slots.capacity() > kMaxRetainedSize / sizeof(Value)) buffers.slots = std::vector<Value>();
+  release_large_buffers(buffers.key, buffers.proposed_value, buffers.new_key, buffers.new_value,
+                        buffers.slots);
 }
 
 std::span<const Value> Execution::evaluate_targets(const std::vector<Expression>& targets) const {
@@ -191,7 +186,7 @@ BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, Exec
   return BlockKind::kParameters;
 }
 
-uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, PageId leaf_hint,
+uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, const LeafHint& leaf_hint,
                                        const RunContext& run, ExecutionContext& context, RowSink& sink) {
   Execution execution(plan, *buffers_, context, &run, &sink);
   load_transferred_slots(execution, take_byte_string(block));

@@ -49,8 +49,8 @@ class Executor {
                              const PrecomputationOutput& output,
                              absl::FunctionRef<void()> check_for_interrupt);
   // `plan` has the text, parameter types and tree of the one that gave `block`. `leaf_hint` is for its key.
-  uint64_t execute_precomputed(const Plan& plan, ByteSpan block, PageId leaf_hint, const RunContext& run,
-                               ExecutionContext& context, RowSink& sink);
+  uint64_t execute_precomputed(const Plan& plan, ByteSpan block, const LeafHint& leaf_hint,
+                               const RunContext& run, ExecutionContext& context, RowSink& sink);
 
  private:
   std::unique_ptr<ExecutionBuffers> buffers_;

@@ -10,6 +10,7 @@ namespace redoguard::sql {
 namespace {
 
 int compare_operands(const Evaluator& evaluator, const Expression& expression, Value left, Value right) {
+  if (is_stored_as_integer(expression.operand_type)) return compare_integers(left, right);
   // char values are trimmed first, so the longer one counts.
   evaluator.context.add_cost((left.get_size() + right.get_size()) / 16);
   return compare_values(expression.operand_type, left, right);
@@ -26,7 +27,8 @@ size_t get_loaded_size(Value value) {
   return lazy != nullptr && lazy->data == nullptr ? 0 : value.get_size();
 }
 
-Value evaluate_call(const Evaluator& evaluator, const Expression& expression) {
+// The larger operations are not inlined, so that the others do not pay for their stack frames.
+[[gnu::noinline]] Value evaluate_call(const Evaluator& evaluator, const Expression& expression) {
   Call call{expression, evaluator.context, evaluator.arena, {}};
   bool has_null = false;
   size_t argument_size = 0;
@@ -52,7 +54,7 @@ Value evaluate_comparison(const Evaluator& evaluator, const Expression& expressi
   return Value::make_boolean(left.is_null() != right.is_null());
 }
 
-Value evaluate_in(const Evaluator& evaluator, const Expression& expression) {
+[[gnu::noinline]] Value evaluate_in(const Evaluator& evaluator, const Expression& expression) {
   const Value left = evaluator.evaluate_expression(expression.arguments[0]);
   // As in PostgreSQL, an element can fail although the result is known without it.
   Value result = Value::make_boolean(false);
@@ -68,7 +70,7 @@ Value evaluate_in(const Evaluator& evaluator, const Expression& expression) {
   return result;
 }
 
-Value evaluate_junction(const Evaluator& evaluator, const Expression& expression) {
+[[gnu::noinline]] Value evaluate_junction(const Evaluator& evaluator, const Expression& expression) {
   const bool deciding_value = expression.kind == ExpressionKind::kOr;
   Value result = Value::make_boolean(!deciding_value);
   for (const Expression& argument : expression.arguments) {
@@ -82,7 +84,7 @@ Value evaluate_junction(const Evaluator& evaluator, const Expression& expression
   return result;
 }
 
-Value evaluate_case(const Evaluator& evaluator, const std::vector<Expression>& arguments) {
+[[gnu::noinline]] Value evaluate_case(const Evaluator& evaluator, const std::vector<Expression>& arguments) {
   for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
     if (evaluator.evaluate_expression(arguments[index]).is_true())
       return evaluator.evaluate_expression(arguments[index + 1]);
@@ -90,7 +92,7 @@ Value evaluate_case(const Evaluator& evaluator, const std::vector<Expression>& a
   return evaluator.evaluate_expression(arguments.back());
 }
 
-Value evaluate_extremum(const Evaluator& evaluator, const Expression& expression) {
+[[gnu::noinline]] Value evaluate_extremum(const Evaluator& evaluator, const Expression& expression) {
   Value result;
   for (const Expression& argument : expression.arguments) {
     const Value value = evaluator.evaluate_expression(argument);

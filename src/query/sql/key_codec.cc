@@ -24,9 +24,7 @@ ByteSpan take_terminated_bytes(ByteSpan& key) {
 }  // namespace
 
 int compare_values(TypeId type, Value left, Value right) {
-  if (is_stored_as_integer(type)) {
-    return left.get_integer() < right.get_integer() ? -1 : left.get_integer() > right.get_integer() ? 1 : 0;
-  }
+  if (is_stored_as_integer(type)) return compare_integers(left, right);
   if (type == TypeId::kNumeric) return compare_numerics(left.get_bytes(), right.get_bytes());
   return get_significant_bytes(type, left).compare(get_significant_bytes(type, right));
 }

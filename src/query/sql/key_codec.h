@@ -8,6 +8,9 @@ namespace redoguard::sql {
 
 // Negative, zero or positive. Neither value is NULL.
 [[nodiscard]] int compare_values(TypeId type, Value left, Value right);
+[[nodiscard]] inline int compare_integers(Value left, Value right) {
+  return left.get_integer() < right.get_integer() ? -1 : left.get_integer() > right.get_integer() ? 1 : 0;
+}
 
 // `value` is not NULL. Equal values have equal encodings, so numeric loses its scale and char its padding.
 void append_key_value(TypeId type, Value value, Bytes& key);

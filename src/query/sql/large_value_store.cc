@@ -14,7 +14,6 @@ constexpr size_t kMaxOverflowPayloadSize = 36;
 constexpr size_t kInitialPrefetchedSize = 32 * kKibibyte;
 // A snapshot keeps at least twice as much.
 constexpr size_t kMaxPrefetchedSize = kMebibyte;
-constexpr size_t kMaxRetainedSize = 64 * kKibibyte;
 
 }  // namespace
 
@@ -29,12 +28,6 @@ void LargeValueStore::attach_run(const RunContext* run, const TreeId& tree, Work
   prefetched_pages_.clear();
   prefetched_size_ = 0;
   max_prefetched_size_ = kInitialPrefetchedSize;
-}
-
-void LargeValueStore::release_buffers() {
-  for (Bytes* bytes : {&loaded_bytes_, &row_value_}) {
-    if (bytes->capacity() > kMaxRetainedSize) Bytes().swap(*bytes);
-  }
 }
 
 std::optional<ByteSpan> LargeValueStore::load_stored_bytes(const LargeValue& value) {

@@ -13,7 +13,7 @@ class LargeValueStore final : public ValueLoader {
   // ExecutionContext for `temporary_values`.
   void attach_run(const RunContext* run, const TreeId& tree, WorkMeter* work_meter = nullptr,
                   Bytes* temporary_values = nullptr);
-  void release_buffers();
+  void release_buffers() { release_large_buffers(loaded_bytes_, row_value_); }
 
   std::optional<ByteSpan> load_stored_bytes(const LargeValue& value) override;
   // The number of references that load_stored_bytes has followed.

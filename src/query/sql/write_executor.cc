@@ -92,10 +92,11 @@ class RowWriter {
 
  private:
   ByteSpan encode_updated_value(const RowUpdate& update, const Value* new_row) {
+    buffers_.new_value.clear();
     // A longer row may have format 1, and its large values should move out of it.
     if (!update.in_place_columns.empty() && buffers_.row_value.size() <= kMaxInlineValueSize &&
         overwrite_integer_columns(table_, update.in_place_columns, new_row,
-                                  buffers_.new_value.assign(buffers_.row_value))) {
+                                  buffers_.new_value.append(buffers_.row_value))) {
       return buffers_.new_value;
     }
     encode_row_value(table_, new_row, buffers_.new_value);
@@ -249,13 +250,13 @@ uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& inse
         group.size() > 1 && !table.key_columns.empty() && group_index >= next_request_index;
     if (requests_leaves) {
       request_leaves(store.get_run().pages, group);
-      if (group.front().leaf == group.back().leaf && group.front().leaf != PageId{})
+      if (group.front().leaf.page_id == group.back().leaf.page_id && group.front().leaf.page_id != PageId{})
         next_request_index = group_index + 1 + kUnrequestedGroupCount;
     }
     PageId previous_leaf;
     for (const RowAddress& row : group) {
       // Once that leaf has split, the leaf of the previous row is the better hint.
-      if (std::exchange(previous_leaf, row.leaf) != row.leaf) store.set_leaf_hint(row.leaf);
+      if (std::exchange(previous_leaf, row.leaf.page_id) != row.leaf.page_id) store.set_leaf_hint(row.leaf);
       execution.start_row();
       const ByteSpan key = take_byte_string(rows);
       writer.insert_row(insert, key, take_byte_string(rows));

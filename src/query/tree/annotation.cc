@@ -137,8 +137,9 @@ void annotate_row_change(const RunContext& run, RowOperation operation, const Tr
   char encoded[sizeof(AnnotationHeader) + kMaxKeySize + 1 + kMaxInlineValueSize];
   store_unaligned(encoded, AnnotationHeader{operation, tree.stamp, static_cast<uint16_t>(key.size()),
                                             static_cast<uint16_t>(stored_value.size())});
-  const char* end =
-      std::ranges::copy(stored_value, std::ranges::copy(key, encoded + sizeof(AnnotationHeader)).out).out;
+  char* end = encoded + sizeof(AnnotationHeader);
+  end += key.copy(end, key.size());
+  end += stored_value.copy(end, stored_value.size());
   run.changes.append_annotation({encoded, end});
 }
 

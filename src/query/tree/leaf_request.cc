@@ -105,7 +105,7 @@ class DescentGroup {
       expects_split_ |= row.is_insert && is_nearly_full(node);
       // A root that is a leaf has been read only as a hint.
       if (descent.parent_level == 1 || pages_.read_page(page_ids_[index]) != nullptr)
-        row.leaf = page_ids_[index];
+        row.leaf = {page_ids_[index], row.is_insert ? SIZE_MAX : descent.search.index};
     }
   }
 

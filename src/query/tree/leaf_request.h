@@ -11,7 +11,7 @@ struct RowAddress {
   TreeId tree;  // The default value is no row.
   ByteSpan key;
   bool is_insert = false;
-  PageId leaf;  // From request_leaves, for TreeStore::set_leaf_hint. Page 0 if it found none.
+  LeafHint leaf;  // From request_leaves.
 };
 
 // Reads the leaves to which the hints lead for `rows`, so that `pages` records the missing ones and the

@@ -18,6 +18,11 @@ constexpr size_t kPrefetchedEntrySize = 24;
 constexpr size_t kPrefetchedFreeSize = 65;
 
 Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
+  if (key.size() >= sizeof(Slot) && key.size() > prefix_size) {
+    const size_t offset = std::min(prefix_size, key.size() - sizeof(Slot));
+    const Slot word = __builtin_bswap64(load_unaligned<Slot>(key.data() + offset));
+    return (word << 8 * (prefix_size - offset) & ~kOffsetMask) | entry_offset;
+  }
   const size_t size = std::min(key.size() - std::min(key.size(), prefix_size), kHeadSize);
   Slot slot = entry_offset;
   for (size_t index = 0; index < size; ++index) {
@@ -33,6 +38,20 @@ ByteSpan choose_prefix(ByteSpan first_key, ByteSpan last_key) {
                                        sizeof(NodeHeader::prefix)}));
 }
 
+// The first offset from `offset` on at which the bytes differ, or the size of `bytes`.
+size_t find_difference(const char* old_bytes, ByteSpan bytes, size_t offset) {
+  while (offset < bytes.size() && bytes.size() >= sizeof(uint64_t)) {
+    const size_t word_offset = std::min(offset, bytes.size() - sizeof(uint64_t));
+    const uint64_t bits = (load_unaligned<uint64_t>(old_bytes + word_offset) ^
+                           load_unaligned<uint64_t>(bytes.data() + word_offset)) >>
+                          8 * (offset - word_offset);
+    if (bits != 0) return offset + std::countr_zero(bits) / 8;
+    offset = word_offset + sizeof(uint64_t);
+  }
+  while (offset < bytes.size() && bytes[offset] == old_bytes[offset]) ++offset;
+  return offset;
+}
+
 size_t count_recent_before(const RecentSlots& recent, size_t index) {
   size_t count = 0;
   while (count < recent.count && recent.indexes[count] < index) ++count;
@@ -42,7 +61,8 @@ size_t count_recent_before(const RecentSlots& recent, size_t index) {
 void encode_entry(char* destination, const Entry& entry) {
   store_unaligned(destination, EntryHeader{static_cast<uint16_t>(entry.key.size()),
                                            static_cast<uint16_t>(entry.value.size())});
-  std::ranges::copy(entry.value, std::ranges::copy(entry.key, destination + sizeof(EntryHeader)).out);
+  char* key = destination + sizeof(EntryHeader);
+  entry.value.copy(key + entry.key.copy(key, entry.key.size()), entry.value.size());
 }
 
 }  // namespace
@@ -253,7 +273,7 @@ bool NodeEditor::replace_value(size_t index, ByteSpan value) {
       write_field(*pages_, page_id_, get_entry_offset(index) + offsetof(EntryHeader, value_size),
                   static_cast<uint16_t>(value.size()));
     }
-    write_differences(old_entry.value.data() - get_page().body, value);
+    write_differences(old_entry.value.data(), value);
     return true;
   }
   if (new_entry.get_heap_size() > get_free_size()) return false;
@@ -317,16 +337,16 @@ void NodeEditor::write_sizes(size_t entry_count, size_t heap_offset) {
   write_field(*pages_, page_id_, offsetof(NodeHeader, entry_count), sizes);
 }
 
-void NodeEditor::write_differences(size_t offset, ByteSpan bytes) {
-  const char* old_bytes = get_page().body + offset;
-  for (size_t begin = 0; begin < bytes.size(); ++begin) {
-    if (bytes[begin] == old_bytes[begin]) continue;
-    size_t last = begin;
-    for (size_t index = begin + 1; index < bytes.size() && index - last <= kMaxLoggedGapSize; ++index) {
-      if (bytes[index] != old_bytes[index]) last = index;
+void NodeEditor::write_differences(const char* old_bytes, ByteSpan bytes) {
+  for (size_t begin = find_difference(old_bytes, bytes, 0); begin < bytes.size();) {
+    size_t end = begin;
+    size_t next = begin;
+    while (next < bytes.size() && next - end < kMaxLoggedGapSize) {
+      end = next + 1;
+      next = find_difference(old_bytes, bytes, end);
     }
-    pages_->write_bytes(page_id_, offset + begin, bytes.substr(begin, last + 1 - begin));
-    begin = last;
+    pages_->write_bytes(page_id_, old_bytes + begin - get_page().body, {bytes.data() + begin, end - begin});
+    begin = next;
   }
 }
 

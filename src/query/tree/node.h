@@ -169,6 +169,8 @@ class NodeEditor : public Node {
   void erase_entry(size_t index);
   // Returns false, and changes nothing, if a longer value does not fit.
   [[nodiscard]] bool replace_value(size_t index, ByteSpan value);
+  // Overwrites a part of a value, which starts at `old_bytes` in this page.
+  void write_differences(const char* old_bytes, ByteSpan bytes);
   // Returns false, and changes nothing, if the fence does not fit.
   [[nodiscard]] bool replace_upper_fence(ByteSpan fence);
   // `content` must fit, and may borrow from this node.
@@ -182,7 +184,6 @@ class NodeEditor : public Node {
   // Replaces `erased_count` slots at `index` with `inserted_slots`, and leaves all slots in one run.
   void splice_slots(size_t index, size_t erased_count, ByteSpan inserted_slots);
   void write_sizes(size_t entry_count, size_t heap_offset);
-  void write_differences(size_t offset, ByteSpan bytes);
   void replace_prefix(ByteSpan prefix);
 
   PageAccess* pages_;

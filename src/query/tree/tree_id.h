@@ -17,6 +17,12 @@ struct TreeId {
   friend bool operator==(const TreeId&, const TreeId&) = default;
 };
 
+// Where a row probably is. Any value is allowed, and page 0 is no hint.
+struct LeafHint {
+  PageId page_id;
+  size_t row_index = SIZE_MAX;
+};
+
 // Exists, empty, in an all-zero database.
 inline constexpr TreeId kCatalogTree{PageId{2}, 0};
 

@@ -18,6 +18,15 @@ void check_row_size(ByteSpan key, ByteSpan value) {
                               key.size(), kMaxKeySize, value.size(), kMaxValueSize));
 }
 
+// Returns false, and changes nothing, unless `value` has the size of the old one.
+bool overwrite_value(const RunContext& run, const TreeId& tree, NodeEditor& leaf, ByteSpan stored_value,
+                     ByteSpan value) {
+  if (!is_inline_value(stored_value)) return overwrite_overflow_value(run, tree, stored_value, value);
+  if (stored_value.size() != 1 + value.size()) return false;
+  leaf.write_differences(stored_value.data() + 1, value);
+  return true;
+}
+
 }  // namespace
 
 void TreeStore::attach_run(const RunContext& run) {
@@ -103,11 +112,12 @@ void TreeStore::bump_catalog_stamp() {
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key) {
   if (run_->row_observer != nullptr) run_->row_observer->record_row_access(tree.stamp, key);
   start_row_operation();
-  if (const PageId hint = std::exchange(leaf_hint_, {}); hint != PageId{} && hint != leaf_.page_id) {
-    const Page* page = run_->pages.read_page(hint);
-    if (page != nullptr && is_page_of_tree(*page, hint, PageType::kNode, tree) &&
+  const auto [page_id, row_index] = std::exchange(leaf_hint_, {});
+  if (page_id != PageId{} && page_id != leaf_.page_id) {
+    const Page* page = run_->pages.read_page(page_id);
+    if (page != nullptr && is_page_of_tree(*page, page_id, PageType::kNode, tree) &&
         Node(*page).get_level() == 0)
-      leaf_ = {tree, hint, page};
+      leaf_ = {tree, page_id, page, false, row_index};
   }
   if (leaf_.page != nullptr && leaf_.tree == tree) {
     if (const std::optional<RowPosition> position = search_cached_leaf(key)) return position;
@@ -141,13 +151,14 @@ void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowP
   check_row_size(key, value);
   if (!open_leaf_for_write()) return;
   NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
-  // The arguments may point into pages that are about to change.
-  row_buffer_.assign(key);
-  const ByteSpan old_value = position.is_found ? leaf.get_entry(position.index).value : ByteSpan{};
-  if (position.is_found && overwrite_overflow_value(*run_, tree, old_value, value)) {
-    if (is_annotated) annotate_row_change(*run_, RowOperation::kUpdate, tree, row_buffer_, old_value);
+  const auto [old_key, old_value] = position.is_found ? leaf.get_entry(position.index) : Entry{};
+  if (position.is_found && overwrite_value(*run_, tree, leaf, old_value, value)) {
+    if (is_annotated) annotate_row_change(*run_, RowOperation::kUpdate, tree, old_key, old_value);
     return;
   }
+  // The arguments may point into pages that are about to change.
+  row_buffer_.clear();
+  row_buffer_.append(key);
   if (!store_value(*run_, tree, value, row_buffer_)) return;
   const Entry entry{ByteSpan(row_buffer_).substr(0, key.size()), ByteSpan(row_buffer_).substr(key.size())};
   if (position.is_found) {

@@ -29,8 +29,8 @@ class TreeStore {
   void attach_run(const RunContext& run);
   [[nodiscard]] const RunContext& get_run() const { return *run_; }
 
-  // The next row operation tries this page before it descends. Any page is allowed, and page 0 is no hint.
-  void set_leaf_hint(PageId page_id) { leaf_hint_ = page_id; }
+  // The next row operation tries `hint` before it descends.
+  void set_leaf_hint(const LeafHint& hint) { leaf_hint_ = hint; }
   // Allows the run to drop pages and values, as every row operation does.
   void release_memory();
 
@@ -84,7 +84,7 @@ class TreeStore {
 
   const RunContext* run_ = nullptr;
   CachedLeaf leaf_;
-  PageId leaf_hint_;
+  LeafHint leaf_hint_;
   uint64_t version_ = 0;  // Changes whenever the page pointer of a cursor may be outdated.
   Bytes value_buffer_;
   Bytes row_buffer_;
