@@ -93,7 +93,6 @@ class Benchmark final : sql::RowSink {
         "now())",
         mode_ == "uuid" ? "uuid" : "bigint"));
     load_accounts();
-    cache_.uses_request_values = true;
     std::string text = "INSERT INTO payments VALUES ($1, $2, $3, $4, $5)";
     for (size_t index = 1; index < get_rows_per_insert(); ++index)
       text += fmt::format(", (${}, $2, $3, $4, $5)", 5 + index);

@@ -43,7 +43,7 @@ class ProgramSubmission {
   bool has_requested_catalog_ = false;
   bool awaits_catalog_ = false;
   bool repeats_definitions_ = false;
-  bool has_inline_values_ = !cache_.uses_request_values;
+  bool has_inline_values_ = false;
   uint32_t outdated_plan_count_ = 0;
 };
 

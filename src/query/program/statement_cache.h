@@ -29,7 +29,6 @@ class StatementCache {
 
   [[nodiscard]] std::shared_ptr<CachedStatement> get_statement(const LoggedStatement& logged);
 
-  bool uses_request_values = true;
   sql::DetachedPlanner planner;
   // Advances when an executor does not know an identifier, because it probably lacks the others too.
   uint64_t registry_generation = 1;

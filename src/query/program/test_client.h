@@ -50,7 +50,6 @@ class TestClient {
   // Returns the SQLSTATE, or an empty string after a commit.
   std::string commit_query(std::string_view query) {
     requests.clear();
-    cache.uses_request_values = true;
     ProgramBuilder builder(kGibibyte);
     add_query(database.parser, query, builder);
     ProgramSubmission submission(cache, builder, {}, 0);
