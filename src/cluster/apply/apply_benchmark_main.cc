@@ -1,5 +1,5 @@
-// Measures the apply rate from a backlog of payments. The applier runs on real streams and reads the redo
-// over loopback TCP from an in-memory storage, which keeps only the account pages; no disk takes part.
+// Measures the apply rate from a backlog of payments, and then a successor's time to its first page. The
+// applier runs on real threads and reads over loopback TCP from an in-memory storage; no disk takes part.
 
 #include <spdlog/spdlog.h>
 
@@ -17,83 +17,82 @@ namespace redoguard {
 namespace {
 
 constexpr StreamIndex kStreamCount = 4;
-constexpr uint64_t kAccountPageCount = 33000;
-constexpr PageId kFirstRowPageId{1 << 20};
-constexpr size_t kRowOverhead = 64;
+constexpr uint64_t kAccountCount = 10'000'000;
+constexpr uint64_t kAccountSize = 30;
+constexpr uint64_t kAccountsPerPage = kPageBodySize / kAccountSize;
+constexpr PageId kCounterPageId{kAccountCount / kAccountsPerPage + 1};
+constexpr uint64_t kConnectionCount = 1000;
+constexpr size_t kRowSize = 80;
 constexpr uint16_t kPageOverhead = 24;
-constexpr uint64_t kPaymentsPerFrame = 16;
+constexpr uint64_t kPaymentsPerFrame = 64;
 
-// Each payment changes two uniformly chosen account pages and appends a row to its stream's last page. A new
-// page also changes the previous one, a parent and an allocation page.
+// Each payment changes two accounts of a Zipf distribution and a counter, and appends a row to the last leaf
+// of its connection. One stream has all records, as when the payments conflict.
 class PaymentGenerator {
  public:
-  PaymentGenerator(MemoryStorage& storage, size_t message_size)
-      : storage_(storage), row_(message_size + kRowOverhead, 'x') {}
+  explicit PaymentGenerator(MemoryStorage& storage) : storage_(storage) {}
 
   Scn generate_payments(uint64_t payment_count) {
-    std::array<Bytes, kStreamCount> records;
+    Bytes records;
     for (uint64_t index = 1; index <= payment_count; ++index) {
-      records[index % kStreamCount] += make_payment(index % kStreamCount);
-      if (index % (kPaymentsPerFrame * kStreamCount) != 0 && index != payment_count) continue;
-      for (StreamIndex stream = 0; stream < kStreamCount; ++stream) {
-        storage_.append_frame(stream, std::exchange(records[stream], {}), scn_, Epoch{1}, {});
-      }
+      records += make_payment();
+      if (index % kPaymentsPerFrame != 0 && index != payment_count) continue;
+      for (StreamIndex stream = 0; stream < kStreamCount; ++stream)
+        storage_.append_frame(stream, std::exchange(records, {}), scn_, Epoch{1}, {});
     }
     return scn_;
   }
 
  private:
-  struct Appender {
-    uint64_t page_count = 0;
-    size_t used_size = kPageBodySize;
+  struct Leaf {
+    PageId page_id;
+    uint16_t used_size = kPageBodySize;
   };
 
-  static PageId get_row_page_id(StreamIndex stream, uint64_t index) {
-    return {kFirstRowPageId.value + (index / kExtentPageCount * kStreamCount + stream) * kExtentPageCount +
-            index % kExtentPageCount};
-  }
-
   void change_page(RecordBuilder& builder, PageId page_id, const std::vector<ByteRange>& ranges) {
-    builder.add_change(page_id, std::exchange(page_scns_[page_id], scn_), ranges);
+    const Scn previous_scn = std::exchange(page_scns_[page_id], scn_);
+    if (previous_scn != scn_) builder.add_change(page_id, previous_scn, ranges);
   }
 
-  Bytes make_payment(StreamIndex stream) {
+  uint64_t draw_account() {
+    constexpr uint64_t kScatterMultiplier = 2654435761;
+    const double rank = std::pow(kAccountCount, std::uniform_real_distribution<>()(random_));
+    return static_cast<uint64_t>(rank) * kScatterMultiplier % kAccountCount;
+  }
+
+  Bytes make_payment() {
     ++scn_.value;
     RecordBuilder builder(scn_, ScnVector::make_uniform(scn_, kStreamCount));
     const ByteSpan number = get_object_bytes(scn_);
-    const auto draw_offset = [&] { return static_cast<uint16_t>(random_() % 8000); };
-    const uint64_t payer = random_() % kAccountPageCount;
-    const uint64_t payee = (payer + 1 + random_() % (kAccountPageCount - 1)) % kAccountPageCount;
-    for (const uint64_t page_id : {payer, payee}) change_page(builder, {page_id}, {{draw_offset(), number}});
-
-    Appender& appender = appenders_[stream];
-    if (appender.used_size + row_.size() <= kPageBodySize) {
-      change_page(builder, get_row_page_id(stream, appender.page_count),
-                  {{0, number}, {static_cast<uint16_t>(appender.used_size), row_}});
-    } else {
-      change_page(builder, get_row_page_id(stream, appender.page_count), {{8, number}});
-      change_page(builder, {kAccountPageCount + stream * kExtentPageCount},
-                  {{0, number}, {draw_offset(), number}});
-      change_page(builder, {kAccountPageCount + stream * kExtentPageCount + 1}, {{0, number}});
-      const PageId page_id = get_row_page_id(stream, ++appender.page_count);
-      builder.add_change(page_id, std::nullopt, {{0, number}, {kPageOverhead, row_}});
-      page_scns_[page_id] = scn_;
-      appender.used_size = kPageOverhead;
+    for (const uint64_t account : {draw_account(), draw_account()}) {
+      change_page(builder, {account / kAccountsPerPage},
+                  {{static_cast<uint16_t>(account % kAccountsPerPage * kAccountSize), number}});
     }
-    appender.used_size += row_.size();
+    change_page(builder, kCounterPageId, {{0, number}});
+    Leaf& leaf = leaves_[random_() % kConnectionCount];
+    if (leaf.used_size + kRowSize <= kPageBodySize) {
+      change_page(builder, leaf.page_id, {{0, number}, {leaf.used_size, row_}});
+    } else {
+      leaf = {{++last_page_id_.value}, kPageOverhead};
+      builder.add_change(leaf.page_id, std::nullopt, {{0, number}, {kPageOverhead, row_}});
+      page_scns_[leaf.page_id] = scn_;
+    }
+    leaf.used_size += kRowSize;
     return builder.get_bytes();
   }
 
   MemoryStorage& storage_;
-  const Bytes row_;
+  const Bytes row_ = Bytes(kRowSize, 'x');
   std::mt19937_64 random_{1};
   Scn scn_;
-  std::array<Appender, kStreamCount> appenders_;
+  PageId last_page_id_ = kCounterPageId;
+  std::array<Leaf, kConnectionCount> leaves_;
   absl::flat_hash_map<PageId, Scn> page_scns_;
 };
 
-// Applies all redo of `storage` with a new applier, and prints the rate. Returns false if apply fails.
-bool measure_apply(const Config& config, BlockingClient& client, uint32_t worker_count, Scn last_scn) {
+// Returns the seconds that a new applier needs until it serves a page at `last_scn`.
+Result<double> measure_apply(const Config& config, BlockingClient& client, uint32_t worker_count,
+                             Scn last_scn) {
   const auto runtime = IoRuntime::create_for_process(config, {"a", {1}}).value();
   Applier applier(*runtime, {.site = "a", .instance = {1}}, {.worker_count = worker_count});
   runtime->start_threads();
@@ -110,34 +109,45 @@ bool measure_apply(const Config& config, BlockingClient& client, uint32_t worker
   const Address address{"a", {1}, Service::kApplier};
   const auto pages = client.send_request(address, GetCurrentPages{{1}, {2}, last_scn, {PageId{0}}}, 10min);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
-  const auto status = client.send_request(address, GetApplierStatus{}, 10s);
+  // Time for the handoff log to reach the end of the redo.
+  std::this_thread::sleep_for(300ms);
   runtime->stop_threads();
-  if (!pages || !status) {
-    spdlog::error("apply failed: {}", (pages ? status.error() : pages.error()).message);
-    return false;
-  }
-  fmt::print("worker_count={} seconds={:.2f} megabytes_per_second={:.0f} payments_per_second={:.0f}\n",
-             worker_count, elapsed.count(), status->applied_size / elapsed.count() / 1e6,
-             status->applied_record_count / elapsed.count());
-  return true;
+  return pages.map([&](const PageVersions& /*versions*/) { return elapsed.count(); });
 }
 
-int run_benchmark(uint64_t payment_count, size_t message_size, const std::vector<uint32_t>& worker_counts) {
+int run_benchmark(uint64_t payment_count, const std::vector<uint32_t>& worker_counts) {
   TestCluster cluster;
   const auto runtime = IoRuntime::create_for_process(cluster.get_config(), {"a"}).value();
   EventLoop& redo_loop = runtime->create_loop("redo");
   EventLoop& page_loop = runtime->create_loop("pages");
   MemoryStorage storage(redo_loop, page_loop, kStreamCount);
   storage.applier_token = {1};
-  storage.first_discarded_page_id = kFirstRowPageId;
+  storage.checks_page_writes = false;
   const Checkpoint initial_checkpoint = storage.checkpoint;
-  const Scn last_scn = PaymentGenerator(storage, message_size).generate_payments(payment_count);
+  const Scn last_scn = PaymentGenerator(storage).generate_payments(payment_count);
   runtime->start_threads();
   const bool has_passed = std::ranges::all_of(worker_counts, [&](uint32_t worker_count) {
     redo_loop.post_task([&] { storage.checkpoint = initial_checkpoint; });
-    page_loop.post_task([&] { storage.pages.clear(); });
-    return measure_apply(cluster.get_config(), *BlockingClient::create_client(cluster.get_config()).value(),
-                         worker_count, last_scn);
+    page_loop.post_task([&] {
+      storage.pages.clear();
+      storage.handoff_log.open_log({}, {});
+    });
+    const auto run_applier = [&] {
+      return measure_apply(cluster.get_config(), *BlockingClient::create_client(cluster.get_config()).value(),
+                           worker_count, last_scn);
+    };
+    storage.written_size = 0;
+    const Result<double> apply_seconds = run_applier();
+    const uint64_t written_size = storage.written_size;
+    const Result<double> handoff_seconds = apply_seconds ? run_applier() : apply_seconds;
+    if (!handoff_seconds) {
+      spdlog::error("apply failed: {}", handoff_seconds.error().message);
+      return false;
+    }
+    fmt::print("worker_count={} payments_per_second={:.0f} written_bytes_per_payment={} handoff_ms={:.0f}\n",
+               worker_count, payment_count / *apply_seconds, written_size / payment_count,
+               *handoff_seconds * 1e3);
+    return true;
   });
   runtime->stop_threads();
   return has_passed ? 0 : 1;
@@ -148,13 +158,11 @@ int run_benchmark(uint64_t payment_count, size_t message_size, const std::vector
 
 int main(int argument_count, char** arguments) {
   CLI::App app("Measures the apply rate from a backlog of payments that is held in memory");
-  uint64_t payment_count = 1000000;
-  size_t message_size = 4000;
+  uint64_t payment_count = 4'000'000;
   std::vector<uint32_t> worker_counts{1, 2, 4, 8};
   app.add_option("--payments", payment_count)->check(CLI::PositiveNumber)->capture_default_str();
-  app.add_option("--message-size", message_size)->check(CLI::Range(0, 8000))->capture_default_str();
   app.add_option("--workers", worker_counts)->delimiter(',')->check(CLI::Range(1, 64))->capture_default_str();
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::warn);
-  return redoguard::run_benchmark(payment_count, message_size, worker_counts);
+  return redoguard::run_benchmark(payment_count, worker_counts);
 }

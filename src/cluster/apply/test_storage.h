@@ -55,8 +55,9 @@ class MemoryStorage {
   FencingToken applier_token;
   Checkpoint checkpoint;
   std::map<PageId, Page> pages;
-  // If set, pages from this one on are not stored, and page requests share no state with the others.
-  std::optional<PageId> first_discarded_page_id;
+  // If false, page requests share no state with the others.
+  bool checks_page_writes = true;
+  std::atomic<uint64_t> written_size = 0;  // Of pages and of the lines that are copied against tearing.
   bool fails_requests = false;
   bool fails_page_writes = false;
   bool fails_page_reads = false;
@@ -161,12 +162,16 @@ class MemoryStorage {
     }
     for (size_t index = 0; index < request.page_ids.size(); ++index) {
       const PageId page_id = request.page_ids[index];
-      if (first_discarded_page_id && page_id >= *first_discarded_page_id) continue;
+      uint64_t size = kPageSize;
+      if (!request.may_tear)
+        request.changed_lines.at(index).visit_offsets(
+            [&](size_t /*offset*/) { size += LineMask::kLineSize; });
+      written_size += size;
       const ByteSpan image = request.pages.get_span().substr(index * kPageSize, kPageSize);
-      if (!first_discarded_page_id && !request.may_tear)
+      if (checks_page_writes && !request.may_tear)
         check_changed_lines(page_id, image, request.changed_lines.at(index));
       pages[page_id] = load_unaligned<Page>(image.data());
-      if (first_discarded_page_id) continue;
+      if (!checks_page_writes) continue;
       REDOGUARD_CHECK(validate_page(image, kTestDatabaseId, page_id));
       REDOGUARD_CHECK(pages[page_id].header.scn <= checkpoint.page_scn_limit);
       ++write_counts[page_id];
