@@ -32,6 +32,9 @@ class Applier::Implementation {
         publisher_(server_),
         tick_timer_(loop_.create_timer([this] { handle_tick(); })) {
     server_.handle_notification<OfferFrames>(std::bind_front(&Implementation::handle_offer, this));
+    server_.handle_notification<OfferLeasedTime>([this](const OfferLeasedTime& offer, PeerId /*peer*/) {
+      if (is_addressee(offer) && is_serving_) session_->offer_leased_time(offer);
+    });
     register_handler<SubscribeCommitPoints>();
     register_handler<GetCurrentPages>();
     register_handler<GetPagesAsOf>();

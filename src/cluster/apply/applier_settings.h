@@ -5,7 +5,8 @@
 
 namespace redoguard {
 
-// Sizes are totals over all workers or streams. Memory is used only while the instance has the role.
+// Sizes are totals over all workers or streams, and those of redo exclude values and padding. Memory is used
+// only while the instance has the role.
 struct ApplierSettings {
   uint32_t worker_count = 4;
   uint64_t cache_size = 2 * kGibibyte;
@@ -25,18 +26,25 @@ struct ApplierSettings {
   uint32_t slice_change_count = 128;
   // The most pages in one storage request.
   uint32_t io_page_count = 128;
-  // The checkpoint trails apply by about `checkpoint_redo_size` bytes of redo and at most
-  // `checkpoint_interval`; without new records, by `idle_checkpoint_interval`.
-  uint64_t checkpoint_redo_size = 2 * kGibibyte;
+  // A format with fewer bytes starts a page that later changes fill, so it counts as an ordinary change.
+  uint32_t min_bulk_format_size = 2 * kKibibyte;
+  // The checkpoint trails apply by about `checkpoint_redo_size` bytes of records, `checkpoint_stream_size`
+  // stored bytes of the streams, or `checkpoint_interval`; without new records, by
+  // `idle_checkpoint_interval`.
+  uint64_t checkpoint_redo_size = 512 * kMebibyte;
+  uint64_t checkpoint_stream_size = 4 * kGibibyte;
   Duration checkpoint_interval = 30s;
   Duration idle_checkpoint_interval = 2s;
-  // It also trails by at most about this many bytes of changes to pages that are not newly formatted, which
+  // It also trails by at most about this many bytes of changes to pages that no format has filled, which
   // storage keeps in memory for the next applier.
   uint64_t handoff_log_size = 256 * kMebibyte;
   // The primary slows down while its own applier or that of its synchronous standby would need longer than
   // this for its backlog. Under lasting overload the second limit applies.
   Duration max_backlog_time = 450ms;
   Duration overload_backlog_time = 40ms;
+  // Commits stop at these. Only the first bounds the redo that waits for a late stream.
+  uint64_t max_backlog_size = 256 * kMebibyte;
+  uint64_t max_checkpoint_age_size = 4 * kGibibyte;
   Duration tick_interval = 10ms;  // Progress reports, page writing and retries.
   Duration tail_poll_interval = 50ms;
   Duration storage_timeout = 30s;

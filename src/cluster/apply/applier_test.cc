@@ -49,9 +49,28 @@ TEST(ApplierTest, WaitsForSlowestStreamAndReportsItsTime) {
   site.scheduler.run_for(1s);
   EXPECT_EQ(site.get_status().progress.published_scn, slow_tail.scn);
   EXPECT_EQ(site.get_status().progress.published_time, slow_tail.time);
-  EXPECT_EQ(site.get_status().progress.backlog_size, 2 * kFrameAlignment);
+  const ApplierStatus waiting = site.get_status();
   site.append_frame(2, {});
   EXPECT_TRUE(site.wait_until_published(site.last_scn));
+  EXPECT_EQ(waiting.progress.backlog_size,
+            site.get_status().applied_size - waiting.applied_size + 2 * sizeof(FrameHeader));
+}
+
+TEST(ApplierTest, LeasedTimeCountsOnceEveryStreamHasOneWhoseScnIsApplied) {
+  TestSite site(SiteRole::kStandby);
+  ASSERT_TRUE(site.wait_until_published(site.commit_random_records(1, 10)));
+  const WallTime frame_time = site.storage.tails[0].time;
+  const auto offer_times = [&](StreamIndex stream_count, WallTime time) {
+    for (StreamIndex stream = 0; stream < stream_count; ++stream) site.offer_leased_time(stream, time);
+    site.scheduler.run_for(100ms);
+    return site.get_status().progress.published_time;
+  };
+  EXPECT_EQ(offer_times(TestSite::kStreamCount - 1, frame_time + 1h), frame_time);
+  EXPECT_EQ(offer_times(TestSite::kStreamCount, frame_time + 1h), frame_time + 1h);
+  site.commit_pages(0, {1});
+  EXPECT_EQ(offer_times(TestSite::kStreamCount, frame_time + 2h), frame_time + 1h);
+  site.append_heartbeats();
+  EXPECT_EQ(offer_times(0, {}), frame_time + 2h);
 }
 
 TEST(ApplierTest, HeartbeatWithSameScnAdvancesTime) {
@@ -366,6 +385,7 @@ TEST(ApplierTest, MatchesModelThroughRandomFaults) {
     settings.worker_count = 1 + seed % 4;
     if (seed % 3 == 0) settings.cache_size = 4 * kMebibyte;
     if (seed % 5 == 0) settings.handoff_log_size = 16 * kKibibyte;
+    settings.min_bulk_format_size = seed % 6 * 100;
     if (seed % 7 < 3) settings.change_buffer_size = 32 * kKibibyte;
     TestSite site(seed % 2 == 0 ? SiteRole::kPrimary : SiteRole::kStandby, settings, seed);
     site.environment.set_thread_stalls(50, 2ms);

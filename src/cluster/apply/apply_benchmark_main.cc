@@ -1,4 +1,4 @@
-// Measures the apply rate from a backlog of payments, and then a successor's time to its first page. The
+// Measures apply on a standby: from a backlog of payments, or at a fixed rate followed by a handoff. The
 // applier runs on real threads and reads over loopback TCP from an in-memory storage; no disk takes part.
 
 #include <spdlog/spdlog.h>
@@ -33,6 +33,8 @@ class PaymentGenerator {
   explicit PaymentGenerator(MemoryStorage& storage) : storage_(storage) {}
 
   Scn generate_payments(uint64_t payment_count) {
+    for (PageId page_id; page_id <= kCounterPageId; ++page_id.value)
+      seal_page(storage_.pages[page_id], kTestDatabaseId, page_id);
     Bytes records;
     for (uint64_t index = 1; index <= payment_count; ++index) {
       records += make_payment();
@@ -90,67 +92,64 @@ class PaymentGenerator {
   absl::flat_hash_map<PageId, Scn> page_scns_;
 };
 
-// Returns the seconds that a new applier needs until it serves a page at `last_scn`.
-Result<double> measure_apply(const Config& config, BlockingClient& client, uint32_t worker_count,
-                             Scn last_scn) {
+// One applier process, which may apply `rate` payments per second, or all at once if that is 0.
+// Returns the seconds until it serves the counter page at `last_scn`.
+Result<double> run_applier(const Config& config, FencingToken token, uint32_t worker_count, Scn last_scn,
+                           double rate) {
   const auto runtime = IoRuntime::create_for_process(config, {"a", {1}}).value();
-  Applier applier(*runtime, {.site = "a", .instance = {1}}, {.worker_count = worker_count});
-  runtime->start_threads();
-  SiteView view{.applier = {{1}, {1}}};
-  view.record.role = SiteRole::kPrimary;
-  // The cut declares all redo protected, so no writer has to offer that.
-  view.record.configuration = {
-      .database_id = kTestDatabaseId,
-      .stream_count = kStreamCount,
-      .epoch = {2},
-      .cuts = {{{1}, {{.scn = last_scn}}, ScnVector::make_uniform(last_scn, kStreamCount)}}};
-  const auto start_time = std::chrono::steady_clock::now();
-  applier.update_state({view});
+  ApplierSettings settings{.worker_count = worker_count};
+  // The redo that the rate holds back is no backlog.
+  if (rate > 0) settings.max_backlog_size = 1024 * kGibibyte;
+  Applier applier(*runtime, {.site = "a", .instance = {1}}, settings);
   const Address address{"a", {1}, Service::kApplier};
-  const auto pages = client.send_request(address, GetCurrentPages{{1}, {2}, last_scn, {PageId{0}}}, 10min);
-  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
-  // Time for the handoff log to reach the end of the redo.
-  std::this_thread::sleep_for(300ms);
+  EventLoop& loop = runtime->create_loop("receiver");
+  RpcClient receiver(loop, address);
+  const TimePoint start_time = loop.get_time();
+  const auto get_seconds = [&] {
+    return std::chrono::duration<double>(loop.get_time() - start_time).count();
+  };
+  std::unique_ptr<Timer> timer;
+  timer = loop.create_timer([&] {
+    const Scn protected_scn = rate > 0 ? Scn{static_cast<uint64_t>(rate * get_seconds())} : last_scn;
+    receiver.send_notification(OfferFrames{token, {1}, 0, protected_scn});
+    timer->start_after(5ms);
+  });
+  timer->start_after(1ms);
+  runtime->start_threads();
+  SiteView view{.applier = {{1}, token}};
+  view.record.role = SiteRole::kStandby;
+  view.record.configuration = {
+      .database_id = kTestDatabaseId, .stream_count = kStreamCount, .epoch = {1}, .synchronous_site = "a"};
+  applier.update_state({view});
+  const Result<double> seconds =
+      BlockingClient::create_client(config)
+          .value()
+          ->send_request(address, GetCurrentPages{token, {1}, last_scn, {kCounterPageId}}, 10min)
+          .map([&](const PageVersions& /*versions*/) { return get_seconds(); });
   runtime->stop_threads();
-  return pages.map([&](const PageVersions& /*versions*/) { return elapsed.count(); });
+  return seconds;
 }
 
-int run_benchmark(uint64_t payment_count, const std::vector<uint32_t>& worker_counts) {
+Result<> measure_apply(uint64_t payment_count, uint32_t worker_count, double rate) {
   TestCluster cluster;
   const auto runtime = IoRuntime::create_for_process(cluster.get_config(), {"a"}).value();
-  EventLoop& redo_loop = runtime->create_loop("redo");
-  EventLoop& page_loop = runtime->create_loop("pages");
-  MemoryStorage storage(redo_loop, page_loop, kStreamCount);
+  MemoryStorage storage(runtime->create_loop("redo"), runtime->create_loop("pages"), kStreamCount);
   storage.applier_token = {1};
   storage.checks_page_writes = false;
-  const Checkpoint initial_checkpoint = storage.checkpoint;
   const Scn last_scn = PaymentGenerator(storage).generate_payments(payment_count);
   runtime->start_threads();
-  const bool has_passed = std::ranges::all_of(worker_counts, [&](uint32_t worker_count) {
-    redo_loop.post_task([&] { storage.checkpoint = initial_checkpoint; });
-    page_loop.post_task([&] {
-      storage.pages.clear();
-      storage.handoff_log.open_log({}, {});
-    });
-    const auto run_applier = [&] {
-      return measure_apply(cluster.get_config(), *BlockingClient::create_client(cluster.get_config()).value(),
-                           worker_count, last_scn);
-    };
-    storage.written_size = 0;
-    const Result<double> apply_seconds = run_applier();
-    const uint64_t written_size = storage.written_size;
-    const Result<double> handoff_seconds = apply_seconds ? run_applier() : apply_seconds;
-    if (!handoff_seconds) {
-      spdlog::error("apply failed: {}", handoff_seconds.error().message);
-      return false;
-    }
-    fmt::print("worker_count={} payments_per_second={:.0f} written_bytes_per_payment={} handoff_ms={:.0f}\n",
-               worker_count, payment_count / *apply_seconds, written_size / payment_count,
-               *handoff_seconds * 1e3);
-    return true;
-  });
+  Result<double> seconds =
+      run_applier(cluster.get_config(), storage.applier_token, worker_count, last_scn, rate);
+  if (seconds) {
+    fmt::print("worker_count={} payments_per_second={:.0f} written_bytes_per_payment={}\n", worker_count,
+               payment_count / *seconds, storage.written_size / payment_count);
+  }
+  if (seconds && rate > 0) {
+    seconds = run_applier(cluster.get_config(), storage.applier_token, worker_count, last_scn, 0);
+    if (seconds) fmt::print("handoff_ms={:.0f}\n", *seconds * 1e3);
+  }
   runtime->stop_threads();
-  return has_passed ? 0 : 1;
+  return seconds.map([](double /*seconds*/) {});
 }
 
 }  // namespace
@@ -161,8 +160,16 @@ int main(int argument_count, char** arguments) {
   uint64_t payment_count = 4'000'000;
   std::vector<uint32_t> worker_counts{1, 2, 4, 8};
   app.add_option("--payments", payment_count)->check(CLI::PositiveNumber)->capture_default_str();
+  double rate = 0;
+  app.add_option("--rate", rate, "Payments per second; 0 applies a backlog")->check(CLI::NonNegativeNumber);
   app.add_option("--workers", worker_counts)->delimiter(',')->check(CLI::Range(1, 64))->capture_default_str();
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::warn);
-  return redoguard::run_benchmark(payment_count, worker_counts);
+  for (const uint32_t worker_count : worker_counts) {
+    if (const auto result = redoguard::measure_apply(payment_count, worker_count, rate); !result) {
+      spdlog::error("apply failed: {}", result.error().message);
+      return 1;
+    }
+  }
+  return 0;
 }

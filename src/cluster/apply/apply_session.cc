@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/mutation.h"
+#include "common/base/reused_buffer.h"
 
 namespace redoguard {
 namespace {
 
-constexpr uint64_t kTicksPerCheckpointStep = 10;
+constexpr uint64_t kTicksPerCheckpointStep = 5;
+// page_scn_limit, and with it the handoff log, trails apply by at most about this many checkpoint periods.
+constexpr double kMaxHandoffPeriodCount = 1.0 / 64;
 constexpr uint64_t kLongBacklogDivisor = 8;
 
 bool is_primary_or_synchronous(const SiteRecord& record, const std::string& site) {
@@ -39,47 +42,36 @@ ApplySession::ApplySession(EventLoop& loop, WorkerPool& workers, const ApplierSe
       checkpointer_(loop, settings, site_, token_, start.checkpoint, [this] { handle_checkpoint_write(); }),
       handoff_writer_(loop, settings, site_, token_, start.get_redo_scn()),
       announced_page_scn_limit_(start.checkpoint.page_scn_limit),
-      backlog_limiter_(settings),
       limits_primary_(is_primary_or_synchronous(record_, site_)),
+      credit_controller_(settings),
       merged_{start.checkpoint.scn, start.checkpoint.starts},
       applied_(merged_),
       merge_timer_(loop.create_timer([this] { merge_records(); })) {
-  workers_.create_shards(make_shard_context(start.get_redo_scn()));
-  submit_handoff_log(start);
+  workers_.create_shards(make_shard_context(start));
+  skip_handoff_log(start);
   open_feed();
 }
 
-// Each segment takes the place of the redo that it covers.
-void ApplySession::submit_handoff_log(const RecoveryStart& start) {
+// The log takes the place of the redo that it covers. Its changes count as applied, because a shard reads
+// those of a page before it uses the page.
+void ApplySession::skip_handoff_log(const RecoveryStart& start) {
   for (const HandoffSegment& segment : start.segments) {
-    const Scn written_scn = std::max(start.checkpoint.scn, start.segments.back().written_scn);
     if (segment.scn <= start.checkpoint.scn) continue;
-    merged_ = {segment.scn, segment.starts};
-    expected_change_count_ = segment.changes.size() / kMinListedChangeSize / workers_.get_worker_count();
-    const auto batch = std::make_shared<ApplyBatch>();
-    batch->changes.resize(workers_.get_worker_count());
-    batch->buffers.push_back(segment.changes);
-    for (ByteSpan changes = segment.changes.get_span(); !changes.empty();) {
-      const char* change = changes.data() + sizeof(Scn);
-      const ListedChange listed = take_listed_change(changes);
-      if (listed.scn > written_scn)
-        add_change(*batch, {listed.change.header.page_id, listed.scn, nullptr, change});
-    }
-    workers_.submit_batch(batch);
-    batches_.push_back({batch, merged_});
+    applied_ = merged_ = {segment.scn, segment.starts};
+    checkpointer_.add_inherited_position(merged_);
   }
-  // No worker reports a batch without changes.
-  bind_to_loop([this] { finish_batches(); })();
+  if (!start.segments.empty()) page_limit_ = start.segments.back().page_limit;
 }
 
-ShardContext ApplySession::make_shard_context(Scn handoff_scn) {
+ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
   return {.settings = settings_,
           .site = site_,
           .token = token_,
           .database_id = record_.configuration.database_id,
           .stream_count = record_.configuration.stream_count,
           .recovery_end_scn = recovery_end_scn_,
-          .handoff_scn = handoff_scn,
+          .handoff_scn = start.get_redo_scn(),
+          .written_scn = start.get_written_scn(),
           .on_batch_applied = bind_to_loop([this] {
             finish_batches();
             merge_records();
@@ -101,7 +93,7 @@ bool ApplySession::update_record(const SiteRecord& record) {
   // A backlog from before this site became synchronous slows commits down, but must not stop them.
   const bool limits_primary = is_primary_or_synchronous(record, site_);
   if (std::exchange(limits_primary_, limits_primary) != limits_primary)
-    backlog_limiter_ = BacklogLimiter(settings_);
+    credit_controller_ = CreditController(settings_);
   const bool is_same_epoch = configuration.epoch == record_.configuration.epoch;
   if (record.role == record_.role && is_same_epoch &&
       configuration.cuts.size() == record_.configuration.cuts.size()) {
@@ -137,7 +129,8 @@ void ApplySession::open_feed() {
 void ApplySession::close_feed() {
   feed_.reset();
   merger_.reset();
-  backlog_limiter_ = BacklogLimiter(settings_);
+  leased_times_.discard_pending_times();
+  credit_controller_ = CreditController(settings_);
   checkpointer_.set_write_limit({}, {});
 }
 
@@ -149,6 +142,10 @@ void ApplySession::offer_frames(const OfferFrames& offer) {
   }
   feed_->offer_frames(offer.stream, offer.frames);
   schedule_merge();
+}
+
+void ApplySession::offer_leased_time(const OfferLeasedTime& offer) {
+  if (is_open() && offer.stream < record_.configuration.stream_count) leased_times_.add_time(offer);
 }
 
 Scn ApplySession::get_merge_limit() const {
@@ -179,7 +176,7 @@ void ApplySession::schedule_merge() {
 bool ApplySession::is_batch_due() {
   if (has_backlog_) {
     return batches_.size() < settings_.max_batch_count &&
-           merged_size_ - applied_size_ < settings_.batch_size * settings_.max_batch_count;
+           merged_.record_size - applied_.record_size < settings_.batch_size * settings_.max_batch_count;
   }
   if (!batches_.empty()) return false;
   const Duration delay = last_batch_time_ + settings_.merge_interval - loop_.get_time();
@@ -196,11 +193,14 @@ void ApplySession::merge_records() {
   const bool is_first_commit_point =
       !has_commit_point_ && batches_.empty() && merged_.scn >= recovery_end_scn_;
   if (pending.end.scn == merged_.scn && pending.end.starts == merged_.starts && !is_first_commit_point)
-    return;
+    return recycle_batch(*pending.batch);
+  const bool is_full = pending.end.record_size - merged_.record_size >= settings_.batch_size;
+  merged_period_count_ += count_periods(settings_, merged_, pending.end);
+  pending.batch->merged_period_count = merged_period_count_;
   merged_ = pending.end;
   workers_.submit_batch(pending.batch);
   last_batch_time_ = loop_.get_time();
-  has_backlog_ = feed_->fill_queues() || pending.size >= settings_.batch_size;
+  has_backlog_ = feed_->fill_queues() || is_full;
   if (has_backlog_) schedule_merge();
   batches_.push_back(std::move(pending));
   finish_batches();
@@ -208,8 +208,7 @@ void ApplySession::merge_records() {
 
 void ApplySession::add_change(ApplyBatch& batch, const ChangeReference& reference) {
   std::vector<ChangeReference>& references =
-      batch.changes[get_worker_index(reference.page_id, batch.changes.size())];
-  if (references.empty()) references.reserve(expected_change_count_);
+      batch.changes[get_partition_index(reference.page_id, batch.changes.size())];
   references.push_back(reference);
   page_limit_.value = std::max(page_limit_.value, reference.page_id.value + 1);
 }
@@ -217,12 +216,16 @@ void ApplySession::add_change(ApplyBatch& batch, const ChangeReference& referenc
 ApplySession::PendingBatch ApplySession::build_batch() {
   PendingBatch pending{.batch = std::make_shared<ApplyBatch>()};
   ApplyBatch& batch = *pending.batch;
+  if (!spare_change_lists_.empty()) {
+    batch.changes = std::move(spare_change_lists_.back());
+    spare_change_lists_.pop_back();
+  }
   const uint32_t worker_count = workers_.get_worker_count();
   batch.changes.resize(worker_count);
   std::array<const char*, kMaxStreamCount> retained_buffers{};
   const Scn limit = get_merge_limit();
-  size_t change_count = 0;
-  while (pending.size < settings_.batch_size) {
+  uint64_t size = 0;
+  while (size < settings_.batch_size) {
     std::optional<MergedRecord> merged = merger_->take_next_record(limit);
     if (!merged) break;
     if (merged->is_void) continue;
@@ -230,18 +233,15 @@ ApplySession::PendingBatch ApplySession::build_batch() {
       batch.buffers.push_back(*merged->buffer);
     }
     if (merged->bytes.size() > settings_.batch_size) loop_.announce_bulk_work(merged->bytes.size());
-    pending.size += merged->bytes.size();
+    size += merged->bytes.size();
     ++pending.record_count;
     const char* record = merged->bytes.data();
-    for (ByteSpan changes = take_record(merged->bytes).changes; !changes.empty(); ++change_count) {
+    for (ByteSpan changes = take_record(merged->bytes).changes; !changes.empty();) {
       const char* change = changes.data();
       add_change(batch, {take_page_change(changes).header.page_id, merged->scn, record, change});
     }
   }
-  if (change_count != 0) expected_change_count_ = 2 * change_count / worker_count;
-  merged_size_ += pending.size;
-  batch.merged_size = merged_size_;
-  pending.end = {merger_->get_merged_scn(), merger_->get_merged_positions()};
+  pending.end = {merger_->get_merged_scn(), merger_->get_merged_positions(), merged_.record_size + size};
   return pending;
 }
 
@@ -250,7 +250,6 @@ void ApplySession::finish_batches() {
   for (; !batches_.empty() && batches_.front().batch->unfinished_worker_count == 0; batches_.pop_front()) {
     PendingBatch& pending = batches_.front();
     applied_ = std::move(pending.end);
-    applied_size_ += pending.size;
     applied_record_count_ += pending.record_count;
     finished.push_back(std::move(pending.batch));
     checkpointer_.record_applied_position(applied_);
@@ -259,10 +258,18 @@ void ApplySession::finish_batches() {
   // Below recovery_end_scn_ some stored pages are ahead of the others.
   if (applied_.scn < recovery_end_scn_) return;
   if (!std::exchange(has_commit_point_, true)) {
-    spdlog::info("apply reached its first commit point: scn={} applied_size={}", applied_.scn, applied_size_);
+    spdlog::info("apply reached its first commit point: scn={} applied_size={}", applied_.scn,
+                 applied_.record_size);
     workers_.visit_shards(&ApplyShard::resume_background_io);
   }
   callbacks_.on_published(finished);
+  for (const auto& batch : finished) recycle_batch(*batch);
+}
+
+// Fresh memory costs more than filling it.
+void ApplySession::recycle_batch(ApplyBatch& batch) {
+  for (std::vector<ChangeReference>& changes : batch.changes) clear_buffer(changes, settings_.batch_size);
+  spare_change_lists_.push_back(std::move(batch.changes));
 }
 
 void ApplySession::submit_query(const std::shared_ptr<PageQuery>& query) {
@@ -273,16 +280,26 @@ void ApplySession::submit_query(const std::shared_ptr<PageQuery>& query) {
 void ApplySession::handle_tick() {
   if (!is_open()) return;
   merge_records();
-  if (has_commit_point_) update_backlog_limiter();
+  publish_leased_time();
+  if (has_commit_point_) update_credit();
   if (++tick_count_ % kTicksPerCheckpointStep == 0 && unreported_worker_count_ == 0) collect_write_progress();
 }
 
-void ApplySession::update_backlog_limiter() {
+void ApplySession::publish_leased_time() {
+  const WallTime previous_time = get_published_time();
+  leased_times_.advance_to(applied_.scn);
+  if (get_published_time() != previous_time) callbacks_.on_published({});
+}
+
+void ApplySession::update_credit() {
   const ApplierStatus status = get_status();
-  uint64_t applied_offset = 0;
-  for (const StreamPosition& position : applied_.starts) applied_offset += position.offset.value;
-  backlog_limiter_.add_sample({loop_.get_time(), std::min(status.watermark_scn, get_merge_limit()),
-                               applied_.scn, applied_offset, status.progress.backlog_size});
+  ScnVector received_scns;
+  for (StreamIndex stream = 0; stream < record_.configuration.stream_count; ++stream)
+    received_scns[stream] = feed_->get_tail(stream).scn;
+  credit_controller_.add_sample(
+      {loop_.get_time(), std::min(status.watermark_scn, get_merge_limit()), applied_.scn,
+       applied_.record_size, status.progress.backlog_size, feed_->find_largest_frame_size(applied_.scn),
+       status.progress.checkpoint_age_size, received_scns, limits_primary_ && status.failure.empty()});
 }
 
 void ApplySession::collect_write_progress() {
@@ -300,13 +317,17 @@ void ApplySession::collect_write_progress() {
 
 void ApplySession::extend_handoff_log() {
   // A site that is far behind cannot take over quickly anyway, and catches up sooner without the log.
-  if (get_status().progress.backlog_size > settings_.checkpoint_redo_size / kLongBacklogDivisor &&
-      !limits_primary_) {
+  const uint64_t max_size =
+      limits_primary_ ? settings_.max_backlog_size : settings_.checkpoint_redo_size / kLongBacklogDivisor;
+  if (is_open() &&
+      get_status().progress.backlog_size > max_size + feed_->find_largest_frame_size(applied_.scn)) {
     return workers_.visit_shards([](ApplyShard& shard) { shard.get_handoff_buffer().discard_changes(); });
   }
+  checkpointer_.limit_uncovered_periods(kMaxHandoffPeriodCount);
   const MergePosition* end = checkpointer_.find_position(write_progress_.handoff_scn);
   if (!is_open() || end == nullptr ||
-      !handoff_writer_.start_segment(record_.configuration.epoch, *end, write_progress_.written_scn)) {
+      !handoff_writer_.start_segment(record_.configuration.epoch, *end, write_progress_.written_scn,
+                                     page_limit_)) {
     return;
   }
   const auto report = bind_to_loop(
@@ -341,7 +362,7 @@ void ApplySession::report_if_drained() {
 }
 
 WallTime ApplySession::get_published_time() const {
-  return has_commit_point_ ? std::ranges::min(applied_.starts, {}, &StreamPosition::time).time : WallTime{};
+  return has_commit_point_ ? leased_times_.get_time(applied_.starts) : WallTime{};
 }
 
 ApplierStatus ApplySession::get_status() const {
@@ -350,15 +371,20 @@ ApplierStatus ApplySession::get_status() const {
     tails[stream] = feed_->get_tail(stream);
   const Checkpoint& checkpoint = checkpointer_.get_durable_checkpoint();
   std::string failure = failure_.empty() && is_open() ? feed_->get_failure() : failure_;
-  return {.progress = {token_, get_published_scn(), get_published_time(),
-                       has_commit_point_ ? get_redo_distance(applied_.starts, tails) : 0,
-                       get_redo_distance(checkpoint.starts, tails),
-                       limits_primary_ && failure.empty() && backlog_limiter_.should_pause_commits()},
+  const uint64_t received_size = merged_.record_size + (is_open() ? feed_->get_unmerged_size() : 0);
+  const ApplyCredit& credit = credit_controller_.get_credit();
+  return {.progress = {.applier_token = token_,
+                       .published_scn = get_published_scn(),
+                       .published_time = get_published_time(),
+                       .backlog_size = has_commit_point_ ? received_size - applied_.record_size : 0,
+                       .checkpoint_age_size = received_size - checkpointer_.get_durable_record_size(),
+                       .should_pause_commits = credit.size == 0,
+                       .credit = credit},
           .watermark_scn = std::ranges::min(tails, {}, &StreamPosition::scn).scn,
           .checkpoint_scn = checkpoint.scn,
-          .applied_size = applied_size_,
+          .applied_size = applied_.record_size,
           .applied_record_count = applied_record_count_,
-          .backlog_time = backlog_limiter_.get_backlog_time(),
+          .backlog_time = credit_controller_.get_backlog_time(),
           .failure = std::move(failure)};
 }
 

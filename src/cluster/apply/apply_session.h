@@ -1,7 +1,8 @@
 #pragma once
 
-#include "cluster/apply/backlog_limiter.h"
+#include "cluster/apply/credit_controller.h"
 #include "cluster/apply/handoff_writer.h"
+#include "cluster/apply/leased_times.h"
 #include "cluster/apply/recovery_reader.h"
 #include "cluster/apply/redo_feed.h"
 #include "cluster/apply/worker_pool.h"
@@ -30,6 +31,7 @@ class ApplySession {
   // flight.
   void drain_writes(std::function<void()> on_drained);
   void offer_frames(const OfferFrames& offer);
+  void offer_leased_time(const OfferLeasedTime& offer);
   // Call when a commit point becomes awaited.
   void schedule_merge();
   // Call every `tick_interval`.
@@ -51,7 +53,6 @@ class ApplySession {
   struct PendingBatch {
     std::shared_ptr<ApplyBatch> batch;
     MergePosition end;
-    uint64_t size = 0;
     uint64_t record_count = 0;
   };
 
@@ -59,8 +60,8 @@ class ApplySession {
   // exists.
   template <typename Function>
   auto bind_to_loop(Function function);
-  [[nodiscard]] ShardContext make_shard_context(Scn handoff_scn);
-  void submit_handoff_log(const RecoveryStart& start);
+  [[nodiscard]] ShardContext make_shard_context(const RecoveryStart& start);
+  void skip_handoff_log(const RecoveryStart& start);
   void add_change(ApplyBatch& batch, const ChangeReference& reference);
   void open_feed();
   void close_feed();
@@ -70,7 +71,9 @@ class ApplySession {
   [[nodiscard]] bool is_batch_due();
   [[nodiscard]] PendingBatch build_batch();
   void finish_batches();
-  void update_backlog_limiter();
+  void recycle_batch(ApplyBatch& batch);
+  void publish_leased_time();
+  void update_credit();
   void collect_write_progress();
   void extend_handoff_log();
   void handle_checkpoint_write();
@@ -90,16 +93,16 @@ class ApplySession {
   Checkpointer checkpointer_;
   HandoffWriter handoff_writer_;
   Scn announced_page_scn_limit_;
-  BacklogLimiter backlog_limiter_;
-  bool limits_primary_ = false;  // This site is the primary or the synchronous standby.
+  bool limits_primary_;  // This site is the primary or the synchronous standby.
+  CreditController credit_controller_;
+  LeasedTimes leased_times_;
 
   MergePosition merged_;  // The end of the last batch.
   MergePosition applied_;
   std::deque<PendingBatch> batches_;
-  uint64_t merged_size_ = 0;
-  uint64_t applied_size_ = 0;
+  double merged_period_count_ = 0;
   uint64_t applied_record_count_ = 0;
-  size_t expected_change_count_ = 0;  // Per worker, in the next batch.
+  std::vector<decltype(ApplyBatch::changes)> spare_change_lists_;
   PageId page_limit_;
   bool has_commit_point_ = false;
   bool is_merge_scheduled_ = false;

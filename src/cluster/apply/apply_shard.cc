@@ -1,9 +1,11 @@
 #include "cluster/apply/apply_shard.h"
 
+#include "common/base/check.h"
+
 namespace redoguard {
 namespace {
 
-constexpr uint64_t kLongRecoveryDivisor = 8;
+constexpr double kLongRecoveryPeriodCount = 1.0 / 8;
 // A page with more changes per period is worth a slot in the cache.
 constexpr size_t kMaxBufferedSizePerPage = kPageSize / 4;
 
@@ -26,7 +28,10 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
       history_(context_.settings.version_history_size / context_.settings.worker_count,
                context_.stream_count),
       cache_(context_.settings.cache_size / context_.settings.worker_count, history_),
-      loader_(loop, context_, cache_, std::bind_front(&ApplyShard::handle_loaded_pages, this)),
+      handoff_reader_(loop, context_, worker_index,
+                      std::bind_front(&ApplyShard::add_inherited_changes, this)),
+      loader_(loop, context_, cache_, handoff_reader_,
+              std::bind_front(&ApplyShard::handle_loaded_pages, this)),
       writer_(loop, context_, cache_, [this] { schedule_slice(); }),
       queries_(context_, cache_, history_, loader_),
       buffer_(context_.settings),
@@ -36,6 +41,7 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
 ApplyShard::~ApplyShard() { loop_.announce_bulk_work(context_.settings.get_worker_memory_size()); }
 
 WriteProgress ApplyShard::get_write_progress() const {
+  if (!handoff_reader_.is_complete()) return {context_.written_scn, context_.handoff_scn};
   const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
   const Scn first_scn = std::min(
       {formatted_scn, writer_.get_first_unwritten_scn(DirtyState::kChanged), buffer_.get_first_scn()});
@@ -73,6 +79,7 @@ void ApplyShard::run_slice() {
   loader_.send_reads();
   if (!is_background_io_paused_) {
     can_apply_more |= merge_due_changes() && !batches_.empty();
+    if (!buffer_.is_full()) handoff_reader_.read_next_bucket([this] { schedule_slice(); });
     loader_.send_queued_reads();
     writer_.write_due_pages();
   }
@@ -91,9 +98,8 @@ bool ApplyShard::apply_changes() {
     }
     if (++next_change_index_ < changes.size()) continue;
     next_change_index_ = 0;
-    if (batch.merged_size > context_.settings.checkpoint_redo_size / kLongRecoveryDivisor)
-      is_background_io_paused_ = false;
-    writer_.advance_redo_clock(batch.merged_size, handoff_buffer_.get_total_size());
+    if (batch.merged_period_count > kLongRecoveryPeriodCount) is_background_io_paused_ = false;
+    writer_.advance_redo_clock(batch.merged_period_count, handoff_buffer_.get_total_size());
     if (--batch.unfinished_worker_count == 0) context_.on_batch_applied();
     batches_.pop_front();
   }
@@ -105,9 +111,9 @@ bool ApplyShard::process_change(const ChangeReference& reference) {
   CachedPage* cached = cache_.find_page(reference.page_id);
   if (cached == nullptr || cached->dirty_state == DirtyState::kClean) {
     const ChangeBuffer::Entry* entry = buffer_.find_entry(reference.page_id);
-    // The handoff log omits changes that the data files hold, so even its formats need the stored page.
+    // Earlier changes must hold the checkpoint back even if a format follows, because a cut may void it.
     const bool needs_stored_page =
-        change.header.is_format == 0 || reference.record == nullptr || entry != nullptr;
+        change.header.is_format == 0 || !handoff_reader_.is_complete() || entry != nullptr;
     const bool starts_merge = should_merge(entry, change);
     if (!starts_merge || (cached == nullptr ? needs_stored_page : cached->state == PageState::kLoading))
       return buffer_change(cached, reference, starts_merge);
@@ -118,8 +124,9 @@ bool ApplyShard::process_change(const ChangeReference& reference) {
   if (!apply_change(*cached, change, reference.scn, reference.get_dependencies())) return false;
   cached->is_referenced = true;
   if (std::exchange(cached->stored_history, std::nullopt)) {
-    writer_.add_dirty_page(*cached,
-                           change.header.is_format != 0 ? DirtyState::kFormatted : DirtyState::kChanged,
+    const bool is_bulk_format =
+        change.header.is_format != 0 && change.ranges.size() >= context_.settings.min_bulk_format_size;
+    writer_.add_dirty_page(*cached, is_bulk_format ? DirtyState::kFormatted : DirtyState::kChanged,
                            reference.scn, writer_.get_clock());
   }
   if (cached->dirty_state == DirtyState::kChanged) handoff_buffer_.add_change(reference.scn, change);
@@ -190,7 +197,7 @@ void ApplyShard::start_merge(PageId page_id, const CachedPage* cached, ChangeBuf
 
 void ApplyShard::finish_merge(CachedPage& cached, const ChangeBuffer::Entry& entry) {
   if (std::exchange(cached.stored_history, std::nullopt))
-    writer_.add_dirty_page(cached, DirtyState::kChanged, entry.get_first_scn(), entry.first_clock);
+    writer_.add_dirty_page(cached, DirtyState::kChanged, entry.first_scn, entry.first_clock);
   buffer_.remove_entry(cached.page_id);
 }
 
@@ -213,6 +220,12 @@ void ApplyShard::apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry&
   buffer_.set_merge_state(cached.page_id, entry, MergeState::kNotStarted);
 }
 
+void ApplyShard::add_inherited_changes(const HandoffPage& page, ByteSpan changes) {
+  const CachedPage* cached = cache_.find_page(page.page_id);
+  REDOGUARD_CHECK(cached == nullptr || cached->state == PageState::kLoading, "page_id={}", page.page_id);
+  buffer_.add_inherited_changes(page, changes);
+}
+
 void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
   for (CachedPage* page : pages) {
     if (ChangeBuffer::Entry* entry = buffer_.find_entry(page->page_id)) apply_buffered_changes(*page, *entry);
@@ -221,13 +234,15 @@ void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
   run_slice();
 }
 
-bool ApplyShard::apply_change(CachedPage& cached, const PageChange& change, Scn scn,
-                              const char* dependencies) {
+bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies) {
   const bool is_format = change.header.is_format != 0;
   const bool is_valid = cached.state == PageState::kValid;
   // No stored page is newer than recovery_end_scn, so beyond it a newer page is of another history.
   const bool is_recovering = scn <= context_.recovery_end_scn;
   if (is_valid ? is_recovering && cached.page->header.scn >= scn : !is_format) return true;
+  // A change from the handoff log may combine several, of which the stored page has the first.
+  if (scn <= context_.handoff_scn)
+    change.header.previous_scn = std::max(change.header.previous_scn, cached.page->header.scn);
 
   const bool was_damaged = is_format && loader_.clear_damage(cached.page_id);
   const HistoryPosition history =

@@ -43,7 +43,7 @@ class ApplyShard {
   bool buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge);
   // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr.
   // Sets `stored_history` if it changes a clean page. Returns false if apply has failed.
-  bool apply_change(CachedPage& cached, const PageChange& change, Scn scn, const char* dependencies);
+  bool apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies);
   // Returns whether it freed space in the buffer.
   bool merge_due_changes();
   void merge_group(PageId due_page_id);
@@ -53,6 +53,7 @@ class ApplyShard {
   // `cached` is loaded, so it has the changes of `entry`. Requires can_add_dirty_page.
   void finish_merge(CachedPage& cached, const ChangeBuffer::Entry& entry);
   void apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry& entry);
+  void add_inherited_changes(const HandoffPage& page, ByteSpan changes);
   void handle_loaded_pages(const std::vector<CachedPage*>& pages);
   void prefetch_memory(const std::vector<ChangeReference>& changes) const;
   void report_mismatch(CachedPage& cached, const PageChange& change, Scn scn);
@@ -62,6 +63,7 @@ class ApplyShard {
   const uint32_t worker_index_;
   VersionHistory history_;
   PageCache cache_;
+  HandoffReader handoff_reader_;
   PageLoader loader_;
   PageWriter writer_;
   QueryProcessor queries_;

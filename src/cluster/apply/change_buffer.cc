@@ -16,6 +16,7 @@ Scn ChangeBuffer::get_first_scn() const {
 ChangeBuffer::Entry& ChangeBuffer::add_change(Scn scn, const PageChange& change, double clock) {
   Entry& entry = entries_[change.header.page_id];
   if (entry.changes.empty()) {
+    entry.first_scn = scn;
     entry.first_clock = clock;
     waiting_pages_.emplace_hint(waiting_pages_.end(), scn, change.header.page_id);
     size_ += kIndexEntrySize;
@@ -27,17 +28,32 @@ ChangeBuffer::Entry& ChangeBuffer::add_change(Scn scn, const PageChange& change,
   return entry;
 }
 
+void ChangeBuffer::add_inherited_changes(const HandoffPage& page, ByteSpan changes) {
+  Entry& entry = entries_[page.page_id];
+  if (entry.changes.empty()) {
+    size_ += kIndexEntrySize;
+  } else {
+    get_page_order(entry).erase({entry.first_scn, page.page_id});
+    size_ -= entry.changes.capacity();
+  }
+  entry.changes.insert(0, changes);
+  entry.first_scn = page.first_scn;
+  entry.first_clock = 0;
+  get_page_order(entry).emplace(entry.first_scn, page.page_id);
+  size_ += entry.changes.capacity();
+}
+
 void ChangeBuffer::set_merge_state(PageId page_id, Entry& entry, MergeState state) {
-  get_page_order(entry).erase({entry.get_first_scn(), page_id});
+  get_page_order(entry).erase({entry.first_scn, page_id});
   entry.merge_state = state;
-  get_page_order(entry).emplace(entry.get_first_scn(), page_id);
+  get_page_order(entry).emplace(entry.first_scn, page_id);
   --credit_;
 }
 
 void ChangeBuffer::remove_entry(PageId page_id) {
   const auto node = entries_.extract(page_id);
   const Entry& entry = node.mapped();
-  get_page_order(entry).erase({entry.get_first_scn(), page_id});
+  get_page_order(entry).erase({entry.first_scn, page_id});
   size_ -= kIndexEntrySize + entry.changes.capacity();
   if (entry.merge_state == MergeState::kNotStarted) --credit_;
 }

@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_set.h>
 
-#include "cluster/apply/change_list.h"
 #include "cluster/apply/page_cache.h"
 #include "cluster/apply/shard_protocol.h"
+#include "common/redo/change_list.h"
 
 namespace redoguard {
 
@@ -19,18 +19,17 @@ class ChangeBuffer {
     kLoadingToWrite,  // The page will be written with its group.
   };
   struct Entry {
-    Bytes changes;           // A change list.
+    Bytes changes;  // A change list.
+    Scn first_scn;
     double first_clock = 0;  // PageWriter's clock at the first change.
     MergeState merge_state = MergeState::kNotStarted;
-
-    [[nodiscard]] Scn get_first_scn() const { return load_unaligned<Scn>(changes.data()); }
   };
 
   explicit ChangeBuffer(const ApplierSettings& settings)
       : max_size_(settings.change_buffer_size / settings.worker_count),
         io_page_count_(settings.io_page_count) {}
 
-  // Valid until the next add_change.
+  // Valid until the next addition.
   [[nodiscard]] Entry* find_entry(PageId page_id) {
     const auto entry = entries_.find(page_id);
     return entry == entries_.end() ? nullptr : &entry->second;
@@ -43,6 +42,8 @@ class ChangeBuffer {
   [[nodiscard]] Scn get_first_scn() const;
 
   Entry& add_change(Scn scn, const PageChange& change, double clock);
+  // `changes` precede those that the page already has.
+  void add_inherited_changes(const HandoffPage& page, ByteSpan changes);
   void set_merge_state(PageId page_id, Entry& entry, MergeState state);
   void remove_entry(PageId page_id);
   // The page with the oldest change, if a merge is due. Like writes, merges proceed at the rate that empties

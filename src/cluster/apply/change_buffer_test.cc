@@ -97,10 +97,10 @@ TEST_F(SmallChangeBufferTest, FullBufferPausesCommitsUntilPagesCanBeRead) {
   change_all_pages();
   site.scheduler.run_for(1s);
   site.commit_random_records(1, 1);
-  EXPECT_TRUE(site.wait_until([](const auto& status) { return status.progress.should_pause_commits; }));
+  EXPECT_TRUE(site.wait_until([](const auto& status) { return status.progress.credit.size < kPageSize; }));
   site.storage.fails_page_reads = false;
   EXPECT_EQ(site.compare_pages(kPageCount, site.last_scn), 0);
-  EXPECT_TRUE(site.wait_until([](const auto& status) { return !status.progress.should_pause_commits; }));
+  EXPECT_TRUE(site.wait_until([](const auto& status) { return !status.progress.credit.is_low(); }));
 }
 
 }  // namespace

@@ -6,8 +6,8 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxCandidateCount = 8192;
-// The recovery start moves in steps of this fraction of `checkpoint_redo_size`.
-constexpr uint64_t kStepsPerCheckpoint = 16;
+// The recovery start moves in steps of this fraction of a period.
+constexpr double kStepsPerCheckpoint = 16;
 // Each raise of page_scn_limit costs two durable writes of the control record.
 constexpr int kTicksPerLimitRaise = 4;
 
@@ -19,13 +19,15 @@ void clamp_positions(std::vector<StreamPosition>& positions, const EpochCut& cut
   }
 }
 
-uint64_t get_redo_distance(const std::vector<StreamPosition>& starts,
-                           const std::vector<StreamPosition>& ends) {
-  uint64_t distance = 0;
-  for (size_t stream = 0; stream < starts.size(); ++stream) {
-    distance += std::max(ends[stream].offset, starts[stream].offset).value - starts[stream].offset.value;
+double count_periods(const ApplierSettings& settings, const MergePosition& start, const MergePosition& end) {
+  uint64_t stream_size = 0;
+  for (size_t stream = 0; stream < start.starts.size(); ++stream) {
+    const RedoOffset offset = start.starts[stream].offset;
+    stream_size += std::max(end.starts[stream].offset, offset).value - offset.value;
   }
-  return distance;
+  return std::max(static_cast<double>(end.record_size - start.record_size) /
+                      static_cast<double>(settings.checkpoint_redo_size),
+                  static_cast<double>(stream_size) / static_cast<double>(settings.checkpoint_stream_size));
 }
 
 Checkpointer::Checkpointer(EventLoop& loop, const ApplierSettings& settings, const std::string& site,
@@ -51,9 +53,9 @@ void Checkpointer::record_applied_position(const MergePosition& position) {
   // The last candidate is always the newest position. One per tick is kept, and in a replay one per step.
   const TimePoint now = loop_.get_time();
   if (!candidates_.empty())
-    last_candidate_distance_ += get_redo_distance(candidates_.back().starts, position.starts);
+    last_candidate_distance_ += count_periods(settings_, candidates_.back(), position);
   const bool is_distant = now - last_candidate_time_ >= settings_.tick_interval ||
-                          last_candidate_distance_ * kStepsPerCheckpoint >= settings_.checkpoint_redo_size;
+                          last_candidate_distance_ * kStepsPerCheckpoint >= 1;
   if (candidates_.empty() || (is_distant && candidates_.size() < kMaxCandidateCount)) {
     last_candidate_time_ = now;
     last_candidate_distance_ = 0;
@@ -68,17 +70,26 @@ void Checkpointer::request_page_scn_limit(Scn page_scn, bool is_urgent) {
   if (!has_write_failed_) write_if_needed();
 }
 
+void Checkpointer::limit_uncovered_periods(double period_count) {
+  if (candidates_.empty()) return;
+  const MergePosition* covered = find_position(kMaxScn);
+  if (count_periods(settings_, covered != nullptr ? *covered : candidates_.front(), candidates_.back()) >
+      period_count)
+    request_page_scn_limit(std::min(applied_scn_, write_limit_), false);
+}
+
 void Checkpointer::advance_checkpoint(Scn written_scn) {
   const Scn limit = std::min(written_scn, std::max(write_limit_, durable_.page_scn_limit));
   while (candidates_.size() > 1 && candidates_[1].scn <= limit) candidates_.pop_front();
   if (epoch_ != Epoch{} && !candidates_.empty() && candidates_.front().scn <= limit) {
     const MergePosition& candidate = candidates_.front();
-    const uint64_t distance = get_redo_distance(next_.starts, candidate.starts);
+    const double distance = count_periods(settings_, {next_.scn, next_.starts, next_record_size_}, candidate);
     const TimePoint now = loop_.get_time();
-    if (distance * kStepsPerCheckpoint >= settings_.checkpoint_redo_size ||
+    if (distance * kStepsPerCheckpoint >= 1 ||
         ((distance > 0 || candidate.scn > next_.scn) &&
          now - last_advance_time_ >= settings_.idle_checkpoint_interval)) {
       next_ = {candidate.scn, candidate.starts, std::max(next_.page_scn_limit, candidate.scn)};
+      next_record_size_ = candidate.record_size;
       candidates_.pop_front();
       last_advance_time_ = now;
       needs_write_ = true;
@@ -114,7 +125,8 @@ void Checkpointer::write_if_needed() {
   }
   if (!std::exchange(needs_write_, false)) return;
   is_writing_ = true;
-  auto handle_response = [this, checkpoint = next_, epoch = epoch_](const Result<EmptyResponse>& response) {
+  auto handle_response = [this, checkpoint = next_, record_size = next_record_size_,
+                          epoch = epoch_](const Result<EmptyResponse>& response) {
     is_writing_ = false;
     if (!response && !has_write_failed_)
       spdlog::warn("checkpoint write failed, retrying: {}", response.error().message);
@@ -122,6 +134,7 @@ void Checkpointer::write_if_needed() {
     // After a change of the epoch, `checkpoint.starts` may lie beyond the cut.
     if (response && epoch == epoch_) {
       durable_ = checkpoint;
+      durable_record_size_ = record_size;
     } else {
       needs_write_ = true;
     }

@@ -13,13 +13,14 @@ namespace redoguard {
 struct MergePosition {
   Scn scn;
   std::vector<StreamPosition> starts;  // Per stream, at or before the first record above `scn`.
+  uint64_t record_size = 0;            // Merged since apply started.
 };
 
 // Moves back each of `positions` that lies beyond the end of its stream in `cut`.
 void clamp_positions(std::vector<StreamPosition>& positions, const EpochCut& cut);
-// The sum over the streams of how far `ends` is ahead of `starts`.
-[[nodiscard]] uint64_t get_redo_distance(const std::vector<StreamPosition>& starts,
-                                         const std::vector<StreamPosition>& ends);
+// The checkpoint periods by which `end` is ahead of `start`.
+[[nodiscard]] double count_periods(const ApplierSettings& settings, const MergePosition& start,
+                                   const MergePosition& end);
 
 // Writes the checkpoint record: raises page_scn_limit when a page write needs it, and advances the recovery
 // start behind the page writes.
@@ -31,9 +32,13 @@ class Checkpointer {
 
   // Neither SCN of the checkpoint is raised above `limit`, and nothing is written while `epoch` is 0.
   void set_write_limit(Epoch epoch, Scn limit);
+  // For the positions of the handoff log, in ascending order and before any that is applied.
+  void add_inherited_position(const MergePosition& position) { candidates_.push_back(position); }
   void record_applied_position(const MergePosition& position);
   // A page with `page_scn` waits to be written.
   void request_page_scn_limit(Scn page_scn, bool is_urgent);
+  // Raises page_scn_limit if more than `period_count` periods of applied redo lie above it.
+  void limit_uncovered_periods(double period_count);
   // The data files hold every change up to `written_scn`, which is applied.
   void advance_checkpoint(Scn written_scn);
   // No applied record lies beyond `cut`.
@@ -42,6 +47,8 @@ class Checkpointer {
   // The newest applied position up to `scn` that no cut can void; nullptr if it is not after the checkpoint.
   [[nodiscard]] const MergePosition* find_position(Scn scn) const;
   [[nodiscard]] const Checkpoint& get_durable_checkpoint() const { return durable_; }
+  // The MergePosition::record_size of the durable checkpoint.
+  [[nodiscard]] uint64_t get_durable_record_size() const { return durable_record_size_; }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:
@@ -54,12 +61,14 @@ class Checkpointer {
   RpcClient storage_;
   Checkpoint durable_;
   Checkpoint next_;  // Never behind a write that was sent, since a failed write may have taken effect.
+  uint64_t durable_record_size_ = 0;
+  uint64_t next_record_size_ = 0;
   Epoch epoch_;
   Scn write_limit_;
   Scn applied_scn_;
   std::deque<MergePosition> candidates_;  // Ascending; all after `next_`.
   TimePoint last_candidate_time_;
-  uint64_t last_candidate_distance_ = 0;  // The redo that the last candidate has absorbed.
+  double last_candidate_distance_ = 0;  // The periods that the last candidate has absorbed.
   absl::btree_set<Scn> requested_limits_;
   TimePoint last_advance_time_;
   TimePoint last_raise_time_;

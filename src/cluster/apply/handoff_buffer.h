@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/apply/change_list.h"
+#include "common/redo/change_list.h"
 
 namespace redoguard {
 

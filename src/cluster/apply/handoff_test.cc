@@ -77,6 +77,32 @@ TEST_F(HandoffTest, SuccessorPublishesBeforeItHasReadPages) {
   EXPECT_TRUE(site.wait_until_checkpointed(site.last_scn));
 }
 
+TEST_F(HandoffTest, SuccessorServesPagesBeforeItHasReadTheWholeLog) {
+  commit_payments(400);
+  site.storage.fails_bucket_reads = true;
+  const Scn checkpoint_scn = site.storage.checkpoint.scn;
+  site.assign_applier({2});
+  commit_payments(10);
+  EXPECT_EQ(site.compare_pages(kAccountPageCount / 2, site.last_scn), 0);
+  site.scheduler.run_for(20s);
+  EXPECT_EQ(site.storage.checkpoint.scn, checkpoint_scn);
+  site.storage.fails_bucket_reads = false;
+  hand_off(1);
+  EXPECT_TRUE(site.wait_until_checkpointed(site.last_scn));
+  hand_off(2);
+}
+
+TEST_F(HandoffTest, CombinedChangesApplyToPageThatWasWrittenBetweenThem) {
+  const uint64_t write_count = site.storage.write_counts[PageId{0}];
+  for (int later_count = 0;
+       later_count<200; later_count += site.storage.write_counts[PageId{0}]> write_count ? 1 : 0) {
+    site.commit_pages(0, {0});
+    site.append_heartbeats();
+    site.scheduler.run_for(2ms);
+  }
+  EXPECT_LT(hand_off(2), 100);
+}
+
 TEST_F(HandoffTest, ReplaysFromCheckpointAfterStorageCrash) {
   commit_payments(400);
   site.simulate_storage_crash();

@@ -6,9 +6,10 @@
 
 namespace redoguard {
 
-bool HandoffWriter::start_segment(Epoch epoch, const MergePosition& end, Scn written_scn) {
+bool HandoffWriter::start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit) {
   if (end.scn <= scn_ || missing_part_count_ != 0) return false;
-  segment_ = {epoch, std::exchange(scn_, end.scn), end.scn, end.starts, std::min(written_scn, end.scn)};
+  segment_ = {epoch,      std::exchange(scn_, end.scn),   end.scn,
+              end.starts, std::min(written_scn, end.scn), page_limit};
   missing_part_count_ = settings_.worker_count;
   return true;
 }
@@ -17,12 +18,13 @@ void HandoffWriter::add_part(HandoffPart part) {
   segment_.previous_scn = std::max(segment_.previous_scn, part.previous_scn);
   parts_.push_back(std::move(part.changes));
   if (--missing_part_count_ != 0) return;
-  HandoffSegment segment = std::move(segment_);
+  const std::vector<Bytes> parts = std::exchange(parts_, {});
+  if (segment_.previous_scn >= segment_.scn || storage_.get_queued_size() >= settings_.handoff_log_size / 4)
+    return;
   // Allocates once; fresh memory costs more than the copy.
-  segment.changes = SharedBytes(absl::StrJoin(std::exchange(parts_, {}), ""));
-  segment.checksum = compute_crc32c(segment.changes.get_span());
-  if (segment.previous_scn < segment.scn && storage_.get_queued_size() < settings_.handoff_log_size / 4)
-    storage_.send_notification(AppendHandoffSegment{token_, std::move(segment)});
+  const SharedBytes changes(absl::StrJoin(parts, ""));
+  storage_.send_notification(
+      AppendHandoffSegment{token_, segment_, compute_crc32c(changes.get_span()), changes});
 }
 
 }  // namespace redoguard

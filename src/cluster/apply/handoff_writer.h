@@ -19,7 +19,7 @@ class HandoffWriter {
 
   // Returns false if the log has reached `end`, or the previous segment is incomplete. Otherwise add_part
   // must follow for each worker.
-  [[nodiscard]] bool start_segment(Epoch epoch, const MergePosition& end, Scn written_scn);
+  [[nodiscard]] bool start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit);
   void add_part(HandoffPart part);
 
  private:

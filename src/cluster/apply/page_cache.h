@@ -13,7 +13,7 @@ enum class PageState : uint8_t { kLoading, kValid, kDamaged };
 // The list of PageWriter that holds a page.
 enum class DirtyState : uint8_t {
   kClean,
-  kFormatted,  // Its first unwritten change is a format.
+  kFormatted,  // Its first unwritten change is a format that fills much of it.
   kChanged,
 };
 

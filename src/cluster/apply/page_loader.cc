@@ -13,9 +13,11 @@ constexpr size_t kMaxLoggedDamageCount = 16;
 }  // namespace
 
 PageLoader::PageLoader(EventLoop& loop, const ShardContext& context, PageCache& cache,
+                       HandoffReader& handoff_reader,
                        std::function<void(const std::vector<CachedPage*>&)> on_loaded)
     : context_(context),
       cache_(cache),
+      handoff_reader_(handoff_reader),
       on_loaded_(std::move(on_loaded)),
       storage_(loop, context.get_page_storage_address()),
       retry_timer_(loop.create_timer([this] {
@@ -85,7 +87,9 @@ void PageLoader::send_read(std::vector<CachedPage*> pages, bool is_background) {
     }
     on_loaded_(pages);
   };
-  storage_.send_request(request, context_.settings.storage_timeout, std::move(handle_response));
+  handoff_reader_.read_pages(request.page_ids, [this, request, handle_response = std::move(handle_response)] {
+    storage_.send_request(request, context_.settings.storage_timeout, handle_response);
+  });
 }
 
 void PageLoader::install_page(CachedPage& page, ByteSpan image) {

@@ -3,8 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "cluster/apply/handoff_reader.h"
 #include "cluster/apply/page_cache.h"
-#include "cluster/apply/shard_protocol.h"
 
 namespace redoguard {
 
@@ -14,7 +14,7 @@ namespace redoguard {
 class PageLoader {
  public:
   // `on_loaded` runs with pages that have become kValid or kDamaged, before any can be evicted.
-  PageLoader(EventLoop& loop, const ShardContext& context, PageCache& cache,
+  PageLoader(EventLoop& loop, const ShardContext& context, PageCache& cache, HandoffReader& handoff_reader,
              std::function<void(const std::vector<CachedPage*>&)> on_loaded);
 
   // Half of the load slots are reserved for urgent pages.
@@ -43,6 +43,7 @@ class PageLoader {
 
   const ShardContext& context_;
   PageCache& cache_;
+  HandoffReader& handoff_reader_;
   std::function<void(const std::vector<CachedPage*>&)> on_loaded_;
   RpcClient storage_;
   std::unique_ptr<Timer> retry_timer_;

@@ -39,13 +39,12 @@ void PageWriter::add_dirty_page(CachedPage& page, DirtyState state, Scn scn, dou
   list.pages.emplace_hint(list.pages.end(), std::pair(scn, page.page_id), &page);
 }
 
-void PageWriter::advance_redo_clock(uint64_t merged_size, uint64_t logged_size) {
+void PageWriter::advance_redo_clock(double merged_period_count, uint64_t logged_size) {
   const ApplierSettings& settings = context_.settings;
-  const auto redo_size = static_cast<double>(merged_size - std::exchange(merged_size_, merged_size));
+  const double redo_step = merged_period_count - std::exchange(merged_period_count_, merged_period_count);
   const auto log_size = static_cast<double>(logged_size - std::exchange(logged_size_, logged_size));
   idle_duration_ = {};
-  advance_clock(std::max(redo_size / settings.checkpoint_redo_size,
-                         log_size * settings.worker_count / settings.handoff_log_size));
+  advance_clock(std::max(redo_step, log_size * settings.worker_count / settings.handoff_log_size));
 }
 
 void PageWriter::advance_clock(double step) {

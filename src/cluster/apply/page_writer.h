@@ -13,7 +13,7 @@ namespace redoguard {
 
 // Writes the dirty pages of one shard to the data files, oldest first and at an even rate.
 //
-// Its clock counts checkpoint periods: it advances by 1 per `checkpoint_redo_size` bytes of redo, per
+// Its clock counts checkpoint periods: it advances by 1 per period of redo, per
 // `handoff_log_size` bytes of the handoff log or per checkpoint interval, whichever is fastest. A page is
 // written when it has been dirty for about one period, so a page that changes constantly costs one write per
 // period.
@@ -34,8 +34,8 @@ class PageWriter {
   void remove_merging_page() { --unwritten_count_; }
   // Writes the changed pages of the group before their period ends.
   void add_due_group(PageId group_start) { due_groups_.insert(group_start); }
-  // `merged_size` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
-  void advance_redo_clock(uint64_t merged_size, uint64_t logged_size);
+  // `merged_period_count` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
+  void advance_redo_clock(double merged_period_count, uint64_t logged_size);
   void write_due_pages();
   // Lets time advance the clock for one more timer interval.
   void start_timer();
@@ -86,14 +86,14 @@ class PageWriter {
   std::unique_ptr<Timer> timer_;
   // A formatted page is usually filled once and never changed again, so keeping it dirty gains nothing,
   // and a successor has to read the redo since its format.
-  DirtyList formatted_{DirtyState::kFormatted, 1.0 / 32};
+  DirtyList formatted_{DirtyState::kFormatted, 1.0 / 64};
   DirtyList changed_{DirtyState::kChanged, 1};
   absl::btree_set<PageId> due_groups_;
   std::list<PendingWrite> writes_;
   size_t unwritten_count_ = 0;
   Scn page_scn_limit_;
   double clock_ = 0;
-  uint64_t merged_size_ = 0;
+  double merged_period_count_ = 0;
   uint64_t logged_size_ = 0;
   double clock_at_timer_start_ = 0;
   Duration idle_duration_{};  // Since the last batch, in timer intervals.

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/base/checksum.h"
-
 namespace redoguard {
 
 RecoveryReader::RecoveryReader(EventLoop& loop, const ApplierSettings& settings, const std::string& site,
@@ -26,39 +24,22 @@ RecoveryReader::RecoveryReader(EventLoop& loop, const ApplierSettings& settings,
 
 void RecoveryReader::open_log(Epoch epoch) {
   page_storage_.send_request(
-      OpenHandoffLog{token_, epoch, start_.checkpoint.scn}, timeout_, [this](const Result<uint32_t>& count) {
-        if (!count) return finish_reading(std::nullopt);
-        if (*count == 0) return finish_reading(std::move(start_));
-        for (uint32_t index = 0; index < *count; ++index) {
-          page_storage_.send_request(ReadHandoffSegment{token_, index}, timeout_,
-                                     [this, segment_count = *count](Result<HandoffSegment> segment) {
-                                       if (!segment) return finish_reading(std::nullopt);
-                                       add_segment(std::move(*segment), segment_count);
-                                     });
+      OpenHandoffLog{token_, epoch, start_.checkpoint.scn}, timeout_,
+      [this](Result<std::vector<HandoffSegment>> segments) {
+        if (!segments) return finish_reading(std::nullopt);
+        if (std::ranges::all_of(*segments, std::bind_front(&RecoveryReader::is_segment_valid, this))) {
+          start_.segments = std::move(*segments);
+          return finish_reading(std::move(start_));
         }
+        // A replay from the checkpoint may store older page versions than the log assumes, so no successor
+        // may use the log either.
+        spdlog::warn("discarding an invalid handoff log: scn={}", segments->back().scn);
+        open_log({});
       });
 }
 
 bool RecoveryReader::is_segment_valid(const HandoffSegment& segment) const {
-  return (start_.segments.empty() || segment.is_successor_of(start_.segments.back())) &&
-         segment.scn <= start_.checkpoint.page_scn_limit && segment.starts.size() == stream_count_ &&
-         segment.checksum == compute_crc32c(segment.changes.get_span());
-}
-
-void RecoveryReader::add_segment(HandoffSegment segment, uint32_t segment_count) {
-  is_log_valid_ = is_log_valid_ && is_segment_valid(segment);
-  std::vector<HandoffSegment>& segments = start_.segments;
-  segments.push_back(std::move(segment));
-  if (segments.size() < segment_count) return;
-  if (is_log_valid_ &&
-      is_handoff_log_usable(segments.front(), segments.back(), epoch_, start_.checkpoint.scn))
-    return finish_reading(std::move(start_));
-  // A replay from the checkpoint may store older page versions than the log assumes, so no successor may use
-  // the log either.
-  spdlog::warn("discarding an invalid handoff log: segment_count={} scn={}", segment_count,
-               segments.back().scn);
-  segments.clear();
-  open_log({});
+  return segment.scn <= start_.checkpoint.page_scn_limit && segment.starts.size() == stream_count_;
 }
 
 void RecoveryReader::finish_reading(std::optional<RecoveryStart> start) {

@@ -12,9 +12,13 @@ struct RecoveryStart {
 
   // The position from which redo is merged.
   [[nodiscard]] Scn get_redo_scn() const { return segments.empty() ? checkpoint.scn : segments.back().scn; }
+  // The data files hold every change up to it.
+  [[nodiscard]] Scn get_written_scn() const {
+    return segments.empty() ? checkpoint.scn : std::max(checkpoint.scn, segments.back().written_scn);
+  }
 };
 
-// Reads the checkpoint and the handoff log of a site.
+// Reads the checkpoint and the segment list of the handoff log of a site.
 class RecoveryReader {
  public:
   // `on_finished` runs once, with nothing if a request failed, and may destroy the reader.
@@ -23,7 +27,6 @@ class RecoveryReader {
 
  private:
   void open_log(Epoch epoch);
-  void add_segment(HandoffSegment segment, uint32_t segment_count);
   [[nodiscard]] bool is_segment_valid(const HandoffSegment& segment) const;
   void finish_reading(std::optional<RecoveryStart> start);
 
@@ -35,7 +38,6 @@ class RecoveryReader {
   RpcClient storage_;
   RpcClient page_storage_;
   RecoveryStart start_;
-  bool is_log_valid_ = true;
 };
 
 }  // namespace redoguard

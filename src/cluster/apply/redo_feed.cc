@@ -5,6 +5,12 @@
 namespace redoguard {
 namespace {
 
+constexpr uint64_t kMinLargeFrameSize = kMebibyte;
+// A read covers up to this many times `redo_read_size` if the frames are mostly values.
+constexpr double kMaxReadFactor = 4;
+// The stored bytes over which the share of records is averaged.
+constexpr double kDensityWindowSize = 64 * kMebibyte;
+
 RedoOffset get_first_offset(ByteSpan frames) { return load_unaligned<FrameHeader>(frames.data()).offset; }
 
 // Removes the first frame and returns its header, or nothing if `frames` does not start with a whole frame.
@@ -28,18 +34,23 @@ RedoFeed::RedoFeed(EventLoop& loop, const ApplierSettings& settings, const std::
       status_client_(loop, {site}),
       poll_timer_(loop.create_timer([this] { poll_tails(); })) {
   for (StreamIndex stream = 0; stream < stream_count; ++stream) {
-    sources_[stream].storage = std::make_unique<RpcClient>(loop, Address{site});
+    sources_[stream].storage = std::make_unique<RpcClient>(loop, Address{site, {}, Service::kPageStorage});
     sources_[stream].tail = merger.get_queue_end(stream);
   }
   poll_tails();
 }
 
-void RedoFeed::offer_frames(StreamIndex stream, const SharedBytes& frames) {
-  std::optional<FrameHeader> last_frame;
-  for (ByteSpan remaining = frames.get_span(); !remaining.empty();) {
-    last_frame = skip_frame(remaining);
-    if (!last_frame) return;
+std::optional<FrameHeader> RedoFeed::scan_frames(ByteSpan frames) {
+  std::optional<FrameHeader> header;
+  while (!frames.empty() && (header = skip_frame(frames))) {
+    if (header->records_size > kMinLargeFrameSize)
+      large_frame_sizes_[header->last_scn] = header->records_size;
   }
+  return header;
+}
+
+void RedoFeed::offer_frames(StreamIndex stream, const SharedBytes& frames) {
+  const std::optional<FrameHeader> last_frame = scan_frames(frames.get_span());
   if (!last_frame) return;
   Source& source = sources_[stream];
   source.has_recent_offer = true;
@@ -72,8 +83,7 @@ void RedoFeed::fill_queue(StreamIndex stream) {
     const RedoOffset end = merger_.get_queue_end(stream).offset;
     const RedoOffset gap_end =
         source.offers.empty() ? source.tail.offset : get_first_offset(source.offers.front().get_span());
-    if (gap_end > end)
-      return read_frames(stream, std::min(gap_end.value - end.value, settings_.redo_read_size));
+    if (gap_end > end) return read_frames(stream, gap_end.value - end.value);
     if (source.offers.empty()) return;
     const SharedBytes frames = std::move(source.offers.front());
     source.offers.pop_front();
@@ -86,6 +96,9 @@ void RedoFeed::read_frames(StreamIndex stream, uint64_t max_size) {
   Source& source = sources_[stream];
   if (source.is_reading || source.is_waiting_to_retry) return;
   source.is_reading = true;
+  const double read_size =
+      static_cast<double>(settings_.redo_read_size) * std::min(1 / source.get_density(), kMaxReadFactor);
+  max_size = std::min(max_size, static_cast<uint64_t>(read_size));
   source.storage->send_request(
       ReadFrames{stream, merger_.get_queue_end(stream).offset, max_size, FrameLayout::kWithoutValues},
       settings_.storage_timeout, [this, stream](const Result<FrameRange>& range) {
@@ -106,9 +119,34 @@ void RedoFeed::add_frames(StreamIndex stream, const SharedBytes& frames) {
     if (!skip_frame(remaining)) break;
   }
   loop_.announce_bulk_work(remaining.size());
+  const RedoOffset start = merger_.get_queue_end(stream).offset;
   const auto added = merger_.add_frames(stream, frames.get_slice(frames.size() - remaining.size()));
   if (!added) return record_error(stream, added.error());
-  sources_[stream].failure.clear();
+  scan_frames(remaining);
+  Source& source = sources_[stream];
+  source.failure.clear();
+  const double decay = std::min(kDensityWindowSize / source.recent_stored_size, 1.0);
+  source.recent_size = source.recent_size * decay + static_cast<double>(remaining.size());
+  source.recent_stored_size = source.recent_stored_size * decay +
+                              static_cast<double>(merger_.get_queue_end(stream).offset.value - start.value);
+}
+
+uint64_t RedoFeed::get_unmerged_size() const {
+  uint64_t size = 0;
+  for (StreamIndex stream = 0; stream < sources_.size(); ++stream) {
+    const Source& source = sources_[stream];
+    const RedoOffset end = merger_.get_queue_end(stream).offset;
+    const auto unread_size = static_cast<double>(std::max(source.tail.offset, end).value - end.value);
+    size += merger_.get_queued_size(stream) + static_cast<uint64_t>(unread_size * source.get_density());
+  }
+  return size;
+}
+
+uint64_t RedoFeed::find_largest_frame_size(Scn applied_scn) {
+  large_frame_sizes_.erase(large_frame_sizes_.begin(), large_frame_sizes_.upper_bound(applied_scn));
+  uint64_t largest_size = 0;
+  for (const auto& [scn, size] : large_frame_sizes_) largest_size = std::max(largest_size, size);
+  return largest_size;
 }
 
 void RedoFeed::record_error(StreamIndex stream, const Error& error) {

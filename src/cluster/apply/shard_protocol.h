@@ -7,19 +7,12 @@
 
 #include "cluster/apply/applier_settings.h"
 #include "common/protocol/applier_messages.h"
+#include "common/protocol/handoff_messages.h"
 
 namespace redoguard {
 
-// One worker owns each aligned group of this many pages, so that it can write them with one request.
-inline constexpr uint64_t kGroupPageCount = 32;
-
 [[nodiscard]] constexpr PageId get_group_start(PageId page_id) {
   return {page_id.value / kGroupPageCount * kGroupPageCount};
-}
-
-[[nodiscard]] constexpr uint32_t get_worker_index(PageId page_id, uint32_t worker_count) {
-  constexpr uint64_t kGoldenRatioMultiplier = 0x9e3779b97f4a7c15;
-  return ((page_id.value / kGroupPageCount * kGoldenRatioMultiplier) >> 32) * worker_count >> 32;
 }
 
 // Uninitialized pages that can be sent without a copy.
@@ -35,24 +28,22 @@ inline constexpr uint64_t kGroupPageCount = 32;
 struct ChangeReference {
   PageId page_id;
   Scn scn;
-  const char* record;  // nullptr for a change from the handoff log.
+  const char* record;
   const char* change;
 
   [[nodiscard]] PageChange get_change() const {
     const auto header = load_unaligned<PageChangeHeader>(change);
     return {header, {change + sizeof(header), header.ranges_size}};
   }
-  // An unaligned ScnVector; nullptr without `record`.
-  [[nodiscard]] const char* get_dependencies() const {
-    return record != nullptr ? record + offsetof(RecordHeader, dependencies) : nullptr;
-  }
+  // An unaligned ScnVector.
+  [[nodiscard]] const char* get_dependencies() const { return record + offsetof(RecordHeader, dependencies); }
 };
 
 // Consecutive records of the merged order. Only workers that have changes in it receive it.
 struct ApplyBatch {
   std::vector<std::vector<ChangeReference>> changes;  // Per worker, in SCN order.
   std::vector<SharedBytes> buffers;                   // Own the records.
-  uint64_t merged_size = 0;                           // Record bytes of this and all earlier batches.
+  double merged_period_count = 0;  // The checkpoint periods in this and all earlier batches.
   std::atomic<uint32_t> unfinished_worker_count = 0;
 };
 
@@ -82,7 +73,8 @@ struct ShardContext {
   StreamIndex stream_count = 0;
   // The page_scn_limit of the checkpoint from which apply started. No earlier version is served.
   Scn recovery_end_scn;
-  Scn handoff_scn;  // Changes up to it are not added to the handoff log.
+  Scn handoff_scn;  // The end of the predecessor's handoff log, from which redo is merged.
+  Scn written_scn;  // The data files held every change up to it when apply started.
   std::function<void()> on_batch_applied;
   std::function<void(std::shared_ptr<PageQuery>)> on_query_finished;
   std::function<void(Scn, bool is_urgent)> on_page_scn_limit_needed;

@@ -35,6 +35,7 @@ class TestSite {
             .merge_interval = 2ms,
             .slice_change_count = 4,
             .io_page_count = 8,
+            .min_bulk_format_size = 0,
             .checkpoint_redo_size = 64 * kKibibyte,
             .checkpoint_interval = 2s,
             .idle_checkpoint_interval = 200ms};
@@ -155,6 +156,11 @@ class TestSite {
   void offer_frames(StreamIndex stream, const SharedBytes& frames) {
     client_->send_notification(
         OfferFrames{view.applier.token, get_epoch(), stream, protected_scn, remove_frame_values(frames)});
+  }
+
+  void offer_leased_time(StreamIndex stream, WallTime time) {
+    client_->send_notification(
+        OfferLeasedTime{view.applier.token, get_epoch(), stream, storage.tails[stream].scn, time});
   }
 
   template <typename Request>

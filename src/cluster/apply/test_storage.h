@@ -21,19 +21,19 @@ class MemoryStorage {
     for (StreamIndex stream = 0; stream < stream_count; ++stream)
       streams_.push_back(std::make_shared<Bytes>());
     serve_request<GetStorageStatus>(redo_server_);
-    serve_request<ReadFrames>(redo_server_);
+    serve_request<ReadFrames>(page_server_);
     serve_request<ReadCheckpoint>(redo_server_);
     serve_request<WriteCheckpoint>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
     serve_request<OpenHandoffLog>(page_server_);
-    serve_request<ReadHandoffSegment>(page_server_);
+    serve_request<ReadHandoffChanges>(page_server_);
     page_server_.handle_notification<AppendHandoffSegment>(
         [this](AppendHandoffSegment message, PeerId /*peer*/) {
           if (message.token != applier_token || fails_requests) return;
           handoff_scn = message.segment.scn;
-          message.segment.checksum ^= damages_handoff_segments ? 1 : 0;
-          handoff_log.append_segment(std::move(message.segment));
+          message.checksum ^= damages_handoff_segments ? 1 : 0;
+          handoff_log.append_segment(message);
         });
   }
 
@@ -61,6 +61,7 @@ class MemoryStorage {
   bool fails_requests = false;
   bool fails_page_writes = false;
   bool fails_page_reads = false;
+  bool fails_bucket_reads = false;
   storage::PageHandoffLog handoff_log{kGibibyte};
   Scn handoff_scn;  // Of the last segment that was appended.
   bool damages_handoff_segments = false;
@@ -124,13 +125,14 @@ class MemoryStorage {
     return EmptyResponse{};
   }
 
-  Result<uint32_t> execute_request(const OpenHandoffLog& request) {
+  Result<std::vector<HandoffSegment>> execute_request(const OpenHandoffLog& request) {
     if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
     return handoff_log.open_log(request.epoch, request.checkpoint_scn);
   }
 
-  [[nodiscard]] Result<HandoffSegment> execute_request(const ReadHandoffSegment& request) const {
-    return handoff_log.read_segment(request.index);
+  [[nodiscard]] Result<HandoffChanges> execute_request(const ReadHandoffChanges& request) const {
+    if (fails_bucket_reads && request.bucket) return make_error(ErrorCode::kIoError, "injected failure");
+    return handoff_log.read_changes(request);
   }
 
   // Requires that `image` differs from the stored page, if that is intact, only in `lines` and the header.

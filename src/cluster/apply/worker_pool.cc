@@ -49,7 +49,7 @@ void WorkerPool::submit_query(const std::shared_ptr<PageQuery>& query) {
   }
   std::vector<std::vector<uint32_t>> indexes(workers_.size());
   for (uint32_t index = 0; index < page_count; ++index) {
-    indexes[get_worker_index(query->requests[index].page_id, workers_.size())].push_back(index);
+    indexes[get_partition_index(query->requests[index].page_id, workers_.size())].push_back(index);
   }
   query->unfinished_worker_count =
       std::ranges::count_if(indexes, [](const auto& part) { return !part.empty(); });

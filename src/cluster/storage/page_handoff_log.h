@@ -3,28 +3,44 @@
 #include <deque>
 
 #include "common/protocol/handoff_messages.h"
+#include "common/redo/change_list.h"
 
 namespace redoguard::storage {
 
-// The newest consecutive segments of the handoff log, in memory. Callers check the fencing token.
+// The newest consecutive segments of the handoff log, in memory and indexed by page, so that a successor
+// reads only what it needs next. Callers check the fencing token.
 class PageHandoffLog {
  public:
   explicit PageHandoffLog(uint64_t max_size) : max_size_(max_size) {}
 
-  // Returns the number of segments.
-  uint32_t open_log(Epoch epoch, Scn checkpoint_scn);
+  std::vector<HandoffSegment> open_log(Epoch epoch, Scn checkpoint_scn);
   // The page writer has changed.
   void close_log() { is_open_ = false; }
   void discard_unless_open();
-  [[nodiscard]] Result<HandoffSegment> read_segment(uint32_t index) const;
-  void append_segment(HandoffSegment segment);
+  [[nodiscard]] Result<HandoffChanges> read_changes(const ReadHandoffChanges& request) const;
+  void append_segment(const AppendHandoffSegment& message);
 
  private:
+  struct PageEntry {
+    Bytes changes;  // A change list without gaps. Only its first change can stand for several.
+    Scn first_scn;  // Of the oldest change for which the list stands.
+    Scn last_scn;
+
+    // Returns the changes after `written_scn`, which is below `last_scn`, and a lower bound of their SCNs.
+    [[nodiscard]] std::pair<ByteSpan, Scn> get_unwritten_changes(Scn written_scn) const;
+  };
+  using Bucket = absl::flat_hash_map<PageId, PageEntry>;
+
+  void add_changes(ByteSpan changes);
+  void add_change(const ListedChange& listed);
+  void drop_written_changes(uint32_t bucket_count);
   void discard_segments();
 
   const uint64_t max_size_;
   std::deque<HandoffSegment> segments_;
-  uint64_t size_ = 0;
+  std::array<Bucket, kHandoffBucketCount> buckets_;
+  uint32_t next_pruned_bucket_ = 0;
+  uint64_t size_ = 0;  // Of the entries.
   bool is_open_ = false;
 };
 

@@ -70,11 +70,12 @@ void PageService::route_requests(RequestRouter& router) {
   route_request<WritePages>(router);
   route_request<ListStoredPages>(router);
   route_request<OpenHandoffLog>(router);
-  route_request<ReadHandoffSegment>(router);
+  route_request<ReadHandoffChanges>(router);
   router.configure_page_server([this](RpcServer& server) {
-    server.handle_notification<AppendHandoffSegment>([this](AppendHandoffSegment message, PeerId /*peer*/) {
-      store_.append_handoff_segment(std::move(message));
-    });
+    server.handle_notification<AppendHandoffSegment>(
+        [this](const AppendHandoffSegment& message, PeerId /*peer*/) {
+          store_.append_handoff_segment(message);
+        });
   });
 }
 

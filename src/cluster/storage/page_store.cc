@@ -218,19 +218,20 @@ Result<> PageStore::check_token(FencingToken token) const {
   return make_error(ErrorCode::kFenced, "the token is not the page writer's");
 }
 
-void PageStore::serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback) {
+void PageStore::serve_request(const OpenHandoffLog& request,
+                              const ResultCallback<std::vector<HandoffSegment>>& callback) {
   callback(check_token(request.token).map([&] {
     return handoff_log_.open_log(request.epoch, request.checkpoint_scn);
   }));
 }
 
-void PageStore::serve_request(const ReadHandoffSegment& request,
-                              const ResultCallback<HandoffSegment>& callback) {
-  callback(check_token(request.token).and_then([&] { return handoff_log_.read_segment(request.index); }));
+void PageStore::serve_request(const ReadHandoffChanges& request,
+                              const ResultCallback<HandoffChanges>& callback) {
+  callback(check_token(request.token).and_then([&] { return handoff_log_.read_changes(request); }));
 }
 
-void PageStore::append_handoff_segment(AppendHandoffSegment message) {
-  if (check_token(message.token)) handoff_log_.append_segment(std::move(message.segment));
+void PageStore::append_handoff_segment(const AppendHandoffSegment& message) {
+  if (check_token(message.token)) handoff_log_.append_segment(message);
 }
 
 Result<> PageStore::validate_write(const WritePages& request) const {

@@ -46,9 +46,10 @@ class PageStore {
   void serve_request(ListStoredPages request, ResultCallback<PageRanges> callback);
   void serve_request(ReadPages request, ResultCallback<PageImages> callback);
   void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
-  void serve_request(const OpenHandoffLog& request, const ResultCallback<uint32_t>& callback);
-  void serve_request(const ReadHandoffSegment& request, const ResultCallback<HandoffSegment>& callback);
-  void append_handoff_segment(AppendHandoffSegment message);
+  void serve_request(const OpenHandoffLog& request,
+                     const ResultCallback<std::vector<HandoffSegment>>& callback);
+  void serve_request(const ReadHandoffChanges& request, const ResultCallback<HandoffChanges>& callback);
+  void append_handoff_segment(const AppendHandoffSegment& message);
 
  private:
   struct PendingWrite {

@@ -36,6 +36,8 @@ InstanceSettings make_instance_settings(const Config& config) {
       std::min(settings.applier.idle_checkpoint_interval, config.checkpoint_interval);
   settings.applier.checkpoint_redo_size =
       std::min(settings.applier.checkpoint_redo_size, config.redo_retention / 4);
+  settings.applier.checkpoint_stream_size =
+      std::min(settings.applier.checkpoint_stream_size, config.redo_retention / 2);
   settings.shipping.is_assistance_enabled = config.assisted_shipping;
   settings.agent.is_automatic_failover_enabled = config.automatic_failover;
   return settings;

@@ -7,15 +7,24 @@
 
 namespace redoguard {
 
-// Every page change in (previous_scn, scn] is in `changes` or in the data files.
+// One apply worker owns each aligned group of this many pages, so that it can write them with one request.
+inline constexpr uint64_t kGroupPageCount = 32;
+inline constexpr uint32_t kHandoffBucketCount = 256;
+
+// The apply worker or the bucket of the handoff log that a page belongs to.
+[[nodiscard]] constexpr uint32_t get_partition_index(PageId page_id, uint32_t partition_count) {
+  constexpr uint64_t kGoldenRatioMultiplier = 0x9e3779b97f4a7c15;
+  return ((page_id.value / kGroupPageCount * kGoldenRatioMultiplier) >> 32) * partition_count >> 32;
+}
+
+// Every page change in (previous_scn, scn] is in the log or in the data files.
 struct HandoffSegment {
   Epoch epoch;
   Scn previous_scn;
   Scn scn;                             // At most the durable Checkpoint::page_scn_limit.
   std::vector<StreamPosition> starts;  // As in Checkpoint.
   Scn written_scn;                     // The data files hold every change up to it. At most `scn`.
-  uint32_t checksum = 0;               // CRC32C of `changes`.
-  SharedBytes changes;                 // Per change its SCN and the page change; each page's in SCN order.
+  PageId page_limit;                   // The log has no change of a page at or above it.
 
   [[nodiscard]] bool is_successor_of(const HandoffSegment& previous) const {
     return epoch == previous.epoch && previous_scn == previous.scn;
@@ -29,21 +38,40 @@ struct HandoffSegment {
          first.previous_scn <= std::max(checkpoint_scn, last.written_scn);
 }
 
-// Returns the number of segments, after discarding a log that is not usable; `epoch` 0 discards any log. A
+// Returns the segments, after discarding a log that is not usable; `epoch` 0 discards any log. A
 // page write with a token that has not opened the log discards it too, because it may store older versions.
 struct OpenHandoffLog {
   static constexpr uint16_t kType = 130;
-  using Response = uint32_t;
+  using Response = std::vector<HandoffSegment>;
   FencingToken token;
   Epoch epoch;
   Scn checkpoint_scn;
 };
 
-struct ReadHandoffSegment {
+struct HandoffPage {
+  PageId page_id;
+  Scn first_scn;  // The data files hold the page's earlier changes.
+  uint32_t changes_size = 0;
+};
+
+struct HandoffChanges {
+  std::vector<HandoffPage> pages;  // Only those with changes.
+  uint32_t checksum = 0;           // CRC32C of `changes`.
+  // A change list for each page. One change may combine consecutive ones. It then also applies to the
+  // versions between them.
+  SharedBytes changes;
+};
+
+// Returns the changes in (written_scn, scn] of `page_ids` and of the pages in `bucket`. kNotFound unless the
+// log ends at `scn`.
+struct ReadHandoffChanges {
   static constexpr uint16_t kType = 131;
-  using Response = HandoffSegment;
+  using Response = HandoffChanges;
   FencingToken token;
-  uint32_t index = 0;
+  Scn written_scn;
+  Scn scn;
+  std::vector<PageId> page_ids;
+  std::optional<uint32_t> bucket;
 };
 
 // A notification. A segment that is not the successor of the last one replaces the log.
@@ -51,6 +79,8 @@ struct AppendHandoffSegment {
   static constexpr uint16_t kType = 132;
   FencingToken token;
   HandoffSegment segment;
+  uint32_t checksum = 0;  // CRC32C of `changes`.
+  SharedBytes changes;    // A change list; each page's in SCN order.
 };
 
 }  // namespace redoguard

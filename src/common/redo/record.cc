@@ -1,5 +1,7 @@
 #include "common/redo/record.h"
 
+#include "common/redo/change_list.h"
+
 namespace redoguard {
 namespace {
 
@@ -14,17 +16,31 @@ bool are_ranges_valid(ByteSpan ranges) {
   return true;
 }
 
+// Removes the first change from `changes` if it is valid.
+bool take_valid_change(ByteSpan& changes, Scn scn) {
+  if (changes.size() < sizeof(PageChangeHeader)) return false;
+  const auto header = load_unaligned<PageChangeHeader>(changes.data());
+  if (header.ranges_size > changes.size() - sizeof(header) || header.previous_scn >= scn) return false;
+  return are_ranges_valid(take_page_change(changes).ranges);
+}
+
 bool are_changes_valid(ByteSpan changes, Scn scn) {
   while (!changes.empty()) {
-    if (changes.size() < sizeof(PageChangeHeader)) return false;
-    const auto header = load_unaligned<PageChangeHeader>(changes.data());
-    if (header.ranges_size > changes.size() - sizeof(header) || header.previous_scn >= scn) return false;
-    if (!are_ranges_valid(take_page_change(changes).ranges)) return false;
+    if (!take_valid_change(changes, scn)) return false;
   }
   return true;
 }
 
 }  // namespace
+
+bool is_change_list_valid(ByteSpan list) {
+  while (list.size() >= sizeof(Scn)) {
+    const auto scn = load_unaligned<Scn>(list.data());
+    list.remove_prefix(sizeof(scn));
+    if (!take_valid_change(list, scn)) return false;
+  }
+  return list.empty();
+}
 
 Result<> validate_records(ByteSpan records) {
   Scn previous_scn;

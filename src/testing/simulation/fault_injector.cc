@@ -217,8 +217,8 @@ void FaultInjector::observe_message(const Host& source, const Host& destination,
   if (message.type == TruncateStreams::kType) workload_.start_burst(30ms);
   if (message.type == AppendHandoffSegment::kType && !message.payload.empty())
     handoff_senders_[source.site] = source;
-  if (message.type == ReadHandoffSegment::kType &&
-      decode_value<ReadHandoffSegment>(message.header)->index == 0)
+  if (message.type == ReadHandoffChanges::kType &&
+      decode_value<ReadHandoffChanges>(message.header)->bucket == 0U)
     spdlog::info("an applier reads the handoff log: host={}", source.get_name());
   const auto trigger = crash_triggers_.find(message.type);
   if (trigger == crash_triggers_.end() || --trigger->second != 0) return;

@@ -22,6 +22,9 @@ struct ListedChange {
   PageChange change;
 };
 
+// Checks every size and offset in `list`.
+[[nodiscard]] bool is_change_list_valid(ByteSpan list);
+
 // Removes the first entry from `list`, which starts with a whole entry.
 inline ListedChange take_listed_change(ByteSpan& list) {
   const auto scn = load_unaligned<Scn>(list.data());
