@@ -4,6 +4,7 @@
 
 #include "cluster/apply/apply_session.h"
 #include "cluster/apply/commit_point_publisher.h"
+#include "cluster/apply/snapshot_registry.h"
 
 namespace redoguard {
 namespace {
@@ -134,7 +135,7 @@ class Applier::Implementation {
 
   // A read on a primary waits for the newest commit; one on a standby takes the commit point that it finds.
   [[nodiscard]] bool has_waiting_readers() const {
-    return view_->record.role == SiteRole::kPrimary && publisher_.is_listing_pages();
+    return view_->record.role == SiteRole::kPrimary && publisher_.has_waiters();
   }
 
   // Ends everything that belongs to the current token and epoch.
@@ -144,15 +145,22 @@ class Applier::Implementation {
     pending_page_count_ = 0;
     for (const auto& [query_id, pending] : std::exchange(queries_, {})) pending.fail(make_role_error());
     publisher_.close_subscriptions();
+    snapshots_.handle_close_of_all(loop_.get_time());
   }
 
   void handle_tick() {
     if (!view_) return;
     tick_timer_->start_after(settings_.tick_interval);
     if (!session_) return read_recovery_start();
+    update_reader_demand();
     session_->handle_tick();
     publisher_.update_subscribers();
     report_progress();
+  }
+
+  void update_reader_demand() {
+    const std::vector<Scn> scns = snapshots_.list_snapshots(loop_.get_time());
+    session_->set_reader_demand({scns, !scns.empty() || publisher_.is_listing_pages()});
   }
 
   void report_progress() {
@@ -168,6 +176,7 @@ class Applier::Implementation {
   void handle_close(PeerId peer) {
     offering_peers_.erase(peer);
     publisher_.remove_subscriber(peer);
+    snapshots_.handle_close(peer, loop_.get_time());
     for (const auto& [scn, query_id] : std::exchange(waiting_queries_, {})) {
       if (queries_.at(query_id).peer == peer) {
         remove_query(query_id);
@@ -202,7 +211,8 @@ class Applier::Implementation {
     if (!is_serving_) return;
     const Scn scn = session_->get_published_scn();
     publisher_.publish_commit_point(
-        {view_->applier.token, view_->record.configuration.epoch, scn, session_->get_published_time()},
+        {view_->applier.token, view_->record.configuration.epoch, scn, session_->get_published_time(), scn,
+         view_->record.configuration.stream_count},
         batches);
     while (!waiting_queries_.empty() && waiting_queries_.begin()->first <= scn) {
       session_->submit_query(queries_.at(waiting_queries_.begin()->second).query);
@@ -213,16 +223,20 @@ class Applier::Implementation {
   void handle_request(const SubscribeCommitPoints& request, Responder<SubscribeCommitPoints> responder) {
     if (!is_addressee(request)) return server_.send_response(responder, tl::unexpected(make_role_error()));
     server_.send_response(responder, EmptyResponse{});
-    publisher_.add_subscriber(responder.peer, request.lists_pages);
+    publisher_.add_subscriber(responder.peer, request);
+    snapshots_.set_snapshots(responder.peer, request.snapshot_scns);
     if (!is_serving_) return;
+    update_reader_demand();
     session_->schedule_merge();
     report_progress();
   }
 
   void handle_request(GetApplierStatus /*request*/, Responder<GetApplierStatus> responder) {
     if (!view_) return server_.send_response(responder, tl::unexpected(make_role_error()));
-    server_.send_response(responder,
-                          session_ ? session_->get_status() : ApplierStatus{{view_->applier.token}});
+    ApplierStatus status = session_ ? session_->get_status() : ApplierStatus{{view_->applier.token}};
+    if (const std::vector<Scn> scns = snapshots_.list_snapshots(loop_.get_time()); !scns.empty())
+      status.oldest_snapshot_scn = scns.front();
+    server_.send_response(responder, status);
   }
 
   void handle_request(const GetCurrentPages& request, Responder<GetCurrentPages> responder) {
@@ -325,6 +339,7 @@ class Applier::Implementation {
   WorkerPool workers_;
   RpcServer server_;
   CommitPointPublisher publisher_;
+  SnapshotRegistry snapshots_;
   std::unique_ptr<Timer> tick_timer_;
 
   std::optional<SiteView> view_;                     // Only while this instance has the role.

@@ -10,8 +10,10 @@ namespace redoguard {
 struct ApplierSettings {
   uint32_t worker_count = 4;
   uint64_t cache_size = 2 * kGibibyte;
-  // Before-images for reads at older SCNs. A read that needs more fails with kSnapshotTooOld.
+  // Before-images for reads at older SCNs.
   uint64_t version_history_size = 512 * kMebibyte;
+  // Disk space for the page versions of registered snapshots that outlast those before-images.
+  uint64_t version_store_size = 16 * kGibibyte;
   // Changes of pages that are not worth a dirty slot in the cache.
   uint64_t change_buffer_size = 512 * kMebibyte;
   // Frames that wait for the merge. Each stream may always hold one frame, whatever its size.

@@ -185,6 +185,12 @@ TEST(ApplierTest, DescribesDependenciesAndNextChangeOfOldVersion) {
   EXPECT_EQ(versions.descriptions[0].next_change_scn, next_scn);
 }
 
+TEST(ApplierTest, ServesOldVersionsOfHotPageAroundItsImages) {
+  TestSite site(SiteRole::kStandby);
+  ASSERT_TRUE(site.wait_until_published(site.commit_random_records(2500, 1)));
+  for (Scn scn{1}; scn <= site.last_scn; ++scn.value) ASSERT_EQ(site.compare_pages(1, scn), 0);
+}
+
 TEST(ApplierTest, ExpiredVersionIsTooOld) {
   ApplierSettings settings = TestSite::make_small_settings();
   settings.version_history_size = 64 * kKibibyte;

@@ -148,6 +148,11 @@ void ApplySession::offer_leased_time(const OfferLeasedTime& offer) {
   if (is_open() && offer.stream < record_.configuration.stream_count) leased_times_.add_time(offer);
 }
 
+void ApplySession::set_reader_demand(const ReaderDemand& demand) {
+  if (std::exchange(reader_demand_, demand) != demand)
+    workers_.visit_shards([demand](ApplyShard& shard) { shard.set_reader_demand(demand); });
+}
+
 Scn ApplySession::get_merge_limit() const {
   if (record_.role == SiteRole::kPrimary) return kMaxScn;
   return std::max({protected_scn_, recovery_end_scn_, merged_.scn});

@@ -32,6 +32,7 @@ class ApplySession {
   void drain_writes(std::function<void()> on_drained);
   void offer_frames(const OfferFrames& offer);
   void offer_leased_time(const OfferLeasedTime& offer);
+  void set_reader_demand(const ReaderDemand& demand);
   // Call when a commit point becomes awaited.
   void schedule_merge();
   // Call every `tick_interval`.
@@ -96,6 +97,7 @@ class ApplySession {
   bool limits_primary_;  // This site is the primary or the synchronous standby.
   CreditController credit_controller_;
   LeasedTimes leased_times_;
+  ReaderDemand reader_demand_;
 
   MergePosition merged_;  // The end of the last batch.
   MergePosition applied_;

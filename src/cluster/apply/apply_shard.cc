@@ -32,8 +32,12 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
                       std::bind_front(&ApplyShard::add_inherited_changes, this)),
       loader_(loop, context_, cache_, handoff_reader_,
               std::bind_front(&ApplyShard::handle_loaded_pages, this)),
-      writer_(loop, context_, cache_, [this] { schedule_slice(); }),
-      queries_(context_, cache_, history_, loader_),
+      writer_(loop, context_, cache_, std::bind_front(&ApplyShard::keep_replaced_page, this),
+              [this] { schedule_slice(); }),
+      version_store_(loop, context_, worker_index),
+      archiver_(loop, context_, cache_, history_, version_store_,
+                std::bind_front(&ApplyShard::add_query, this)),
+      queries_(context_, cache_, history_, loader_, version_store_),
       buffer_(context_.settings),
       handoff_buffer_(context_.handoff_scn,
                       context_.settings.handoff_log_size / context_.settings.worker_count) {}
@@ -58,6 +62,11 @@ void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_
   schedule_slice();
 }
 
+void ApplyShard::set_reader_demand(const ReaderDemand& demand) {
+  archiver_.set_snapshots(demand.snapshot_scns);
+  writer_.set_keeps_replaced_pages(demand.has_readers);
+}
+
 void ApplyShard::resume_background_io() {
   is_background_io_paused_ = false;
   schedule_slice();
@@ -77,6 +86,7 @@ void ApplyShard::run_slice() {
   bool can_apply_more = apply_changes();
   const bool can_answer_more = queries_.process_queries();
   loader_.send_reads();
+  version_store_.send_reads();
   if (!is_background_io_paused_) {
     can_apply_more |= merge_due_changes() && !batches_.empty();
     if (!buffer_.is_full()) handoff_reader_.read_next_bucket([this] { schedule_slice(); });
@@ -226,6 +236,11 @@ void ApplyShard::add_inherited_changes(const HandoffPage& page, ByteSpan changes
   buffer_.add_inherited_changes(page, changes);
 }
 
+void ApplyShard::keep_replaced_page(const CachedPage& cached, const Page& stored) {
+  history_.attach_stored_version(cached.uncached_format, stored);
+  archiver_.record_change(cached.page_id, stored.header.scn, cached.page->header.scn);
+}
+
 void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
   for (CachedPage* page : pages) {
     if (ChangeBuffer::Entry* entry = buffer_.find_entry(page->page_id)) apply_buffered_changes(*page, *entry);
@@ -249,6 +264,7 @@ bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, co
       is_recovering || was_damaged
           ? HistoryPosition{}
           : history_.save_before_image(is_valid ? cached.page : nullptr, cached.metadata, change);
+  const Scn previous_scn = cached.page->header.scn;
   if (apply_page_change(*cached.page, change, scn) != ChangeOutcome::kApplied) {
     report_mismatch(cached, change, scn);
     return false;
@@ -259,6 +275,12 @@ bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, co
   cached.metadata = {dependencies != nullptr ? load_unaligned<ScnVector>(dependencies)
                                              : ScnVector::make_uniform(scn, context_.stream_count),
                      history};
+  if (is_valid) {
+    history_.count_change(*cached.page, cached.metadata, cached.images);
+    archiver_.record_change(cached.page_id, previous_scn, scn);
+  } else {
+    cached.uncached_format = history;
+  }
   if (cached.dirty_state != DirtyState::kFormatted) add_changed_lines(cached.changed_lines, change);
   return true;
 }

@@ -4,6 +4,7 @@
 #include "cluster/apply/handoff_buffer.h"
 #include "cluster/apply/page_writer.h"
 #include "cluster/apply/query_processor.h"
+#include "cluster/apply/version_archiver.h"
 
 namespace redoguard {
 
@@ -22,6 +23,7 @@ class ApplyShard {
 
   void add_batch(std::shared_ptr<ApplyBatch> batch);
   void add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes);
+  void set_reader_demand(const ReaderDemand& demand);
   // Call at the first commit point.
   void resume_background_io();
   [[nodiscard]] PageWriter& get_page_writer() { return writer_; }
@@ -54,6 +56,7 @@ class ApplyShard {
   void finish_merge(CachedPage& cached, const ChangeBuffer::Entry& entry);
   void apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry& entry);
   void add_inherited_changes(const HandoffPage& page, ByteSpan changes);
+  void keep_replaced_page(const CachedPage& cached, const Page& stored);
   void handle_loaded_pages(const std::vector<CachedPage*>& pages);
   void prefetch_memory(const std::vector<ChangeReference>& changes) const;
   void report_mismatch(CachedPage& cached, const PageChange& change, Scn scn);
@@ -66,6 +69,8 @@ class ApplyShard {
   HandoffReader handoff_reader_;
   PageLoader loader_;
   PageWriter writer_;
+  VersionStore version_store_;
+  VersionArchiver archiver_;
   QueryProcessor queries_;
   ChangeBuffer buffer_;
   absl::flat_hash_map<PageId, uint32_t> loading_counts_;  // Of kLoadingToWrite pages, by their group's start.

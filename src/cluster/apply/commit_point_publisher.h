@@ -4,12 +4,12 @@
 
 namespace redoguard {
 
-// Sends commit points, with the changed pages, to the snapshot readers of the site.
+// Sends commit points, with the page changes, to the snapshot readers of the site.
 class CommitPointPublisher {
  public:
   explicit CommitPointPublisher(RpcServer& server) : server_(server) {}
 
-  void add_subscriber(PeerId peer, bool lists_pages);
+  void add_subscriber(PeerId peer, const SubscribeCommitPoints& request);
   void remove_subscriber(PeerId peer) { subscribers_.erase(peer); }
   // Closes the subscribers' connections and forgets the commit point.
   void close_subscriptions();
@@ -20,10 +20,13 @@ class CommitPointPublisher {
   void update_subscribers();
   // Whether any subscriber has active readers.
   [[nodiscard]] bool is_listing_pages() const;
+  // Whether the sessions of any subscriber wait for commit points.
+  [[nodiscard]] bool has_waiters() const;
 
  private:
   struct Subscriber {
     bool lists_pages = false;
+    bool has_waiters = false;
     bool is_outdated = true;
   };
 

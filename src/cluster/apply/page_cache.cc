@@ -46,9 +46,20 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   slot.page_id = page_id;
   slot.changed_lines = {};
   slot.stored_history.reset();
+  slot.images = {};
+  slot.uncached_format = {};
   slot.metadata = {.history = history_.find_chain(page_id)};
   index_.emplace(page_id, &slot);
   return slot;
+}
+
+std::vector<PageId> PageCache::list_pages_after(Scn scn) const {
+  std::vector<PageId> page_ids;
+  for (const CachedPage& slot : slots_) {
+    // The maximum is the page's SCN, and costs no access to the page.
+    if (slot.metadata.dependencies.get_maximum() > scn) page_ids.push_back(slot.page_id);
+  }
+  return page_ids;
 }
 
 void PageCache::mark_probationary(CachedPage& page) {

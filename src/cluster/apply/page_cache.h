@@ -28,6 +28,9 @@ struct CachedPage {
   PageId page_id;
   LineMask changed_lines;  // Since the page was loaded or copied for a write.
   VersionMetadata metadata;
+  ImageChain images;
+  // Until the page is written: the before-image of a format that found the page uncached.
+  HistoryPosition uncached_format;
   Scn first_dirty_scn;
   double first_dirty_clock = 0;
   // Set while `page` is clean but has changes of the ChangeBuffer applied: the history of the stored version.
@@ -56,6 +59,8 @@ class PageCache {
   // Unless it is referenced again, `page` is evicted before others, so that a stream of appended pages
   // neither displaces the working set nor touches all the memory of the cache.
   void mark_probationary(CachedPage& page);
+  // The cached pages whose version is newer than `scn`.
+  [[nodiscard]] std::vector<PageId> list_pages_after(Scn scn) const;
   [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
 
  private:

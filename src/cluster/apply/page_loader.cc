@@ -120,6 +120,7 @@ void PageLoader::read_stored_page(PageId page_id, std::function<void(const char*
 void PageLoader::mark_damaged(CachedPage& page) {
   page.state = PageState::kDamaged;
   page.metadata = {};
+  page.images = {};
   page.stored_history.reset();
   damaged_page_ids_.insert(page.page_id);
 }

@@ -21,9 +21,10 @@ size_t compute_max_write_count(const ApplierSettings& settings, size_t target_pa
 }  // namespace
 
 PageWriter::PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
-                       std::function<void()> on_progress)
+                       ReplacedPageHandler on_replaced_page, std::function<void()> on_progress)
     : context_(context),
       cache_(cache),
+      on_replaced_page_(std::move(on_replaced_page)),
       max_write_count_(compute_max_write_count(context.settings, get_target_page_count())),
       on_progress_(std::move(on_progress)),
       storage_(loop, context.get_page_storage_address()),
@@ -168,8 +169,32 @@ bool PageWriter::copy_pages(DirtyList& list, std::vector<CachedPage*> pages) {
                                       write.request.is_urgent || writes_.size() >= max_write_count_ / 2);
   }
   writes_.push_back(std::move(write));
+  if (keeps_replaced_pages_) read_replaced_pages(writes_.back());
   if (!has_write_failed_) send_covered_writes();
   return true;
+}
+
+// A failure costs only the reads of old snapshots, so it is not repeated.
+void PageWriter::read_replaced_pages(PendingWrite& write) {
+  ReadPages request{.token = context_.token, .omits_unused_pages = true};
+  for (const CachedPage* page : write.pages) {
+    if (page->uncached_format != HistoryPosition{}) request.page_ids.push_back(page->page_id);
+  }
+  if (request.page_ids.empty()) return;
+  write.is_reading_replaced_pages = true;
+  storage_.send_request(
+      request, context_.settings.storage_timeout, [this, &write](const Result<PageImages>& images) {
+        for (size_t index = 0; images && index < images->page_ids.size(); ++index) {
+          const PageId page_id = images->page_ids[index];
+          const ByteSpan image =
+              images->pages.get_span().substr(std::min(index * kPageSize, images->pages.size()), kPageSize);
+          const CachedPage* page = cache_.find_page(page_id);
+          if (page != nullptr && validate_page(image, context_.database_id, page_id))
+            on_replaced_page_(*page, load_unaligned<Page>(image.data()));
+        }
+        write.is_reading_replaced_pages = false;
+        if (!has_write_failed_) send_covered_writes();
+      });
 }
 
 void PageWriter::set_page_scn_limit(Scn limit) {
@@ -179,7 +204,8 @@ void PageWriter::set_page_scn_limit(Scn limit) {
 
 void PageWriter::send_covered_writes() {
   for (auto write = writes_.begin(); write != writes_.end() && !is_draining_; ++write) {
-    if (write->is_in_flight || write->newest_scn > page_scn_limit_) continue;
+    if (write->is_in_flight || write->is_reading_replaced_pages || write->newest_scn > page_scn_limit_)
+      continue;
     write->is_in_flight = true;
     storage_.send_request(
         write->request, context_.settings.storage_timeout,
@@ -196,6 +222,7 @@ void PageWriter::finish_write(std::list<PendingWrite>::iterator write,
   if (response) {
     for (CachedPage* page : write->pages) {
       page->is_being_written = false;
+      page->uncached_format = {};
       if (page->is_unwritten()) continue;
       --unwritten_count_;
       if (write->request.may_tear) cache_.mark_probationary(*page);

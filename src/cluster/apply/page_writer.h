@@ -19,9 +19,11 @@ namespace redoguard {
 // period.
 class PageWriter {
  public:
+  using ReplacedPageHandler = std::function<void(const CachedPage& cached, const Page& stored)>;
+
   // `on_progress` runs after pages have become evictable or the timer has advanced the clock.
   PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
-             std::function<void()> on_progress);
+             ReplacedPageHandler on_replaced_page, std::function<void()> on_progress);
 
   // False: the cache has no room for another unwritten page.
   [[nodiscard]] bool can_add_dirty_page() const { return unwritten_count_ < cache_.get_capacity() * 13 / 16; }
@@ -36,6 +38,9 @@ class PageWriter {
   void add_due_group(PageId group_start) { due_groups_.insert(group_start); }
   // `merged_period_count` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
   void advance_redo_clock(double merged_period_count, uint64_t logged_size);
+  // While set, a stored page that a format has replaced unread goes to `on_replaced_page` before it is
+  // overwritten.
+  void set_keeps_replaced_pages(bool keeps_pages) { keeps_replaced_pages_ = keeps_pages; }
   void write_due_pages();
   // Lets time advance the clock for one more timer interval.
   void start_timer();
@@ -61,6 +66,7 @@ class PageWriter {
     std::vector<CachedPage*> pages;
     Scn first_dirty_scn = kMaxScn;
     Scn newest_scn;
+    bool is_reading_replaced_pages = false;
     bool is_in_flight = false;
   };
 
@@ -74,12 +80,14 @@ class PageWriter {
   bool copy_due_groups();
   // Returns false if `pages` is empty.
   bool copy_pages(DirtyList& list, std::vector<CachedPage*> pages);
+  void read_replaced_pages(PendingWrite& write);
   void send_covered_writes();
   void finish_write(std::list<PendingWrite>::iterator write, const Result<EmptyResponse>& response);
   void report_if_drained();
 
   const ShardContext& context_;
   PageCache& cache_;
+  ReplacedPageHandler on_replaced_page_;
   const size_t max_write_count_;  // Limits `writes_`.
   std::function<void()> on_progress_;
   RpcClient storage_;
@@ -97,6 +105,7 @@ class PageWriter {
   uint64_t logged_size_ = 0;
   double clock_at_timer_start_ = 0;
   Duration idle_duration_{};  // Since the last batch, in timer intervals.
+  bool keeps_replaced_pages_ = false;
   bool has_write_failed_ = false;
   bool is_draining_ = false;
   std::function<void()> on_drained_;

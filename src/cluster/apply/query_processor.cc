@@ -10,8 +10,8 @@ constexpr size_t kSlicePageCount = 64;
 }  // namespace
 
 QueryProcessor::QueryProcessor(const ShardContext& context, PageCache& cache, const VersionHistory& history,
-                               PageLoader& loader)
-    : context_(context), cache_(cache), history_(history), loader_(loader) {}
+                               PageLoader& loader, VersionStore& store)
+    : context_(context), cache_(cache), history_(history), loader_(loader), store_(store) {}
 
 void QueryProcessor::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_t> indexes) {
   auto part = std::make_shared<QueryPart>(QueryPart{std::move(query), std::move(indexes)});
@@ -38,7 +38,7 @@ bool QueryProcessor::advance_part(const std::shared_ptr<QueryPart>& part) {
       if (page == nullptr) page = &loader_.queue_page(page_id);
       loader_.load_page(*page);
     }
-    page->is_referenced |= query.kind != QueryKind::kDigests;
+    page->is_referenced |= query.kind == QueryKind::kCurrentPages || query.kind == QueryKind::kOldPages;
     if (page->state == PageState::kLoading) {
       loading_lookups_[page_id].push_back(lookup);
     } else {
@@ -61,8 +61,11 @@ Page& QueryProcessor::get_output_page(const Lookup& lookup) {
 
 void QueryProcessor::answer_lookup(const Lookup& lookup, const CachedPage& cached) {
   if (cached.state == PageState::kDamaged) return fail_lookup(lookup, ErrorCode::kCorruption, "damaged page");
-  get_output_page(lookup) = *cached.page;
-  rewind_page(lookup, cached.metadata, cached.dirty_state == DirtyState::kFormatted);
+  Page& page = get_output_page(lookup);
+  VersionMetadata metadata = cached.metadata;
+  if (!history_.load_image(cached.images, lookup.part->query->requests[lookup.index].scn, page, metadata))
+    page = *cached.page;
+  rewind_page(lookup, metadata, cached.uncached_format != HistoryPosition{});
 }
 
 void QueryProcessor::rewind_page(const Lookup& lookup, VersionMetadata metadata, bool is_format_unwritten) {
@@ -71,14 +74,15 @@ void QueryProcessor::rewind_page(const Lookup& lookup, VersionMetadata metadata,
   Page& page = get_output_page(lookup);
   while (page.header.scn > query.requests[lookup.index].scn) {
     description.next_change_scn = page.header.scn;
+    const HistoryPosition history = metadata.history;
     switch (history_.undo_change(page, metadata)) {
       case VersionHistory::UndoOutcome::kUndone:
         break;
       case VersionHistory::UndoOutcome::kExpired:
-        return fail_lookup(lookup, ErrorCode::kSnapshotTooOld, "page version is no longer retained");
+        return read_archived_page(lookup, false);
       case VersionHistory::UndoOutcome::kPreviousVersionIsStored:
-        if (!is_format_unwritten) return fail_replaced_page(lookup);
-        return rewind_stored_page(lookup, metadata.history, page.header.scn);
+        if (!is_format_unwritten) return read_archived_page(lookup, true);
+        return rewind_stored_page(lookup, history, metadata.history, page.header.scn);
     }
   }
   description.dependencies = metadata.dependencies;
@@ -90,24 +94,37 @@ void QueryProcessor::rewind_page(const Lookup& lookup, VersionMetadata metadata,
 
 // The page was not cached when it was formatted, so the data file had its previous version. It still has, if
 // the stored page is older than the format.
-void QueryProcessor::rewind_stored_page(const Lookup& lookup, HistoryPosition history, Scn format_scn) {
+void QueryProcessor::rewind_stored_page(const Lookup& lookup, HistoryPosition format_history,
+                                        HistoryPosition history, Scn format_scn) {
   const PageId page_id = lookup.part->query->requests[lookup.index].page_id;
-  loader_.read_stored_page(page_id, [this, lookup, history, format_scn](const char* image) {
-    if (image == nullptr || load_unaligned<PageHeader>(image).scn >= format_scn)
-      return fail_replaced_page(lookup);
+  loader_.read_stored_page(page_id, [this, lookup, format_history, history, format_scn](const char* image) {
     Page& page = get_output_page(lookup);
+    if (image == nullptr || load_unaligned<PageHeader>(image).scn >= format_scn) {
+      // The page writer may have moved the version to the history meanwhile.
+      page.header = {.scn = format_scn};
+      return rewind_page(lookup, {.history = format_history}, false);
+    }
     std::memcpy(static_cast<void*>(&page), image, kPageSize);
     rewind_page(lookup, {ScnVector::make_uniform(page.header.scn, context_.stream_count), history}, false);
   });
 }
 
-void QueryProcessor::fail_replaced_page(const Lookup& lookup) {
+void QueryProcessor::read_archived_page(const Lookup& lookup, bool is_replaced) {
   PageQuery& query = *lookup.part->query;
-  if (query.kind != QueryKind::kDigests) {
-    return fail_lookup(lookup, ErrorCode::kSnapshotTooOld, "page was formatted after the snapshot");
-  }
-  query.digests[lookup.index].is_replaced = true;
-  finish_lookup(lookup);
+  store_.read_version(query.requests[lookup.index], [this, &query, lookup, is_replaced](const char* image,
+                                                                                        Scn next_change_scn) {
+    if (image != nullptr) {
+      Page& page = get_output_page(lookup) = load_unaligned<Page>(image);
+      query.descriptions[lookup.index].next_change_scn = next_change_scn;
+      return rewind_page(lookup, {ScnVector::make_uniform(page.header.scn, context_.stream_count)}, false);
+    }
+    if (is_replaced && query.kind == QueryKind::kDigests) {
+      query.digests[lookup.index].is_replaced = true;
+      return finish_lookup(lookup);
+    }
+    fail_lookup(lookup, ErrorCode::kSnapshotTooOld,
+                is_replaced ? "page was formatted after the snapshot" : "page version is no longer retained");
+  });
 }
 
 void QueryProcessor::fail_lookup(const Lookup& lookup, ErrorCode code, std::string_view reason) {
@@ -127,6 +144,7 @@ void QueryProcessor::fail_lookup(const Lookup& lookup, ErrorCode code, std::stri
 void QueryProcessor::finish_lookup(const Lookup& lookup) {
   QueryPart& part = *lookup.part;
   if (++part.finished_count == part.indexes.size() && --part.query->unfinished_worker_count == 0) {
+    if (part.query->kind == QueryKind::kArchivedPages) return part.query->on_finished(*part.query);
     context_.on_query_finished(part.query);
   }
 }

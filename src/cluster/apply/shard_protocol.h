@@ -51,6 +51,7 @@ enum class QueryKind : uint8_t {
   kCurrentPages,  // On the commit path.
   kOldPages,
   kDigests,
+  kArchivedPages,  // From the shard's own VersionArchiver.
 };
 
 // Each worker fills in the elements of the pages that it owns, and the last one calls `on_finished`.
@@ -61,7 +62,22 @@ struct PageQuery {
   std::shared_ptr<Page[]> pages;    // Unless kDigests.
   std::vector<PageDigest> digests;  // If kDigests.
   std::atomic<uint32_t> unfinished_worker_count = 0;
-  std::function<void(const PageQuery&)> on_finished;  // Runs on the coordinator's loop.
+  // Runs on the coordinator's loop, unless kArchivedPages.
+  std::function<void(const PageQuery&)> on_finished;
+
+  void allocate_results() {
+    descriptions.resize(requests.size());
+    if (kind == QueryKind::kDigests) return digests.resize(requests.size());
+    pages = allocate_pages(requests.size());
+  }
+};
+
+// What the site's snapshot readers need.
+struct ReaderDemand {
+  std::vector<Scn> snapshot_scns;  // Registered; ascending.
+  bool has_readers = false;        // A snapshot may be open, registered or not.
+
+  friend bool operator==(const ReaderDemand&, const ReaderDemand&) = default;
 };
 
 // Everything that is fixed for the life of a shard. The callbacks are thread-safe.

@@ -6,6 +6,7 @@
 #include "cluster/apply/test_redo.h"
 #include "cluster/storage/page_handoff_log.h"
 #include "common/base/check.h"
+#include "common/protocol/version_messages.h"
 
 namespace redoguard {
 
@@ -26,6 +27,9 @@ class MemoryStorage {
     serve_request<WriteCheckpoint>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
+    serve_request<WriteVersions>(page_server_);
+    serve_request<ReadVersions>(page_server_);
+    serve_request<RemoveVersions>(page_server_);
     serve_request<OpenHandoffLog>(page_server_);
     serve_request<ReadHandoffChanges>(page_server_);
     page_server_.handle_notification<AppendHandoffSegment>(
@@ -55,6 +59,7 @@ class MemoryStorage {
   FencingToken applier_token;
   Checkpoint checkpoint;
   std::map<PageId, Page> pages;
+  std::map<uint32_t, std::map<uint32_t, Page>> version_files;  // By file index and slot.
   // If false, page requests share no state with the others.
   bool checks_page_writes = true;
   std::atomic<uint64_t> written_size = 0;  // Of pages and of the lines that are copied against tearing.
@@ -133,6 +138,26 @@ class MemoryStorage {
   [[nodiscard]] Result<HandoffChanges> execute_request(const ReadHandoffChanges& request) const {
     if (fails_bucket_reads && request.bucket) return make_error(ErrorCode::kIoError, "injected failure");
     return handoff_log.read_changes(request);
+  }
+
+  Result<EmptyResponse> execute_request(const WriteVersions& request) {
+    for (size_t index = 0; index < request.slots.size(); ++index) {
+      version_files[request.file_index][request.slots[index]] =
+          load_unaligned<Page>(request.pages.data() + index * kPageSize);
+    }
+    return EmptyResponse{};
+  }
+
+  Result<VersionImages> execute_request(const ReadVersions& request) {
+    Bytes images;
+    for (const uint32_t slot : request.slots)
+      images += get_object_bytes(version_files[request.file_index][slot]);
+    return VersionImages{SharedBytes(std::move(images))};
+  }
+
+  Result<EmptyResponse> execute_request(const RemoveVersions& request) {
+    version_files.erase(request.file_index);
+    return EmptyResponse{};
   }
 
   // Requires that `image` differs from the stored page, if that is intact, only in `lines` and the header.

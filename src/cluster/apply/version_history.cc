@@ -3,18 +3,28 @@
 namespace redoguard {
 namespace {
 
+// Where an entry has the previous version.
+enum class VersionSource : uint32_t { kRanges, kDataFile, kPreviousEntry };
+
 // An entry is EntryHeader, the dependency vector of the previous version, and byte ranges as in redo. A range
 // with kZeroRangeFlag in its offset has no bytes: inserts mostly overwrite zeros.
 struct EntryHeader {
   HistoryPosition previous_entry;
   Scn previous_scn;
   uint32_t ranges_size;
-  uint32_t is_previous_version_stored;
+  VersionSource source;
+};
+
+// An image is this header and the page.
+struct ImageHeader {
+  HistoryPosition previous_image;
+  VersionMetadata metadata;
 };
 
 constexpr uint16_t kZeroRangeFlag = 0x8000;
 constexpr size_t kMaxRangesSize = sizeof(ByteRangeHeader) + kPageBodySize;
-constexpr size_t kMaxEntrySize = sizeof(EntryHeader) + sizeof(ScnVector) + kMaxRangesSize;
+constexpr size_t kMaxEntrySize =
+    std::max(sizeof(EntryHeader) + sizeof(ScnVector) + kMaxRangesSize, sizeof(ImageHeader) + kPageSize);
 constexpr size_t kMinZeroRangeSize = 32;
 constexpr Page kZeroPage{};
 
@@ -35,13 +45,22 @@ VersionHistory::VersionHistory(size_t size, StreamIndex stream_count)
       dependencies_size_(stream_count * sizeof(Scn)),
       end_position_(ring_.size()) {}
 
-HistoryPosition VersionHistory::save_before_image(const Page* page, const VersionMetadata& metadata,
-                                                  const PageChange& change) {
+char* VersionHistory::start_entry() {
   if (ring_.size() - end_offset_ < kMaxEntrySize) {
     end_position_ += ring_.size() - end_offset_;
     end_offset_ = 0;
   }
-  char* const entry = ring_.data() + end_offset_;
+  return ring_.data() + end_offset_;
+}
+
+HistoryPosition VersionHistory::finish_entry(size_t size) {
+  end_offset_ += size;
+  return {std::exchange(end_position_, end_position_ + size)};
+}
+
+HistoryPosition VersionHistory::save_before_image(const Page* page, const VersionMetadata& metadata,
+                                                  const PageChange& change) {
+  char* const entry = start_entry();
   std::memcpy(entry + sizeof(EntryHeader), &metadata.dependencies, dependencies_size_);
   char* const ranges_start = entry + sizeof(EntryHeader) + dependencies_size_;
   char* output = ranges_start;
@@ -54,19 +73,51 @@ HistoryPosition VersionHistory::save_before_image(const Page* page, const Versio
     }
   }
   store_unaligned(entry, EntryHeader{metadata.history, page != nullptr ? page->header.scn : Scn{},
-                                     static_cast<uint32_t>(output - ranges_start), page == nullptr});
-  const HistoryPosition position{end_position_};
-  end_position_ += output - entry;
-  end_offset_ += output - entry;
-  return position;
+                                     static_cast<uint32_t>(output - ranges_start),
+                                     page != nullptr ? VersionSource::kRanges : VersionSource::kDataFile});
+  return finish_entry(output - entry);
+}
+
+void VersionHistory::attach_stored_version(HistoryPosition position, const Page& page) {
+  if (!is_retained(position)) return;
+  auto header = load_unaligned<EntryHeader>(get_entry(position));
+  const VersionMetadata metadata{ScnVector::make_uniform(page.header.scn, kMaxStreamCount),
+                                 header.previous_entry};
+  header.previous_entry = save_before_image(&page, metadata, {{.is_format = 1}});
+  header.source = VersionSource::kPreviousEntry;
+  if (is_retained(position)) store_unaligned(get_entry(position), header);
+}
+
+HistoryPosition VersionHistory::save_image(const Page& page, const VersionMetadata& metadata,
+                                           HistoryPosition previous_image) {
+  char* const entry = start_entry();
+  store_unaligned(entry, ImageHeader{previous_image, metadata});
+  store_unaligned(entry + sizeof(ImageHeader), page);
+  return finish_entry(sizeof(ImageHeader) + kPageSize);
+}
+
+bool VersionHistory::load_image(const ImageChain& images, Scn scn, Page& page,
+                                VersionMetadata& metadata) const {
+  const char* image = nullptr;
+  for (HistoryPosition position = images.newest_image; is_retained(position);) {
+    const char* entry = get_entry(position);
+    if (load_unaligned<PageHeader>(entry + sizeof(ImageHeader)).scn <= scn) break;
+    image = entry;
+    position = load_unaligned<ImageHeader>(entry).previous_image;
+  }
+  if (image == nullptr) return false;
+  metadata = load_unaligned<ImageHeader>(image).metadata;
+  std::memcpy(static_cast<void*>(&page), image + sizeof(ImageHeader), kPageSize);
+  return true;
 }
 
 VersionHistory::UndoOutcome VersionHistory::undo_change(Page& page, VersionMetadata& metadata) const {
   if (!is_retained(metadata.history)) return UndoOutcome::kExpired;
-  const char* input = ring_.data() + metadata.history.value % ring_.size();
+  const char* input = get_entry(metadata.history);
   const auto header = load_unaligned<EntryHeader>(input);
   metadata.history = header.previous_entry;
-  if (header.is_previous_version_stored != 0) return UndoOutcome::kPreviousVersionIsStored;
+  if (header.source == VersionSource::kPreviousEntry) return undo_change(page, metadata);
+  if (header.source == VersionSource::kDataFile) return UndoOutcome::kPreviousVersionIsStored;
   page.header.scn = header.previous_scn;
   std::memcpy(metadata.dependencies.scns.data(), input + sizeof(header), dependencies_size_);
   input += sizeof(header) + dependencies_size_;
@@ -97,6 +148,12 @@ void VersionHistory::store_chain(PageId page_id, HistoryPosition position) {
     stored_chains_.erase(page_id);
   } else if (std::exchange(stored_chains_[page_id], position) != position) {
     stored_chain_order_.emplace_back(page_id, position);
+  }
+}
+
+void VersionHistory::list_stored_chains(HistoryPosition position, std::vector<PageId>& page_ids) const {
+  for (const auto& [page_id, chain] : stored_chains_) {
+    if (chain >= position) page_ids.push_back(page_id);
   }
 }
 

@@ -18,6 +18,12 @@ struct VersionMetadata {
   HistoryPosition history;  // The before-image of the change that made the version.
 };
 
+// The complete images of a cached page in the history. They bound the changes that one read has to undo.
+struct ImageChain {
+  HistoryPosition newest_image;
+  uint32_t change_count = 0;  // Since that image.
+};
+
 // A ring of before-images, chained per page from the newest to the oldest. New ones overwrite the oldest.
 class VersionHistory {
  public:
@@ -27,6 +33,15 @@ class VersionHistory {
   // cached, whose previous version is then the one in the data file.
   [[nodiscard]] HistoryPosition save_before_image(const Page* page, const VersionMetadata& metadata,
                                                   const PageChange& change);
+
+  // Call after each change with the new version.
+  void count_change(const Page& page, const VersionMetadata& metadata, ImageChain& images) {
+    if (++images.change_count == kChangesPerImage) images = {save_image(page, metadata, images.newest_image)};
+  }
+  // Loads the oldest image that is newer than `scn`. Returns false if there is none.
+  bool load_image(const ImageChain& images, Scn scn, Page& page, VersionMetadata& metadata) const;
+  // Completes the before-image at `position`, which was saved without a page, with the stored version.
+  void attach_stored_version(HistoryPosition position, const Page& page);
 
   enum class UndoOutcome {
     kUndone,
@@ -40,10 +55,28 @@ class VersionHistory {
   // Keeps the head of the chain of a page while it is not cached.
   void store_chain(PageId page_id, HistoryPosition position);
   [[nodiscard]] HistoryPosition find_chain(PageId page_id) const;
+  // Appends the pages whose stored chain has a before-image at or after `position`, in no particular order.
+  void list_stored_chains(HistoryPosition position, std::vector<PageId>& page_ids) const;
+
+  [[nodiscard]] size_t get_size() const { return ring_.size(); }
+  [[nodiscard]] HistoryPosition get_end_position() const { return {end_position_}; }
+  [[nodiscard]] uint64_t get_size_after(HistoryPosition position) const {
+    return end_position_ - position.value;
+  }
 
  private:
+  static constexpr uint32_t kChangesPerImage = 1024;
+
+  // Returns room for an entry of any size, which finish_entry then adds.
+  char* start_entry();
+  HistoryPosition finish_entry(size_t size);
+  [[nodiscard]] char* get_entry(HistoryPosition position) const {
+    return ring_.data() + position.value % ring_.size();
+  }
+  HistoryPosition save_image(const Page& page, const VersionMetadata& metadata,
+                             HistoryPosition previous_image);
   [[nodiscard]] bool is_retained(HistoryPosition position) const {
-    return position.value != 0 && end_position_ - position.value <= ring_.size();
+    return position.value != 0 && get_size_after(position) <= ring_.size();
   }
 
   MappedMemory ring_;

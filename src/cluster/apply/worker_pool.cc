@@ -41,12 +41,7 @@ void WorkerPool::submit_batch(const std::shared_ptr<ApplyBatch>& batch) {
 
 void WorkerPool::submit_query(const std::shared_ptr<PageQuery>& query) {
   const size_t page_count = query->requests.size();
-  query->descriptions.resize(page_count);
-  if (query->kind == QueryKind::kDigests) {
-    query->digests.resize(page_count);
-  } else {
-    query->pages = allocate_pages(page_count);
-  }
+  query->allocate_results();
   std::vector<std::vector<uint32_t>> indexes(workers_.size());
   for (uint32_t index = 0; index < page_count; ++index) {
     indexes[get_partition_index(query->requests[index].page_id, workers_.size())].push_back(index);

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/snapshot/commit_point_register.h"
+#include "cluster/snapshot/open_snapshots.h"
 #include "cluster/snapshot/page_fetcher.h"
 #include "cluster/snapshot/value_fetcher.h"
+#include "common/base/checksum.h"
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard {
@@ -12,6 +14,8 @@ namespace {
 
 // Deadlines of fetches and the idle timeout are checked this many times per timeout.
 constexpr int kChecksPerTimeout = 8;
+// A snapshot is registered with the applier after one or two of these.
+constexpr Duration kRegistrationInterval = 100ms;
 // Values get this fraction of `cache_size`, and pages the rest.
 constexpr uint64_t kValueCacheDivisor = 8;
 
@@ -35,6 +39,7 @@ class SnapshotReader::Implementation {
         value_fetcher_(loop_, identity_.site, settings_, value_cache_),
         subscribe_timer_(loop_.create_timer([this] { open_subscription(); })),
         waiter_timer_(loop_.create_timer([this] { check_waiters(); })),
+        registration_timer_(loop_.create_timer([this] { check_registrations(); })),
         activity_timer_(loop_.create_timer([this] { check_activity(); })) {}
 
   void post_state(const InstanceState& state) {
@@ -51,7 +56,12 @@ class SnapshotReader::Implementation {
 
   void wait_for_commit_point(Scn minimum_scn, Duration timeout, CommitPointRegister::Callback callback) {
     if (const auto point = get_commit_point(); point && point->scn >= minimum_scn) return callback(*point);
-    record_activity();
+    if (!has_recent_wait_ && !has_recent_wait_.exchange(true)) {
+      loop_.post_task([this] {
+        start_listing();
+        report_waiters(true);
+      });
+    }
     const TimePoint now = loop_.get_time();
     if (register_.add_waiter(minimum_scn, now + std::min(timeout, TimePoint::max() - now),
                              std::move(callback))) {
@@ -96,6 +106,12 @@ class SnapshotReader::Implementation {
         });
   }
 
+  std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) {
+    auto [handle, is_first] = open_snapshots_.register_snapshot(snapshot.scn);
+    if (is_first) loop_.post_task([this] { registration_timer_->start_after(kRegistrationInterval); });
+    return handle;
+  }
+
  private:
   struct Subscription {
     Assignment applier;
@@ -125,8 +141,8 @@ class SnapshotReader::Implementation {
 
   void check_activity() {
     fetcher_.fail_expired_requests();
-    const bool is_active =
-        has_activity_.exchange(false) || fetcher_.has_requests() || register_.has_waiters();
+    report_waiters(has_recent_wait_.exchange(false) || register_.has_waiters());
+    const bool is_active = has_activity_.exchange(false) || fetcher_.has_requests() || has_waiters_;
     idle_check_count_ = is_active ? 0 : idle_check_count_ + 1;
     if (idle_check_count_ * get_check_interval() < settings_.idle_timeout) {
       return activity_timer_->start_after(get_check_interval());
@@ -135,6 +151,18 @@ class SnapshotReader::Implementation {
     cache_.remove_all_versions();
     value_cache_.remove_all_values();
     send_subscription();
+  }
+
+  void report_waiters(bool has_waiters) {
+    if (std::exchange(has_waiters_, has_waiters) != has_waiters) send_subscription();
+  }
+
+  void check_registrations() {
+    const std::optional<std::vector<Scn>> open_scns =
+        open_snapshots_.list_snapshots(loop_.get_time(), settings_.max_snapshot_age);
+    if (open_scns) registration_timer_->start_after(kRegistrationInterval);
+    const std::vector<Scn> scns = open_scns.value_or(std::vector<Scn>());
+    if (std::exchange(snapshot_scns_, scns) != scns) send_subscription();
   }
 
   void check_waiters() {
@@ -202,6 +230,7 @@ class SnapshotReader::Implementation {
     expose_commit_point();
     first_valid_epoch_ = first_valid_epoch;
     ++reset_count_;
+    open_snapshots_.remove_all_snapshots();
     cache_.remove_all_versions();
     cache_.set_listed_scn({});
     fetcher_.fail_all_requests(make_reset_error());
@@ -234,26 +263,28 @@ class SnapshotReader::Implementation {
 
   void send_subscription() {
     if (!client_) return;
-    client_->send_request(
-        SubscribeCommitPoints{subscription_->applier.token, subscription_->epoch, lists_pages_},
-        settings_.fetch_timeout, [this](const Result<EmptyResponse>& response) {
-          if (!response) retry_subscription();
-        });
+    client_->send_request(SubscribeCommitPoints{subscription_->applier.token, subscription_->epoch,
+                                                lists_pages_, has_waiters_, snapshot_scns_},
+                          settings_.fetch_timeout, [this](const Result<EmptyResponse>& response) {
+                            if (!response) retry_subscription();
+                          });
   }
 
   void handle_commit_point(const CommitPointPublished& published) {
     fetcher_.set_route_scn(published.scn);
     // A successor of the applier starts behind its predecessor.
     if (point_ && published.scn < point_->scn) return;
-    if (published.listed_after_scn > cache_.get_listed_scn()) {
+    ByteSpan changes = published.changes.get_span();
+    const bool is_list_valid = changes.empty() || (published.stream_count <= kMaxStreamCount &&
+                                                   published.checksum == compute_crc32c(changes));
+    if (published.listed_after_scn > cache_.get_listed_scn() || !is_list_valid) {
       cache_.record_gap();
       fetcher_.record_gap();
     }
-    const ByteSpan changes = published.changes.get_span();
-    for (size_t offset = 0; offset + sizeof(ChangedPage) <= changes.size(); offset += sizeof(ChangedPage)) {
-      const auto change = load_unaligned<ChangedPage>(changes.data() + offset);
-      cache_.record_change(change.page_id, change.scn);
-      fetcher_.record_change(change.page_id, change.scn);
+    while (is_list_valid && !changes.empty()) {
+      const PublishedChange change = take_published_change(changes, published.stream_count);
+      cache_.record_change(change);
+      fetcher_.record_change(change.change.header.page_id, change.scn);
     }
     cache_.set_listed_scn(published.scn);
     // Seeding over a separately promoted copy can lower the epoch.
@@ -300,7 +331,9 @@ class SnapshotReader::Implementation {
   VersionCache cache_;
   ValueCache value_cache_;
   CommitPointRegister register_;
-  std::atomic<bool> has_activity_ = false;  // Since the last check_activity.
+  std::atomic<bool> has_activity_ = false;     // Since the last check_activity.
+  std::atomic<bool> has_recent_wait_ = false;  // The same.
+  OpenSnapshots open_snapshots_;
   std::atomic<Epoch> first_valid_epoch_;
   std::atomic<uint64_t> reset_count_ = 0;
 
@@ -320,9 +353,12 @@ class SnapshotReader::Implementation {
   bool has_passed_start_watermark_ = false;
   uint64_t left_fork_count_ = 0;
   bool lists_pages_ = false;
+  bool has_waiters_ = false;
+  std::vector<Scn> snapshot_scns_;
   int idle_check_count_ = 0;
   std::unique_ptr<Timer> subscribe_timer_;
   std::unique_ptr<Timer> waiter_timer_;
+  std::unique_ptr<Timer> registration_timer_;
   std::unique_ptr<Timer> activity_timer_;
 };
 
@@ -354,6 +390,10 @@ void SnapshotReader::fetch_pages(std::vector<PageId> page_ids, const CommitPoint
 void SnapshotReader::fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                                   std::function<void(Result<std::vector<SharedBytes>>)> callback) {
   implementation_->fetch_values(std::move(references), snapshot, std::move(callback));
+}
+
+std::shared_ptr<const void> SnapshotReader::register_snapshot(const CommitPoint& snapshot) {
+  return implementation_->register_snapshot(snapshot);
 }
 
 uint64_t SnapshotReader::get_reset_count() const { return implementation_->get_reset_count(); }

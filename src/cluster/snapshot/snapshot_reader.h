@@ -14,8 +14,10 @@ struct SnapshotSettings {
   // A fetch that no applier has answered within this time fails with kUnavailable.
   Duration fetch_timeout = 5s;
   Duration retry_interval = 20ms;
-  // After this time without a read, the reader drops its cache and stops receiving changed page identifiers.
+  // After this time without a read, the reader drops its cache and stops receiving page changes.
   Duration idle_timeout = 2s;
+  // A snapshot stays registered for this long, so that a forgotten transaction does not keep values forever.
+  Duration max_snapshot_age = 4h;
 };
 
 // Follows the site's applier and caches page versions for the sessions of one instance. Exists for the life
@@ -36,6 +38,7 @@ class SnapshotReader final : public SnapshotSource {
                    std::function<void(Result<std::vector<SnapshotPagePointer>>)> callback) override;
   void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                     std::function<void(Result<std::vector<SharedBytes>>)> callback) override;
+  [[nodiscard]] std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) override;
 
   // Increases whenever a commit point that this reader had published may have left the history: by a cut, or
   // because a primary instance lost its membership. Thread-safe.

@@ -11,8 +11,9 @@ const Host kReaderHost{"a", {3}};
 const Host kFirstApplierHost{"a", {1}};
 
 struct ReaderSite : TestSite {
-  explicit ReaderSite(SiteRole role, uint64_t seed = 1, const SnapshotSettings& settings = {})
-      : TestSite(role, make_small_settings(), seed),
+  explicit ReaderSite(SiteRole role, uint64_t seed = 1, const SnapshotSettings& settings = {},
+                      const ApplierSettings& applier_settings = make_small_settings())
+      : TestSite(role, applier_settings, seed),
         reader(environment.create_process(kReaderHost), {.site = "a", .instance = kReaderHost.instance},
                settings) {
     view.members = {{kReaderHost.instance, {1}}};
@@ -59,7 +60,7 @@ TEST(SnapshotReaderTest, WaitTimesOut) {
   EXPECT_EQ(site.wait_for_scn({1}, 1s).error().code, ErrorCode::kTimeout);
 }
 
-TEST(SnapshotReaderTest, CachedVersionServesLaterSnapshotsUntilPageChanges) {
+TEST(SnapshotReaderTest, CachedPageServesLaterSnapshotsUntilItIsFormatted) {
   ReaderSite site(SiteRole::kStandby);
   const CommitPoint first = site.commit_and_wait({1, 2});
   const Pages pages = site.fetch_pages({{1}, {2}}, first);
@@ -67,7 +68,82 @@ TEST(SnapshotReaderTest, CachedVersionServesLaterSnapshotsUntilPageChanges) {
   const CommitPoint second = site.commit_and_wait({2});
   EXPECT_EQ(site.reader.find_cached_page({1}, second), pages->at(0));
   EXPECT_EQ(site.reader.find_cached_page({2}, first), pages->at(1));
-  EXPECT_EQ(site.reader.find_cached_page({2}, second), nullptr);
+  const SnapshotPagePointer changed = site.reader.find_cached_page({2}, second);
+  ASSERT_TRUE(site.is_expected_version(changed, {2}, second.scn));
+  EXPECT_EQ(changed->dependencies, site.get_version({2}, second.scn).dependencies);
+  site.commit_pages(0, {2}, {2});
+  EXPECT_EQ(site.reader.find_cached_page({2}, site.commit_and_wait({1})), nullptr);
+}
+
+// A standby whose history holds a small part of the changes that follow the snapshot.
+class LongSnapshotTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kPageCount = 300;
+
+  void open_snapshot(uint64_t version_store_size, const SnapshotSettings& settings = {}) {
+    ApplierSettings applier_settings = TestSite::make_small_settings();
+    applier_settings.version_history_size = kMebibyte;
+    applier_settings.version_store_size = version_store_size;
+    site.emplace(SiteRole::kStandby, 1, settings, applier_settings);
+    for (uint64_t page_id = 0; page_id < kPageCount; ++page_id) site->commit_pages(0, {page_id});
+    snapshot = site->commit_and_wait({0});
+    registration = site->reader.register_snapshot(snapshot);
+    site->scheduler.run_for(1s);
+  }
+
+  void overwrite_history() {
+    for (int round = 0; round < 1500; ++round) {
+      site->commit_random_records(2, kPageCount, 3);
+      site->scheduler.run_for(4ms);
+    }
+    ASSERT_TRUE(site->wait_until_checkpointed(site->last_scn));
+  }
+
+  std::optional<ReaderSite> site;
+  CommitPoint snapshot;
+  std::shared_ptr<const void> registration;
+};
+
+TEST_F(LongSnapshotTest, KeepsVersionsThroughPromotionUntilTheSnapshotIsReleased) {
+  open_snapshot(kGibibyte);
+  overwrite_history();
+  EXPECT_EQ(site->get_status().oldest_snapshot_scn, snapshot.scn);
+  site->change_epoch(SiteRole::kPrimary, site->storage.tails);
+  site->commit_and_wait({1});
+  site->scheduler.run_for(30s);
+  EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0);
+  registration.reset();
+  site->scheduler.run_for(1s);
+  EXPECT_TRUE(site->storage.version_files.empty());
+  EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
+  EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), kPageCount);
+}
+
+TEST_F(LongSnapshotTest, FullStoreAbandonsOnlyTheOldestSnapshot) {
+  open_snapshot(kPageCount * kPageSize * 3 / 2);
+  overwrite_history();
+  const CommitPoint later = site->commit_and_wait({0});
+  const auto later_registration = site->reader.register_snapshot(later);
+  overwrite_history();
+  EXPECT_EQ(site->compare_pages(kPageCount, later.scn), 0);
+  EXPECT_GT(site->compare_pages(kPageCount, snapshot.scn), 0);
+}
+
+TEST_F(LongSnapshotTest, LostOrDamagedVersionIsTooOld) {
+  open_snapshot(kGibibyte);
+  overwrite_history();
+  std::map<uint32_t, Page>& slots = site->storage.version_files.at(0);
+  slots.at(0).body[0] ^= 1;
+  slots.at(1) = slots.at(2);
+  slots.erase(3);
+  EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 3);
+}
+
+TEST_F(LongSnapshotTest, RegistrationExpires) {
+  open_snapshot(kGibibyte, {.max_snapshot_age = 2s});
+  EXPECT_EQ(site->get_status().oldest_snapshot_scn, snapshot.scn);
+  site->scheduler.run_for(2s);
+  EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
 }
 
 TEST(SnapshotReaderTest, ConcurrentFetchesShareOneVersion) {

@@ -11,11 +11,17 @@ constexpr uint64_t kMaxMessageSize = kMebibyte;
 ValueFetcher::ValueFetcher(EventLoop& loop, std::string site, const SnapshotSettings& settings,
                            ValueCache& cache)
     : loop_(loop),
-      storage_address_{std::move(site)},
+      site_(std::move(site)),
       settings_(settings),
       cache_(cache),
-      client_(std::in_place, loop, storage_address_),
-      send_timer_(loop.create_timer([this] { send_parts(); })) {}
+      send_timer_(loop.create_timer([this] { send_parts(); })) {
+  create_clients();
+}
+
+void ValueFetcher::create_clients() {
+  client_.emplace(loop_, Address{site_, {}, Service::kPageStorage});
+  status_client_.emplace(loop_, Address{site_});
+}
 
 void ValueFetcher::fetch_values(std::vector<ValueReference> references, Scn snapshot_scn, Callback callback) {
   const size_t reference_count = references.size();
@@ -109,10 +115,10 @@ void ValueFetcher::handle_failure(uint64_t message_id, const Error& error) {
     for (Part& part : parts) part.is_isolated = true;
     return enqueue_parts(parts, 0s);
   }
-  client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
-                        [this, message_id, error](const Result<StorageStatus>& status) {
-                          classify_failure(take_sent_parts(message_id).front(), error, status);
-                        });
+  status_client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
+                               [this, message_id, error](const Result<StorageStatus>& status) {
+                                 classify_failure(take_sent_parts(message_id).front(), error, status);
+                               });
 }
 
 // `status` was read after the failure, and storage raises its deletion SCN before it deletes.
@@ -139,7 +145,7 @@ void ValueFetcher::fail_request(Request& request, const Error& error) {
 }
 
 void ValueFetcher::fail_all_requests(const Error& error) {
-  client_.emplace(loop_, storage_address_);
+  create_clients();
   for (const auto& [message_id, parts] : std::exchange(sent_parts_, {})) enqueue_parts(parts, 0s);
   for (const Part& part : std::exchange(unsent_parts_, {})) fail_request(*part.request, error);
 }

@@ -40,6 +40,7 @@ class ValueFetcher {
   };
   using Parts = std::vector<Part>;
 
+  void create_clients();
   void enqueue_parts(const Parts& parts, Duration delay);
   void send_parts();
   void send_message(Parts parts);
@@ -50,11 +51,12 @@ class ValueFetcher {
   static void fail_request(Request& request, const Error& error);
 
   EventLoop& loop_;
-  const Address storage_address_;
+  const std::string site_;
   const SnapshotSettings& settings_;
   ValueCache& cache_;
   Epoch epoch_;
   std::optional<RpcClient> client_;
+  std::optional<RpcClient> status_client_;
   Parts unsent_parts_;
   absl::btree_map<uint64_t, Parts> sent_parts_;  // By message identifier.
   uint64_t last_message_id_ = 0;

@@ -20,8 +20,8 @@ class ValueFetcherTest : public testing::Test {
     status_.view.verification.protection_term = 1;
     status_.deletion_scn = {100};
     fetcher_.set_epoch({1});
-    storage_.handle_request<GetStorageStatus>(
-        [this](auto /*request*/, auto responder) { storage_.send_response(responder, status_); });
+    status_server_.handle_request<GetStorageStatus>(
+        [this](auto /*request*/, auto responder) { status_server_.send_response(responder, status_); });
     storage_.handle_request<ReadValues>([this](const ReadValues& request, auto responder) {
       ++message_count_;
       Bytes values;
@@ -48,7 +48,9 @@ class ValueFetcherTest : public testing::Test {
   }
 
   Environment environment_{1};
-  RpcServer storage_{environment_.create_process({"a", {0}}).create_loop("redo"), Service::kStorage};
+  EventLoop& storage_loop_ = environment_.create_process({"a", {0}}).create_loop("redo");
+  RpcServer status_server_{storage_loop_, Service::kStorage};
+  RpcServer storage_{storage_loop_, Service::kPageStorage};
   EventLoop& loop_ = environment_.create_process({"a", {1}}).create_loop("snapshot");
   SnapshotSettings settings_;
   ValueCache cache_{kMebibyte};

@@ -13,6 +13,42 @@ SnapshotPagePointer make_version(uint64_t scn) {
   return version;
 }
 
+// The change writes `scn` to the byte with that offset.
+void record_change(VersionCache& cache, uint64_t previous_scn, uint64_t scn, bool omits_content = false) {
+  Bytes ranges(get_object_bytes(ByteRangeHeader{static_cast<uint16_t>(scn), 1}));
+  ranges += static_cast<char>(scn);
+  Bytes list;
+  append_published_change(list, {scn},
+                          {{kPageId, {previous_scn}, static_cast<uint32_t>(ranges.size())}, ranges},
+                          get_object_bytes(ScnVector::make_uniform({scn}, 1)).data(), 2, omits_content);
+  ByteSpan changes = list;
+  cache.record_change(take_published_change(changes, 2));
+}
+
+TEST(VersionCacheTest, DerivesEveryVersionFromPublishedChanges) {
+  VersionCache cache(16 * kMebibyte);
+  cache.insert_version(kPageId, make_version(5), kMaxScn);
+  for (const uint64_t scn : {7, 9, 11}) record_change(cache, scn - 2, scn);
+  cache.set_listed_scn({12});
+  for (const uint64_t scn : {10, 8, 12}) {
+    const SnapshotPagePointer version = cache.find_version(kPageId, {scn});
+    ASSERT_NE(version, nullptr);
+    EXPECT_EQ(version->dependencies, ScnVector::make_uniform({scn - 1}, 1));
+    EXPECT_EQ(version->page.body[scn - 1], scn - 1);
+    EXPECT_EQ(version->page.body[scn + 1], 0);
+    EXPECT_EQ(cache.find_version(kPageId, {scn}), version);
+  }
+}
+
+TEST(VersionCacheTest, StopsCollectingChangesOfPageThatIsNotRead) {
+  VersionCache cache(16 * kMebibyte);
+  cache.insert_version(kPageId, make_version(5), kMaxScn);
+  for (uint64_t scn = 6; scn <= 5000; ++scn) record_change(cache, scn - 1, scn);
+  cache.set_listed_scn({5000});
+  EXPECT_NE(cache.find_version(kPageId, {100}), nullptr);
+  EXPECT_EQ(cache.find_version(kPageId, {5000}), nullptr);
+}
+
 TEST(VersionCacheTest, OpenVersionIsValidUpToListedScn) {
   VersionCache cache(kMebibyte);
   const SnapshotPagePointer version = make_version(5);
@@ -25,10 +61,10 @@ TEST(VersionCacheTest, OpenVersionIsValidUpToListedScn) {
   EXPECT_EQ(cache.find_version(kPageId, {20}), version);
 }
 
-TEST(VersionCacheTest, FirstLaterChangeEndsRange) {
+TEST(VersionCacheTest, FirstLaterChangeWithoutContentEndsRange) {
   VersionCache cache(kMebibyte);
   cache.insert_version(kPageId, make_version(5), kMaxScn);
-  for (const uint64_t scn : {5, 8, 9}) cache.record_change(kPageId, {scn});
+  for (const uint64_t scn : {5, 8, 9}) record_change(cache, 0, scn, true);
   cache.set_listed_scn({10});
   EXPECT_NE(cache.find_version(kPageId, {7}), nullptr);
   EXPECT_EQ(cache.find_version(kPageId, {8}), nullptr);

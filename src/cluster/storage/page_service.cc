@@ -10,7 +10,8 @@ PageService::PageService(EventLoop& main_loop, DiskClient& disk, const StorageSe
                main_loop_.post_task([this, status = std::move(status)] { status_ = status; });
              }),
       deleter_(page_loop_, store_, settings,
-               [this](Scn scn) { main_loop_.post_task([this, scn] { requested_deletion_scn_ = scn; }); }) {}
+               [this](Scn scn) { main_loop_.post_task([this, scn] { requested_deletion_scn_ = scn; }); }),
+      version_files_(disk, settings) {}
 
 Task<> PageService::report_completion(Task<> task, Future<bool> completion) {
   co_await task;
@@ -55,22 +56,28 @@ Future<bool> PageService::discard_pages() {
 }
 
 void PageService::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
-  page_loop_.post_task([=, this] { store_.set_writer(token, database_id); });
+  page_loop_.post_task([=, this] {
+    store_.set_writer(token, database_id);
+    version_files_.set_token(token);
+  });
 }
 
-template <typename Request>
-void PageService::route_request(RequestRouter& router) {
-  router.route_request<Request>(page_loop_, [this](Request request, auto respond) {
-    store_.serve_request(std::move(request), std::move(respond));
+template <typename Request, typename Handler>
+void PageService::route_request(RequestRouter& router, Handler& handler) {
+  router.route_request<Request>(page_loop_, [&handler](Request request, auto respond) {
+    handler.serve_request(std::move(request), std::move(respond));
   });
 }
 
 void PageService::route_requests(RequestRouter& router) {
-  route_request<ReadPages>(router);
-  route_request<WritePages>(router);
-  route_request<ListStoredPages>(router);
-  route_request<OpenHandoffLog>(router);
-  route_request<ReadHandoffChanges>(router);
+  route_request<ReadPages>(router, store_);
+  route_request<WritePages>(router, store_);
+  route_request<ListStoredPages>(router, store_);
+  route_request<OpenHandoffLog>(router, store_);
+  route_request<ReadHandoffChanges>(router, store_);
+  route_request<WriteVersions>(router, version_files_);
+  route_request<ReadVersions>(router, version_files_);
+  route_request<RemoveVersions>(router, version_files_);
   router.configure_page_server([this](RpcServer& server) {
     server.handle_notification<AppendHandoffSegment>(
         [this](const AppendHandoffSegment& message, PeerId /*peer*/) {

@@ -2,6 +2,7 @@
 
 #include "cluster/storage/page_deleter.h"
 #include "cluster/storage/request_router.h"
+#include "cluster/storage/version_files.h"
 
 namespace redoguard::storage {
 
@@ -26,8 +27,8 @@ class PageService {
   [[nodiscard]] const PageStatus& get_status() const { return status_; }
 
  private:
-  template <typename Request>
-  void route_request(RequestRouter& router);
+  template <typename Request, typename Handler>
+  void route_request(RequestRouter& router, Handler& handler);
   Future<bool> run_on_page_loop(std::function<Task<>()> create_task);
   Task<> report_completion(Task<> task, Future<bool> completion);
 
@@ -39,6 +40,7 @@ class PageService {
   // Used on the page loop.
   PageStore store_;
   PageDeleter deleter_;
+  VersionFiles version_files_;
   TaskScope tasks_;
 };
 

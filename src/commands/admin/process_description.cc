@@ -30,6 +30,7 @@ ProcessDescription describe_process(const Config& config) {
   add_setting("assisted_shipping", config.assisted_shipping);
   add_setting("cache_size", config.cache_size);
   add_setting("redo_retention", config.redo_retention);
+  add_setting("snapshot_retention", config.snapshot_retention);
   add_setting("checkpoint_interval", fmt::format("{}ms", config.checkpoint_interval / 1ms));
   add_setting("session_threads", config.session_threads);
   add_setting("apply_threads", config.apply_threads);

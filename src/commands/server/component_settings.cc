@@ -30,6 +30,7 @@ InstanceSettings make_instance_settings(const Config& config) {
   settings.applier.change_buffer_size = std::min(settings.applier.change_buffer_size, config.cache_size / 4);
   settings.applier.frame_queue_size =
       std::clamp(config.cache_size / 8, 32 * kMebibyte, settings.applier.frame_queue_size);
+  settings.applier.version_store_size = config.snapshot_retention;
   settings.applier.worker_count = config.apply_threads;
   settings.applier.checkpoint_interval = config.checkpoint_interval;
   settings.applier.idle_checkpoint_interval =

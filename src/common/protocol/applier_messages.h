@@ -99,13 +99,15 @@ struct GetApplierStatus {
 
 // From a snapshot reader. The applier then sends CommitPointPublished on this connection, starting with its
 // newest commit point: with `lists_pages` every commit point, otherwise about one every 10 ms. Repeating the
-// request changes `lists_pages`. The applier closes the connection when the role or the epoch changes.
+// request changes the subscription. The applier closes the connection when the role or the epoch changes.
 struct SubscribeCommitPoints {
   static constexpr uint16_t kType = 204;
   using Response = EmptyResponse;
   FencingToken applier_token;
   Epoch epoch;
   bool lists_pages = false;
+  bool has_waiters = false;  // Sessions wait for commit points, so a primary publishes them without delay.
+  std::vector<Scn> snapshot_scns;  // The applier keeps the page versions that these need.
 };
 
 struct CommitPointPublished {
@@ -114,15 +116,12 @@ struct CommitPointPublished {
   Epoch epoch;
   Scn scn;
   WallTime time{};
-  // `changes` holds a ChangedPage for every page change in (listed_after_scn, scn], each page's in SCN order.
-  // Without a list, listed_after_scn equals scn.
+  // `changes` holds a PublishedChange for every page change in (listed_after_scn, scn], each page's in SCN
+  // order. Without a list, listed_after_scn equals scn.
   Scn listed_after_scn;
+  StreamIndex stream_count = 0;
+  uint32_t checksum = 0;  // CRC32C of `changes`.
   SharedBytes changes;
-};
-
-struct ChangedPage {
-  PageId page_id;
-  Scn scn;
 };
 
 struct PageAsOf {

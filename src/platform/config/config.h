@@ -103,8 +103,9 @@ struct Config {
   std::string database_name = "redoguard";
   bool automatic_failover = true;
   bool assisted_shipping = true;
-  uint64_t cache_size = 4 * kGibibyte;   // Per instance.
-  uint64_t redo_retention = UINT64_MAX;  // Per site. By default only the disk limits it.
+  uint64_t cache_size = 4 * kGibibyte;           // Per instance.
+  uint64_t redo_retention = UINT64_MAX;          // Per site. By default only the disk limits it.
+  uint64_t snapshot_retention = 16 * kGibibyte;  // Per site.
   Duration checkpoint_interval = 30s;
   uint32_t session_threads = 4;
   uint32_t apply_threads = 4;

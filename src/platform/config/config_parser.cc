@@ -48,6 +48,7 @@ class ConfigParser {
     root.read_boolean("automatic_failover", config_.automatic_failover);
     root.read_boolean("assisted_shipping", config_.assisted_shipping);
     root.read_size("cache_size", config_.cache_size, 4 * kMebibyte);
+    root.read_size("snapshot_retention", config_.snapshot_retention, kMebibyte);
     root.read_size("redo_retention", config_.redo_retention, 64 * kMebibyte);
     root.read_duration("checkpoint_interval", config_.checkpoint_interval, 100ms);
     root.read_integer("session_threads", config_.session_threads, 1, 64);

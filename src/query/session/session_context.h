@@ -10,7 +10,6 @@
 #include "query/session/session_parser.h"
 #include "query/session/session_settings.h"
 #include "query/session/session_variables.h"
-#include "query/session/snapshot_opener.h"
 #include "query/sql/executor.h"
 
 namespace redoguard {
@@ -33,7 +32,6 @@ struct SessionEnvironment {
   MemoryBudget& transaction_budget;
   MemoryBudget& portal_stack_budget;  // In bytes of address space.
   CommitCounters counters;
-  SnapshotOpener snapshot_opener{engine};
   SessionParser parser;
   sql::PlanCache plans;
   // The plan that each statement last had. It may be outdated, so only a program can confirm it.

@@ -1,5 +1,7 @@
 #include "query/session/transaction_snapshot.h"
 
+#include <mutex>
+
 #include "query/session/errors.h"
 
 namespace redoguard {
@@ -19,6 +21,34 @@ constexpr Duration kCommitPointWaitTimeout = 250ms;
   }
 }
 
+// A fetch that may finish, on any thread, before or after its session begins to wait. A failure gives no
+// elements.
+template <typename Element>
+class PendingFetch {
+ public:
+  using Elements = std::vector<Element>;
+
+  void set_result(Result<Elements> result) {
+    const std::lock_guard lock(mutex_);
+    elements_ = std::move(result).value_or(Elements());
+    if (callback_) callback_(std::move(*elements_));
+  }
+
+  Elements wait_for_result(SessionContext& context) {
+    context.yield_to_other_sessions();
+    return context.await_cancellable<Elements>([this](auto callback) {
+      const std::lock_guard lock(mutex_);
+      if (elements_) return callback(std::move(*elements_));
+      callback_ = std::move(callback);
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<Elements> elements_;
+  std::function<void(Elements)> callback_;
+};
+
 }  // namespace
 
 const RunContext& TransactionSnapshot::get_run() {
@@ -27,10 +57,14 @@ const RunContext& TransactionSnapshot::get_run() {
 }
 
 std::unique_ptr<SnapshotPageAccess> TransactionSnapshot::make_unchanged_pages() {
-  return std::make_unique<SnapshotPageAccess>(
+  auto pages = std::make_unique<SnapshotPageAccess>(
       [this](std::span<const PageId> page_ids) { return fetch_pages(page_ids); },
       context_.identity.access.stream_count, context_.environment.random(),
       [this](std::span<const ValueReference> references) { return fetch_values(references); });
+  pages->enable_read_ahead(
+      [this](std::span<const PageId> page_ids) { return start_page_fetch(page_ids); },
+      [this](std::span<const ValueReference> references) { return start_value_fetch(references); });
+  return pages;
 }
 
 Scn TransactionSnapshot::pin_snapshot() {
@@ -41,13 +75,14 @@ Scn TransactionSnapshot::pin_snapshot() {
 
 const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (commit_point_) return *commit_point_;
-  Result<OpenedSnapshot> opened = context_.environment.snapshot_opener.open_snapshot(
-      [this] { return context_.check_for_cancellation(); });
+  Engine& engine = context_.environment.engine;
+  const auto opened = context_.await_cancellable<Result<CommitPoint>>(
+      [&](auto callback) { engine.open_snapshot(std::move(callback)); });
   if (!opened) throw_read_error(opened.error());
-  check_standby_lag(opened->commit_point);
+  check_standby_lag(*opened);
   has_unconfirmed_reads_ = true;
-  prefetched_pages_ = std::move(opened->prefetched_pages);
-  return commit_point_.emplace(opened->commit_point);
+  registration_ = engine.get_snapshot_source().register_snapshot(*opened);
+  return commit_point_.emplace(*opened);
 }
 
 void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) const {
@@ -59,12 +94,33 @@ void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) con
                    "standby lag of {} ms exceeds max_standby_lag={} ms", lag / 1ms, max_lag / 1ms);
 }
 
-SnapshotPagePointer TransactionSnapshot::find_local_page(PageId page_id) {
-  if (prefetched_pages_) {
-    context_.environment.snapshot_opener.record_page_read(page_id);
-    if (const SnapshotPage* page = prefetched_pages_->find_page(page_id)) return {prefetched_pages_, page};
-  }
-  return context_.environment.engine.get_snapshot_source().find_cached_page(page_id, *commit_point_);
+PageReadAhead::Waiter TransactionSnapshot::start_page_fetch(std::span<const PageId> page_ids) {
+  const CommitPoint snapshot = open_snapshot();
+  SnapshotSource& source = context_.environment.engine.get_snapshot_source();
+  if (std::ranges::all_of(
+          page_ids, [&](PageId page_id) { return source.find_cached_page(page_id, snapshot) != nullptr; }))
+    return {};
+  const auto fetch = std::make_shared<PendingFetch<SnapshotPagePointer>>();
+  source.fetch_pages({page_ids.begin(), page_ids.end()}, snapshot,
+                     [fetch](auto pages) { fetch->set_result(std::move(pages)); });
+  return [this, fetch] {
+    std::vector<SnapshotPagePointer> pages = fetch->wait_for_result(context_);
+    record_reads(pages);
+    return pages;
+  };
+}
+
+ValueReadAhead::Waiter TransactionSnapshot::start_value_fetch(std::span<const ValueReference> references) {
+  const auto fetch = std::make_shared<PendingFetch<SharedBytes>>();
+  context_.environment.engine.get_snapshot_source().fetch_values(
+      {references.begin(), references.end()}, open_snapshot(),
+      [fetch](auto values) { fetch->set_result(std::move(values)); });
+  return [this, fetch] { return fetch->wait_for_result(context_); };
+}
+
+void TransactionSnapshot::record_reads(const std::vector<SnapshotPagePointer>& pages) {
+  for (const SnapshotPagePointer& page : pages) dependencies_.merge_from(page->dependencies);
+  has_unconfirmed_reads_ = true;
 }
 
 std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<const PageId> page_ids) {
@@ -75,7 +131,7 @@ std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<cons
   pages.reserve(page_ids.size());
   std::vector<PageId> uncached_page_ids;
   for (const PageId page_id : page_ids) {
-    if (!pages.emplace_back(find_local_page(page_id))) uncached_page_ids.push_back(page_id);
+    if (!pages.emplace_back(source.find_cached_page(page_id, snapshot))) uncached_page_ids.push_back(page_id);
   }
   if (!uncached_page_ids.empty()) {
     auto fetched = context_.await_cancellable<Result<std::vector<SnapshotPagePointer>>>([&](auto callback) {
@@ -87,8 +143,7 @@ std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<cons
       if (!page) page = std::move(*next_fetched++);
     }
   }
-  for (const SnapshotPagePointer& page : pages) dependencies_.merge_from(page->dependencies);
-  has_unconfirmed_reads_ = true;
+  record_reads(pages);
   return pages;
 }
 
@@ -139,7 +194,7 @@ void TransactionSnapshot::release_unpinned_snapshot() {
 
 void TransactionSnapshot::release_snapshot() {
   commit_point_.reset();
-  prefetched_pages_.reset();
+  registration_.reset();
   pages_.reset();
   dependencies_ = {};
   is_pinned_ = false;

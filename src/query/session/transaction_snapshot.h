@@ -32,15 +32,16 @@ class TransactionSnapshot {
 
  private:
   const CommitPoint& open_snapshot();
-  // nullptr if the page must be fetched. The snapshot must be open.
-  SnapshotPagePointer find_local_page(PageId page_id);
+  PageReadAhead::Waiter start_page_fetch(std::span<const PageId> page_ids);
+  ValueReadAhead::Waiter start_value_fetch(std::span<const ValueReference> references);
+  void record_reads(const std::vector<SnapshotPagePointer>& pages);
   std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids);
   std::vector<SharedBytes> fetch_values(std::span<const ValueReference> references);
   void check_standby_lag(const CommitPoint& commit_point) const;
 
   SessionContext& context_;
   std::optional<CommitPoint> commit_point_;
-  std::shared_ptr<const PrefetchedPages> prefetched_pages_;
+  std::shared_ptr<const void> registration_;
   std::unique_ptr<SnapshotPageAccess> pages_;
   ScnVector dependencies_;
   bool is_pinned_ = false;

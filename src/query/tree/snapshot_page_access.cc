@@ -52,19 +52,26 @@ void SnapshotPageAccess::write_bytes(PageId page_id, size_t offset, ByteSpan byt
 void SnapshotPageAccess::prefetch_pages(std::span<const PageId> page_ids) {
   std::vector<PageId> absent_ids;
   for (const PageId page_id : page_ids) {
-    if (find_private_page(page_id) == nullptr && find_shared_page(page_id) == nullptr) {
+    if (find_private_page(page_id) == nullptr && find_shared_page(page_id) == nullptr &&
+        !page_read_ahead_.has_key(page_id)) {
       absent_ids.push_back(page_id);
     }
   }
   if (absent_ids.empty()) return;
   std::ranges::sort(absent_ids);
   absent_ids.erase(std::unique(absent_ids.begin(), absent_ids.end()), absent_ids.end());
-  fetch_shared_pages(absent_ids);
+  if (!page_read_ahead_.is_enabled()) return fetch_shared_pages(absent_ids);
+  const uint64_t size = absent_ids.size() * kPageSize;
+  page_read_ahead_.start_fetch(std::move(absent_ids), size);
 }
 
 std::optional<ByteSpan> SnapshotPageAccess::read_value(const ValueReference& reference) {
   if (const std::optional<ByteSpan> value = find_value(reference)) return value;
-  prefetch_values({&reference, 1});
+  if (const std::optional<SharedBytes> prefetched = value_read_ahead_.take_value(reference)) {
+    add_value(reference, *prefetched);
+  } else {
+    fetch_values({&reference, 1});
+  }
   const std::optional<ByteSpan> value = find_value(reference);
   if (!value) missing_values_.push_back(reference);
   return value;
@@ -72,19 +79,27 @@ std::optional<ByteSpan> SnapshotPageAccess::read_value(const ValueReference& ref
 
 void SnapshotPageAccess::prefetch_values(std::span<const ValueReference> references) {
   std::vector<ValueReference> absent_references;
+  uint64_t size = 0;
   for (const ValueReference& reference : references) {
-    if (!find_value(reference)) absent_references.push_back(reference);
+    if (find_value(reference) || value_read_ahead_.has_key(reference)) continue;
+    absent_references.push_back(reference);
+    size += reference.size;
   }
   if (absent_references.empty()) return;
+  if (!value_read_ahead_.is_enabled()) return fetch_values(absent_references);
+  value_read_ahead_.start_fetch(std::move(absent_references), size);
+}
+
+void SnapshotPageAccess::fetch_values(std::span<const ValueReference> references) {
   REDOGUARD_CHECK(value_fetcher_ != nullptr);
-  const std::vector<SharedBytes> values = value_fetcher_(absent_references);
-  REDOGUARD_CHECK(values.size() == absent_references.size(), "fetched={} requested={}", values.size(),
-                  absent_references.size());
-  for (size_t index = 0; index < values.size(); ++index) {
-    if (!values[index].empty() && recent_values_.emplace(absent_references[index], values[index]).second) {
-      recent_value_size_ += values[index].size();
-    }
-  }
+  const std::vector<SharedBytes> values = value_fetcher_(references);
+  REDOGUARD_CHECK(values.size() == references.size(), "fetched={} requested={}", values.size(),
+                  references.size());
+  for (size_t index = 0; index < values.size(); ++index) add_value(references[index], values[index]);
+}
+
+void SnapshotPageAccess::add_value(const ValueReference& reference, const SharedBytes& value) {
+  if (!value.empty() && recent_values_.emplace(reference, value).second) recent_value_size_ += value.size();
 }
 
 std::optional<ByteSpan> SnapshotPageAccess::find_value(const ValueReference& reference) {
@@ -127,6 +142,8 @@ const SnapshotPage* SnapshotPageAccess::find_shared_page(PageId page_id) {
 const SnapshotPage* SnapshotPageAccess::load_shared_page(PageId page_id) {
   if (const SnapshotPage* page = find_shared_page(page_id)) return page;
   if (missing_page_set_.contains(page_id)) return nullptr;
+  if (std::optional<SnapshotPagePointer> prefetched = page_read_ahead_.take_value(page_id))
+    return (recent_pages_[page_id] = std::move(*prefetched)).get();
   fetch_shared_pages({&page_id, 1});
   if (const SnapshotPage* page = find_shared_page(page_id)) return page;
   missing_page_set_.insert(page_id);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/protocol/engine.h"
+#include "query/tree/read_ahead.h"
 
 namespace redoguard {
 
@@ -11,6 +12,8 @@ namespace redoguard {
 using PageFetcher = std::function<std::vector<SnapshotPagePointer>(std::span<const PageId>)>;
 // Returns one verified value per reference. It may block, return empty bytes for a missing value, or throw.
 using ValueFetcher = std::function<std::vector<SharedBytes>(std::span<const ValueReference>)>;
+using PageReadAhead = ReadAhead<PageId, SnapshotPagePointer>;
+using ValueReadAhead = ReadAhead<ValueReference, SharedBytes>;
 
 // The pages of one snapshot, with private copies of those that the transaction changes. It holds all private
 // copies, and about 2 * kGenerationPageCount other pages plus those of the value being read. Referenced
@@ -29,6 +32,12 @@ class SnapshotPageAccess final : public PageAccess,
                      ValueFetcher value_fetcher = {});
   SnapshotPageAccess(const SnapshotPageAccess&) = delete;
   SnapshotPageAccess& operator=(const SnapshotPageAccess&) = delete;
+
+  // Makes prefetch_pages and prefetch_values return at once, so that the run overlaps its fetches.
+  void enable_read_ahead(PageReadAhead::Starter page_starter, ValueReadAhead::Starter value_starter) {
+    page_read_ahead_.set_starter(std::move(page_starter));
+    value_read_ahead_.set_starter(std::move(value_starter));
+  }
 
   [[nodiscard]] const RunContext& get_context() const { return context_; }
   // The merge of the vectors of all pages that were read; the argument of Engine::confirm_read.
@@ -59,10 +68,14 @@ class SnapshotPageAccess final : public PageAccess,
   const SnapshotPage* find_shared_page(PageId page_id);
   const SnapshotPage* load_shared_page(PageId page_id);
   void fetch_shared_pages(std::span<const PageId> page_ids);
+  void fetch_values(std::span<const ValueReference> references);
+  void add_value(const ValueReference& reference, const SharedBytes& value);
   std::optional<ByteSpan> find_value(const ValueReference& reference);
 
   PageFetcher fetcher_;
   ValueFetcher value_fetcher_;
+  PageReadAhead page_read_ahead_;
+  ValueReadAhead value_read_ahead_;
   RunContext context_;
   uint64_t random_state_;
   ScnVector dependencies_;

@@ -28,6 +28,7 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
   applier.idle_checkpoint_interval = applier.checkpoint_interval;
   applier.handoff_log_size = applier.batch_size * applier.slice_change_count * 16;
   applier.change_buffer_size = 2 * applier.handoff_log_size;
+  applier.min_bulk_format_size = applier.io_page_count * 16;
   applier.storage_timeout = 5s;
 }
 

@@ -1,0 +1,129 @@
+#include "cluster/apply/version_archiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kStepPageCount = 32;
+// Steps are a tick apart, and follow each other at once when the queue has outlasted this fraction of the
+// history.
+constexpr uint64_t kUrgentHistoryDivisor = 8;
+constexpr size_t kUrgentStepPageCount = 256;
+
+}  // namespace
+
+VersionArchiver::VersionArchiver(EventLoop& loop, const ShardContext& context, const PageCache& cache,
+                                 const VersionHistory& history, VersionStore& store,
+                                 QueryHandler submit_query)
+    : context_(context),
+      cache_(cache),
+      history_(history),
+      store_(store),
+      submit_query_(std::move(submit_query)),
+      marks_{{history.get_end_position()}},
+      timer_(loop.create_timer([this] { run_step(); })) {}
+
+void VersionArchiver::set_snapshots(std::vector<Scn> snapshot_scns) {
+  snapshot_scns_ = std::move(snapshot_scns);
+  schedule_step();
+}
+
+void VersionArchiver::add_mark() {
+  marks_.push_back({history_.get_end_position(), newest_scn_});
+  if (marks_.size() > kMarkCount) marks_.pop_front();
+  if (!snapshot_scns_.empty()) schedule_step();
+}
+
+void VersionArchiver::enqueue_if_needed(PageId page_id, Scn previous_scn, Scn scn) {
+  const Scn snapshot_scn = *std::ranges::lower_bound(archived_scns_, previous_scn);
+  if (snapshot_scn < scn) enqueue_version({page_id, snapshot_scn});
+}
+
+void VersionArchiver::enqueue_version(const PageAsOf& key) {
+  if (queue_.empty()) queue_start_ = history_.get_end_position();
+  // A longer queue could not fit into the store.
+  if (queue_.size() < context_.settings.version_store_size / kPageSize) queue_.push_back(key);
+  schedule_step();
+}
+
+void VersionArchiver::schedule_step() {
+  if (!timer_->is_scheduled()) timer_->start_after(context_.settings.tick_interval);
+}
+
+void VersionArchiver::run_step() {
+  if (is_copying_) return;
+  update_archived_snapshots();
+  if (!queue_.empty() && store_.get_free_slot_count() == 0) abandon_oldest_snapshot();
+  if (archived_scns_.empty()) queue_ = {};
+  const bool is_urgent = history_.get_size_after(queue_start_) >= history_.get_size() / kUrgentHistoryDivisor;
+  const size_t max_count =
+      std::min(is_urgent ? kUrgentStepPageCount : kStepPageCount, store_.get_free_slot_count());
+  const auto query = std::make_shared<PageQuery>();
+  for (; !queue_.empty() && query->requests.size() < max_count; queue_.pop_front()) {
+    if (!store_.has_version(queue_.front())) query->requests.push_back(queue_.front());
+  }
+  if (!queue_.empty()) schedule_step();
+  if (query->requests.empty()) return;
+  is_copying_ = true;
+  query->kind = QueryKind::kArchivedPages;
+  query->allocate_results();
+  query->unfinished_worker_count = 1;
+  query->on_finished = [this, is_urgent](const PageQuery& finished) {
+    store_.write_versions(finished, [this, is_urgent, keys = finished.requests](const Result<>& result) {
+      finish_write(keys, result);
+      if (result && is_urgent) timer_->start_after(0s);
+    });
+  };
+  std::vector<uint32_t> indexes(query->requests.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  submit_query_(query, std::move(indexes));
+}
+
+void VersionArchiver::finish_write(const std::vector<PageAsOf>& keys, const Result<>& result) {
+  is_copying_ = false;
+  schedule_step();
+  if (result) return;
+  queue_.insert(queue_.begin(), keys.begin(), keys.end());
+  if (result.error().code == ErrorCode::kDiskFull) abandon_oldest_snapshot();
+}
+
+void VersionArchiver::update_archived_snapshots() {
+  if (std::erase_if(archived_scns_,
+                    [this](Scn scn) { return !std::ranges::binary_search(snapshot_scns_, scn); }) != 0)
+    store_.retain_versions(archived_scns_);
+  for (const Scn scn : snapshot_scns_) {
+    if (scn < first_kept_scn_ || std::ranges::binary_search(archived_scns_, scn)) continue;
+    const auto next_mark = std::ranges::upper_bound(marks_, scn, {}, &Mark::scn);
+    const HistoryPosition position =
+        next_mark == marks_.begin() ? HistoryPosition{} : std::prev(next_mark)->position;
+    if (history_.get_size_after(position) < history_.get_size() / 2) return;
+    // One per step, because it visits every cached page.
+    start_archiving(scn, position);
+    return schedule_step();
+  }
+}
+
+void VersionArchiver::start_archiving(Scn snapshot_scn, HistoryPosition position) {
+  archived_scns_.insert(std::ranges::upper_bound(archived_scns_, snapshot_scn), snapshot_scn);
+  std::vector<PageId> page_ids = cache_.list_pages_after(snapshot_scn);
+  history_.list_stored_chains(position, page_ids);
+  std::ranges::sort(page_ids);
+  page_ids.erase(std::unique(page_ids.begin(), page_ids.end()), page_ids.end());
+  for (const PageId page_id : page_ids) {
+    if (!store_.has_version({page_id, snapshot_scn})) enqueue_version({page_id, snapshot_scn});
+  }
+}
+
+void VersionArchiver::abandon_oldest_snapshot() {
+  if (archived_scns_.empty()) return;
+  spdlog::warn("no space for the page versions of a snapshot: scn={} snapshot_retention={}",
+               archived_scns_.front(), context_.settings.version_store_size);
+  first_kept_scn_ = {archived_scns_.front().value + 1};
+  archived_scns_.erase(archived_scns_.begin());
+  store_.retain_versions(archived_scns_);
+}
+
+}  // namespace redoguard

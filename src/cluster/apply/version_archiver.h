@@ -1,0 +1,63 @@
+#pragma once
+
+#include "cluster/apply/page_cache.h"
+#include "cluster/apply/version_store.h"
+
+namespace redoguard {
+
+// Copies the page versions that registered snapshots need from one shard's history to its VersionStore. It
+// starts for a snapshot when half of the history is newer than it, so shorter reads cost nothing. Apply never
+// waits for it: a version that expires before it is copied fails the read that needs it.
+class VersionArchiver {
+ public:
+  using QueryHandler = std::function<void(std::shared_ptr<PageQuery>, std::vector<uint32_t> indexes)>;
+
+  VersionArchiver(EventLoop& loop, const ShardContext& context, const PageCache& cache,
+                  const VersionHistory& history, VersionStore& store, QueryHandler submit_query);
+
+  // `snapshot_scns` ascend.
+  void set_snapshots(std::vector<Scn> snapshot_scns);
+  // Call when the history has received the version `previous_scn` of a page, which the record `scn` replaces.
+  void record_change(PageId page_id, Scn previous_scn, Scn scn) {
+    newest_scn_ = std::max(newest_scn_, scn);
+    if (history_.get_size_after(marks_.back().position) >= history_.get_size() / kMarkCount) add_mark();
+    if (!archived_scns_.empty() && previous_scn <= archived_scns_.back())
+      enqueue_if_needed(page_id, previous_scn, scn);
+  }
+
+ private:
+  static constexpr size_t kMarkCount = 32;
+
+  // The history before `position` has no change after `scn`.
+  struct Mark {
+    HistoryPosition position;
+    Scn scn;
+  };
+
+  void add_mark();
+  void enqueue_if_needed(PageId page_id, Scn previous_scn, Scn scn);
+  void enqueue_version(const PageAsOf& key);
+  void schedule_step();
+  void run_step();
+  void update_archived_snapshots();
+  void start_archiving(Scn snapshot_scn, HistoryPosition position);
+  void abandon_oldest_snapshot();
+  void finish_write(const std::vector<PageAsOf>& keys, const Result<>& result);
+
+  const ShardContext& context_;
+  const PageCache& cache_;
+  const VersionHistory& history_;
+  VersionStore& store_;
+  QueryHandler submit_query_;
+  std::deque<Mark> marks_;
+  Scn newest_scn_;
+  std::vector<Scn> snapshot_scns_;
+  std::vector<Scn> archived_scns_;  // Ascending; the snapshots whose versions are copied.
+  Scn first_kept_scn_;              // Earlier snapshots were abandoned for lack of space.
+  std::deque<PageAsOf> queue_;
+  HistoryPosition queue_start_;  // The end of the history when the queue was last empty.
+  bool is_copying_ = false;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cluster/storage/disk_client.h"
+#include "cluster/storage/storage_settings.h"
+#include "common/protocol/version_messages.h"
+
+namespace redoguard::storage {
+
+// The applier's files of old page versions. Used on the page loop.
+class VersionFiles {
+ public:
+  VersionFiles(DiskClient& disk, const StorageSettings& settings);
+
+  // Requests need `token`. A new one removes all files, also those of an earlier process.
+  void set_token(std::optional<FencingToken> token);
+  void serve_request(WriteVersions request, ResultCallback<EmptyResponse> callback);
+  void serve_request(ReadVersions request, ResultCallback<VersionImages> callback);
+  void serve_request(const RemoveVersions& request, const ResultCallback<EmptyResponse>& callback);
+
+ private:
+  [[nodiscard]] Result<> validate_request(FencingToken token, size_t slot_count) const;
+  Task<Result<EmptyResponse>> write_versions(WriteVersions request);
+  Task<Result<VersionImages>> read_versions(ReadVersions request);
+  Task<> remove_file(uint32_t file_index);
+  Task<> remove_all_files();
+  // Sets `has_spare_space_`, and removes all files if it is false.
+  Task<> check_free_space();
+
+  DiskClient& disk_;
+  const StorageSettings& settings_;
+  std::optional<FencingToken> token_;
+  absl::btree_map<uint32_t, uint64_t> file_sizes_;  // By file index.
+  bool has_spare_space_ = true;
+  std::unique_ptr<Timer> space_timer_;
+  SerialQueue changes_;
+  TaskScope reads_;
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,52 @@
+#include "cluster/storage/test_fixture.h"
+#include "common/protocol/version_messages.h"
+
+namespace redoguard::storage {
+namespace {
+
+class VersionFilesTest : public StandbyTest {
+ protected:
+  // Each character of `contents` fills one page.
+  static Bytes make_pages(std::string_view contents) {
+    Bytes pages;
+    for (const char content : contents) pages.append(kPageSize, content == '0' ? '\0' : content);
+    return pages;
+  }
+  Result<EmptyResponse> write_versions(const std::vector<uint32_t>& slots, std::string_view contents) {
+    return site.send_request(WriteVersions{view.applier.token, 1, slots, SharedBytes(make_pages(contents))});
+  }
+  Bytes read_versions(const std::vector<uint32_t>& slots) {
+    return Bytes(site.send_request(ReadVersions{view.applier.token, 1, slots}).value().pages.get_span());
+  }
+};
+
+TEST_F(VersionFilesTest, ReturnsSlotsUntilTheFileIsRemoved) {
+  ASSERT_TRUE(write_versions({0, 1, 40}, "abc"));
+  EXPECT_EQ(read_versions({40, 0, 1, 2}), make_pages("cab0"));
+  ASSERT_TRUE(site.send_request(RemoveVersions{view.applier.token, 1}));
+  ASSERT_TRUE(write_versions({1}, "d"));
+  EXPECT_EQ(read_versions({0, 1, 40}), make_pages("0d0"));
+}
+
+TEST_F(VersionFilesTest, RestartRemovesTheFiles) {
+  ASSERT_TRUE(write_versions({0}, "a"));
+  restart_and_open();
+  ASSERT_TRUE(write_versions({1}, "b"));
+  EXPECT_EQ(read_versions({0, 1}), make_pages("0b"));
+}
+
+TEST_F(VersionFilesTest, LowSpaceRemovesTheFiles) {
+  ASSERT_TRUE(write_versions({0}, "a"));
+  site.disk.set_capacity(site.disk.get_used_size() + site.settings.reserved_disk_size);
+  EXPECT_EQ(get_error_code(write_versions({1}, "b")), ErrorCode::kDiskFull);
+  EXPECT_EQ(read_versions({0}), make_pages("0"));
+}
+
+TEST_F(VersionFilesTest, RefusesInvalidRequests) {
+  EXPECT_EQ(get_error_code(write_versions({0, 1}, "a")), ErrorCode::kInvalidArgument);
+  view.applier.token = {12345};
+  EXPECT_EQ(get_error_code(write_versions({0}, "a")), ErrorCode::kFenced);
+}
+
+}  // namespace
+}  // namespace redoguard::storage
