@@ -115,6 +115,25 @@ std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, W
   }
 }
 
+std::optional<Bytes> ProgramSubmitter::submit_short_read(ProgramBuilder& builder, WallTime transaction_time) {
+  ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
+                               context_.environment.settings.origin);
+  CommitResult result;
+  do {
+    CommitRequest request =
+        submission.build_request({.kind = ProgramKind::kCommit, .ignores_reservations = true},
+                                 [this] { context_.yield_to_other_sessions(); });
+    request.placement.is_short_read = true;
+    builder.restore_parameters();
+    result = context_.await_cancellable<CommitResult>([&](auto callback) {
+      context_.environment.engine.submit_commit(std::move(request), std::move(callback));
+    });
+  } while (submission.handle_result(result));
+  context_.check_user();
+  if (!has_status(result, ProgramStatus::kCompleted)) return std::nullopt;
+  return std::move(result.output);
+}
+
 bool ProgramSubmitter::reserve_leaves(WallTime transaction_time) {
   if (conflict_count_ < kConflictCountForLeafReservation || conflicting_leaves_.empty() ||
       has_reservations_) {

@@ -29,6 +29,8 @@ class ProgramSubmitter {
   // 57014 if it is cancelled while waiting.
   [[nodiscard]] std::optional<Bytes> submit_preview(ProgramBuilder& builder, WallTime transaction_time,
                                                     const std::vector<PageId>& leaves = {});
+  // Runs a transaction that only reads. Returns and throws like submit_preview.
+  [[nodiscard]] std::optional<Bytes> submit_short_read(ProgramBuilder& builder, WallTime transaction_time);
   // Called at BEGIN. Returns true if it has reserved leaves. Throws like submit_preview.
   bool reserve_leaves(WallTime transaction_time);
 

@@ -104,10 +104,19 @@ bool Session::ends_with_program(const sql::Statement& last_statement) const {
   return last_statement.is_write || transaction_.state.has_write;
 }
 
+// The first execution of a statement has no plan yet, and uses a snapshot.
+bool Session::choose_short_query(const sql::Statement& statement) {
+  if (statement.kind != StatementKind::kSelect || context_.is_on_standby) return false;
+  const sql::PlanPointer plan =
+      context_.environment.plans.find_recent_plan(statement.text, statement.literal_types);
+  return plan != nullptr && coordinator_.choose_short_read(statement, *plan);
+}
+
 void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
   const sql::Statement& statement = *parsed.statement;
   const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
-  if ((is_copy(statement) || (is_last && !ends_with_program(statement))) && !coordinator_.stop_deferring())
+  if ((is_copy(statement) || (is_last && !ends_with_program(statement) && !choose_short_query(statement))) &&
+      !coordinator_.stop_deferring())
     return;
   transaction_.state.is_ending = is_committed_next;
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
@@ -264,7 +273,8 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   const bool is_started = portal.is_finished || portal.suspended_execution ||
                           portal.deferral_id == coordinator_.get_deferral_id();
   const bool needs_snapshot = is_started || is_copy(*statement) || plan->uses_session_functions ||
-                              (is_before_sync && !ends_with_program(*statement));
+                              (is_before_sync && !ends_with_program(*statement) &&
+                               !coordinator_.choose_short_read(*statement, *plan));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
   transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
   if (!has_row_description(*plan)) row_limit = 0;

@@ -75,6 +75,7 @@ class Session {
                                         ByteSpan parameter_types);
   // Whether a round trip that ends after `last_statement` submits a commit or a preview.
   [[nodiscard]] bool ends_with_program(const sql::Statement& last_statement) const;
+  [[nodiscard]] bool choose_short_query(const sql::Statement& statement);
   void run_query_statement(const sql::ParsedStatement& parsed, bool is_last);
   void start_portal(Portal& portal, uint64_t row_limit);
 

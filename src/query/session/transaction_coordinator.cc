@@ -45,8 +45,7 @@ void TransactionCoordinator::begin_step(uint64_t position) {
   context_.completed_output_size = context_.output.size();
   if (mode_ != Mode::kBetweenRounds) return;
   const TransactionState& state = transaction.state;
-  if (context_.identity.is_read_only_user || state.block == TransactionBlock::kFailed ||
-      (state.has_statement && !transaction.may_commit_writes())) {
+  if (state.block == TransactionBlock::kFailed || (state.has_statement && !transaction.may_commit_writes())) {
     mode_ = Mode::kOnSnapshot;
     return;
   }
@@ -199,6 +198,31 @@ void TransactionCoordinator::record_conflict(const StatementConflict& conflict) 
       conflict.leaves);
 }
 
+bool TransactionCoordinator::choose_short_read(const sql::Statement& statement, const sql::Plan& plan) {
+  if (!is_deferring() || context_.is_on_standby || transaction.state.block != TransactionBlock::kImplicit ||
+      transaction.state.has_statement || statement.locks_rows || plan.uses_session_functions ||
+      !sql::is_key_lookup(plan) || !context_.environment.engine.is_commit_point_behind()) {
+    return false;
+  }
+  short_read_deferral_id_ = deferral_id_;
+  return true;
+}
+
+bool TransactionCoordinator::run_short_read() {
+  std::optional<Bytes> output;
+  std::optional<sql::SqlError> error = capture_statement_error(
+      [&] { output = submitter_.submit_short_read(transaction.program, transaction.state.start_time); });
+  if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
+  // A snapshot serves the read also while commits are refused.
+  if (!output) return stop_deferring();
+  Decoder decoder(*output);
+  OutputHeader header;
+  decoder.read_value(header);
+  if (header.result_count != gaps_.size()) return stop_deferring();
+  fill_gaps(decoder, header.result_count);
+  return true;
+}
+
 void TransactionCoordinator::begin_block() {
   if (!transaction.state.is_read_only && !transaction.state.has_statement &&
       submitter_.reserve_leaves(transaction.state.start_time)) {
@@ -253,7 +277,8 @@ bool TransactionCoordinator::split_group(const CommitResult& result) {
 
 bool TransactionCoordinator::commit_transaction() {
   if (!transaction.state.has_write) {
-    if (!stop_deferring()) return false;
+    const bool is_short_read = is_deferring() && short_read_deferral_id_ == deferral_id_;
+    if (!(is_short_read ? run_short_read() : stop_deferring())) return false;
     context_.variables.commit_changes();
     end_transaction(TransactionBlock::kIdle);
     return true;

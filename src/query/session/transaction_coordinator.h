@@ -55,6 +55,10 @@ class TransactionCoordinator {
   // earlier statements on it; it throws 40001 if one of them has another result.
   void prepare_snapshot();
 
+  // Called for the last statement of a round. Returns true if it is a key lookup, alone in its transaction,
+  // for which a snapshot would wait. It must then be deferred, and the commit runs it on the current pages.
+  [[nodiscard]] bool choose_short_read(const sql::Statement& statement, const sql::Plan& plan);
+
   void begin_block();
   // Returns false if the round was rewound.
   [[nodiscard]] bool commit_transaction();
@@ -101,6 +105,7 @@ class TransactionCoordinator {
   bool split_group(const CommitResult& result);
   bool handle_program_output(ByteSpan program_output);
   bool commit_copy_from_snapshot();
+  [[nodiscard]] bool run_short_read();
   [[nodiscard]] bool can_preview();
   void fill_gaps(Decoder& results, uint32_t result_count, bool is_preview = false);
   void record_conflict(const StatementConflict& conflict);
@@ -115,6 +120,7 @@ class TransactionCoordinator {
   bool is_rewind_pending_ = false;
   bool has_deferred_statement_ = false;
   bool has_deferred_schema_change_ = false;
+  uint64_t short_read_deferral_id_ = 0;
   std::vector<OutputGap> gaps_;
   TransactionGroup group_;
   uint64_t deferral_id_ = 1;

@@ -62,6 +62,10 @@ class PlanCache {
   // the run is incomplete.
   [[nodiscard]] PlanPointer get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                      const RunContext& run);
+  // The last result of get_plan, which may be outdated, or nullptr.
+  [[nodiscard]] PlanPointer find_recent_plan(std::string_view text, std::span<const TypeId> parameter_types) {
+    return plans_.find_entry(text, parameter_types);
+  }
 
  private:
   BoundedCache<Plan> plans_;

@@ -51,6 +51,36 @@ TEST_F(ValueAccessTest, SnapshotFetchesPrefetchedValuesTogether) {
   EXPECT_FALSE(snapshot_.is_incomplete());
 }
 
+TEST_F(ValueAccessTest, ReadAheadWaitsOnlyAtTheFirstUse) {
+  const std::array references{append_value("first"), append_value("second")};
+  snapshot_.enable_read_ahead({},
+                              [&](auto /*references*/) { return [&] { return fetch_values(references); }; });
+  snapshot_.prefetch_values(references);
+  EXPECT_EQ(fetch_count_, 0);
+  EXPECT_EQ(snapshot_.read_value(references[1]), "second");
+  EXPECT_EQ(snapshot_.read_value(references[0]), "first");
+  EXPECT_EQ(fetch_count_, 1);
+}
+
+TEST_F(ValueAccessTest, ValueIsFetchedAloneAfterItsReadAheadHasFailed) {
+  const std::array references{append_value("first"), append_value("second")};
+  snapshot_.enable_read_ahead({},
+                              [](auto /*references*/) { return [] { return std::vector<SharedBytes>(); }; });
+  snapshot_.prefetch_values(references);
+  EXPECT_EQ(snapshot_.read_value(references[0]), "first");
+}
+
+TEST(ReadAheadTest, ForgetsTheOldestFetchBeyondItsSize) {
+  using NumberReadAhead = ReadAhead<int, int>;
+  NumberReadAhead read_ahead;
+  read_ahead.set_starter(
+      [](std::span<const int> keys) { return [key = keys[0]] { return std::vector{-key}; }; });
+  for (const int key : {1, 2, 3}) read_ahead.start_fetch({key}, NumberReadAhead::kMaxSize / 2);
+  EXPECT_EQ(read_ahead.take_value(1), std::nullopt);
+  EXPECT_EQ(read_ahead.take_value(3), -3);
+  EXPECT_EQ(read_ahead.take_value(2), -2);
+}
+
 TEST_F(ValueAccessTest, MissingValueMakesSnapshotRunIncomplete) {
   are_values_missing_ = true;
   const ValueReference reference = append_value("value");

@@ -10,7 +10,7 @@ namespace {
 // used.
 constexpr size_t kMinMissingNodeLimit = 8;
 constexpr size_t kReadAheadFactor = 8;
-constexpr size_t kMaxPrefetchCount = 128;
+constexpr size_t kMaxPrefetchCount = 256;
 
 // Greater than every key and separator.
 constexpr auto kEndKey = [] {
@@ -129,7 +129,8 @@ void TreeCursor::prefetch_leaves(const NodeLocation& location) {
       break;
     page_ids.push_back(parent.get_child(index));
   }
-  next_leaf_prefetch_ = finished_leaf_count_ + std::max<size_t>(page_ids.size(), 1);
+  // The next pages are requested while half of these are still unused.
+  next_leaf_prefetch_ = finished_leaf_count_ + std::max<size_t>(page_ids.size() / 2, 1);
   store_.get_run().pages.prefetch_pages(page_ids);
 }
 

@@ -51,6 +51,11 @@ Engine::Access MemoryEngine::get_access() const {
   return behavior_.access;
 }
 
+bool MemoryEngine::is_commit_point_behind() const {
+  const std::lock_guard lock(mutex_);
+  return behavior_.is_commit_point_behind;
+}
+
 void MemoryEngine::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
   const std::lock_guard lock(mutex_);
   ++counters_.snapshot_count;

@@ -22,6 +22,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
     std::optional<ErrorCode> confirmation_error;
     std::optional<ErrorCode> fetch_error;
     Duration lag{};
+    bool is_commit_point_behind = false;
   };
   struct Counters {
     uint64_t snapshot_count = 0;
@@ -40,6 +41,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
   [[nodiscard]] Access get_access() const override;
   [[nodiscard]] SnapshotSource& get_snapshot_source() override { return *this; }
   void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
+  [[nodiscard]] bool is_commit_point_behind() const override;
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;
