@@ -383,7 +383,6 @@ ApplierStatus ApplySession::get_status() const {
                        .published_time = get_published_time(),
                        .backlog_size = has_commit_point_ ? received_size - applied_.record_size : 0,
                        .checkpoint_age_size = received_size - checkpointer_.get_durable_record_size(),
-                       .should_pause_commits = credit.size == 0,
                        .credit = credit},
           .watermark_scn = std::ranges::min(tails, {}, &StreamPosition::scn).scn,
           .checkpoint_scn = checkpoint.scn,

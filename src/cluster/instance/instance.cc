@@ -66,6 +66,11 @@ void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) 
   });
 }
 
+bool Instance::is_commit_point_behind() const {
+  const std::optional<CommitPoint> point = snapshot_reader_.get_commit_point();
+  return point && point->scn < log_.get_read_gate().peek_snapshot_floor();
+}
+
 void Instance::confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                             std::function<void(Result<>)> callback) {
   log_.get_read_gate().confirm_read(snapshot, dependencies, std::move(callback));

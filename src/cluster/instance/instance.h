@@ -34,6 +34,7 @@ class Instance final : public Engine {
   [[nodiscard]] Access get_access() const override;
   [[nodiscard]] SnapshotSource& get_snapshot_source() override { return snapshot_reader_; }
   void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
+  [[nodiscard]] bool is_commit_point_behind() const override;
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;

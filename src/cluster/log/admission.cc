@@ -7,7 +7,6 @@ Admission decide_admission(const LogContext& context, const StreamSet& streams, 
   const InstanceState& state = context.state;
   const ProtectionTracker& protection = context.protection;
   const StreamAppender& appender = streams.get_own_stream().get_appender();
-  const ApplyProgress& progress = streams.get_apply_progress();
   const Duration lease_overrun =
       now - std::max(context.start_time, std::min(state.membership_deadline, state.write_lease_deadline));
   const Duration silence = protection.get_standby_silence();
@@ -27,20 +26,18 @@ Admission decide_admission(const LogContext& context, const StreamSet& streams, 
   if (!context.is_open) return {"the instances are reconfiguring"};
   if (!context.get_configuration().switchover_target.empty()) return {"a switchover is in progress"};
   if (appender.get_pending_size() >= settings.max_unflushed_size) return {"redo writes are slow"};
-  if (std::max(progress.backlog_size, protection.get_backlog_size()) > settings.max_backlog_size)
-    return {"redo apply is too far behind"};
-  if (std::max(progress.checkpoint_age_size, protection.get_checkpoint_age_size()) >
-      settings.max_checkpoint_age_size)
-    return {"the checkpoint is too far behind"};
-  if (progress.should_pause_commits || protection.should_pause_commits())
-    return {.block_reason = "redo apply is slower than the commits", .is_pacing = true};
+  const CreditAccount& account = streams.get_own_stream().get_lowest_credit_account();
+  if (account.get_remaining_size() == 0) {
+    return {.block_reason = account.get_credit().describe_limit(),
+            .is_pacing = account.get_credit().limit == ApplyLimit::kApplyRate};
+  }
   const Shipper* shipper = streams.find_synchronous_shipper();
   const uint64_t credit_size =
       std::min(settings.max_unflushed_size, shipper != nullptr ? shipper->get_commit_credit() : UINT64_MAX);
   if (appender.get_pending_size() >= credit_size)
     return {.block_reason = "the link to the synchronous standby is slower than the commits",
             .is_pacing = true};
-  return {.credit_size = credit_size - appender.get_pending_size()};
+  return {.credit_size = std::min(credit_size - appender.get_pending_size(), account.get_remaining_size())};
 }
 
 const char* find_reply_block_reason(const LogContext& context, const StreamSet& streams, TimePoint now) {

@@ -31,6 +31,7 @@ class Log {
   void update_state(const InstanceState& state);
   void submit_commit(CommitRequest request, CommitCallback callback);
   [[nodiscard]] ReadGate& get_read_gate() { return read_gate_; }
+  [[nodiscard]] const ReadGate& get_read_gate() const { return read_gate_; }
   // The read gate still follows the rules of a standby, whatever newer state is on its way.
   [[nodiscard]] bool is_standby() const { return is_standby_; }
   [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }

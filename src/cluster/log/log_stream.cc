@@ -35,9 +35,11 @@ RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const By
                            .time = leased_time_ != WallTime{} ? leased_time_ : start.time,
                            .stream = stream_};
   const StreamPosition end = seal_frame(frame, header, start, value_blocks);
-  const RedoOffset values_offset = load_unaligned<FrameHeader>(frame.data()).get_values_offset();
+  const auto sealed_header = load_unaligned<FrameHeader>(frame.data());
+  for (CreditAccount* account : {&primary_account_, &standby_account_})
+    account->charge_frame(last_scn, sealed_header.records_size);
   appender_.append_frames(SharedBytes(std::move(frame)), end);
-  return values_offset;
+  return sealed_header.get_values_offset();
 }
 
 TimePoint LogStream::append_heartbeat_if_due(Scn scn, TimePoint now, Duration delay) {

@@ -21,6 +21,13 @@ class LogStream {
   TimePoint append_heartbeat_if_due(Scn scn, TimePoint now, Duration delay);
   // Whether a commit that depends on the newest frames would wait much longer than others.
   [[nodiscard]] bool is_late() const;
+  void update_apply_credits(const ApplyCredit& primary_credit, const ApplyCredit& standby_credit) {
+    primary_account_.update_credit(primary_credit);
+    standby_account_.update_credit(standby_credit);
+  }
+  [[nodiscard]] const CreditAccount& get_lowest_credit_account() const {
+    return std::ranges::min(primary_account_, standby_account_, {}, &CreditAccount::get_remaining_size);
+  }
 
   [[nodiscard]] const StreamAppender& get_appender() const { return appender_; }
   // Requires an open appender.
@@ -35,6 +42,8 @@ class LogStream {
 
   LogContext& context_;
   StreamIndex stream_;
+  CreditAccount primary_account_{stream_};
+  CreditAccount standby_account_{stream_};
   StreamAppender appender_;
   std::optional<RecentFrames> recent_frames_;
   std::deque<SealedFrame> sealed_frames_;  // Those that raised the SCN; at least the unprotected ones.

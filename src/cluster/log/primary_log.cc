@@ -110,6 +110,8 @@ void PrimaryLog::process_message(const ForwardedResults& message) {
 
 void PrimaryLog::process_batch() {
   batch_time_ = context_.loop.get_time();
+  streams_.get_own_stream().update_apply_credits(streams_.get_apply_progress().credit,
+                                                 context_.protection.get_apply_credit());
   Admission admission = decide_admission(context_, streams_, batch_time_);
   update_control(admission);
   const Duration interval =
@@ -335,11 +337,7 @@ WriterStatus PrimaryLog::get_status() const {
   status.oldest_append_age = streams_.get_own_stream().get_appender().get_oldest_pending_age();
   status.pending_append_size = streams_.get_own_stream().get_appender().get_pending_size();
   for (const auto& shipper : streams_.get_shippers()) {
-    const Acknowledgement& acknowledgement = shipper->get_last_acknowledgement();
     status.links.push_back(shipper->get_status());
-    status.links.back().is_backlog_full =
-        acknowledgement.backlog_size > settings.max_backlog_size ||
-        acknowledgement.checkpoint_age_size > settings.max_checkpoint_age_size;
   }
   return status;
 }

@@ -22,8 +22,7 @@ class ProtectionTracker {
     synchronous_site_ = configuration.synchronous_site;
     standby_detector_.record_progress(now);
     has_acknowledgement_ = false;
-    backlog_size_ = checkpoint_age_size_ = 0;
-    should_pause_commits_ = false;
+    apply_credit_ = {};
     // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
     // streams.
     for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
@@ -35,9 +34,7 @@ class ProtectionTracker {
     if (!is_synchronous(site) || acknowledgement.protecting_term != term_) return;
     standby_detector_.record_progress(now);
     has_acknowledgement_ = true;
-    backlog_size_ = acknowledgement.backlog_size;
-    checkpoint_age_size_ = acknowledgement.checkpoint_age_size;
-    should_pause_commits_ = acknowledgement.should_pause_commits;
+    apply_credit_ = acknowledgement.credit;
     for (StreamIndex stream = 0; stream < acknowledgement.streams.size(); ++stream) {
       protected_[stream] = std::max(protected_[stream], acknowledgement.streams[stream].durable_scn);
     }
@@ -62,9 +59,8 @@ class ProtectionTracker {
   [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
   [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(stream_count_); }
   [[nodiscard]] uint64_t get_term() const { return term_; }
-  [[nodiscard]] uint64_t get_backlog_size() const { return backlog_size_; }
-  [[nodiscard]] uint64_t get_checkpoint_age_size() const { return checkpoint_age_size_; }
-  [[nodiscard]] bool should_pause_commits() const { return should_pause_commits_; }
+  // Of the synchronous standby; unlimited if there is none.
+  [[nodiscard]] const ApplyCredit& get_apply_credit() const { return apply_credit_; }
 
  private:
   StreamIndex stream_count_;
@@ -76,9 +72,7 @@ class ProtectionTracker {
   FailureDetector standby_detector_{
       failure_timing::kOutageTimeout, failure_timing::kStandbySilenceLimit / 2, {}};
   bool has_acknowledgement_ = false;  // In this term.
-  uint64_t backlog_size_ = 0;
-  uint64_t checkpoint_age_size_ = 0;
-  bool should_pause_commits_ = false;
+  ApplyCredit apply_credit_;
 };
 
 }  // namespace redoguard

@@ -27,6 +27,11 @@ void ReadGate::get_snapshot_floor(std::function<void(Result<Scn>)> callback) {
                   }});
 }
 
+Scn ReadGate::peek_snapshot_floor() const {
+  const std::lock_guard lock(mutex_);
+  return get_clock_scn();
+}
+
 void ReadGate::confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                             std::function<void(Result<>)> callback) {
   std::unique_lock lock(mutex_);

@@ -27,6 +27,8 @@ class ReadGate {
   // Returns the clock at a time when the leases hold. On a primary that is at or above every commit that any
   // client has seen; on a standby it is 0. Thread-safe.
   void get_snapshot_floor(std::function<void(Result<Scn>)> callback);
+  // What get_snapshot_floor would return if the leases hold. Thread-safe.
+  [[nodiscard]] Scn peek_snapshot_floor() const;
   // Thread-safe.
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback);
@@ -55,7 +57,7 @@ class ReadGate {
   std::unique_ptr<Timer> retry_timer_;
 
   // The loop writes these under the mutex, so that most reads can pass on their own thread.
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::shared_ptr<const ScnClock> clock_;
   Epoch epoch_;
   ScnVector revealable_;

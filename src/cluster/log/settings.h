@@ -35,10 +35,8 @@ struct LogSettings {
   // The longest wait for admission, for pages or for protection otherwise.
   Duration commit_timeout = 10s;
 
-  // New commits wait while one of these is exceeded, locally or on the synchronous standby.
+  // New commits wait while this much of the own stream is not durable.
   uint64_t max_unflushed_size = 32 * kMebibyte;
-  uint64_t max_backlog_size = 512 * kMebibyte;
-  uint64_t max_checkpoint_age_size = 8 * kGibibyte;
 
   size_t min_placement_access_count = 128;  // See RoutePlanner.
 

@@ -86,9 +86,6 @@ struct Acknowledgement {
   FencingToken receiver_token;
   // The term whose barrier the standby has passed; 0 while it cannot store or apply redo.
   uint64_t protecting_term = 0;
-  uint64_t backlog_size = 0;
-  uint64_t checkpoint_age_size = 0;
-  bool should_pause_commits = false;
   ApplyCredit credit;
   Duration apply_stall_time{};  // How long the applier has had redo to apply without publishing any.
   bool is_synchronous = false;
@@ -105,7 +102,7 @@ struct Acknowledgement {
   // Whether commits may be waiting for a field of the receiver that differs from `previous`.
   [[nodiscard]] bool has_urgent_change(const Acknowledgement& previous) const {
     return protecting_term != previous.protecting_term || is_synchronous != previous.is_synchronous ||
-           should_pause_commits != previous.should_pause_commits ||
+
            (credit != previous.credit && (credit.is_low() || previous.credit.is_low()));
   }
 };

@@ -39,7 +39,6 @@ class Shipper {
   [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
   [[nodiscard]] const std::string& get_site() const { return site_; }
   [[nodiscard]] TimePoint get_delivery_time() const { return link_.get_delivery_time(); }
-  [[nodiscard]] const Acknowledgement& get_last_acknowledgement() const { return acknowledgement_; }
   [[nodiscard]] StandbyLinkStatus get_status() const;
 
  private:

@@ -43,7 +43,7 @@ std::string format_settings(const ClusterLayout& layout, const MachineSize& mach
       {"initial_primary", "a"},
       {"initial_synchronous_standby", "b"},
       {"cache_size", format_exact_size(round_up(cache_size, 64 * kMebibyte))},
-      {"redo_retention", "4GiB"},
+      {"redo_retention", "8GiB"},
       {"session_threads", std::to_string(std::clamp(machine.core_count / 16, 1U, 8U))},
       {"apply_threads", std::to_string(std::clamp(machine.core_count / 8, 1U, 8U))},
       {"client_tls", "false"}};

@@ -44,9 +44,8 @@ struct ApplyProgress {
   // Durable record bytes that are not applied. 0 until the first commit point: redo that a predecessor had
   // applied must not throttle commits, and checkpoint_age_size bounds it.
   uint64_t backlog_size = 0;
-  uint64_t checkpoint_age_size = 0;   // Durable record bytes after the checkpoint.
-  bool should_pause_commits = false;  // Applying the backlog would take too long.
-  bool may_delay_offers = false;      // No reader waits for the newest commit. A change is reported at once.
+  uint64_t checkpoint_age_size = 0;  // Durable record bytes after the checkpoint.
+  bool may_delay_offers = false;     // No reader waits for the newest commit. A change is reported at once.
   ApplyCredit credit;
 
   friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;

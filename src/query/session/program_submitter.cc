@@ -125,9 +125,9 @@ std::optional<Bytes> ProgramSubmitter::submit_short_read(ProgramBuilder& builder
                                  [this] { context_.yield_to_other_sessions(); });
     request.placement.is_short_read = true;
     builder.restore_parameters();
-    result = context_.await_cancellable<CommitResult>([&](auto callback) {
-      context_.environment.engine.submit_commit(std::move(request), std::move(callback));
-    });
+    result = submit_request(std::move(request));
+    if (result.outcome == CommitOutcome::kCancelled)
+      throw sql::SqlError(sqlstate::kQueryCanceled, result.output);
   } while (submission.handle_result(result));
   context_.check_user();
   if (!has_status(result, ProgramStatus::kCompleted)) return std::nullopt;

@@ -199,9 +199,10 @@ void TransactionCoordinator::record_conflict(const StatementConflict& conflict) 
 }
 
 bool TransactionCoordinator::choose_short_read(const sql::Statement& statement, const sql::Plan& plan) {
-  if (!is_deferring() || context_.is_on_standby || transaction.state.block != TransactionBlock::kImplicit ||
-      transaction.state.has_statement || statement.locks_rows || plan.uses_session_functions ||
-      !sql::is_key_lookup(plan) || !context_.environment.engine.is_commit_point_behind()) {
+  if (!is_deferring() || has_postponed_commits() || context_.is_on_standby ||
+      transaction.state.block != TransactionBlock::kImplicit || transaction.state.has_statement ||
+      statement.locks_rows || plan.uses_session_functions || !sql::is_key_lookup(plan) ||
+      !context_.environment.engine.is_commit_point_behind()) {
     return false;
   }
   short_read_deferral_id_ = deferral_id_;
