@@ -20,6 +20,9 @@ DELETED_ID = 7
 # From format 2 on. One COPY takes spare extents, and its redo names no values for rows in new leaves.
 BULK_ROWS = [(row_id, f"{row_id:0100}") for row_id in range(10000)]
 LARGE_VALUE_SIZE = 9000  # Exceeds a page.
+# From format 3 on. These values fill a segment, which then leaves the retained redo and stays only for them.
+DOCUMENT_COUNT = 350
+DOCUMENT = hashlib.shake_128(b"document").digest(100000)
 SCHEMA = """
     CREATE TABLE entries (
         id bigint, region text, is_open boolean, priority smallint, quantity integer, amount numeric(18, 2),
@@ -91,8 +94,12 @@ def wait_for_checkpoint(cluster: Cluster) -> None:
 
 
 def write_archive(directory: Path, archive: Path) -> None:
-    with run_cluster(directory, INSTANCE_COUNT, settings={"checkpoint_interval": "1s"}) as cluster:
+    settings = {"checkpoint_interval": "1s", "redo_retention": "64MiB"}
+    with run_cluster(directory, INSTANCE_COUNT, settings=settings) as cluster:
         with cluster.connect() as connection:
+            connection.execute("CREATE TABLE documents (id bigint PRIMARY KEY, content bytea)")
+            for row_id in range(DOCUMENT_COUNT):
+                connection.execute("INSERT INTO documents VALUES (%s, %b)", [row_id, DOCUMENT])
             connection.execute(SCHEMA)
         insert_rows(cluster, "a", CHECKPOINTED_IDS)
         # A checkpoint that was in progress may lack the last rows; the next one has them.

@@ -10,6 +10,8 @@ from compatibility.stored_database import (
     BULK_ROWS,
     CHECKPOINTED_IDS,
     DELETED_ID,
+    DOCUMENT,
+    DOCUMENT_COUNT,
     INSTANCE_COUNT,
     REDO_ONLY_IDS,
     get_expected_rows,
@@ -34,7 +36,14 @@ def check_bulk_rows(cluster, transactions):
     ]
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
+def check_documents(cluster):
+    for instance in ("a.1", "b.2", "c.1"):
+        with cluster.connect(instance) as connection:
+            rows = connection.execute("SELECT content FROM documents", binary=True).fetchall()
+        assert [content == DOCUMENT for (content,) in rows] == [True] * DOCUMENT_COUNT
+
+
+@pytest.mark.parametrize("format_version", [1, 2, 3])
 def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_version):
     directory = output_directory / "cluster"
     directory.mkdir(mode=0o700)
@@ -59,6 +68,8 @@ def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_v
         assert sorted(changes[:-1]) == inserts and changes[-1] == ("delete", DELETED_ID)
         if format_version >= 2:
             check_bulk_rows(cluster, transactions)
+        if format_version >= 3:
+            check_documents(cluster)
 
         with cluster.connect("b.2") as connection:
             assert connection.execute("DELETE FROM entries").rowcount == len(expected_rows)

@@ -1,5 +1,7 @@
 #include "cluster/storage/redo_stream.h"
 
+#include "common/base/mutation.h"
+
 namespace redoguard::storage {
 namespace {
 
@@ -78,7 +80,11 @@ void RedoStream::open_stream(FencingToken token, PeerId peer, ResultCallback<Str
 }
 
 Task<> RedoStream::run_open(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback) {
+  const StreamPosition initial_tail = tail_;
   while (!appends_.empty()) co_await progress_.wait_for_notification();
+  if (is_mutation_enabled(Mutation::kFenceDiscardsAccepted) &&
+      boundaries_.back().offset <= initial_tail.offset && !is_preparing_)
+    set_extent(boundaries_, initial_tail);
   const Result<> validity = check_token(token);
   if (!validity) co_return callback(tl::unexpected(validity.error()));
   writer_token_ = token;
@@ -136,6 +142,9 @@ Task<> RedoStream::run_append(AppendFrames request, PeerId peer, bool is_overloa
   } else if (end) {
     accept_frames(request.frames.get_span(), *end);
     if (callbacks.on_acceptance) callbacks.on_acceptance(*end);
+    if (is_mutation_enabled(Mutation::kStandbyAcknowledgesAccepted) &&
+        context_.view.record.role == SiteRole::kStandby)
+      std::exchange(callbacks.on_completion, [](const Result<StreamPosition>& /*end*/) {})(end);
   } else {
     writer_peer_ = 0;
   }

@@ -1,6 +1,7 @@
 #include "cluster/storage/site_store.h"
 
 #include "cluster/storage/segment_migration.h"
+#include "common/base/mutation.h"
 
 namespace redoguard::storage {
 namespace {
@@ -120,8 +121,10 @@ Task<> SiteStore::finish_erasure() {
   }
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     if (!control_.find_erasure_end(stream)) continue;
-    const RedoOffset end =
-        control_.erasure->discards_pages ? RedoOffset{} : streams_[stream].get_tail().offset;
+    const bool erases_values =
+        control_.erasure->discards_pages ||
+        (is_mutation_enabled(Mutation::kResetErasesValues) && control_.site.role == SiteRole::kEmpty);
+    const RedoOffset end = erases_values ? RedoOffset{} : streams_[stream].get_tail().offset;
     co_await segments_.erase_from(stream, end);
   }
   if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();

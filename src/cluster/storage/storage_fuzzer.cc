@@ -6,6 +6,7 @@
 
 #include "cluster/storage/record_file.h"
 #include "cluster/storage/test_site.h"
+#include "common/protocol/value_messages.h"
 
 namespace redoguard::storage {
 namespace {
@@ -85,6 +86,24 @@ void send_messages(FuzzedDataProvider& input) {
         },
         [&] {
           send_request(WritePages{page_writer, false, {{1}}, SharedBytes(Bytes(kPageSize, '\0'))});
+        },
+        [&] {
+          send_request(ReadValues{{{{0, {68}}, 100}}});
+        },
+        [&] {
+          send_request(ReleaseValues{page_writer,
+                                     view.record.configuration.epoch,
+                                     tail.scn,
+                                     {{0, {}, {4096}}},
+                                     view.record.revision,
+                                     {{{1}, {3}}}});
+        },
+        [&] { send_request(ListSegments{}); },
+        [&] {
+          send_request(ReadSegment{{0, {}, {4096}}});
+        },
+        [&] {
+          send_request(ListStoredPages{{{}, {3}}});
         },
         [&] { send_request(ReadCheckpoint{page_writer}); },
         [&] {

@@ -53,10 +53,11 @@ bool ValueRetention::is_referenced(const StreamRange& segment) const {
 
 ValueRetention::Deletion ValueRetention::select_deletion(const ControlRecord& control, Scn retention_scn) {
   activate_release(is_mutation_enabled(Mutation::kDeleteBeforeRetention) ? kMaxScn : retention_scn);
+  const uint64_t horizon =
+      is_mutation_enabled(Mutation::kDeleteWithinHorizon) ? 0 : settings_.reference_horizon;
   // A commit after the release may still introduce a reference to a newer frame.
   const auto is_past_horizon = [&](const StreamPosition& start) {
-    return release_ && start.scn <= release_->scn &&
-           release_->scn.value - start.scn.value >= settings_.reference_horizon;
+    return release_ && start.scn <= release_->scn && release_->scn.value - start.scn.value >= horizon;
   };
   Deletion deletion;
   if (release_) deletion = {release_->scn, {}, std::exchange(release_->unused_pages, {})};

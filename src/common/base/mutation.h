@@ -31,6 +31,10 @@ enum class Mutation {
   kSeedWithoutSegments,
   kRewindIgnoresDeletion,
   kRelocateWithoutComparison,
+  kFenceDiscardsAccepted,
+  kStandbyAcknowledgesAccepted,
+  kDeleteWithinHorizon,
+  kResetErasesValues,
 };
 
 #ifdef REDOGUARD_MUTATIONS

@@ -89,6 +89,8 @@ const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
       {"ship-partial-record", Mutation::kShipPartialRecord},
       {"recompute-cut", Mutation::kRecomputeCut},
       {"vote-with-old-store-member", Mutation::kVoteWithOldStoreMember},
+      {"fence-discards-accepted", Mutation::kFenceDiscardsAccepted},
+      {"reset-erases-values", Mutation::kResetErasesValues},
   };
   return kNames;
 }
