@@ -1,3 +1,5 @@
+#include <random>
+
 #include "query/pgwire/testing/server_fixture.h"
 #include "query/session/program_submitter.h"
 
@@ -132,12 +134,71 @@ TEST_F(ReservationTest, PreviewRepeatsOnlyTheWritesThatItCanSee) {
   client.run_query("UPDATE accounts SET id = 6 WHERE id = 5");
   EXPECT_EQ(client.run_query("SELECT sum(balance) FROM accounts"), "T(sum) D(209) C(SELECT 1) Z(T)");
   client.run_query("ROLLBACK; BEGIN; " + format_locking_read(1));
-  client.run_query("INSERT INTO accounts VALUES (5, 5); UPDATE accounts SET id = 6 WHERE id = 5");
+  client.run_query("INSERT INTO accounts VALUES (6, 5)");
   client.run_query("INSERT INTO accounts VALUES (4, 4)");
   // A preview that repeated that INSERT would now fail.
   connect_client().run_query("INSERT INTO accounts VALUES (4, 0)");
   EXPECT_EQ(client.run_query(format_locking_read(6)), "T(balance) D(5) C(SELECT 1) Z(T)");
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
+TEST_F(ReservationTest, StatementsOnPreviewedRowsNeedNoProgramAndAreVerifiedAtCommit) {
+  WireClient client = connect_client();
+  const auto run_statement = [&](std::string_view query) {
+    return client.exchange_messages(make_statement(query) + make_sync());
+  };
+  for (const bool loses_reservation : {true, false}) {
+    client.run_query("UPDATE accounts SET balance = 100");
+    client.run_query("BEGIN; " + format_locking_read(1));
+    const uint64_t submission_count = engine_.get_counters().submission_count;
+    EXPECT_EQ(run_statement(format_increment(1) + " RETURNING balance"), "1 2 D(101) C(UPDATE 1) Z(T)");
+    EXPECT_EQ(run_statement("DELETE FROM accounts WHERE id = 1 AND balance = 100"), "1 2 C(DELETE 0) Z(T)");
+    EXPECT_EQ(run_statement("DELETE FROM accounts WHERE id = 1"), "1 2 C(DELETE 1) Z(T)");
+    EXPECT_EQ(run_statement("SELECT count(*) FROM accounts WHERE id = 1"), "1 2 D(0) C(SELECT 1) Z(T)");
+    EXPECT_EQ(run_statement("INSERT INTO accounts VALUES (1, 7)"), "1 2 C(INSERT 0 1) Z(T)");
+    EXPECT_EQ(engine_.get_counters().submission_count, submission_count);
+    if (loses_reservation) {
+      engine_.advance_time(ProgramSubmitter::kMaxReservationDuration);
+      change_balance(1);
+    }
+    EXPECT_EQ(client.run_query("COMMIT"), loses_reservation ? "E(40001) Z(I)" : kCommitted);
+  }
+  EXPECT_EQ(read_balances(), "D(7) D(100) D(100)");
+}
+
+TEST_F(ReservationTest, ResultsWithReservationsEqualThoseOnSnapshot) {
+  static constexpr std::array kStatements{
+      "SELECT * FROM notes WHERE id = {0}",
+      "SELECT count FROM notes WHERE id = {0}",
+      "SELECT sum(count) FROM notes",
+      "INSERT INTO notes VALUES ({0}, {1}, repeat('{1}', {1} * 200)) ON CONFLICT DO NOTHING",
+      "INSERT INTO notes VALUES ({0}, 1, 'a') ON CONFLICT (id) DO UPDATE SET count = notes.count + {1}",
+      "UPDATE notes SET count = count + 1 WHERE id = {0} AND count < 4",
+      "UPDATE notes SET count = {1} WHERE id = {0} RETURNING note",
+      "UPDATE notes SET note = repeat('{1}', {1} * 200) WHERE id = {0}",
+      "UPDATE notes SET id = {1} WHERE id = {0} AND count = 1",
+      "DELETE FROM notes WHERE id = {0}"};
+  const auto run_transactions = [this](std::string_view locking_clause) {
+    WireClient client = connect_client();
+    client.run_query(
+        "DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int PRIMARY KEY, count int CHECK (count < 7), "
+        "note text)");
+    std::mt19937 random(kStatements.size());
+    std::vector<std::string> responses;
+    for (int transaction_index = 0; transaction_index < 150; ++transaction_index) {
+      client.run_query(fmt::format("BEGIN; SELECT * FROM accounts WHERE id = 1 {}", locking_clause));
+      for (int index = 0; index < 8; ++index) {
+        const std::array numbers{random() % kStatements.size(), random() % 3, random() % 4};
+        responses.push_back(
+            client.run_query(fmt::format(fmt::runtime(kStatements[numbers[0]]), numbers[1], numbers[2])));
+      }
+      responses.push_back(client.run_query("COMMIT"));
+    }
+    return responses;
+  };
+  const std::vector<std::string> expected_responses = run_transactions("");
+  EXPECT_GT(std::ranges::count(expected_responses, kCommitted), 75);
+  EXPECT_EQ(run_transactions("FOR UPDATE"), expected_responses);
 }
 
 TEST_F(ReservationTest, PreviewReadsAndReplacesItsOwnLargeValues) {

@@ -13,31 +13,36 @@ std::optional<ByteSpan> find_only_key(const PreviewStatement& preview, ByteSpan 
   return sql::get_precomputed_key(blocks.substr(statement.block.offset, statement.block.size));
 }
 
-bool is_unrelated_write(const PreviewStatement& write, std::span<const PreviewStatement> later_statements,
+// nullopt unless it is an earlier write of one row that has returned only a count.
+std::optional<ByteSpan> find_written_key(const PreviewStatement& preview, ByteSpan blocks) {
+  const std::optional<ByteSpan> key = find_only_key(preview, blocks);
+  const bool is_plain_write = key && !preview.plan->returns_rows && !preview.statement.reserves_rows;
+  return is_plain_write && preview.statement.action == StatementAction::kVerify ? key : std::nullopt;
+}
+
+bool is_unrelated_write(const PreviewStatement& write, std::span<const PreviewStatement> statements,
                         ByteSpan blocks) {
-  const std::optional<ByteSpan> key = find_only_key(write, blocks);
-  if (!key || write.plan->returns_rows || write.statement.action != StatementAction::kVerify ||
-      write.statement.reserves_rows) {
-    return false;
-  }
-  return std::ranges::all_of(later_statements, [&](const PreviewStatement& later) {
-    if (later.statement.action == StatementAction::kDescribe) return true;
-    return later.plan != nullptr &&
-           (later.plan->tree != write.plan->tree || find_only_key(later, blocks).value_or(*key) != *key);
-  });
+  const std::optional<ByteSpan> key = find_written_key(write, blocks);
+  return key && std::ranges::all_of(statements, [&](const PreviewStatement& other) {
+           if (other.statement.action == StatementAction::kDescribe || find_written_key(other, blocks))
+             return true;
+           return other.plan != nullptr && (other.plan->tree != write.plan->tree ||
+                                            find_only_key(other, blocks).value_or(*key) != *key);
+         });
 }
 
 }  // namespace
 
 void omit_unrelated_writes(std::vector<PreviewStatement>& statements, Bytes& blocks) {
-  for (size_t index = statements.size(); index-- > 0;) {
-    const std::span later_statements = std::span(statements).subspan(index + 1);
-    if (!is_unrelated_write(statements[index], later_statements, blocks)) continue;
-    const ParameterRange block = statements[index].statement.block;
-    blocks.erase(block.offset, block.size);
-    for (PreviewStatement& later : later_statements) later.statement.block.offset -= block.size;
-    statements.erase(statements.begin() + static_cast<ptrdiff_t>(index));
+  std::vector<PreviewStatement> kept_statements;
+  Bytes kept_blocks;
+  for (const PreviewStatement& preview : statements) {
+    if (is_unrelated_write(preview, statements, blocks)) continue;
+    kept_statements.emplace_back(preview).statement.block.offset = kept_blocks.size();
+    kept_blocks.append(blocks, preview.statement.block.offset, preview.statement.block.size);
   }
+  statements = std::move(kept_statements);
+  blocks = kept_blocks;
 }
 
 }  // namespace redoguard

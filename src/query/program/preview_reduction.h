@@ -10,8 +10,8 @@ struct PreviewStatement {
 };
 
 // Removes from `statements` and `blocks` the earlier writes of one row that returned only a count, unless a
-// later statement may access that row. The commit verifies those counts. A preview that repeated the write
-// would wait for the protection of every change to its leaf.
+// statement of another kind may access that row. So a row keeps all its writes or none. The commit verifies
+// the counts; a preview that repeated a write would wait for the protection of every change to its leaf.
 void omit_unrelated_writes(std::vector<PreviewStatement>& statements, Bytes& blocks);
 
 }  // namespace redoguard

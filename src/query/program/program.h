@@ -4,7 +4,7 @@
 //
 // Program: the statements' blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
 // Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
-//          requires.
+//          requires. A completed preview ends with its PreviewedRows.
 
 #include <optional>
 #include <span>

@@ -1,6 +1,7 @@
 #include "query/program/program_executor.h"
 
 #include "common/base/prefetch.h"
+#include "query/program/previewed_rows.h"
 #include "query/program/program_runner.h"
 #include "query/program/service_program.h"
 #include "query/tree/node.h"
@@ -31,6 +32,9 @@ class SqlProgramExecutor final : public ProgramExecutor {
     ProgramRunner::Outcome outcome = runner.run_statements(
         *program, run, recorder,
         batch_index && !sliced_runner ? get_located_rows(*batch_index) : std::span<const RowAddress>());
+    const bool is_preview = request.kind == ProgramKind::kPreview;
+    std::vector<PreviewedRow> rows;
+    if (is_preview && outcome.status == ProgramStatus::kCompleted) rows = read_previewed_rows(*program, run);
     if (run.control.is_incomplete()) return {};
     if (outcome.status == ProgramStatus::kCompleted) {
       outcome.status = acquire_keys(request, recorder.get_needed_keys());
@@ -40,6 +44,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
                           outcome.status != ProgramStatus::kOutdatedPlan;
     if (request.kind == ProgramKind::kCommit && is_final) reservations_.release_keys(request.owner_id);
     append_output(outcome, runner, recorder, output);
+    if (is_preview && outcome.status == ProgramStatus::kCompleted) Encoder(output).write_value(rows);
     return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
   }
 

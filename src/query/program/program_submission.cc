@@ -123,7 +123,7 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
       append_statement(statement, workspace->statements);
     }
   }
-  omit_unrelated_writes(preview, program);
+  if (!preview.empty()) omit_unrelated_writes(preview, program);
   for (const PreviewStatement& kept : preview) append_statement(kept.statement, workspace->statements);
   const size_t statement_count =
       reservation.kind == ProgramKind::kPreview ? preview.size() : statements_.size();

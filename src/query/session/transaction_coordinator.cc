@@ -152,8 +152,14 @@ bool TransactionCoordinator::can_preview() {
 bool TransactionCoordinator::preview_round() {
   if (!can_preview()) return stop_deferring();
   std::optional<Bytes> output;
-  std::optional<sql::SqlError> error = capture_statement_error(
-      [&] { output = submitter_.submit_preview(transaction.program, transaction.state.start_time); });
+  if (transaction.state.is_previewed) {
+    output = preview_on_rows(std::move(previewed_rows_), transaction.program,
+                             rewind_point_->program_position.statement_count, transaction.state.start_time,
+                             context_.environment.statement_cache);
+  }
+  std::optional<sql::SqlError> error = capture_statement_error([&] {
+    if (!output) output = submitter_.submit_preview(transaction.program, transaction.state.start_time);
+  });
   if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
   // On the snapshot, an error or a conflict is reported at the statement that causes it.
   if (!output) return stop_deferring();
@@ -162,6 +168,7 @@ bool TransactionCoordinator::preview_round() {
   decoder.read_value(header);
   if (header.result_count != gaps_.size()) return stop_deferring();
   fill_gaps(decoder, header.result_count, true);
+  decoder.read_value(previewed_rows_);
   portals.visit_entries([this](Portal& portal) { portal.is_finished |= portal.deferral_id == deferral_id_; });
   transaction.state.is_previewed = true;
   transaction.snapshot.release_snapshot();
@@ -459,6 +466,7 @@ void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
     portals.clear_entries();
   }
   transaction.reset_transaction(next_block);
+  previewed_rows_.clear();
   end_round();
 }
 

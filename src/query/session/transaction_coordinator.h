@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/base/serialization.h"
+#include "query/program/previewed_rows.h"
 #include "query/session/errors.h"
 #include "query/session/portal.h"
 #include "query/session/program_submitter.h"
@@ -123,6 +124,7 @@ class TransactionCoordinator {
   uint64_t short_read_deferral_id_ = 0;
   std::vector<OutputGap> gaps_;
   TransactionGroup group_;
+  std::vector<PreviewedRow> previewed_rows_;  // Valid while TransactionState::is_previewed.
   uint64_t deferral_id_ = 1;
   uint32_t retry_count_ = 0;
 };

@@ -1,0 +1,157 @@
+#include "query/program/previewed_rows.h"
+
+#include "query/program/backend_messages.h"
+#include "query/program/program_runner.h"
+#include "query/program/statement_error.h"
+#include "query/tree/stored_value.h"
+#include "query/tree/tree_store.h"
+
+namespace redoguard {
+namespace {
+
+constexpr size_t kMaxWorkCount = 256;  // A statement runs without yielding.
+
+struct PreviewRequired {};
+
+auto find_row(std::vector<PreviewedRow>& rows, const TreeId& tree, ByteSpan key) {
+  return std::ranges::find_if(rows,
+                              [&](const PreviewedRow& row) { return row.tree == tree && row.key == key; });
+}
+
+// A run on a table that consists of one row. Whatever needs more throws PreviewRequired.
+class SingleRowRun final : PageAccess, ValueAccess, RunControl, public sql::TimeZoneResolver {
+ public:
+  explicit SingleRowRun(const PreviewedRow& row) : root_id_(row.tree.root) {
+    format_tree_page(*this, root_id_, PageType::kNode, row.tree);
+    if (row.value) TreeStore(context_).put_row(row.tree, row.key, *row.value);
+  }
+
+  [[nodiscard]] const RunContext& get_context() const { return context_; }
+
+ private:
+  const Page* read_page(PageId page_id) override {
+    return page_id == root_id_ ? &root_ : throw PreviewRequired{};
+  }
+  const Page* read_hint(PageId page_id) override { return read_page(page_id); }
+  const Page* open_page_for_write(PageId page_id) override { return read_page(page_id); }
+  const Page* format_page(PageId page_id) override {
+    root_ = {};
+    return read_page(page_id);
+  }
+  void write_bytes(PageId /*page_id*/, size_t offset, ByteSpan bytes) override {
+    if (!bytes.empty()) std::memmove(root_.body + offset, bytes.data(), bytes.size());
+  }
+  void prefetch_pages(std::span<const PageId> /*page_ids*/) override {}
+  std::optional<ByteSpan> read_value(const ValueReference& /*reference*/) override {
+    throw PreviewRequired{};
+  }
+  void prefetch_values(std::span<const ValueReference> /*references*/) override {}
+  [[nodiscard]] bool is_incomplete() const override { return false; }
+  [[nodiscard]] uint64_t generate_random() override { throw PreviewRequired{}; }
+  void count_work(size_t unit_count) override {
+    work_count_ += unit_count;
+    if (work_count_ > kMaxWorkCount) throw PreviewRequired{};
+  }
+  void defer_action(std::optional<PageId> /*page_id*/, Action /*action*/) override {
+    throw PreviewRequired{};
+  }
+  std::optional<sql::TimeZone> resolve_time_zone(std::string_view /*name*/) override {
+    throw PreviewRequired{};
+  }
+
+  PageId root_id_;
+  Page root_;
+  size_t work_count_ = 0;
+  ChangeReporter changes_;
+  RunContext context_{*this, *this, changes_, *this, 0, 1};
+};
+
+class MessageWriter final : public sql::RowSink {
+ public:
+  MessageWriter(const LoggedStatement& logged, const sql::Plan& plan) : logged_(logged), plan_(plan) {
+    if (logged.plan == nullptr && plan.returns_rows) append_row_description(plan.columns, {}, messages);
+  }
+
+  void write_row(std::span<const sql::Value> values) override {
+    append_result_row(plan_, logged_.result_formats, logged_.time_zone.zone, values, messages);
+  }
+
+  Bytes messages;
+
+ private:
+  const LoggedStatement& logged_;
+  const sql::Plan& plan_;
+};
+
+// Changes the statement's element of `rows`, and appends its StatementResult. Returns false, which costs less
+// than PreviewRequired, if it needs another row or stores a large value.
+bool run_statement(const LoggedStatement& logged, const sql::Plan& plan, ByteSpan parameters,
+                   WallTime transaction_time, sql::Executor& executor, std::vector<PreviewedRow>& rows,
+                   Bytes& output) {
+  sql::ExecutionContext context{transaction_time, logged.time_zone.zone};
+  Bytes block;
+  if (executor.precompute_block(plan, parameters, context, {block}, [] { throw PreviewRequired{}; }) <
+      sql::BlockKind::kSingleKey) {
+    return false;
+  }
+  // An outdated plan has another tree, and so finds no row.
+  const auto row = find_row(rows, plan.tree, sql::get_precomputed_key(block));
+  if (row == rows.end()) return false;
+  SingleRowRun run(*row);
+  MessageWriter writer(logged, plan);
+  Bytes temporary_values;
+  context.zone_resolver = &run;
+  context.temporary_values = &temporary_values;
+  const uint64_t row_count =
+      executor.execute_precomputed(plan, block, {}, run.get_context(), context, writer);
+  // References to them could not be told from those to the temporary values of the preview, which are gone.
+  if (!temporary_values.empty()) return false;
+  row->value = TreeStore(run.get_context()).find_value(row->tree, row->key);
+  append_statement_result({row_count, writer.messages}, output);
+  return true;
+}
+
+}  // namespace
+
+std::vector<PreviewedRow> read_previewed_rows(const DecodedProgram& program, const RunContext& run) {
+  std::vector<RowAddress> addresses;
+  append_row_addresses(program, program.statements, program.header.statement_count, addresses);
+  std::vector<PreviewedRow> rows;
+  TreeStore store(run);
+  // A statement that needs a damaged row reports that itself.
+  std::ignore = capture_statement_error([&] {
+    for (const RowAddress& address : addresses) {
+      if (address.tree == TreeId{} || find_row(rows, address.tree, address.key) != rows.end()) continue;
+      const std::optional<ByteSpan> value = store.find_value(address.tree, address.key);
+      if (!value || value->size() <= kMaxInlineValueSize)
+        rows.push_back({address.tree, Bytes(address.key), std::optional<Bytes>(value)});
+    }
+  });
+  return rows;
+}
+
+std::optional<Bytes> preview_on_rows(std::vector<PreviewedRow> rows, const ProgramBuilder& builder,
+                                     size_t first_index, WallTime transaction_time,
+                                     StatementCache& cache) try {
+  const std::span<const LoggedStatement> statements = builder.get_statements().subspan(first_index);
+  std::optional<Bytes> output =
+      encode_value(OutputHeader{ProgramStatus::kCompleted, static_cast<uint32_t>(statements.size())});
+  if (cache.idle_workspace == nullptr) cache.idle_workspace = std::make_unique<StatementCache::Workspace>();
+  const std::optional<sql::SqlError> error = capture_statement_error([&] {
+    for (const LoggedStatement& logged : statements) {
+      const sql::PlanPointer plan = cache.get_statement(logged)->plan;
+      if (logged.action != StatementAction::kReport || logged.reserves_rows || plan == nullptr ||
+          sql::assigns_key(*plan) ||
+          !run_statement(logged, *plan, builder.get_parameters(logged.parameters), transaction_time,
+                         cache.idle_workspace->executor, rows, *output)) {
+        return output.reset();
+      }
+    }
+    Encoder(*output).write_value(rows);
+  });
+  return error ? std::nullopt : output;
+} catch (const PreviewRequired&) {
+  return std::nullopt;
+}
+
+}  // namespace redoguard
