@@ -32,6 +32,7 @@ class PipelineTest : public ServerFixture {
                                                   "ROLLBACK",
                                                   "ROLLBACK",
                                                   "SELECT sum(balance) FROM accounts",
+                                                  "SELECT balance FROM accounts WHERE id = 1",
                                                   "SELECT * FROM accounts WHERE id = 1 FOR UPDATE",
                                                   "SELECT current_user FROM accounts WHERE id = 2",
                                                   "SET application_name = 'pipeline'",
@@ -98,6 +99,7 @@ TEST_F(PipelineTest, TransactionsShareOneProgramAndKeepTheirOrderAndTimes) {
 
 TEST_F(PipelineTest, ResponsesAndRowsEqualThoseWithoutPipelining) {
   for (uint32_t seed = 0; seed < 20; ++seed) {
+    engine_.set_behavior({.is_commit_point_behind = seed % 2 == 0});
     std::mt19937 random(seed);
     std::vector<Bytes> requests(150);
     for (Bytes& request : requests) request = generate_request(random);
