@@ -44,12 +44,16 @@ def test_transactions_wait_for_a_slow_synchronous_link_before_they_write_redo(st
     create_table(cluster)
     cluster.run_dev("link", "a", "b", "--bandwidth", "6MiB")
     unshipped_sizes = []
+    finished_counts = set()
     with ThreadPoolExecutor(client_count) as executor:
         inserts = [executor.submit(insert_document, cluster, index) for index in range(client_count)]
         while not all(insert.done() for insert in inserts):
             unshipped_sizes.append(get_unshipped_size(cluster, "b"))
+            finished_counts.add(sum(insert.done() for insert in inserts))
     assert [insert.exception() for insert in inserts] == [None] * client_count
     assert max(unshipped_sizes) < client_count * VALUE_SIZE / 2
+    # The first transactions must not wait for the values of the last ones.
+    assert len(finished_counts) > 5
 
 
 def test_returning_standby_catches_up_over_a_slow_link_without_retransmission(start_cluster):

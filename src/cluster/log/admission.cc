@@ -25,19 +25,17 @@ Admission decide_admission(const LogContext& context, const StreamSet& streams, 
   if (context.links.has_silent_peer()) return {"another instance of the primary does not answer"};
   if (!context.is_open) return {"the instances are reconfiguring"};
   if (!context.get_configuration().switchover_target.empty()) return {"a switchover is in progress"};
-  if (appender.get_pending_size() >= settings.max_unflushed_size) return {"redo writes are slow"};
   const CreditAccount& account = streams.get_own_stream().get_lowest_credit_account();
   if (account.get_remaining_size() == 0) {
     return {.block_reason = account.get_credit().describe_limit(),
             .is_pacing = account.get_credit().limit == ApplyLimit::kApplyRate};
   }
-  const Shipper* shipper = streams.find_synchronous_shipper();
-  const uint64_t credit_size =
-      std::min(settings.max_unflushed_size, shipper != nullptr ? shipper->get_commit_credit() : UINT64_MAX);
-  if (appender.get_pending_size() >= credit_size)
-    return {.block_reason = "the link to the synchronous standby is slower than the commits",
-            .is_pacing = true};
-  return {.credit_size = std::min(credit_size - appender.get_pending_size(), account.get_remaining_size())};
+  RedoCredit credit = streams.get_credit();
+  credit.records_size = std::min(credit.records_size, account.get_remaining_size());
+  if (credit.records_size > 0) return {.credit = credit};
+  if (appender.get_oldest_pending_age() > failure_timing::kSlowAppendThreshold)
+    return {"redo writes are slow"};
+  return {.block_reason = "redo is protected more slowly than it is written", .is_pacing = true};
 }
 
 const char* find_reply_block_reason(const LogContext& context, const StreamSet& streams, TimePoint now) {

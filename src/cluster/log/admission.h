@@ -9,8 +9,7 @@ struct Admission {
   const char* block_reason = nullptr;  // Why they may not.
   bool is_outage = false;              // That has lasted too long to keep clients waiting.
   bool is_pacing = false;              // The reason comes and goes, so commits are only slower.
-  // The bytes of values, and of records, that may be added. One request or batch may exceed it.
-  uint64_t credit_size = 0;
+  RedoCredit credit;
 
   [[nodiscard]] bool is_granted() const { return block_reason == nullptr; }
 };

@@ -18,12 +18,13 @@ LogStream::LogStream(LogContext& context, StreamIndex stream, FencingToken token
                  },
                  std::move(callbacks.on_accepted), std::move(callbacks.on_durable_vector)}) {}
 
-RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks) {
+RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks,
+                                   bool has_request_values) {
   const StreamPosition start = appender_.get_appended_tail();
   const TimePoint now = context_.loop.get_time();
   const Scn protected_scn = context_.protection.get_protected_vector()[stream_];
   while (!sealed_frames_.empty() && sealed_frames_.front().scn <= protected_scn) sealed_frames_.pop_front();
-  if (last_scn > start.scn) sealed_frames_.push_back({last_scn, start.offset, now});
+  if (last_scn > start.scn) sealed_frames_.push_back({last_scn, start.offset, now, values_size_});
   heartbeat_time_ = now + context_.settings.heartbeat_interval;
 
   size_t size = frame.size();
@@ -38,6 +39,7 @@ RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const By
   const auto sealed_header = load_unaligned<FrameHeader>(frame.data());
   for (CreditAccount* account : {&primary_account_, &standby_account_})
     account->charge_frame(last_scn, sealed_header.records_size);
+  if (has_request_values) values_size_ += frame.size() - sealed_header.records_size;
   appender_.append_frames(SharedBytes(std::move(frame)), end);
   return sealed_header.get_values_offset();
 }
@@ -46,15 +48,29 @@ TimePoint LogStream::append_heartbeat_if_due(Scn scn, TimePoint now, Duration de
   if (!appender_.is_open()) return TimePoint::max();
   if (scn > appender_.get_appended_tail().scn) heartbeat_time_ = std::min(heartbeat_time_, now + delay);
   if (appender_.get_pending_count() > 0) return TimePoint::max();
-  if (now >= heartbeat_time_) append_frame(Bytes(sizeof(FrameHeader), 0), scn, {});
+  if (now >= heartbeat_time_) append_frame(Bytes(sizeof(FrameHeader), 0), scn, {}, false);
   return heartbeat_time_;
+}
+
+const LogStream::SealedFrame* LogStream::find_oldest_unprotected_frame() const {
+  const Scn protected_scn = context_.protection.get_protected_vector()[stream_];
+  const auto oldest = std::ranges::upper_bound(sealed_frames_, protected_scn, {}, &SealedFrame::scn);
+  return oldest == sealed_frames_.end() ? nullptr : &*oldest;
+}
+
+RedoCredit LogStream::get_credit(uint64_t limit) const {
+  const SealedFrame* oldest = find_oldest_unprotected_frame();
+  if (oldest == nullptr) return {limit, limit};
+  const uint64_t values_size = values_size_ - oldest->values_size;
+  const uint64_t records_size =
+      appender_.get_appended_tail().offset.value - oldest->offset.value - values_size;
+  return {limit - std::min(limit, values_size), limit - std::min(limit, records_size)};
 }
 
 bool LogStream::is_late() const {
   const ScnVector& protected_vector = context_.protection.get_protected_vector();
-  const auto oldest =
-      std::ranges::upper_bound(sealed_frames_, protected_vector[stream_], {}, &SealedFrame::scn);
-  if (oldest == sealed_frames_.end()) return false;
+  const SealedFrame* oldest = find_oldest_unprotected_frame();
+  if (oldest == nullptr) return false;
   if (appender_.get_appended_tail().offset.value - oldest->offset.value > context_.settings.late_stream_size)
     return true;
   const auto later = std::ranges::lower_bound(

@@ -5,6 +5,13 @@
 
 namespace redoguard {
 
+// The bytes that may be added to a stream. One request or batch may exceed each. With a common credit, the
+// values of waiting requests would use it all, and no program would run.
+struct RedoCredit {
+  uint64_t values_size = 0;
+  uint64_t records_size = 0;
+};
+
 // Seals the frames of one stream, own or adopted, and appends them to storage.
 class LogStream {
  public:
@@ -15,7 +22,9 @@ class LogStream {
   // 0.
   void set_leased_time(WallTime leased_time) { leased_time_ = leased_time; }
   // `frame` has room for the header, and then the records. Returns the offset of the values.
-  RedoOffset append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks);
+  // `has_request_values` means that programs will refer to some of `value_blocks`.
+  RedoOffset append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks,
+                          bool has_request_values);
   // Lets the stream follow `scn` within `delay`. Returns when it needs to be called again, unless an append
   // completes or `scn` advances earlier.
   TimePoint append_heartbeat_if_due(Scn scn, TimePoint now, Duration delay);
@@ -28,6 +37,8 @@ class LogStream {
   [[nodiscard]] const CreditAccount& get_lowest_credit_account() const {
     return std::ranges::min(primary_account_, standby_account_, {}, &CreditAccount::get_remaining_size);
   }
+  // What remains of `limit` after the unprotected values, and after the unprotected records.
+  [[nodiscard]] RedoCredit get_credit(uint64_t limit) const;
 
   [[nodiscard]] const StreamAppender& get_appender() const { return appender_; }
   // Requires an open appender.
@@ -38,7 +49,10 @@ class LogStream {
     Scn scn;
     RedoOffset offset;
     TimePoint time;
+    uint64_t values_size = 0;  // The value of values_size_ before this frame.
   };
+
+  [[nodiscard]] const SealedFrame* find_oldest_unprotected_frame() const;
 
   LogContext& context_;
   StreamIndex stream_;
@@ -47,6 +61,7 @@ class LogStream {
   StreamAppender appender_;
   std::optional<RecentFrames> recent_frames_;
   std::deque<SealedFrame> sealed_frames_;  // Those that raised the SCN; at least the unprotected ones.
+  uint64_t values_size_ = 0;               // Of all frames with request values, except their records.
   WallTime leased_time_;
   TimePoint heartbeat_time_;
 };

@@ -147,7 +147,8 @@ bool PrimaryLog::run_round(const Admission& admission) {
         dispatcher_.add_request(std::move(request), std::move(callback), batch_time_);
       });
   std::vector<ByteSpan> value_blocks;
-  if (admission.is_granted()) value_blocks = dispatcher_.list_value_blocks(admission.credit_size);
+  if (admission.credit.values_size > 0)
+    value_blocks = dispatcher_.list_value_blocks(admission.credit.values_size);
   const ClockReading reading{context_.peers.update_leased_time(context_.state.write_lease_deadline),
                              context_.clock.get_scn()};
   const bool needs_new_scn = !value_blocks.empty() && !is_mutation_enabled(Mutation::kValuesRepeatScn);
@@ -200,7 +201,8 @@ void PrimaryLog::append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteS
     if (receipt_count + request_count > 0) value_blocks.emplace_back(receipts_);
   }
   if (has_records || request_count > 0) {
-    const RedoOffset values_offset = stream.append_frame(std::move(batch.frame), last_scn, value_blocks);
+    const RedoOffset values_offset =
+        stream.append_frame(std::move(batch.frame), last_scn, value_blocks, request_count > 0);
     dispatcher_.record_appended_values(request_count, {{context_.own_stream, values_offset}, last_scn});
   }
   writer_.add_results(
@@ -222,7 +224,7 @@ void PrimaryLog::update_control(const Admission& admission) {
 void PrimaryLog::update_writer(const Admission& admission) {
   update_control(admission);
   writer_.send_input(writer_control_, streams_.get_apply_progress().published_scn,
-                     records_size_ + admission.credit_size);
+                     records_size_ + admission.credit.records_size);
 }
 
 void PrimaryLog::release_replies() {

@@ -75,8 +75,10 @@ void StreamSet::set_leased_time(WallTime leased_time) {
 
 TimePoint StreamSet::append_heartbeats(Scn sealable_scn, TimePoint now) {
   const LogSettings& settings = context_.settings;
-  const Duration delay =
+  Duration delay =
       get_apply_progress().may_delay_offers ? settings.lazy_heartbeat_delay : settings.heartbeat_delay;
+  // No commit waits for a heartbeat, so admission alone would not limit their backlog on a slow link.
+  if (get_credit().records_size == 0) delay = settings.heartbeat_interval;
   TimePoint next_time = TimePoint::max();
   for (const auto& [index, stream] : streams_) {
     const Scn scn = index == context_.own_stream ? sealable_scn : context_.clock.get_scn();
@@ -94,6 +96,12 @@ void StreamSet::maintain_links() {
 bool StreamSet::are_all_open() const {
   return std::ranges::all_of(streams_,
                              [](const auto& entry) { return entry.second->get_appender().is_open(); });
+}
+
+RedoCredit StreamSet::get_credit() const {
+  const Shipper* shipper = find_synchronous_shipper();
+  return get_own_stream().get_credit(std::min(
+      context_.settings.max_unflushed_size, shipper != nullptr ? shipper->get_backlog_limit() : UINT64_MAX));
 }
 
 const Shipper* StreamSet::find_synchronous_shipper() const {

@@ -27,6 +27,8 @@ class StreamSet final : private ShipperHost {
   void maintain_links();
 
   [[nodiscard]] bool are_all_open() const;
+  // Of the own stream.
+  [[nodiscard]] RedoCredit get_credit() const;
   [[nodiscard]] LogStream& get_own_stream() const { return *streams_.at(context_.own_stream); }
   [[nodiscard]] const ApplyProgress& get_apply_progress() const { return feed_->get_progress(); }
   [[nodiscard]] std::span<const std::unique_ptr<Shipper>> get_shippers() const { return shippers_; }

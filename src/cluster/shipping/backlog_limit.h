@@ -33,9 +33,7 @@ class BacklogLimit {
     is_overdue_ = sample_ && now - sample_->start_time > 2 * target;
   }
 
-  [[nodiscard]] uint64_t get_credit(uint64_t backlog_size) const {
-    return is_overdue_ ? 0 : size_ - std::min(size_, backlog_size);
-  }
+  [[nodiscard]] uint64_t get_size() const { return is_overdue_ ? 0 : size_; }
 
  private:
   // Measures how long the standby needs for the backlog of `start_time`.

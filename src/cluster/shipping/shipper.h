@@ -33,8 +33,9 @@ class Shipper {
   // Call it every few milliseconds.
   void maintain_link();
 
-  // If commits wait for this standby: how many bytes of redo the instance may issue beyond its RecentFrames.
-  [[nodiscard]] uint64_t get_commit_credit() const { return backlog_limit_.get_credit(get_backlog_size()); }
+  // The durable redo that the standby lacks, and how much that should be at most if commits wait for it.
+  [[nodiscard]] uint64_t get_backlog_size() const;
+  [[nodiscard]] uint64_t get_backlog_limit() const { return backlog_limit_.get_size(); }
   // The offset before which this standby needs no frame of `stream` from memory.
   [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
   [[nodiscard]] const std::string& get_site() const { return site_; }
@@ -56,7 +57,6 @@ class Shipper {
   // Returns whether it has sent a chunk.
   bool send_chunk(StreamIndex stream, Cursor& cursor);
   void send_report();
-  [[nodiscard]] uint64_t get_backlog_size() const;
   [[nodiscard]] uint64_t get_in_flight_size() const;
 
   EventLoop& loop_;

@@ -97,7 +97,7 @@ class PrimaryInstance final : public ShipperHost {
 
   void write_frame(uint64_t size, bool needs_credit) {
     loop_.post_task([this, size, needs_credit] {
-      if (needs_credit && shipper_.get_commit_credit() == 0) return;
+      if (needs_credit && shipper_.get_backlog_size() >= shipper_.get_backlog_limit()) return;
       const StreamPosition start = storage_.get_tail(stream_);
       Bytes bytes(size, 'x');
       const StreamPosition end = seal_frame(bytes, {.stream = stream_}, start);
