@@ -69,3 +69,20 @@ p99 64 ms). Plain pgbench had reached 34,600/s before, so most of the gain over 
 slow state. Which threads saturate there was not measured.
 
 What remains is the cost of a round trip, which the client pays too. A transaction that is sent in one round trip does not have it.
+
+## Read-then-write with FOR UPDATE
+
+A transaction of seven round trips with `FOR UPDATE` and an insert of 3,000 characters had a p50 of 17 ms on uncontended rows, against 6 ms with small rows. Each of
+its five previews repeated the insert, allocated overflow pages, and so waited for the last commit that had changed the allocation page. The target was 3.5 ms.
+
+The runs are at 2,000/s on tmpfs, on 32 cores with a load average near 55. Those of the last row had real-time priority.
+
+| Change | p50, ms |
+|---|---|
+| A preview keeps large values in memory, and omits earlier writes of unrelated rows. Measured together | 12.4 with large rows and 12.1 with small ones, so the size no longer matters |
+| A preview returns its rows, and the session runs further statements on them: two previews instead of five | 9.6, 9.4 and 9.0 to 6.3, 6.4 and 6.3 |
+
+The target is missed. A payment in one round trip took 5.1 ms on the same cluster, so the other six round trips now cost 1.2 ms, and most of the miss is the commit itself.
+
+Earlier reads are still repeated in each preview. A reservation can expire or be missed, and a transaction that only reads is never verified at `COMMIT`, so it could otherwise return rows
+from two states. Returning pages instead of rows was considered, and would send about 64 KB for each preview.

@@ -54,3 +54,13 @@ Commits on all instances stop during such an execution, because every reply wait
   between cases. The suite now touches every account page after that checkpoint, which left 0.6 KB.
 - Peak memory first seemed to double with ten times the data (406 to 804 MiB). The preload had filled the bounded redo buffers. With
   a restart after the preload, the sizes peak at 154 and 345 MiB (a cache of 256 MiB; one run each, on different commits).
+
+## The limit of one thread
+
+A saturated load thread on a busy machine took 28 µs per payment, and 25 µs with 100 characters. The kernel had 89% of that: `send` 71 to 76%, `recv` 8 to 10% and `epoll_wait` 5%. So 120,000/s needs 3.4 cores, and
+300,000/s needs about 7, not the 4 that we wanted. Only several payments per write would lower that, and they would make the workload cheaper for the server too.
+
+## Several machines
+
+Separate runs cannot verify the balances that they share, and their percentiles cannot be merged. A protocol between the generators would need ports and credentials of its own. So the processes of a run exchange their
+start signal and their records through a table of the database under test. The starts differ by a poll interval and a few round trips. That is too much for the history checker, so `--record` has one machine's payments.

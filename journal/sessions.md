@@ -77,3 +77,32 @@ payment. A wrong guess was that parsing makes the simple protocol expensive; sca
 With 4,000 connections, each kept 19 KiB after a write, 94 KiB after a result of 240 KB, and 390 KiB after a statement nested 150
 deep: the output buffer never shrank below 256 KiB, and the parser's stack pages stayed mapped. With buffers that shrink after each
 round trip and stacks trimmed in turn, the figures are 19, 27 and 58 KiB.
+
+## The attempt at 20 µs per payment
+
+One saturated session thread served 250 connections, with an engine that answers after 4 ms. The machine had a load average of 16 to 60, and equal runs differed by up to a third.
+The quietest profile, of 47 µs per payment, shows why the target of 20 µs without compression is missed:
+
+| Part | µs |
+|---|---|
+| One `send`, which on loopback also runs the client's TCP input | 11.7 |
+| One `recv`, and the rest of the kernel | 5.1 |
+| zstd | 11.2 |
+| Protocol, program and copies; no function above 1.4 | 18.9 |
+
+There is no timer or epoll change per payment. Allocations remain, and take 1.2 µs. With 2,000 connections one run took 41 µs, so more connections add nothing once the cache is exceeded.
+
+| Change | By itself | Kept |
+|---|---|---|
+| UTF-8 validation in explicit vectors, which also counts the characters | Its share of the samples fell from 2.4 to 0.9%, and the separate count's 0.6% is gone | Yes |
+| Inlining the functions that return an optional position for each message | They had 2% of the samples, in stalled store forwarding; the total did not change measurably | Yes |
+| No `SSL_read` while nothing is pending | No measurable change; the pipeline lookahead would otherwise add such a read | Yes |
+| Prefetching the session's heap objects when a request arrives; when its result arrives | With 100 characters, 33.1 and 30.7 µs became 33.0 and 30.6; 31.2 and 30.0 | No |
+| Prefetching the input buffer; the parameter and value buffers | 51.5 and 52.9 µs became 54.2 and 56.0; 52.9 and 53.9 | No |
+| Stacks at different offsets, against TLB conflicts | 55.1 and 49.8 µs | No |
+| While results arrive densely, sleeping until the next one instead of until the next request | On a cluster at 5,000/s per thread, sleeps per payment fell from 0.75 to 0.26, and 104 and 105 µs to 88 and 88. But the p50 rose from 3.9 to 4.5 ms, and lookups would wait too | No |
+
+Our guess was that serial cache misses dominate and that prefetching would overlap them. It did not help. We also took a TLS change for a gain of 10 µs, until two binaries without that change differed as much.
+
+TLS adds about 15% of the samples in OpenSSL, or 11 µs when scaled by zstd's time, against a target of 4. Preferring AES-128 and keeping the record buffers gave nothing that exceeded the noise.
+A record layer of our own with one cipher context per thread would avoid OpenSSL's per-connection state. It was not built, because its faults would be security faults.
