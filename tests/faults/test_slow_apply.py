@@ -6,7 +6,7 @@ import urllib.request
 from harness import wait_until
 
 # At the offered rate the backlog would grow by this much in less than 3 s.
-MAX_BACKLOG_SIZE = 16 * 2**20
+MAX_BACKLOG_SIZE = 2 * 2**20
 
 
 def read_metric(scenario, instance, name):
@@ -16,7 +16,7 @@ def read_metric(scenario, instance, name):
 
 
 def test_slow_data_files_slow_the_primary_and_leave_a_small_backlog_for_the_takeover(start_scenario):
-    scenario = start_scenario(rate=3000)
+    scenario = start_scenario(rate=3000, cache_size="8MiB")
     applier = scenario.wait_for_receiver("b")
     scenario.set_disk_faults("b", "slow-data 1")
     wait_until(lambda: read_metric(scenario, applier, "applier_backlog_seconds") > 1, "apply to fall behind")

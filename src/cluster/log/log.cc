@@ -72,7 +72,7 @@ void Log::start_primary_role() {
                                                        signal_, writer_.get_signal());
   primary_ = std::make_unique<PrimaryLog>(
       PrimaryLog::Dependencies{loop_, planner_loop_, identity_, settings_, shipping_settings_, submissions_,
-                               signal_, read_gate_, statistics_, channel},
+                               short_reads_, signal_, read_gate_, statistics_, channel},
       state_);
   read_gate_.set_clock({channel, &channel->get_clock()});
   writer_.attach_channel(channel);
@@ -97,6 +97,10 @@ CommitResult Log::get_refusal() const {
 }
 
 void Log::submit_commit(CommitRequest request, CommitCallback callback) {
+  if (request.placement.is_short_read) {
+    short_reads_.add_request(std::move(request), std::move(callback));
+    return signal_.notify_loop_urgently();
+  }
   submissions_.add_request(std::move(request), std::move(callback));
   signal_.notify_loop();
 }
@@ -104,8 +108,10 @@ void Log::submit_commit(CommitRequest request, CommitCallback callback) {
 void Log::process_signal() {
   if (primary_) return primary_->schedule_batch();
   signal_.enable_notifications();
-  submissions_.take_requests(
-      [this](const CommitRequest&, const CommitCallback& callback) { callback(get_refusal()); });
+  for (SubmissionQueue* queue : {&submissions_, &short_reads_}) {
+    queue->take_requests(
+        [this](const CommitRequest&, const CommitCallback& callback) { callback(get_refusal()); });
+  }
 }
 
 }  // namespace redoguard

@@ -54,6 +54,7 @@ class Log {
   RpcServer server_;
   WakeupSignal signal_;
   SubmissionQueue submissions_;
+  SubmissionQueue short_reads_;
   InstanceState state_;
   ReadGate read_gate_;
   std::atomic<bool> is_standby_ = false;

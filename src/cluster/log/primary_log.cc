@@ -122,6 +122,7 @@ void PrimaryLog::process_batch() {
     next_round_time_ = std::max(next_round_time_ + interval, batch_time_);
     admission = decide_admission(context_, streams_, batch_time_);
   }
+  process_short_reads();
   if (!context_.is_open) open_if_ready();
   if (context_.is_open) dispatcher_.recover_outcomes();
 
@@ -142,10 +143,7 @@ void PrimaryLog::process_batch() {
 
 bool PrimaryLog::run_round(const Admission& admission) {
   dependencies_.signal.enable_notifications();
-  const size_t request_count =
-      dependencies_.submissions.take_requests([this](CommitRequest request, CommitCallback callback) {
-        dispatcher_.add_request(std::move(request), std::move(callback), batch_time_);
-      });
+  const size_t request_count = take_requests(dependencies_.submissions);
   std::vector<ByteSpan> value_blocks;
   if (admission.credit.values_size > 0)
     value_blocks = dispatcher_.list_value_blocks(admission.credit.values_size);
@@ -176,6 +174,20 @@ bool PrimaryLog::run_round(const Admission& admission) {
   }
   next_heartbeat_time_ = streams_.append_heartbeats(output.sealable_scn, batch_time_);
   return has_work;
+}
+
+size_t PrimaryLog::take_requests(SubmissionQueue& queue) {
+  return queue.take_requests([this](CommitRequest request, CommitCallback callback) {
+    dispatcher_.add_request(std::move(request), std::move(callback), batch_time_);
+  });
+}
+
+void PrimaryLog::process_short_reads() {
+  take_requests(dependencies_.short_reads);
+  ReadBatch batch = dependencies_.channel->take_reads();
+  if (batch.results.empty()) return;
+  writer_.add_results(batch.results, SharedBytes(std::move(batch.outputs)),
+                      batch_time_ + context_.settings.outage_timeout);
 }
 
 void PrimaryLog::process_report(const WriterReport& report) {

@@ -19,6 +19,7 @@ class PrimaryLog {
     const LogSettings& settings;
     const ShippingSettings& shipping_settings;
     SubmissionQueue& submissions;
+    SubmissionQueue& short_reads;
     WakeupSignal& signal;  // Of the submissions and of the writer's output.
     ReadGate& read_gate;
     WriterStatus& statistics;
@@ -57,6 +58,9 @@ class PrimaryLog {
   void process_batch();
   // Takes the new requests and records, and seals them. Returns false if there were none.
   bool run_round(const Admission& admission);
+  size_t take_requests(SubmissionQueue& queue);
+  // Short reads seal no frame, so their requests and results wait for no round.
+  void process_short_reads();
   void process_report(const WriterReport& report);
   // `value_blocks` are the first ones of Dispatcher::list_value_blocks.
   void append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteSpan> value_blocks);

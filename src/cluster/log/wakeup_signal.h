@@ -15,6 +15,14 @@ class WakeupSignal {
   void notify_loop() {
     if (is_enabled_.load() && is_enabled_.exchange(false)) loop_.post_task([this] { callback_(); });
   }
+  // Thread-safe. For work that must not wait while notifications are disabled.
+  void notify_loop_urgently() {
+    if (is_urgent_call_pending_.exchange(true)) return;
+    loop_.post_task([this] {
+      is_urgent_call_pending_ = false;
+      callback_();
+    });
+  }
   // The loop must read its queues after this call.
   void enable_notifications() { is_enabled_ = true; }
   // The loop must have scheduled a call of enable_notifications.
@@ -24,6 +32,7 @@ class WakeupSignal {
   EventLoop& loop_;
   std::function<void()> callback_;
   std::atomic<bool> is_enabled_ = true;
+  std::atomic<bool> is_urgent_call_pending_ = false;
 };
 
 }  // namespace redoguard

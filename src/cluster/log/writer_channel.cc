@@ -1,5 +1,7 @@
 #include "cluster/log/writer_channel.h"
 
+#include "common/base/reused_buffer.h"
+
 namespace redoguard {
 namespace {
 
@@ -66,6 +68,21 @@ void WriterChannel::publish_batch(RecordBatch& batch) {
   batch.results.clear();
   batch.outputs.clear();
   log_signal_.notify_loop();
+}
+
+void WriterChannel::publish_reads(ReadBatch& batch) {
+  if (batch.results.empty()) return;
+  std::unique_lock lock(output_mutex_);
+  move_elements(batch.results, reads_.results);
+  reads_.outputs += batch.outputs;
+  lock.unlock();
+  clear_buffer(batch.outputs, RecordBatch::kLargeSize);
+  log_signal_.notify_loop_urgently();
+}
+
+ReadBatch WriterChannel::take_reads() {
+  const std::lock_guard lock(output_mutex_);
+  return std::exchange(reads_, {});
 }
 
 void WriterChannel::publish_report(const WriterReport& report, std::vector<AccessSample> samples) {

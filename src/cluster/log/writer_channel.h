@@ -54,6 +54,12 @@ struct RecordBatch {
   [[nodiscard]] bool is_large() const { return frame.size() + outputs.size() >= kLargeSize; }
 };
 
+// The results of short reads.
+struct ReadBatch {
+  std::vector<ResultHeader> results;
+  Bytes outputs;
+};
+
 struct WriterReport {
   uint64_t membership_id = 0;  // The writer makes no further record with the pages of an earlier one.
   bool has_lost_messages = false;
@@ -81,6 +87,7 @@ class WriterChannel {
   void send_input(WriterInput& input);
   // Log. With `needs_new_scn`, sealable_scn is newly issued unless the writer has unpublished records.
   [[nodiscard]] WriterOutput take_output(bool needs_new_scn);
+  [[nodiscard]] ReadBatch take_reads();
 
   // Writer: replaces the content of `input`.
   void take_input(WriterInput& input);
@@ -88,6 +95,8 @@ class WriterChannel {
   [[nodiscard]] Scn issue_scn();
   // Writer: empties `batch`, which must hold the records of all SCNs that were issued and used.
   void publish_batch(RecordBatch& batch);
+  // Writer: empties `batch`.
+  void publish_reads(ReadBatch& batch);
   void publish_report(const WriterReport& report, std::vector<AccessSample> samples);
 
  private:
@@ -102,6 +111,7 @@ class WriterChannel {
 
   alignas(64) std::mutex output_mutex_;
   WriterOutput output_;
+  ReadBatch reads_;
   std::optional<Scn> first_unpublished_scn_;
 };
 

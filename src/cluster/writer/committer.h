@@ -31,7 +31,10 @@ class Committer {
   // For a complete run that has no client.
   void commit_internal_run(WriterRun& run);
   // The log cannot seal a frame beyond the first unpublished record, so call it soon.
-  void publish_results() { channel_.publish_batch(batch_); }
+  void publish_results() {
+    channel_.publish_batch(batch_);
+    channel_.publish_reads(reads_);
+  }
 
   // The sum over all records so far.
   [[nodiscard]] uint64_t get_records_size() const { return records_size_; }
@@ -46,6 +49,7 @@ class Committer {
   PageAcquirer& acquirer_;
   AccessSampler& sampler_;
   RecordBatch batch_;
+  ReadBatch reads_;
   uint64_t records_size_ = 0;
 };
 

@@ -73,8 +73,10 @@ void Workload::submit_program(const Host& host, Program program,
     callback(attempt);
   };
   node.session_loop->post_task([&node, program, record_result] {
-    const auto send_request = [instance = node.instance.get(), loop = node.session_loop](
+    const bool is_short_read = program.kind == Program::Kind::kAudit && program.attempt_index % 2 == 0;
+    const auto send_request = [instance = node.instance.get(), loop = node.session_loop, is_short_read](
                                   CommitRequest request, CommitCallback handle_result) {
+      request.placement.is_short_read = is_short_read;
       loop->post_task([instance, request = std::move(request), handle_result = std::move(handle_result)] {
         instance->submit_commit(request, handle_result);
       });
