@@ -67,3 +67,9 @@ A hole is punched under the file's lock, and this file system also discards the 
 A frame's size is known only from its header, so skipping values on the disk would make each read wait for the previous one. With the headers in memory, frames without
 records need no read, and the others are read in parallel. That gave 1,148,000 and 824,000 payments/s, against 415,000 and 723,000/s for reading whole frames.
 The gain is smaller when every stream has records, and absent after a restart of storage.
+
+## A failure: dead values filled the disk
+
+A fault test replaces one value of 1 MiB 1,700 times on a small volume. It failed once values stayed in their segments: so few commits hardly advance the clock, the reference
+horizon took its full 28 s, and everything written in that time stayed. Large values now advance the clock by their size, one horizon per 512 MiB. Counting small values too would
+have shortened the horizon to about 1.4 s at the target rate, so that a short queue could make commits expire.

@@ -12,6 +12,18 @@ constexpr Duration kClockStepInterval = 500ms;
 // On slow storage, more frames would only add padding.
 constexpr int kFramesPerAppendLatency = 8;
 
+// Unreferenced values occupy the disk until the horizon has passed. Small ones advance the clock by their
+// many commits; large ones do so by their size.
+uint64_t get_clock_step(const std::vector<ByteSpan>& value_blocks, uint64_t reference_horizon) {
+  constexpr uint64_t kSmallBlockSize = 8 * kKibibyte;
+  constexpr uint64_t kSizePerHorizon = 512 * kMebibyte;
+  // One huge value must not make those of concurrent transactions expire.
+  constexpr uint64_t kMaxCountedSize = kSizePerHorizon / 16;
+  uint64_t size = 0;
+  for (const ByteSpan block : value_blocks) size += block.size() - std::min(block.size(), kSmallBlockSize);
+  return std::min(size, kMaxCountedSize) * reference_horizon / kSizePerHorizon;
+}
+
 }  // namespace
 
 PrimaryLog::PrimaryLog(Dependencies dependencies, const InstanceState& state)
@@ -147,6 +159,8 @@ bool PrimaryLog::run_round(const Admission& admission) {
   std::vector<ByteSpan> value_blocks;
   if (admission.credit.values_size > 0)
     value_blocks = dispatcher_.list_value_blocks(admission.credit.values_size);
+  if (const uint64_t step = get_clock_step(value_blocks, context_.settings.reference_horizon); step != 0)
+    context_.clock.advance_to({context_.clock.get_scn().value + step});
   const ClockReading reading{context_.peers.update_leased_time(context_.state.write_lease_deadline),
                              context_.clock.get_scn()};
   const bool needs_new_scn = !value_blocks.empty() && !is_mutation_enabled(Mutation::kValuesRepeatScn);

@@ -40,9 +40,10 @@ bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missin
       const std::tuple candidate(is_needed, boundaries[1].scn, stream);
       if ((!is_needed || retained_size > max_retained_size) && (!best || candidate < *best)) best = candidate;
     }
-    if (!best || retained_size <= settings_.min_retained_redo_size) return has_advanced;
+    if (!best) return has_advanced;
     RedoStream& stream = streams_[std::get<2>(*best)];
     retained_size -= stream.get_boundaries()[1].offset.value - stream.get_start().offset.value;
+    if (retained_size < settings_.min_retained_redo_size) return has_advanced;
     stream.advance_start();
     has_dropped_needed_redo_ = has_dropped_needed_redo_ || std::get<0>(*best);
   }

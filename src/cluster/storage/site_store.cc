@@ -328,7 +328,7 @@ Task<Result<StoredRanges>> SiteStore::execute_request(ReleaseValues request) {
         "the site is closed or its record has changed: epoch={} site_epoch={} record_revision={} revision={}",
         request.epoch, site.configuration.epoch, request.record_revision, site.revision);
   }
-  if (validity) validity = value_retention_.add_release(std::move(request));
+  if (validity) validity = value_retention_.add_release(std::move(request), control_.checkpoint.scn);
   if (!validity) co_return tl::unexpected(validity.error());
   co_await reclaim_space();
   StoredRanges stored;

@@ -4,7 +4,7 @@
 
 namespace redoguard::storage {
 
-Result<> ValueRetention::add_release(ReleaseValues release) {
+Result<> ValueRetention::add_release(ReleaseValues release, Scn checkpoint_scn) {
   ValuePosition previous_end;
   for (const StreamRange& range : release.referenced_ranges) {
     if (range.end < range.start || ValuePosition{range.stream, range.start} < previous_end) {
@@ -23,8 +23,15 @@ Result<> ValueRetention::add_release(ReleaseValues release) {
     }
   }
   std::erase_if(pending_releases_, [&](const ReleaseValues& other) { return other.scn >= release.scn; });
-  if (pending_releases_.size() > 1) pending_releases_.pop_back();
   pending_releases_.push_back(std::move(release));
+  const auto is_reached = [&](size_t index) { return pending_releases_[index].scn <= checkpoint_scn; };
+  for (size_t index = 1; index + 1 < pending_releases_.size();) {
+    if (is_reached(index - 1) == is_reached(index + 1)) {
+      pending_releases_.erase(pending_releases_.begin() + index);
+    } else {
+      ++index;
+    }
+  }
   return {};
 }
 

@@ -17,7 +17,7 @@ class ValueRetention {
 
   ValueRetention(const StorageSettings& settings, const SegmentMap& map) : settings_(settings), map_(map) {}
 
-  [[nodiscard]] Result<> add_release(ReleaseValues release);
+  [[nodiscard]] Result<> add_release(ReleaseValues release, Scn checkpoint_scn);
   // Required when the site may continue with another history, in which the released values may be referenced.
   void forget_releases();
   // Returns each segment and page once per release. No recovery, rewind or other site needs the rows as of an
@@ -37,7 +37,8 @@ class ValueRetention {
   const SegmentMap& map_;
   // The newest one that the retention SCN has reached.
   std::optional<ReleaseValues> release_;
-  // The oldest and the newest of the others. Under load the retention SCN never reaches the newest.
+  // Of the others, the oldest and the newest on each side of the site's checkpoint. Under load no checkpoint
+  // reaches the newest.
   std::vector<ReleaseValues> pending_releases_;
   std::array<StreamState, kMaxStreamCount> streams_;
 };
