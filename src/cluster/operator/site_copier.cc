@@ -321,6 +321,12 @@ Task<Result<>> SiteCopier::complete_page_copy(Copy& copy, CopyProgress progress)
       source->storage.view.storage_start_id != progress.source_start_id) {
     co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
   }
+  // The primary may not have known of the copy yet, so the next attempt can succeed.
+  if (source->storage.page_deletion_scn > progress.checkpoint.scn) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the primary deleted pages during the copy: page_deletion_scn={}",
+                         source->storage.page_deletion_scn);
+  }
   if (!is_redo_retained(*source, progress.checkpoint)) {
     co_return make_error(
         ErrorCode::kLimitExceeded,

@@ -404,8 +404,11 @@ Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
     const StreamRange range{stream, std::exchange(recycled_ends_[stream], start), start};
     co_await segments_.delete_segments_without_values(range);
   }
-  ValueRetention::Deletion deletion =
-      value_retention_.select_deletion(control_, retention_.get_retention_scn(control_, missing_size));
+  // Deleting pages ahead of another site ends its seed, so that waits until the disk is full.
+  const Scn page_retention_scn =
+      retention_.get_retention_scn(control_, membership_.get_view().is_disk_full ? missing_size : 0);
+  ValueRetention::Deletion deletion = value_retention_.select_deletion(
+      control_, retention_.get_retention_scn(control_, missing_size), page_retention_scn);
   if (!deletion.pages.empty()) pages_.delete_pages({deletion.scn, std::move(deletion.pages)});
   if (deletion.segments.empty()) co_return;
   // Stored first, or a rewind after a crash could bring back rows whose values are gone.

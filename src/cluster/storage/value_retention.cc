@@ -58,7 +58,8 @@ bool ValueRetention::is_referenced(const StreamRange& segment) const {
   return range != ranges.end() && range->stream == segment.stream && range->start < segment.end;
 }
 
-ValueRetention::Deletion ValueRetention::select_deletion(const ControlRecord& control, Scn retention_scn) {
+ValueRetention::Deletion ValueRetention::select_deletion(const ControlRecord& control, Scn retention_scn,
+                                                         Scn page_retention_scn) {
   activate_release(is_mutation_enabled(Mutation::kDeleteBeforeRetention) ? kMaxScn : retention_scn);
   const uint64_t horizon =
       is_mutation_enabled(Mutation::kDeleteWithinHorizon) ? 0 : settings_.reference_horizon;
@@ -67,7 +68,9 @@ ValueRetention::Deletion ValueRetention::select_deletion(const ControlRecord& co
     return release_ && start.scn <= release_->scn && release_->scn.value - start.scn.value >= horizon;
   };
   Deletion deletion;
-  if (release_) deletion = {release_->scn, {}, std::exchange(release_->unused_pages, {})};
+  if (release_) deletion.scn = release_->scn;
+  if (release_ && release_->scn <= page_retention_scn)
+    deletion.pages = std::exchange(release_->unused_pages, {});
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     auto& [starts, checked_end] = streams_[stream];
     const StreamPosition& start = control.boundaries[stream].front();

@@ -22,7 +22,8 @@ class ValueRetention {
   void forget_releases();
   // Returns each segment and page once per release. No recovery, rewind or other site needs the rows as of an
   // SCN below `retention_scn`.
-  [[nodiscard]] Deletion select_deletion(const ControlRecord& control, Scn retention_scn);
+  [[nodiscard]] Deletion select_deletion(const ControlRecord& control, Scn retention_scn,
+                                         Scn page_retention_scn);
 
  private:
   struct StreamState {
