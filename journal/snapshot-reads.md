@@ -1,0 +1,43 @@
+# Reads beside writes
+
+Figures are single runs on 32 cores that were shared with builds, at a load average of about 60 unless stated. The figures of 0.3.0 are from 8 cores, so only the ratios within one run compare.
+
+## Changed pages
+
+Each change invalidated a cached page, so a read of it cost a round trip to the applier. Sessions waited 2 ms in groups to share those fetches.
+
+| Option | Result |
+|---|---|
+| The reader applies every change at once | Not built: a copy of 8 KiB per page and batch, read or not |
+| **Commit points carry the changes, and the first read applies them** | Chosen. The groups were deleted |
+
+Lookups on a standby beside 4,000 transfers/s reached 93,400/s, against 103,700/s without writes: 90%. The target of 220,000/s is not shown, even without writes.
+
+## Lookups on the primary
+
+A snapshot on the primary waits until every stream has sealed a frame and the applier has published it.
+
+| Option | Result |
+|---|---|
+| Read an older commit point, and check the pages against lists of changed pages sent with the clocks | Not built. It needs the lists of all streams up to the last acknowledged SCN; otherwise a read can miss a transaction that precedes an acknowledged one. With 4,000 random inserts/s into 500 leaves, an estimated 16% of the reads would still wait |
+| Acknowledge a commit only after all readers have its commit point | Not built: it puts apply and heartbeats into the commit latency |
+| **Run the lookup as a program that only reads** | Chosen, while the commit point is behind the clock. The rules for replies already make it strictly serializable |
+
+**The target of 157,000/s is missed.** The first version gave 17,700/s at a p50 of 3.0 ms, 19% of the rate without writes; 0.3.0 had 14%. Reading the code showed that each lookup waited for up to three
+rounds of a log loop, 0.4 ms apart, so short reads now bypass the rounds. That gave 25% and 26% in two runs at load averages of 166 and 185, where each of a lookup's four to six
+thread handoffs waits for a core. It has not been measured or profiled on an idle machine. A lookup of a large value also decompresses it on the executing thread.
+
+## Long snapshots
+
+| Option | Result |
+|---|---|
+| Spill the ring of before-images to disk | Not built: about 60 GB in 30 minutes at 120,000 payments/s, and reads undo all of it |
+| Storage keeps the stored page before it overwrites it | Not built: that is not the snapshot's version |
+| **One image per changed page and snapshot, started when half of the ring is newer** | Chosen: 300 MB for all accounts, however long the read takes |
+
+An export of 60 s beside 8,000 payments/s with a cache of 128 MiB now finishes on all three sites. A read of 30 minutes was not run. The index of the images is in the applier's memory, so a handoff still ends such a read.
+
+## Scans
+
+Prefetching used to block. It now returns at once, with up to 256 leaves or 8 MiB of values ahead. On 200,000 rows of 4 KB, `sum` read 1,946,000 rows/s and COPY TO 31,900, against 29,000 and 18,000 in 0.3.0.
+Most of the first gain is the new row format; read-ahead was not measured by itself. Both miss their targets of 5,540,000 and 105,000.
