@@ -1,0 +1,37 @@
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+// The standby's storage accepts the frames of these commits, but cannot make them durable.
+void run_load_on_hanging_standby_disk(Scenario& scenario) {
+  scenario.run_load(300ms);
+  scenario.cluster.get_disk("b").set_hanging(true, "redo-");
+  const size_t first_index = scenario.history.attempts.size();
+  scenario.run_load(200ms);
+  for (size_t index = first_index; index < scenario.history.attempts.size(); ++index) {
+    // A read-only transaction needs no flush.
+    const CommitAttempt& attempt = scenario.history.attempts[index];
+    if (attempt.outcome == CommitOutcome::kCommitted && attempt.program.kind == Program::Kind::kPay)
+      throw Violation("a commit was acknowledged before the standby's flush: attempt={}", index);
+  }
+  scenario.cluster.get_disk("b").set_hanging(false);
+}
+
+TEST(StorageAcceptanceTest, StandbyAcknowledgesOnlyDurableFrames) {
+  check_scenario(run_load_on_hanging_standby_disk);
+#ifdef REDOGUARD_MUTATIONS
+  SimulationOptions options{.mutation = Mutation::kStandbyAcknowledgesAccepted};
+  options.run_scenario = [](const ScenarioContext& context) {
+    Scenario scenario(context);
+    run_load_on_hanging_standby_disk(scenario);
+  };
+  std::string failure;
+  run_seeds(options, 8, 2,
+            [&](const SimulationResult& result) { return (failure += result.failure).empty(); });
+  EXPECT_NE(failure.find("before the standby's flush"), std::string::npos) << "failure=" << failure;
+#endif
+}
+
+}  // namespace
+}  // namespace redoguard
