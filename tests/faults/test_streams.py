@@ -2,6 +2,7 @@
 
 import mmap
 import random
+import statistics
 import time
 from pathlib import Path
 
@@ -192,3 +193,22 @@ def test_10_evicted_instance_is_fenced_after_it_resumes(scenario):
         scenario.run_dev("resume", instance)
         scenario.wait_for_commits(instance)
     scenario.check_promises("a", "bc")
+
+
+def test_idle_cluster_writes_little_redo_and_its_lag_grows_only_when_cut_off(cluster):
+    def get_lags_ms():
+        site = cluster.get_status()["sites"]["b"]
+        return [site["apply_lag_ms"], *(thread["transport_lag_ms"] for thread in site["threads"])]
+
+    def get_redo_size():
+        return cluster.get_status()["sites"]["a"]["retained_redo_bytes"]
+
+    wait_until(lambda: None not in get_lags_ms(), "a commit point on site b")
+    start_time, initial_size = time.monotonic(), get_redo_size()
+    lags_ms = []
+    while time.monotonic() - start_time < 3:
+        lags_ms.append(max(get_lags_ms()))
+    assert (get_redo_size() - initial_size) / (time.monotonic() - start_time) < 50 * 2**10
+    assert statistics.median(lags_ms) < 100
+    cluster.run_dev("link", "a", "b", "--cut")
+    wait_until(lambda: min(get_lags_ms()) > 1000, "a growing lag on site b")

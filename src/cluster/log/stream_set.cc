@@ -91,6 +91,9 @@ void StreamSet::maintain_links() {
   for (const auto& shipper : shippers_) shipper->maintain_link();
   // The applier writes no page before it learns that the page is protected.
   if (context_.protection.get_protected_scn() > offered_protected_scn_) offer_frames(context_.own_stream, {});
+  const ShipperState state = get_shipper_state(context_.identity.site);
+  if (state.clock <= get_own_stream().get_appender().get_durable_tail().scn)
+    feed_->offer_leased_time(context_.get_configuration().stream_count, state.clock, state.leased_time);
 }
 
 bool StreamSet::are_all_open() const {
@@ -113,16 +116,22 @@ const Shipper* StreamSet::find_synchronous_shipper() const {
 
 ShipperState StreamSet::get_shipper_state(const std::string& site) const {
   const ProtectionTracker& protection = context_.protection;
+  // In this order, because the process may pause between the readings.
+  const WallTime wall_time = context_.loop.get_wall_time();
   const Scn clock = context_.clock.get_scn();
   const TimePoint now = context_.loop.get_time();
+  const bool is_member = now < context_.state.membership_deadline;
+  const bool holds_write_lease = now < context_.state.write_lease_deadline;
   const bool may_apply_all =
       protection.is_synchronous(site) || is_mutation_enabled(Mutation::kIgnoreAsynchronousApplyLimit);
   return {.database_id = context_.get_configuration().database_id,
           .epoch = context_.get_configuration().epoch,
-          .protection_term = now < context_.state.membership_deadline ? protection.get_term() : 0,
+          .protection_term = is_member ? protection.get_term() : 0,
           .clock = clock,
           .apply_limit = may_apply_all ? clock : protection.get_protected_scn(),
-          .holds_write_lease = now < context_.state.write_lease_deadline};
+          .holds_write_lease = holds_write_lease,
+          // Only the clock of an open member has passed every acknowledged commit.
+          .leased_time = context_.is_open && is_member && holds_write_lease ? wall_time : WallTime{}};
 }
 
 void StreamSet::process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) {

@@ -24,7 +24,7 @@ using ProcessDescriptions = std::map<std::string, ProcessDescription>;  // By pr
 struct StreamReport {
   std::optional<InstanceId> shipper;  // On the primary, the stream's writer.
   std::optional<Scn> durable_scn;
-  std::optional<Duration> transport_lag;  // The age of the last durable frame.
+  std::optional<Duration> transport_lag;  // Since the stream last lacked no commit.
 };
 
 struct SiteReport {

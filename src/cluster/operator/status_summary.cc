@@ -41,19 +41,23 @@ void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceA
   }
   const auto receiver = answers.receivers.find(view.applier.instance);
   if (receiver != answers.receivers.end()) add_reason(report, receiver->second.failure);
+  const auto applier = answers.appliers.find(view.applier.instance);
   report.streams.resize(status.storage.streams.size());
   for (StreamIndex stream = 0; stream < report.streams.size(); ++stream) {
     const StreamPosition& tail = status.storage.streams[stream].tail;
     InstanceId shipper;
+    // An idle stream is current for longer than the time of its last frame shows.
+    WallTime time = tail.time;
+    if (applier != answers.appliers.end()) time = std::max(time, applier->second.progress.published_time);
     if (status.get_role() == SiteRole::kPrimary && stream < view.stream_writers.size()) {
       shipper = view.stream_writers[stream].instance;
     } else if (receiver != answers.receivers.end() && stream < receiver->second.streams.size()) {
       shipper = receiver->second.streams[stream].shipper;
+      time = std::max(time, receiver->second.streams[stream].leased_time);
     }
     report.streams[stream] = {shipper == InstanceId{} ? std::nullopt : std::optional(shipper), tail.scn,
-                              get_age(tail.time, answers.storage_time)};
+                              get_age(time, answers.storage_time)};
   }
-  const auto applier = answers.appliers.find(view.applier.instance);
   if (applier == answers.appliers.end()) return;
 
   report.apply_lag = get_age(applier->second.progress.published_time, answers.applier_time);

@@ -37,6 +37,17 @@ class ApplierFeed {
     if (!delay_timer_->is_scheduled()) delay_timer_->start_after(kMaxDelay);
   }
 
+  // No commit above `scn` had been acknowledged at `time`.
+  void offer_leased_time(StreamIndex stream_count, Scn scn, WallTime time) {
+    if (time == WallTime{} || std::chrono::abs(time - leased_time_) < kLeasedTimeInterval ||
+        client_.get_queued_size() > kMaxQueuedSize) {
+      return;
+    }
+    leased_time_ = time;
+    for (StreamIndex stream = 0; stream < stream_count; ++stream)
+      client_.send_notification(OfferLeasedTime{applier_token_, epoch_, stream, scn, time});
+  }
+
   [[nodiscard]] FencingToken get_applier_token() const { return applier_token_; }
   [[nodiscard]] const ApplyProgress& get_progress() const { return progress_; }
 
@@ -44,6 +55,7 @@ class ApplierFeed {
   static constexpr size_t kMaxQueuedSize = 64 * kMebibyte;
   static constexpr size_t kMaxDelayedSize = 512 * kKibibyte;
   static constexpr Duration kMaxDelay = 5ms;
+  static constexpr Duration kLeasedTimeInterval = 18ms;  // Just below the interval of the shippers' reports.
 
   void send_offers() {
     for (const OfferFrames& offer : delayed_offers_) client_.send_notification(offer);
@@ -55,6 +67,7 @@ class ApplierFeed {
   FencingToken applier_token_;
   Epoch epoch_;
   ApplyProgress progress_;
+  WallTime leased_time_{};
   std::vector<OfferFrames> delayed_offers_;
   size_t delayed_size_ = 0;
   std::unique_ptr<Timer> delay_timer_;

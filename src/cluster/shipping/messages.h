@@ -47,6 +47,8 @@ struct ShipperState {
   Scn clock;                     // At least every SCN that the writer issued or revealed before this term.
   Scn apply_limit;               // The standby must not apply beyond it.
   bool holds_write_lease = false;
+  // No site had acknowledged a commit above `clock` by this time. 0 if the writer cannot vouch for that.
+  WallTime leased_time{};
 };
 
 // On the control connection of the current route. The ingest forwards it to the receiver.

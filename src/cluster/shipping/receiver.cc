@@ -99,6 +99,13 @@ void Receiver::process_report(const ShipperReport& report) {
     role_->apply_limit = report.state.apply_limit;
     role_->feed->offer_frames(stream, role_->apply_limit, {});
   }
+  for (ReceivedStreamStatus& stream : role_->ingest->streams) {
+    if (stream.durable.scn >= report.state.clock)
+      stream.leased_time = std::max(stream.leased_time, report.state.leased_time);
+  }
+  // Otherwise frames are on their way, and carry times of their own.
+  if (get_watermark() >= report.state.clock)
+    role_->feed->offer_leased_time(configuration.stream_count, report.state.clock, report.state.leased_time);
   check_barrier();
 }
 

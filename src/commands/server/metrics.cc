@@ -112,7 +112,7 @@ void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
   metrics.add_sample("site_published_scn", "SCN that reads see.", site.published_scn, labels);
   metrics.add_sample("site_apply_lag_seconds", "Age of the published commit point.", site.apply_lag, labels);
   for (size_t index = 0; index < site.streams.size(); ++index) {
-    metrics.add_sample("thread_transport_lag_seconds", "Age of a thread's last durable frame.",
+    metrics.add_sample("thread_transport_lag_seconds", "Time since a thread last lacked no commit.",
                        site.streams[index].transport_lag,
                        {{"site", site.name}, {"thread", std::to_string(index + 1)}});
   }

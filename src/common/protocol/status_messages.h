@@ -46,7 +46,8 @@ struct GetWriterStatus {
 
 struct ReceivedStreamStatus {
   StreamPosition durable;
-  InstanceId shipper;  // The primary instance whose connection delivered the last frame; 0 if none has.
+  InstanceId shipper;      // The primary instance whose connection delivered the last frame; 0 if none has.
+  WallTime leased_time{};  // The primary has reported that the stream lacked no commit at this time.
 };
 
 struct ReceiverStatus {

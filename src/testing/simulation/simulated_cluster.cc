@@ -47,7 +47,7 @@ void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
   LogSettings& log = settings.log;
   ShippingSettings& shipping = settings.shipping;
   log.tick_interval = 20ms;
-  log.gossip_interval = log.heartbeat_interval = 50ms;
+  log.gossip_interval = 50ms;
   log.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
   log.lazy_heartbeat_delay = std::max<Duration>(log.heartbeat_delay, 10ms);
   log.round_interval = scheduler.draw_element({400us, 3000us});
