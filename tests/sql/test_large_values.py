@@ -81,7 +81,8 @@ def test_length_limits_and_padding(comparison, length):
     generator = random.Random(length)
     for alphabet in ALPHABETS:
         for size, suffix in ((length - 1, ""), (length, ""), (length, "  "), (length + 1, ""), (1, "")):
-            parameters = [str(generator.getrandbits(30)), "".join(generator.choices(alphabet, k=size)) + suffix]
+            row_id = str(generator.getrandbits(30))
+            parameters = [row_id, "".join(generator.choices(alphabet, k=size)) + suffix]
             comparison.compare_statement("INSERT INTO sample (id, body) VALUES ($1, $2)", parameters)
             for column in ("limited", "padded"):
                 comparison.compare_statement(f"UPDATE sample SET {column} = $2 WHERE id = $1", parameters)
@@ -99,11 +100,14 @@ def test_length_limits_and_padding(comparison, length):
 
 def test_many_columns_below_the_threshold_and_a_long_key(comparison):
     names = [f"column{index}" for index in range(80)]
-    comparison.run_setup(f"CREATE TABLE sample (id bpchar PRIMARY KEY, state int, {' text, '.join(names)} text)")
+    columns = ", ".join(f"{name} text" for name in names)
+    comparison.run_setup(f"CREATE TABLE sample (id bpchar PRIMARY KEY, state int, {columns})")
     for size in (10, 255, 256):
         values = ", ".join(f"'{name.ljust(size, 'x')}'" for name in names)
         comparison.run_setup(f"INSERT INTO sample VALUES (repeat('k', {size}), 0, {values})")
     comparison.run_setup(
-        "UPDATE sample SET state = 1", "UPDATE sample SET column3 = column70 || 'y', column9 = NULL", SELECT_ALL
+        "UPDATE sample SET state = 1",
+        "UPDATE sample SET column3 = column70 || 'y', column9 = NULL",
+        SELECT_ALL,
     )
     comparison.assert_no_difference(8)

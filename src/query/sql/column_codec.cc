@@ -1,5 +1,6 @@
 #include "query/sql/column_codec.h"
 
+#include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "query/sql/compression.h"
 #include "query/sql/text.h"
@@ -64,6 +65,7 @@ ValueReference LargeValue::get_reference() const {
 }
 
 ByteSpan Value::load_lazy_bytes() const {
+  REDOGUARD_CHECK(lazy_ != nullptr);
   if (lazy_->data != nullptr) return {lazy_->data, size_};
   const LargeValue& value = lazy_->value;
   if (lazy_->loader == nullptr && value.is_reference()) throw_malformed_value(value);
