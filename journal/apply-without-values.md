@@ -6,7 +6,7 @@ A payment now reaches the applier as about 400 bytes of its 3,400 stored bytes. 
 offsets, which no longer measure the applier's work. The handoff log was designed for 3% of the redo and now gets most of each record. Backpressure
 was a flag, whose shortest pause was one tick of 10 ms.
 
-All figures are from `apply_benchmark`: no disk, Zipf over 10,000,000 accounts, 1,000 appending connections. The 32 cores were shared with builds, so **runs at
+Unless stated, figures are from `apply_benchmark`: no disk, Zipf over 10,000,000 accounts, 1,000 appending connections. The 32 cores were shared with builds, so **runs at
 different load averages do not compare,** and none of the rates below is a result for an idle machine.
 
 ## The serial part
@@ -49,6 +49,11 @@ change. With one key range per connection a new leaf takes seconds to fill, so t
 
 These threads were scheduled 1,700 and 2,200 times per second. From a backlog the old applier wrote 369 to 426 bytes and the new one 381 to 391, so the rule for small formats has no measured
 gain in bytes. It stays because such pages no longer hold back the end of the handoff log.
+
+## In a cluster
+
+One run each at 20,000 payments/s with 2,000,000 accounts, on memory-backed storage at a load average of 75 to 114. The apply threads took 4.9 to 6.3 µs per payment and site,
+and storage's page loop 1.2. Lag p99 was 55 ms on b and 79 ms on c. With the applier killed, commit p99 was 320 ms and the full rate returned after 0.4 s.
 
 ## Credit
 

@@ -11,7 +11,7 @@ Each change invalidated a cached page, so a read of it cost a round trip to the 
 | The reader applies every change at once | Not built: a copy of 8 KiB per page and batch, read or not |
 | **Commit points carry the changes, and the first read applies them** | Chosen. The groups were deleted |
 
-Lookups on a standby beside 4,000 transfers/s reached 93,400/s, against 103,700/s without writes: 90%. The target of 220,000/s is not shown, even without writes.
+Lookups on a standby beside 4,000 transfers/s reached 93,400/s, against 103,700/s without writes: 90%. A later run, under changing load, gave 111,500 against 228,100/s. The target of 220,000/s is not shown.
 
 ## Lookups on the primary
 
@@ -25,7 +25,7 @@ A snapshot on the primary waits until every stream has sealed a frame and the ap
 
 **The target of 157,000/s is missed.** The first version gave 17,700/s at a p50 of 3.0 ms, 19% of the rate without writes; 0.3.0 had 14%. Reading the code showed that each lookup waited for up to three
 rounds of a log loop, 0.4 ms apart, so short reads now bypass the rounds. That gave 25% and 26% in two runs at load averages of 166 and 185, where each of a lookup's four to six
-thread handoffs waits for a core. It has not been measured or profiled on an idle machine. A lookup of a large value also decompresses it on the executing thread.
+thread handoffs waits for a core, and 23,700/s or 19% at a load average of 114, so its gain is not established. It has not been measured or profiled on an idle machine. A lookup of a large value also decompresses it on the executing thread.
 
 ## Long snapshots
 
