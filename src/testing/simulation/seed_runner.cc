@@ -88,6 +88,7 @@ const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
       {"write-unprotected-page", Mutation::kWriteUnprotectedPage},
       {"ship-partial-record", Mutation::kShipPartialRecord},
       {"recompute-cut", Mutation::kRecomputeCut},
+      {"seed-without-segments", Mutation::kSeedWithoutSegments},
       {"vote-with-old-store-member", Mutation::kVoteWithOldStoreMember},
       {"fence-discards-accepted", Mutation::kFenceDiscardsAccepted},
       {"reset-erases-values", Mutation::kResetErasesValues},

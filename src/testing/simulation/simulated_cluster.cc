@@ -59,6 +59,11 @@ void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
 
 }  // namespace
 
+void ClusterSettings::set_reference_horizon(uint64_t scn_count, Duration duration) {
+  storage.reference_horizon = instance.log.reference_horizon = scn_count;
+  instance.log.horizon_duration = duration;
+}
+
 ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_production_timing) {
   const uint32_t instance_count =
       scheduler.draw_percent(2) ? kMaxStreamCount : scheduler.draw_element({1U, 2U, 2U, 3U, 3U, 3U, 4U});
@@ -93,6 +98,7 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   settings.instance.snapshot.fetch_page_count = scheduler.draw_element({3, 256});
   settings.instance.snapshot.idle_timeout = scheduler.draw_element({300ms, 10000ms});
   draw_collector_settings(scheduler, settings.collector);
+  settings.set_reference_horizon(scheduler.draw_element({128, 1024, 16384}), 1s);
   settings.has_production_timing = has_production_timing;
   if (!has_production_timing) draw_slow_timing(scheduler, settings.instance);
   return settings;

@@ -20,6 +20,8 @@ struct ClusterSettings {
   // Otherwise periodic work is less frequent, because it dominates the cost of a run.
   bool has_production_timing = false;
 
+  // `duration` is the time in which an idle clock advances by `scn_count`.
+  void set_reference_horizon(uint64_t scn_count, Duration duration);
   [[nodiscard]] static ClusterSettings draw_settings(Scheduler& scheduler, bool has_production_timing);
 };
 

@@ -1,0 +1,247 @@
+// The life cycle of referenced values. Every simulation ends by reading all values on all sites.
+
+#include <random>
+
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint64_t kSegmentSize = 64 * kKibibyte;
+constexpr uint64_t kValueSize = 4000;
+constexpr uint64_t kRowCount = 320;
+
+std::string make_content(uint64_t row_id, uint64_t version) {
+  std::mt19937_64 random(version * kRowCount + row_id);
+  std::string content(kValueSize, '\0');
+  std::ranges::generate(content, [&] { return static_cast<char>(' ' + random() % 95); });
+  return content;
+}
+
+void shorten_life_cycle(ClusterSettings& settings) {
+  settings.sites = {{"a", 2}, {"b", 1}, {"c", 1}};
+  settings.storage.segment_size = kSegmentSize;
+  settings.storage.max_retained_redo_size = 256 * kMebibyte;
+  settings.set_reference_horizon(4096, 500ms);
+  settings.instance.applier.checkpoint_interval = settings.instance.applier.idle_checkpoint_interval = 100ms;
+  settings.collector = {.release_interval = 100ms, .release_delay = 0s, .min_free_disk_size = 0};
+}
+
+class ValueScenario : public Scenario {
+ public:
+  explicit ValueScenario(const ScenarioContext& context) : Scenario(context) { workload.stop_clients(); }
+
+  std::shared_ptr<std::optional<CommitResult>> start_transaction(const SqlTransaction& transaction) {
+    SimulatedCluster::Node& node = cluster.get_node({"a", {1}});
+    auto result = std::make_shared<std::optional<CommitResult>>();
+    const auto send_request = [&node](const CommitRequest& request, const CommitCallback& callback) {
+      node.session_loop->post_task([=, &node] { node.instance->submit_commit(request, callback); });
+    };
+    node.submitter(transaction, node.session_loop->get_wall_time(), send_request,
+                   [result](CommitResult value) { *result = std::move(value); });
+    return result;
+  }
+
+  CommitResult commit_transaction(std::vector<SqlStatement> statements) {
+    const auto result = start_transaction({std::move(statements)});
+    wait_until("a commit", [&] { return result->has_value(); });
+    if ((*result)->outcome != CommitOutcome::kCommitted) throw Violation("no commit: {}", (*result)->output);
+    return **result;
+  }
+
+  void fill_table(const std::string& table, uint64_t batch_row_count = 16) {
+    commit_transaction({{"CREATE TABLE " + table + " (id bigint PRIMARY KEY, content text)"}});
+    std::vector<SqlStatement> statements;
+    for (uint64_t row_id = 0; row_id < kRowCount; ++row_id) {
+      statements.push_back({"INSERT INTO " + table + " VALUES ($1, $2)", {row_id, make_content(row_id, 0)}});
+      if (statements.size() == batch_row_count) commit_transaction(std::exchange(statements, {}));
+    }
+  }
+
+  void wait_until(std::string_view goal, const std::function<bool()>& condition) {
+    if (!environment.get_scheduler().run_until(condition, 20s))
+      throw Violation("timeout: waiting for {}", goal);
+  }
+
+  const StorageStatus& get_storage_status(const std::string& site) {
+    return cluster_operator.get_status().state.statuses.at(site).storage;
+  }
+
+  CollectorStatistics get_statistics(const std::string& site) {
+    return cluster.get_node({site, get_storage_status(site).view.applier.instance})
+        .collector->get_statistics();
+  }
+
+  // Site c misses the DELETE, whose SCN is returned.
+  Scn delete_rows_without_c(const std::string& table) {
+    run_for(500ms);
+    cluster.stop_host({"c", {1}});
+    const Scn scn = commit_transaction({{"DELETE FROM " + table}}).scn;
+    run_for(3s);
+    return scn;
+  }
+
+  void promote_c() {
+    set_site_power(*this, {"a", "b"}, false);
+    cluster.start_host({"c", {1}});
+    force_promotion(*this, "c", {"a", "b"});
+    set_site_power(*this, {"a", "b"}, true);
+  }
+};
+
+// The script must pass, and with `mutation` fail with a message that contains `expected_failure`.
+void check_value_scenario(const std::function<void(ValueScenario&)>& script,
+                          Mutation mutation = Mutation::kNone,
+                          [[maybe_unused]] const std::string& expected_failure = "lost value",
+                          const std::function<void(ClusterSettings&)>& adjust_settings = {}) {
+  SimulationOptions options;
+  options.adjust_settings = [&](ClusterSettings& settings) {
+    shorten_life_cycle(settings);
+    if (adjust_settings) adjust_settings(settings);
+  };
+  options.run_scenario = [&](const ScenarioContext& context) {
+    ValueScenario scenario(context);
+    script(scenario);
+  };
+  check_scenario(options.run_scenario, options);
+  options.mutation = mutation;
+#ifdef REDOGUARD_MUTATIONS
+  if (mutation == Mutation::kNone) return;
+  std::string failure;
+  run_seeds(options, 8, 2,
+            [&](const SimulationResult& result) { return (failure += result.failure).empty(); });
+  EXPECT_NE(failure.find(expected_failure), std::string::npos) << "failure=" << failure;
+#endif
+}
+
+TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
+  check_value_scenario([](ValueScenario& scenario) {
+    for (const char* table : {"purged", "truncated", "dropped"}) scenario.fill_table(table);
+    scenario.fill_table("padded", 1);
+    scenario.commit_transaction(
+        {{"DELETE FROM purged WHERE id % 8 <> 0"}, {"TRUNCATE truncated"}, {"DROP TABLE dropped"}});
+    scenario.run_for(10s);
+    const uint64_t relocated_size = scenario.get_statistics("a").relocated_size;
+    scenario.run_for(5s);
+    EXPECT_EQ(scenario.get_statistics("a").relocated_size, relocated_size);
+    for (const std::string& site : scenario.cluster.list_sites()) {
+      const CollectorStatistics statistics = scenario.get_statistics(site);
+      EXPECT_LE(statistics.stored_size.value(), statistics.live_size.value() * 3 / 2) << site;
+      EXPECT_LE(relocated_size, 2 * *statistics.live_size);
+    }
+  });
+}
+
+TEST(ValuesTest, ASeedCopiesValuesBeforeTheCheckpoint) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        scenario.fill_table("documents");
+        scenario.run_for(500ms);
+        scenario.stop_site("c");
+        scenario.cluster.get_disk("c").restore_image({});
+        scenario.commit_transaction({{"DELETE FROM documents WHERE id % 8 <> 0"}});
+        scenario.run_for(scenario.environment.get_scheduler().draw_duration(1ms, 1s));
+        scenario.start_site("c");
+      },
+      Mutation::kSeedWithoutSegments);
+}
+
+TEST(ValuesTest, ALaggingSiteHoldsBackDeletion) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        scenario.fill_table("documents");
+        const Scn scn = scenario.delete_rows_without_c("documents");
+        for (const char* site : {"a", "b"}) {
+          if (scenario.get_storage_status(site).deletion_scn >= scn)
+            throw Violation("site {} deleted values that its rewind needs", site);
+        }
+        scenario.promote_c();
+      },
+      Mutation::kDeleteBeforeRetention, "deleted values");
+}
+
+TEST(ValuesTest, ASiteThatDeletedValuesAfterTheCutIsSeeded) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        // Site a no longer sees the checkpoint of c, so its retention limit overrides c, although c is
+        // current.
+        const auto set_status_cut = [&](bool is_cut) {
+          for (const Host& host : scenario.cluster.list_instances("a"))
+            scenario.environment.get_network().set_service_cut(host, {"c"}, Service::kStorage, is_cut);
+        };
+        set_status_cut(true);
+        for (const char* table : {"documents", "second", "third", "fourth"}) {
+          scenario.fill_table(table);
+          scenario.run_for(300ms);
+        }
+        const Scn scn = scenario.delete_rows_without_c("documents");
+        EXPECT_GE(scenario.get_storage_status("a").deletion_scn, scn);
+        scenario.promote_c();
+        set_status_cut(false);
+      },
+      Mutation::kRewindIgnoresDeletion, "lost value",
+      [](ClusterSettings& settings) { settings.storage.max_retained_redo_size = 3 * kMebibyte; });
+}
+
+TEST(ValuesTest, ADelayedTransactionDoesNotReferenceADeletedValue) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        scenario.fill_table("documents");
+        // Each further row renews the reservation. The overwritten values fill segments and advance the
+        // clock.
+        uint64_t row_id = 1;
+        const auto hold_reservation = [&](Duration duration) {
+          const Scheduler& scheduler = scenario.environment.get_scheduler();
+          for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end; ++row_id) {
+            scenario.start_transaction(
+                {{{"SELECT id FROM documents WHERE id = $1 FOR UPDATE", {row_id}}}, UINT32_MAX, true, true});
+            scenario.commit_transaction(
+                {{"UPDATE documents SET content = $1 WHERE id = 300", {make_content(row_id, 2)}}});
+            scenario.run_for(10ms);
+          }
+        };
+        hold_reservation(400ms);
+        const auto result = scenario.start_transaction(
+            {{{"UPDATE documents SET content = $1 WHERE id = 1", {make_content(1, 1)}}}, UINT32_MAX - 1});
+        hold_reservation(800ms);
+        EXPECT_FALSE(result->has_value());
+        scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
+        EXPECT_EQ((*result)->outcome, CommitOutcome::kCommitted);
+      },
+      Mutation::kSkipHorizonCheck, "lost value",
+      [](ClusterSettings& settings) {
+        settings.set_reference_horizon(128, 500ms);
+        settings.collector.release_interval = 20ms;
+      });
+}
+
+TEST(ValuesTest, ARelocationKeepsAConcurrentUpdate) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        scenario.fill_table("documents");
+        scenario.commit_transaction({{"DELETE FROM documents WHERE id % 4 <> 0"}});
+        const uint64_t row_count = scenario.get_statistics("a").relocated_row_count;
+        scenario.wait_until("a relocation",
+                            [&] { return scenario.get_statistics("a").relocated_row_count > row_count; });
+        for (uint64_t row_id = 0; row_id < kRowCount; row_id += 4) {
+          scenario.commit_transaction(
+              {{"UPDATE documents SET content = $2 WHERE id = $1", {row_id, make_content(row_id, 1)}}});
+        }
+        scenario.run_for(3s);
+        const SqlResult result =
+            decode_sql_output(scenario.commit_transaction({{"SELECT id, content FROM documents"}}).output);
+        EXPECT_EQ(result.statement_rows.at(0).size(), kRowCount / 4);
+        for (const SqlRow& row : result.statement_rows.at(0)) {
+          if (row[1] != make_content(std::stoull(row[0]), 1))
+            throw Violation("outdated value: row_id={}", row[0]);
+        }
+      },
+      Mutation::kRelocateWithoutComparison, "outdated value",
+      [](ClusterSettings& settings) {
+        settings.collector.max_batch_row_count = 4;
+        settings.collector.relocation_rate = 256 * kKibibyte;
+      });
+}
+
+}  // namespace
+}  // namespace redoguard
