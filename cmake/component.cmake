@@ -1,8 +1,9 @@
 # Defines the library redoguard_NAME from the *.cc files of the calling directory, and the test program
 # NAME_test from its *_test.cc files. Files named main.cc, *_main.cc or *_fuzzer.cc belong to neither. With
-# REDOGUARD_FUZZERS, each *_fuzzer.cc becomes a libFuzzer program of the target `fuzzers`.
+# REDOGUARD_FUZZERS, each *_fuzzer.cc becomes a libFuzzer program of the target `fuzzers`. TEST_SHARDS divides
+# a slow test program into that many tests, which CTest runs in parallel. All have the label NAME.
 function(redoguard_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|[/_]main|_fuzzer)\\.cc$")
@@ -20,7 +21,15 @@ function(redoguard_add_component name)
   if(REDOGUARD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE redoguard_${name} ${component_TEST_DEPENDS} GTest::gmock_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(NOT component_TEST_SHARDS)
+      set(component_TEST_SHARDS 1)
+    endif()
+    math(EXPR last_shard_index "${component_TEST_SHARDS} - 1")
+    foreach(shard_index RANGE ${last_shard_index})
+      add_test(NAME ${name}.${shard_index} COMMAND ${name}_test)
+      set_tests_properties(${name}.${shard_index} PROPERTIES LABELS ${name} COST ${component_TEST_SHARDS}
+        ENVIRONMENT "GTEST_TOTAL_SHARDS=${component_TEST_SHARDS};GTEST_SHARD_INDEX=${shard_index}")
+    endforeach()
   endif()
 
   if(REDOGUARD_FUZZERS)

@@ -12,7 +12,10 @@ get_job_count() {
   echo $((job_count > 1 ? job_count : 1))
 }
 
-# configure_build DIRECTORY [CMAKE_OPTION...]
+# Runs a CPU-bound command that has no deadline. .ci/run sets the niceness for stages beside the process tests.
+run_batch_job() { nice -n "${REDOGUARD_BATCH_NICENESS:-0}" "$@"; }
+
+# configure_build DIRECTORY [CMAKE_OPTION...]. It and build_targets lock DIRECTORY, which concurrent stages share.
 configure_build() {
   local directory=$1 options=()
   shift
@@ -21,27 +24,31 @@ configure_build() {
     if command -v ccache >/dev/null; then options+=(-DCMAKE_CXX_COMPILER_LAUNCHER=ccache); fi
     if command -v mold >/dev/null; then options+=(-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold); fi
   fi
-  cmake -S . -B "$directory" --log-level=WARNING "${options[@]}" "$@"
+  mkdir -p "$directory"
+  flock "$directory" cmake -S . -B "$directory" --log-level=WARNING "${options[@]}" "$@"
 }
 
 # build_targets DIRECTORY TARGET...
 build_targets() {
   local directory=$1
   shift
-  cmake --build "$directory" --parallel "$(get_job_count 1 1000)" --target "$@"
+  run_batch_job flock "$directory" cmake --build "$directory" --parallel "$(get_job_count 1 1000)" --target "$@"
 }
 
 # run_unit_tests DIRECTORY [CTEST_OPTION...]
 run_unit_tests() {
   local directory=$1
   shift
-  ctest --test-dir "$directory" --parallel "$(get_job_count 2 2000)" --timeout 1800 --no-tests=error \
-    --output-on-failure "$@"
+  # Some tests have deadlines, so they take precedence over batch jobs.
+  nice -n $((${REDOGUARD_BATCH_NICENESS:-0} / 2)) ctest --test-dir "$directory" \
+    --parallel "$(get_job_count 2 2000)" --timeout 1800 --no-tests=error --no-label-summary --output-on-failure "$@"
 }
 
 # run_process_tests MAX_JOB_COUNT [PYTEST_ARGUMENT...]. Each job runs a three-site cluster, and all share one disk.
 run_process_tests() {
   local max_job_count=$1
   shift
-  /usr/bin/python3 -m pytest -n "$(get_job_count 5 4000)" --maxprocesses "$max_job_count" --durations 5 "$@"
+  # loadgroup distributes single tests in order; the default gives each job a long list in advance.
+  /usr/bin/python3 -m pytest -n "$(get_job_count 4 4000)" --maxprocesses "$max_job_count" --dist loadgroup \
+    --durations 15 "$@"
 }

@@ -17,7 +17,6 @@ from harness.postgres import run_postgres
 CRASH_REPORT = re.compile(
     r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:|check failed:).*$", re.MULTILINE
 )
-# As in run_process_tests of scripts/common.sh.
 CORES_PER_CLUSTER = 5
 failed_tests: list[str] = []
 
@@ -28,6 +27,21 @@ def pytest_configure() -> None:
     """
     if len(os.sched_getaffinity(0)) < CORES_PER_CLUSTER and os.sched_getscheduler(0) == os.SCHED_OTHER:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Slow tests and fault scenarios run first, so that all jobs end together. Tests of shared_cluster run
+    last, because that cluster uses CPU time until its job exits.
+    """
+    items.sort(
+        key=lambda item: (
+            "shared_cluster" in item.fixturenames,
+            item.get_closest_marker("slow") is None,
+            item.path.parent.name != "faults",
+            item.path.parent.name != "operations",
+        )
+    )
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -16,6 +16,7 @@ def run_suite(output_directory, *arguments, program="run_suite.py"):
     return subprocess.run(command, capture_output=True, text=True, timeout=600 * TIMEOUT_SCALE)
 
 
+@pytest.mark.slow
 def test_cases_print_one_passing_line_each(output_directory):
     labels = ["batch-inserts@200x1", "standby-scans@200x1", "apply-100@200x1", "instance-killed@200x3"]
     options = ["--accounts=1000", "--warmup=0", "--shared-cluster", f"--cluster-options={SMALL_CLUSTER}"]
@@ -27,6 +28,7 @@ def test_cases_print_one_passing_line_each(output_directory):
     assert result.returncode == 0
 
 
+@pytest.mark.slow
 def test_cost_lines_cover_threads_and_streams(output_directory):
     labels = ["read-then-write@100x1", "pipeline@0x1", "mixed@200x1"]
     options = ["--accounts=1000", "--warmup=0", "--shared-cluster", f"--cluster-options={SMALL_CLUSTER}"]

@@ -14,6 +14,7 @@ from harness import Cluster
 from harness.bench import BenchRun
 
 
+@pytest.mark.slow
 def test_4000_connections_are_served(shared_cluster: Cluster) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -158,8 +158,8 @@ class Scenario:
             )
 
     def set_disk_faults(self, site: str, *faults: str) -> None:
-        """Replaces the faults that src/testing/fault_injection/README.md describes. A running storage service applies
-        them in 10 ms.
+        """Replaces the faults that src/testing/fault_injection/README.md describes. A running storage
+        service applies them in 10 ms.
         """
         self.cluster.log_event(f"disk faults of {site}: {faults}")
         new_file = self.cluster.directory / "new.faults"

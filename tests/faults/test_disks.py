@@ -223,6 +223,7 @@ def test_15_write_to_a_damaged_page_names_the_damage(start_scenario):
     assert read_marker(scenario, "b.1") == [(MARKER,)]
 
 
+@pytest.mark.slow
 def test_16_absent_standby_is_sacrificed_past_retention(start_scenario):
     scenario = start_scenario(rate=1000, settings={"redo_retention": "64MiB", **FREQUENT_CHECKPOINTS})
     scenario.run_dev("kill", "c")

@@ -196,6 +196,7 @@ def test_11_standby_that_missed_commits_is_not_promoted(scenario, order):
     scenario.check_promises("a", "bc")
 
 
+@pytest.mark.slow
 def test_13_forced_promotion_loses_exactly_the_reported_tail(scenario, output_directory):
     set_site_links(scenario, "c", "--cut")
     cut_time = time.monotonic()

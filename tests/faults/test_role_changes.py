@@ -135,6 +135,7 @@ def kill_command_at(scenario, site, arguments, point, is_instance_request=False)
     restart_site(scenario, site)
 
 
+@pytest.mark.slow
 def test_18_seed_finishes_after_a_kill_at_each_step(start_scenario):
     scenario = start_scenario(rate=1000, settings={"checkpoint_interval": "2s"})
     # Site c is incomplete at each of these points.
@@ -196,6 +197,7 @@ def test_18_rejoin_finishes_after_a_kill_at_each_step(start_scenario, output_dir
     scenario.check_promises("b", "ac")
 
 
+@pytest.mark.slow
 def test_18_interrupted_rejoin_finishes(start_scenario, output_directory):
     scenario = start_scenario(rate=1000)
     depose_primary(scenario)

@@ -129,6 +129,7 @@ def test_damaged_values_are_repaired_or_named(start_cluster):
         connection.execute("SELECT content FROM documents WHERE row_id = 2")
 
 
+@pytest.mark.slow
 def test_space_returns_after_delete_truncate_and_drop(start_scenario):
     scenario = start_scenario(instance_count=1, settings=SETTINGS)
     cluster = scenario.cluster

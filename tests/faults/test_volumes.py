@@ -87,6 +87,7 @@ def test_storage_never_stays_underneath_its_volume(start_scenario, volume):
     scenario.check_promises("a", "bc")
 
 
+@pytest.mark.slow
 def test_absent_standby_does_not_fill_primary_disk(start_scenario, volume):
     scenario = start_scenario(
         instance_count=1,

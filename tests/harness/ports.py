@@ -9,7 +9,8 @@ from typing import IO, Iterator
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 64
-BLOCK_COUNT = 14
+# Each of 8 jobs can hold a shared cluster, PostgreSQL and two clusters; the sanitizer stages use the rest.
+BLOCK_COUNT = 40
 
 
 def is_port_free(port: int) -> bool:

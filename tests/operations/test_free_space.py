@@ -1,5 +1,7 @@
 """The data files return the space of dropped tables."""
 
+import pytest
+
 from harness import wait_until
 
 ROW_COUNT = 40000
@@ -16,6 +18,7 @@ def load_table(connection, row_count):
         copy.write("".join(f"{entry_id}\t{entry_id:0100}\n" for entry_id in range(row_count)))
 
 
+@pytest.mark.slow
 def test_dropped_table_returns_its_space_and_its_pages_can_be_used_again(start_cluster):
     cluster = start_cluster(instance_count=1, settings={"checkpoint_interval": "500ms"})
     with cluster.connect("a.1") as connection:

@@ -1,3 +1,4 @@
-redoguard_add_component(tree DEPENDS redoguard_protocol TEST_DEPENDS redoguard_tree_testing)
+redoguard_add_component(tree TEST_SHARDS 8
+  DEPENDS redoguard_protocol TEST_DEPENDS redoguard_tree_testing)
 add_library(redoguard_tree_testing STATIC EXCLUDE_FROM_ALL testing/memory_pages.cc)
 target_link_libraries(redoguard_tree_testing PUBLIC redoguard_tree)

@@ -1,7 +1,7 @@
 if(NOT REDOGUARD_TESTS)
   return()
 endif()
-redoguard_add_component(simulation
+redoguard_add_component(simulation TEST_SHARDS 16
   DEPENDS redoguard_simulated_environment redoguard_instance redoguard_operator redoguard_storage redoguard_collector)
 
 execute_process(COMMAND git rev-parse --short HEAD WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
