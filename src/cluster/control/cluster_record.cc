@@ -195,6 +195,8 @@ std::string_view get_promotion_reason_name(PromotionReason reason) {
       return "switchover";
     case PromotionReason::kRestart:
       return "restart";
+    case PromotionReason::kUnknown:
+      break;
   }
   return "unknown";
 }

@@ -13,6 +13,7 @@ enum class PromotionReason : uint8_t {
   kManualFailover,
   kSwitchover,
   kRestart,  // The primary succeeds itself after its storage has restarted, possibly with an old disk.
+  kUnknown,  // An epoch of a superseded fork that a forced promotion brought back. Only its cut was kept.
 };
 
 struct Promotion {

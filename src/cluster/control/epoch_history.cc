@@ -54,7 +54,8 @@ LossStart get_loss_start(const EpochCut& cut) {
 EpochRecord make_forked_epoch(const ClusterConfiguration& own, Epoch epoch) {
   const EpochCut* cut = own.find_cut({epoch.value - 1});
   const LossStart start = cut == nullptr ? LossStart{} : get_loss_start(*cut);
-  return {{.target = own.primary_site, .reason = PromotionReason::kManualFailover}, start.scn, start.time};
+  const std::string primary_site = epoch == own.epoch ? own.primary_site : "";
+  return {{.target = primary_site, .reason = PromotionReason::kUnknown}, start.scn, start.time};
 }
 
 // Makes the target's history that of `record`. The epochs that the target missed stay in the history for the

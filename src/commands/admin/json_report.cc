@@ -57,7 +57,7 @@ Json describe_epoch(const ClusterRecord& record, size_t index) {
   const EpochRecord& epoch = record.history[index];
   const Promotion& promotion = epoch.promotion;
   Json json{{"epoch", record.get_first_epoch().value + index},
-            {"primary", promotion.target},
+            {"primary", make_json(promotion.target)},
             {"reason", get_promotion_reason_name(promotion.reason)},
             {"sites_off", promotion.sites_off},
             {"cut", nullptr},

@@ -143,10 +143,15 @@ std::string format_history_text(const ClusterStatus& status) {
   for (size_t index = 0; status.state.record && index < status.state.record->history.size(); ++index) {
     const EpochRecord& epoch = status.state.record->history[index];
     const Promotion& promotion = epoch.promotion;
+    const uint64_t number = status.state.record->get_first_epoch().value + index;
+    if (promotion.reason == PromotionReason::kUnknown) {
+      text += fmt::format(
+          "epoch {}: restored from a fork by a later forced promotion, which reports the loss\n", number);
+      continue;
+    }
     text +=
-        fmt::format("epoch {}: primary {}, {} at {}\n", status.state.record->get_first_epoch().value + index,
-                    promotion.target, get_promotion_reason_name(promotion.reason),
-                    format_wall_time(promotion.requested_time));
+        fmt::format("epoch {}: primary {}, {} at {}\n", number, promotion.target,
+                    get_promotion_reason_name(promotion.reason), format_wall_time(promotion.requested_time));
     if (index == 0) continue;
     const EpochCut& cut = status.state.record->configuration.cuts[index - 1];
     const auto format_step = [&](WallTime time) {

@@ -155,8 +155,8 @@ std::vector<PermittedLoss> SimulatedOperator::list_reported_losses() const {
     const Promotion& promotion = epoch.promotion;
     const size_t epoch_index = tracker.find_epoch_index(promotion.id);
     ancestor_indexes.insert(epoch_index);
-    // An entry without a target stands for an epoch of which only the identifier is known.
-    if (promotion.is_lossless || promotion.target.empty()) continue;
+    // The forced promotion that restored an epoch of a fork must report its loss too.
+    if (promotion.is_lossless || promotion.reason == PromotionReason::kUnknown) continue;
     if (!sites_accepting_loss_.contains(promotion.target)) {
       throw Violation("data loss without consent: epoch={} site={}", number, promotion.target);
     }

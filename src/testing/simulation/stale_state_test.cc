@@ -106,5 +106,24 @@ TEST(StaleStateTest, AdvisedChoiceBetweenTwoForksReportsTheDroppedOne) {
   });
 }
 
+// The history showed the restored switchover to site b as a manual failover that had lost data.
+TEST(StaleStateTest, EpochRestoredFromAForkIsNotReportedAsAForcedPromotion) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"c"}, false);
+    scenario.run_switchovers(1);
+    scenario.workload.wait_for_commit(3s);
+    set_site_power(scenario, {"a", "b"}, false);
+    set_site_power(scenario, {"c"}, true);
+    force_promotion(scenario, "c", {"a", "b"});
+    scenario.cluster_operator.set_repair_percent(0);
+    set_site_power(scenario, {"a"}, true);
+    scenario.run_for(3s);
+    set_site_power(scenario, {"c"}, false);
+    force_promotion(scenario, "a", {"b", "c"});
+    scenario.cluster_operator.set_repair_percent(100);
+    set_site_power(scenario, {"b", "c"}, true);
+  });
+}
+
 }  // namespace
 }  // namespace redoguard
