@@ -80,9 +80,10 @@ ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
               bind_to_loop([](const std::shared_ptr<PageQuery>& query) { query->on_finished(*query); }),
           .on_page_scn_limit_needed = bind_to_loop(
               [this](Scn scn, bool is_urgent) { checkpointer_.request_page_scn_limit(scn, is_urgent); }),
-          .on_failure = bind_to_loop([this](const std::string& failure) {
+          .on_failure = bind_to_loop([this](const std::string& failure, bool has_newer_page) {
             if (!failure_.empty()) return;
             failure_ = failure;
+            has_newer_page_ = has_newer_page;
             spdlog::critical("apply has stopped: {}", failure);
             callbacks_.on_failure(failure);
           })};
@@ -389,7 +390,8 @@ ApplierStatus ApplySession::get_status() const {
           .applied_size = applied_.record_size,
           .applied_record_count = applied_record_count_,
           .backlog_time = credit_controller_.get_backlog_time(),
-          .failure = std::move(failure)};
+          .failure = std::move(failure),
+          .has_newer_page = has_newer_page_};
 }
 
 }  // namespace redoguard

@@ -112,6 +112,7 @@ class ApplySession {
   TimePoint last_batch_time_;
   std::unique_ptr<Timer> merge_timer_;
   std::string failure_;
+  bool has_newer_page_ = false;  // See ApplierStatus.
 
   uint64_t tick_count_ = 0;
   uint32_t unreported_worker_count_ = 0;  // Of the running collect_write_progress.

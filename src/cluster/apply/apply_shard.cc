@@ -304,9 +304,12 @@ void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, S
   has_failed_ = true;
   const Scn page_scn = cached.page->header.scn;
   const Scn expected_scn = change.header.previous_scn;
-  context_.on_failure(fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}",
-                                  describe_page_mismatch(page_scn, expected_scn, scn), cached.page_id,
-                                  page_scn, expected_scn, scn));
+  const bool has_newer_page = expected_scn < page_scn && page_scn < scn;
+  const char* cause = has_newer_page ? "the primary changed an outdated page"
+                                     : "page SCN mismatch (lost page write or redo of another history)";
+  context_.on_failure(fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}", cause,
+                                  cached.page_id, page_scn, expected_scn, scn),
+                      has_newer_page);
   loader_.mark_damaged(cached);
 }
 

@@ -14,7 +14,7 @@ Task<> RpcPool::fetch_apply_failure(std::string site, SiteStatus& status, Durati
   if (instance == InstanceId{}) co_return;
   const Result<ApplierStatus> applier =
       co_await send_request(site, instance, Service::kApplier, GetApplierStatus{}, timeout);
-  if (applier) status.add_apply_failure(applier->failure);
+  if (applier) status.add_apply_failure(*applier);
 }
 
 Task<Result<SiteStatus>> RpcPool::update_site_record(std::string site, const SiteStatus& status,

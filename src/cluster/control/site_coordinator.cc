@@ -121,7 +121,7 @@ Task<Result<RoleInputs>> SiteCoordinator::fetch_inputs() {
   if (!record || status->is_empty()) {
     co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
   }
-  if (status->storage.view.applier.token == polled_applier_token_) status->add_apply_failure(apply_failure_);
+  if (status->storage.view.applier.token == polled_applier_token_) status->add_apply_failure(applier_status_);
   RoleInputs inputs{*record, site, context_.observer.get_reachable_peers(), context_.observer.list_forks()};
   inputs.statuses.emplace(site, std::move(*status));
   co_return inputs;
@@ -302,7 +302,7 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
                       [this, applier](const Result<ApplierStatus>& status) {
                         if (!status) return;
                         polled_applier_token_ = applier.token;
-                        apply_failure_ = status->failure;
+                        applier_status_ = *status;
                       });
   }
 

@@ -46,7 +46,7 @@ class SiteCoordinator {
   std::string failure_;
   TimePoint maintenance_time_;
   FencingToken polled_applier_token_;
-  std::string apply_failure_;  // Of that applier.
+  ApplierStatus applier_status_;  // Of that applier.
   Alarm alarm_;
   TaskScope tasks_;
 };

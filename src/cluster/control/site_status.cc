@@ -1,11 +1,9 @@
 #include "cluster/control/site_status.h"
 
-#include "common/protocol/applier_messages.h"
-
 namespace redoguard {
 
 bool SiteStatus::has_page_that_primary_lost() const {
-  return get_role() == SiteRole::kStandby && storage.damage.starts_with(kOutdatedPrimaryPageFailure);
+  return get_role() == SiteRole::kStandby && has_newer_page;
 }
 
 std::vector<StreamPosition> SiteStatus::get_tails() const {

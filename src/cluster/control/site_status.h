@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/control/cluster_record.h"
+#include "common/protocol/applier_messages.h"
 
 namespace redoguard {
 
@@ -10,7 +11,8 @@ namespace redoguard {
 struct SiteStatus {
   StorageStatus storage;
   SiteControlState control;
-  Duration round_trip{};  // From the agent that polls the site; 0 if unknown.
+  Duration round_trip{};        // From the agent that polls the site; 0 if unknown.
+  bool has_newer_page = false;  // See ApplierStatus.
 
   [[nodiscard]] SiteRole get_role() const { return storage.view.record.role; }
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {
@@ -29,8 +31,9 @@ struct SiteStatus {
     return get_role() == SiteRole::kPrimary && is_verified() && is_in_epoch_of(record);
   }
   // Only the applier detects a lost page write, so its failure counts as damage of the site's storage.
-  void add_apply_failure(const std::string& failure) {
-    if (storage.damage.empty()) storage.damage = failure;
+  void add_apply_failure(const ApplierStatus& applier) {
+    has_newer_page = applier.has_newer_page;
+    if (storage.damage.empty() || has_newer_page) storage.damage = applier.failure;
   }
   [[nodiscard]] bool has_page_that_primary_lost() const;
   [[nodiscard]] std::vector<StreamPosition> get_tails() const;

@@ -239,7 +239,7 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
   for (auto& [site, status] : state.statuses) {
     const auto& appliers = answers.at(site).appliers;
     const auto applier = appliers.find(status.storage.view.applier.instance);
-    if (applier != appliers.end()) status.add_apply_failure(applier->second.failure);
+    if (applier != appliers.end()) status.add_apply_failure(applier->second);
   }
   ClusterStatus cluster{std::move(state)};
   for (const SiteTopology& site : sites) {

@@ -68,17 +68,6 @@ struct GetCurrentPages {
   std::vector<PageId> page_ids;
 };
 
-// Begins ApplierStatus::failure when a page is newer than the version that the primary changed. The primary's
-// disk has then lost a write, and this site holds the only correct page.
-inline constexpr std::string_view kOutdatedPrimaryPageFailure = "the primary changed an outdated page";
-
-[[nodiscard]] constexpr std::string_view describe_page_mismatch(Scn page_scn, Scn expected_scn,
-                                                                Scn record_scn) {
-  return expected_scn < page_scn && page_scn < record_scn
-             ? kOutdatedPrimaryPageFailure
-             : "page SCN mismatch (lost page write or redo of another history)";
-}
-
 struct ApplierStatus {
   ApplyProgress progress;
   Scn watermark_scn;
@@ -87,6 +76,9 @@ struct ApplierStatus {
   uint64_t applied_record_count = 0;  // Since the role was assigned.
   Duration backlog_time{};            // The estimated time to apply the backlog.
   std::string failure;                // Why apply has stopped; empty if it runs.
+  // The page in `failure` is newer than the version that the primary changed. The primary's disk has then
+  // lost a write, and this site holds the only correct page.
+  bool has_newer_page = false;
   // The oldest snapshot that a reader of this site has registered. Its values must not be deleted.
   Scn oldest_snapshot_scn = kMaxScn;
 };
