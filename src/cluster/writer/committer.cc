@@ -52,6 +52,7 @@ void Committer::commit_internal_run(WriterRun& run) {
 
 void Committer::commit_run(WriterRun& run, Scn scn, uint64_t record_size) {
   run.commit_changes(scn, batch_.frame);
+  for (const PageId page_id : run.get_changed_hints()) ownership_.publish_hint(page_id);
   batch_.last_scn = scn;
   records_size_ += record_size;
 }

@@ -11,10 +11,12 @@ namespace redoguard {
 class Committer {
  public:
   Committer(WriterChannel& channel, uint64_t reference_horizon,
-            TransactionTable<WriterTransaction>& transactions, PageAcquirer& acquirer, AccessSampler& sampler)
+            TransactionTable<WriterTransaction>& transactions, PageOwnership& ownership,
+            PageAcquirer& acquirer, AccessSampler& sampler)
       : channel_(channel),
         reference_horizon_(reference_horizon),
         transactions_(transactions),
+        ownership_(ownership),
         acquirer_(acquirer),
         sampler_(sampler) {}
 
@@ -46,6 +48,7 @@ class Committer {
   WriterChannel& channel_;
   uint64_t reference_horizon_;
   TransactionTable<WriterTransaction>& transactions_;
+  PageOwnership& ownership_;
   PageAcquirer& acquirer_;
   AccessSampler& sampler_;
   RecordBatch batch_;

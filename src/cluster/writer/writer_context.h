@@ -23,7 +23,7 @@ struct WriterContext {
   TransactionTable<WriterTransaction> transactions;
   PageAcquirer acquirer{ownership, transactions};
   AccessSampler sampler{executor};
-  Committer committer{channel, log_settings.reference_horizon, transactions, acquirer, sampler};
+  Committer committer{channel, log_settings.reference_horizon, transactions, ownership, acquirer, sampler};
   TimePoint batch_time;
 };
 

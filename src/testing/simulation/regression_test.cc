@@ -479,5 +479,25 @@ TEST(RegressionTest, SeedEndsWhenItsSourceIsDeposed) {
   });
 }
 
+// Its renewals kept arriving, so it remained a member and kept its roles.
+TEST(RegressionTest, InstanceThatGetsNoAnswersFromStorageIsEvicted) {
+  for (const std::string site : {"a", "b"}) {
+    check_scenario([&](Scenario& scenario) {
+      if (scenario.cluster.list_instances(site).size() == 1) return;
+      scenario.cluster.get_store().disable_anomalies();
+      scenario.run_for(1s);
+      const SiteView view = scenario.cluster_operator.get_status().state.statuses.at(site).storage.view;
+      const Host host{site, view.applier.instance};
+      scenario.environment.get_network().cut_link({site}, host);
+      scenario.run_for(1300ms);
+      for (int count = 0; count < 10; ++count) {
+        EXPECT_TRUE(scenario.workload.wait_for_commit(200ms)) << "site=" << site << " count=" << count;
+        scenario.run_for(300ms);
+      }
+      scenario.environment.get_network().heal_link({site}, host);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace redoguard
