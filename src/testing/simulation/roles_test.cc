@@ -176,5 +176,26 @@ TEST(RolesTest, SwitchoverWaitsForPendingAppends) {
       }});
 }
 
+// Only instance a.2 holds a lease, and the configuration of site b does not list it.
+TEST(RolesTest, PromotionWaitsForTheLeasesOfUnlistedInstances) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster.stop_host({"a", {1}});
+        scenario.run_for(3s);
+        scenario.expect_primary("a", true);
+        set_isolation(scenario, "a", true);
+        scenario.cluster_operator.start_failover("b", {});
+        scenario.run_until_primary("b");
+        scenario.expect_no_writable_instance("a");
+        set_isolation(scenario, "a", false);
+        scenario.cluster.start_host({"a", {1}});
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.sites = {{"a", 2}, {"b", 1}, {"c", 1}};
+        settings.outdated_sites["b"] = {{"a", 1}, {"b", 1}, {"c", 1}};
+      }});
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -70,6 +70,7 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   ClusterSettings settings{{{"a", instance_count},
                             {"b", scheduler.draw_element({instance_count, std::min(instance_count, 2U)})},
                             {"c", scheduler.draw_element({1U, 1U, std::min(instance_count, 2U)})}},
+                           {},
                            StorageSettings::make_small()};
   settings.storage.segment_size = scheduler.draw_element({64, 256, 1024}) * kKibibyte;
   settings.storage.max_spare_redo_size = 8 * settings.storage.segment_size;
@@ -218,7 +219,9 @@ void SimulatedCluster::create_process(Node& node) {
   node.executor = create_sql_executor();
   node.reader = create_sql_reader();
   node.submitter = create_sql_submitter();
-  const InstanceIdentity identity{settings_.sites, node.host.site, node.host.instance};
+  InstanceIdentity identity{settings_.sites, node.host.site, node.host.instance};
+  if (settings_.outdated_sites.contains(identity.site))
+    identity.sites = settings_.outdated_sites.at(identity.site);
   node.instance = std::make_unique<Instance>(process, identity, settings_.instance, *node.executor,
                                              [this](EventLoop& loop) { return store_.create_client(loop); });
   node.collector =

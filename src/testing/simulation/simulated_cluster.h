@@ -14,6 +14,7 @@ namespace redoguard {
 // Drawn per seed, so that small caches, windows and segments make rare paths common.
 struct ClusterSettings {
   std::vector<SiteTopology> sites;  // The first is the primary, the second the synchronous standby.
+  std::map<std::string, std::vector<SiteTopology>> outdated_sites;  // Replaces `sites` on the named sites.
   StorageSettings storage;
   InstanceSettings instance;
   CollectorSettings collector;
