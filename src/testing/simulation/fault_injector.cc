@@ -16,7 +16,7 @@ constexpr Duration kForcedRecoveryDelay = 10s;
 struct FaultInjector::FaultKind {
   std::string name;
   Fault fault;
-  size_t weight;                         // With 0, only a run that names the kind draws it.
+  size_t weight;
   std::optional<bool> allows_disk_loss;  // The value that a run must have.
 };
 
@@ -63,8 +63,8 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"form-outdated-majority", &Self::form_outdated_majority, 2},
       {"restore-old-disks", &Self::restore_old_disks, 3},
       {"restart-standby-during-takeover", &Self::restart_standby_during_takeover, 2},
-      {"check-progress-during-fault", &Self::check_progress_during_fault, 0},
-      {"check-reported-readiness", &Self::check_reported_readiness, 0},
+      {"check-progress-during-fault", &Self::check_progress_during_fault, 3},
+      {"check-reported-readiness", &Self::check_reported_readiness, 2},
   };
   return kKinds;
 }
@@ -98,8 +98,7 @@ FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster
       if (kind.allows_disk_loss == !allows_disk_loss_) continue;
       if (fault_names.empty() ? scheduler_.draw_percent(enabled_percent)
                               : std::ranges::count(fault_names, kind.name) != 0) {
-        enabled_faults_.insert(enabled_faults_.end(),
-                               std::max<size_t>(kind.weight, fault_names.empty() ? 0 : 1), kind.fault);
+        enabled_faults_.insert(enabled_faults_.end(), kind.weight, kind.fault);
       }
     }
   }

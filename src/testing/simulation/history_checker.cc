@@ -68,6 +68,7 @@ class HistoryChecker {
     check_last_writers({.snapshot = {kMaxScn}, .result = final_state_});
     check_monotonic_reads();
     for (const CompletedRead& read : history_.reads) check_read(read);
+    check_current_reads();
     check_serial_order();
     check_real_time_order();
   }
@@ -249,6 +250,52 @@ class HistoryChecker {
       throw Violation("snapshot is no prefix: is_visible={} {} {}", is_visible,
                       describe_attempt(history_.attempts[payment.row.attempt_index]), describe_read(read));
     }
+  }
+
+  // Previews and short reads have no snapshot SCN. What they return must survive, and must include every
+  // payment that a client had seen when they started.
+  void check_current_reads() {
+    std::vector<std::pair<const CommitAttempt*, const OrderedPayment*>> missed_payments;
+    for (const CommitAttempt& attempt : history_.attempts) {
+      const Program::Kind kind = attempt.program.kind;
+      if ((kind != Program::Kind::kLookUp && kind != Program::Kind::kReserveAccounts) ||
+          is_reported_lost(attempt.epoch_index, kMaxScn)) {
+        continue;
+      }
+      for (const OrderedPayment* payment : observe_current_read(attempt))
+        missed_payments.emplace_back(&attempt, payment);
+    }
+    std::map<const OrderedPayment*, Duration> seen_times;
+    for (const auto& [id, payment] : payments_) {
+      const CommitAttempt& attempt = history_.attempts[payment.row.attempt_index];
+      seen_times[&payment] = is_kept_commit(attempt) ? attempt.end_time : Duration::max();
+    }
+    for (const auto& [time, payment] : visible_payments_)
+      seen_times[payment] = std::min(seen_times[payment], time);
+    for (const auto& [attempt, payment] : missed_payments) {
+      if (seen_times[payment] >= attempt->start_time) continue;
+      throw Violation("stale read of current pages: missed_payment={:x} {}", payment->row.payment.id,
+                      describe_attempt(*attempt));
+    }
+  }
+
+  // Returns the payments that follow the rows which `attempt` has read.
+  std::vector<const OrderedPayment*> observe_current_read(const CommitAttempt& attempt) {
+    std::vector<const OrderedPayment*> missed_payments;
+    for (const auto& [account, row] : attempt.output.accounts) {
+      const std::vector<AccountVersion>& versions = versions_[account];
+      if (row.version >= versions.size() || versions[row.version].row != row)
+        throw Violation("read returned lost data: account={} {}", account, describe_attempt(attempt));
+      if (row.version > 0) visible_payments_.emplace_back(attempt.end_time, versions[row.version].payment);
+      if (row.version + 1 < versions.size()) missed_payments.push_back(versions[row.version + 1].payment);
+    }
+    for (const auto& [id, row] : attempt.output.payments) {
+      if (row && !has_survived(*row))
+        throw Violation("read returned lost data: {}", describe_attempt(attempt));
+      if (row) visible_payments_.emplace_back(attempt.end_time, &payments_.at(id));
+      if (!row && payments_.contains(id)) missed_payments.push_back(&payments_.at(id));
+    }
+    return missed_payments;
   }
 
   void check_serial_order() const {

@@ -159,5 +159,20 @@ TEST_F(HistoryCheckerTest, DetectsAnUnderstatedLag) {
   expect_violation("reported lag is too small");
 }
 
+TEST_F(HistoryCheckerTest, DetectsAShortReadThatIsStaleOrShowsLostData) {
+  CommitAttempt& lookup = history_.attempts.emplace_back(CommitAttempt{.program = {Program::Kind::kLookUp},
+                                                                       .start_time = 3s,
+                                                                       .end_time = 5s,
+                                                                       .outcome = CommitOutcome::kRolledBack,
+                                                                       .output = make_state(2)});
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  lookup.start_time = 4s;
+  expect_violation("stale read of current pages");
+  lookup.output = make_state(3);
+  history_.attempts[2].outcome = CommitOutcome::kUnknown;
+  final_state_ = make_state(2);
+  expect_violation("read returned lost data");
+}
+
 }  // namespace
 }  // namespace redoguard

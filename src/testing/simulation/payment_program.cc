@@ -101,6 +101,8 @@ std::vector<SqlStatement> make_payment_statements(const Program& program) {
             make_message(program.attempt_index, program.message_size)}}};
 }
 
+Query make_lookup_query(const Payment& payment) { return {{payment.source}, {payment.id}}; }
+
 std::vector<SqlStatement> make_program_statements(const Program& program) {
   const Payment& payment = program.payment;
   const uint64_t scratch_end =
@@ -116,6 +118,8 @@ std::vector<SqlStatement> make_program_statements(const Program& program) {
       break;
     case Kind::kPay:
       return make_payment_statements(program);
+    case Kind::kLookUp:
+      return make_statements(make_lookup_query(payment));
     case Kind::kReplaceMessage:
       return {{"UPDATE payments SET last_writer = $2, message_size = $3, message = $4 WHERE id = $1",
                {payment.id, program.attempt_index, program.message_size,
@@ -202,10 +206,12 @@ SqlTransaction make_transaction(const Program& program) {
   const bool is_preview = program.kind == Kind::kReserveAccounts;
   const bool follows_preview = program.kind == Kind::kPay && program.argument != 0;
   return {make_program_statements(program), 1 + (follows_preview ? program.argument : program.attempt_index),
-          is_preview, is_preview || follows_preview};
+          is_preview, is_preview || follows_preview, program.kind == Kind::kLookUp};
 }
 
 QueryResult parse_program_result(const Program& program, const SqlResult& sql_result) {
+  if (program.kind == Kind::kLookUp)
+    return parse_query_result(make_lookup_query(program.payment), sql_result);
   QueryResult result = parse_rows(sql_result);
   if (program.kind == Kind::kAudit && result.error.empty()) {
     result.error = check_audit(sql_result.statement_rows);

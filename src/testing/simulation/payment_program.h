@@ -47,6 +47,7 @@ struct Program {
     kCreateSchema,     // `argument` is the number of accounts.
     kReserveAccounts,  // The preview of `payment`.
     kPay,              // `argument` is the attempt of its preview, or 0.
+    kLookUp,           // A short read of `payment` and its source account.
     kReplaceMessage,
     kDeletePayment,  // `argument` is the attempt that inserted it.
     kWriteScratch,   // `argument` is the row, or kScratchBatch.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/log/messages.h"
 #include "common/base/check.h"
 #include "common/protocol/failure_timing.h"
 #include "query/tree/page_allocator.h"
@@ -39,6 +40,9 @@ class Simulation {
         faults_(environment_, cluster_, operator_, workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
+    environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
+      has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
+    });
     environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
                                    scheduler_.draw_element({1ms, 20ms}));
   }
@@ -77,6 +81,7 @@ class Simulation {
     check_history(history_, *final_state);
     cluster_.get_epoch_tracker().check_scn_ranges();
     operator_.check_rewinds();
+    log_coverage();
   }
 
   void describe_run(SimulationResult& result) const {
@@ -207,6 +212,21 @@ class Simulation {
     return false;
   }
 
+  // The branch counts include only what is logged.
+  void log_coverage() const {
+    const auto is_answered_lookup = [](const CommitAttempt& attempt) {
+      return attempt.program.kind == Program::Kind::kLookUp && attempt.outcome == CommitOutcome::kRolledBack;
+    };
+    const auto has_deleted_values = [](const auto& entry) {
+      return entry.second.storage.deletion_scn > entry.second.storage.page_deletion_scn;
+    };
+    if (has_forwarded_programs_) spdlog::info("the run forwarded programs");
+    if (std::ranges::any_of(history_.attempts, is_answered_lookup))
+      spdlog::info("the run answered short reads");
+    if (std::ranges::any_of(operator_.get_status().state.statuses, has_deleted_values))
+      spdlog::info("the run deleted values");
+  }
+
   // The operator seeds a site that reports damage, which would hide a false report.
   void check_damage_reports() {
     const auto has_lost_write = [&](const std::string& site) {
@@ -276,6 +296,7 @@ class Simulation {
   FaultInjector faults_;
   RpcPool clients_;
   Scn final_scn_;
+  bool has_forwarded_programs_ = false;
   std::optional<std::vector<PageRange>> free_extent_pages_;  // Of the final state.
 };
 

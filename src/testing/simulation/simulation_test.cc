@@ -18,15 +18,31 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
     for (const BranchCount& branch : result.branch_counts) branch_counts[branch.name] += branch.count;
     return true;
   });
-  for (const char* name :
-       {"operator failover finished", "operator forced failover finished", "operator switchover finished",
-        "operator rejoin finished", "operator seed finished", "starting an automatic failover",
-        "rewinding a site", "shipping route changed", "member evicted because it stopped renewing its lease",
-        "storage terminated", "fault at a protocol step", "fault old disk", "fault empty disk",
-        "fault flipped bit", "fault old disks", "fault lost city", "fault missed epoch",
-        "fault outdated majority",
-
-        "an applier reads the handoff log"}) {
+  for (const char* name : {"operator failover finished",
+                           "operator forced failover finished",
+                           "operator switchover finished",
+                           "operator rejoin finished",
+                           "operator seed finished",
+                           "starting an automatic failover",
+                           "rewinding a site",
+                           "shipping route changed",
+                           "member evicted because it stopped renewing its lease",
+                           "storage terminated",
+                           "fault at a protocol step",
+                           "fault old disk",
+                           "fault empty disk",
+                           "fault flipped bit",
+                           "fault old disks",
+                           "fault lost city",
+                           "fault missed epoch",
+                           "fault outdated majority",
+                           "fault with required progress",
+                           "an applier reads the handoff log",
+                           "the run forwarded programs",
+                           "the run answered short reads",
+                           "the run deleted values",
+                           "relocating values",
+                           "deleting unused pages"}) {
     EXPECT_GT(branch_counts[name], 0) << name;
   }
 }

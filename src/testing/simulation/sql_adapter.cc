@@ -66,16 +66,18 @@ struct PendingTransaction {
   ReservationRequest reservation;
   RequestSender send_request;
   CommitCallback callback;
+  bool is_short_read = false;
   ProgramBuilder builder{64 * kMebibyte};
   ProgramSubmission submission{*cache, builder, reservation.priority, 0};
 };
 
 void send_next_request(const std::shared_ptr<PendingTransaction>& pending) {
-  pending->send_request(pending->submission.build_request(pending->reservation, [] {}),
-                        [pending](CommitResult result) {
-                          pending->submission.handle_result(result) ? send_next_request(pending)
-                                                                    : pending->callback(std::move(result));
-                        });
+  CommitRequest request = pending->submission.build_request(pending->reservation, [] {});
+  request.placement.is_short_read = pending->is_short_read;
+  pending->send_request(std::move(request), [pending](CommitResult result) {
+    pending->submission.handle_result(result) ? send_next_request(pending)
+                                              : pending->callback(std::move(result));
+  });
 }
 
 }  // namespace
@@ -90,11 +92,12 @@ SqlSubmitter create_sql_submitter() {
         .kind = transaction.is_preview ? ProgramKind::kPreview : ProgramKind::kCommit,
         .has_reservations = transaction.has_reservations,
         .is_retry = transaction.has_reservations,
+        .ignores_reservations = transaction.is_short_read,
         .owner_id = transaction.owner_id,
         .priority = time,
         .duration = kReservationDuration};
-    const std::shared_ptr<PendingTransaction> pending(
-        new PendingTransaction{cache, reservation, std::move(send_request), std::move(callback)});
+    const std::shared_ptr<PendingTransaction> pending(new PendingTransaction{
+        cache, reservation, std::move(send_request), std::move(callback), transaction.is_short_read});
     ProgramBuilder& builder = pending->builder;
     for (const SqlStatement& statement : transaction.statements) {
       builder.add_statement({.reserves_rows = transaction.is_preview,

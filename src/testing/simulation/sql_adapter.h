@@ -18,6 +18,7 @@ struct SqlTransaction {
   uint64_t owner_id = 0;          // Shared by a preview and its commit.
   bool is_preview = false;        // Reserves the rows that it reads, and rolls back.
   bool has_reservations = false;  // It is or follows a preview.
+  bool is_short_read = false;
 };
 
 using SqlRow = std::vector<std::string>;  // In text format.

@@ -64,6 +64,8 @@ void Workload::submit_program(const Host& host, Program program,
         attempt.output = parse_program_result(attempt.program, sql_result);
       }
     }
+    if (has_output && attempt.program.kind == Program::Kind::kLookUp)
+      attempt.outcome = CommitOutcome::kRolledBack;
     if (attempt.outcome == CommitOutcome::kCommitted) {
       for (const auto& [account, row] : attempt.output.accounts) account_versions_[account] = row.version;
     }
@@ -235,6 +237,8 @@ void Workload::submit_write(Client& client, uint64_t step, const Host& host, con
 void Workload::start_read(Client& client) {
   const std::optional<Host> host = draw_host(client.index, false);
   if (!host) return;
+  if (!payments_.empty() && get_access_mode(*host) == AccessMode::kReadWrite && scheduler_.draw_percent(30))
+    return submit_write(client, client.step, *host, {Program::Kind::kLookUp, draw_recent_payment()});
   submit_query(*host, draw_query(),
                [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); });
 }
@@ -260,14 +264,18 @@ uint32_t Workload::draw_account(uint64_t client_index) {
   return client_index % clients_.size() * kAccountsPerClient + scheduler_.draw_below(kAccountsPerClient);
 }
 
+Payment Workload::draw_recent_payment() {
+  const size_t age =
+      scheduler_.draw_below(std::min<size_t>(payments_.size(), scheduler_.draw_element({8, 500})));
+  return payments_[payments_.size() - 1 - age];
+}
+
 Query Workload::draw_query() {
   Query query{.scans_accounts = scheduler_.draw_percent(15),
               .scans_payments = scheduler_.draw_percent(1),
               .scans_scratch = scheduler_.draw_percent(scratch_percent_)};
   for (size_t count = 1 + scheduler_.draw_below(3); count > 0 && !payments_.empty(); --count) {
-    const size_t age =
-        scheduler_.draw_below(std::min<size_t>(payments_.size(), scheduler_.draw_element({8, 500})));
-    const Payment& payment = payments_[payments_.size() - 1 - age];
+    const Payment payment = draw_recent_payment();
     if (scheduler_.draw_percent(50)) query.payment_ids.push_back(payment.id);
     if (scheduler_.draw_percent(60)) query.accounts.push_back(payment.source);
   }

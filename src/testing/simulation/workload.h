@@ -47,6 +47,7 @@ class Workload {
   uint32_t draw_message_size();
   // Replaces the message of a payment, or deletes it.
   Program draw_revision();
+  Payment draw_recent_payment();
   Query draw_query();
 
   Scheduler& scheduler_;
