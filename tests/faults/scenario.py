@@ -253,7 +253,10 @@ class Scenario:
         )
         violations = check_combined_history(self.history, record, report, self.expectations)
         assert not violations, format_violations(violations)
-        self.run_command("verify", "--sites", ",".join(primary + standbys))
+        # Any further site that is available must be identical too.
+        exit_status, output = self.run_command("verify", check=False)
+        assert exit_status == 0 or "not every site was compared" in output
+        assert not [site for site in primary + standbys if f"skipping site {site}" in output]
 
 
 @contextlib.contextmanager
