@@ -57,11 +57,12 @@ struct ReservePages {
   Duration lifetime{};
 };
 
-// To all, repeatedly, while a sliced run waits for the page.
+// To all, whenever the sender's sliced run starts to wait for another page. It replaces the sender's previous
+// demand.
 struct DemandPage {
   static constexpr uint16_t kType = 316;
   PeerHeader header;
-  PageId page_id;
+  std::optional<PageId> page_id;  // Absent if the wait has ended.
   RunPriority priority;
 };
 

@@ -53,6 +53,7 @@ void PrimaryWriter::process_batch() {
     schedule_batch();
   }
   context_.committer.publish_results();
+  sliced_runner_.process_demands();
   context_.ownership.send_pages(
       is_mutation_enabled(Mutation::kTransferBeforeAccepted) ? kMaxScn : input_.control.accepted_scn);
   context_.ownership.send_page_loads();
@@ -79,7 +80,7 @@ void PrimaryWriter::apply_input() {
 
 void PrimaryWriter::change_membership() {
   view_ = input_.control.view;
-  sliced_runner_.abort_run();
+  sliced_runner_.change_membership();
   context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
     // The coordinator may change.
     if (transaction.state == ExecutionState::kAwaitingReservation) return reservations_.end_wait(transaction);
@@ -147,7 +148,6 @@ void PrimaryWriter::process_tick() {
   tick_timer_->start_after(context_.log_settings.tick_interval);
   const TimePoint now = context_.loop.get_time();
   context_.links.maintain_links(now);
-  sliced_runner_.demand_awaited_page();
   publish_report();
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + context_.log_settings.gossip_interval;

@@ -62,7 +62,7 @@ template <typename T>
 void PrimaryWriter::process_message(const T& message) {
   if (!context_.links.accept_header(message.header)) return;
   if constexpr (std::is_same_v<T, DemandPage>) {
-    sliced_runner_.process_demand(message);
+    sliced_runner_.record_demand(message);
   } else if constexpr (std::is_same_v<T, ReservePages>) {
     reservations_.record_reserved_pages(message);
   } else {

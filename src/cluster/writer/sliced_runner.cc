@@ -82,23 +82,37 @@ void SlicedRunner::unblock_transactions() {
   }
 }
 
-void SlicedRunner::demand_awaited_page() {
-  if (const std::optional<PageId> page_id = run_ ? run_->get_requested_page() : std::nullopt)
-    context_.links.broadcast_message(
-        DemandPage{.page_id = *page_id, .priority = *get_transaction().priority});
+void SlicedRunner::change_membership() {
+  abort_run();
+  own_demand_ = {};
+  demands_ = {};
 }
 
-void SlicedRunner::process_demand(const DemandPage& demand) {
-  const WriterPage* page = context_.ownership.find_page(demand.page_id);
+void SlicedRunner::process_demands() {
+  for (const DemandPage& demand : demands_) {
+    if (demand.page_id) yield_page(*demand.page_id, demand.priority);
+  }
+  const std::optional<PageId> page_id = run_ ? run_->get_requested_page() : std::nullopt;
+  const RunPriority priority = page_id ? *get_transaction().priority : RunPriority{};
+  if (page_id == own_demand_.page_id && priority == own_demand_.priority) return;
+  own_demand_ = {.page_id = page_id, .priority = priority};
+  context_.links.broadcast_message(own_demand_);
+}
+
+void SlicedRunner::yield_page(PageId page_id, RunPriority priority) {
+  const WriterPage* page = context_.ownership.find_page(page_id);
   if (page == nullptr || page->successor == InstanceId{} || page->pin_count == 0) return;
+  const auto pin_count = page->pin_count;
   context_.acquirer.revoke_pins(*page);
+  if (page->pin_count != pin_count) context_.schedule_batch();
   if (page->pin_count == 0) return;
-  REDOGUARD_CHECK(run_, "page_id={} pin_count={}", page->page_id, page->pin_count);
+  REDOGUARD_CHECK(run_, "page_id={} pin_count={}", page_id, page->pin_count);
   WriterTransaction& transaction = get_transaction();
-  if (!run_->get_requested_page() || *transaction.priority < demand.priority) return;
+  if (!run_->get_requested_page() || *transaction.priority < priority) return;
   abort_run();
   // The next run starts only after the older one has released the page.
-  transaction.needed_pages = {demand.page_id};
+  transaction.needed_pages = {page_id};
+  context_.schedule_batch();
 }
 
 }  // namespace redoguard

@@ -21,9 +21,12 @@ class SlicedRunner {
   // Rolls back the run, if there is one, and makes its transaction ready.
   void abort_run();
 
-  // Call it every tick.
-  void demand_awaited_page();
-  void process_demand(const DemandPage& demand);
+  void record_demand(const DemandPage& demand) { demands_[get_own_stream(demand.header.sender)] = demand; }
+  // Sends the run's demand and yields to those of the other instances. Call it after every batch, because a
+  // new wait on any instance can complete a cycle.
+  void process_demands();
+  // Also aborts the run.
+  void change_membership();
   // Requires a run.
   [[nodiscard]] WriterTransaction& get_transaction() {
     return *context_.transactions.find_first(ExecutionState::kInSlicedRun);
@@ -34,12 +37,15 @@ class SlicedRunner {
   void extend_deadlines();
   void finish_run();
   void unblock_transactions();
+  void yield_page(PageId page_id, RunPriority priority);
 
   WriterContext& context_;
   ShortRun& short_run_;
   ReservationWaits& reservations_;
   std::unique_ptr<SlicedRun> run_;
   TimePoint next_extension_time_;
+  DemandPage own_demand_;
+  std::array<DemandPage, kMaxStreamCount> demands_;  // By the sender's own stream.
 };
 
 }  // namespace redoguard
