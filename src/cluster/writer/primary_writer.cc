@@ -130,6 +130,8 @@ void PrimaryWriter::end_transaction(WriterTransaction& transaction, std::optiona
 }
 
 void PrimaryWriter::process_page_arrival(WriterPage& page) {
+  // An evicted instance that has not noticed yet can load a page that the remaining members have changed.
+  channel_->get_clock().advance_to(page.content->header.scn);
   if (page.is_awaited_by_sliced_run) ++page.pin_count;
   page.is_awaited_by_sliced_run = false;
   context_.acquirer.process_arrival(page);

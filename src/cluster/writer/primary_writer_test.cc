@@ -290,6 +290,26 @@ TEST_F(PrimaryWriterTest, SlicedRunsThatLockPagesInOppositeOrdersBothCommit) {
   expect_serial_results();
 }
 
+TEST_F(PrimaryWriterTest, CommitFollowsALoadedPageThatIsNewerThanTheClock) {
+  constexpr Scn kPageScn{1'000'000};
+  start_writers(1);
+  for (auto& [page_id, page] : stored_pages_) page.header.scn = kPageScn;
+  send_new_membership();
+  EXPECT_GT(run_query(make_insert('t', 0, 1)).result->scn, kPageScn);
+}
+
+TEST_F(PrimaryWriterTest, SplitSendsTheParentToTheOtherInstances) {
+  start_writers(2);
+  size_t hint_count = 0;
+  environment_.get_network().add_observer([&](const Host&, const Host&, const Message& message) {
+    if (message.type == ReplaceHint::kType) ++hint_count;
+  });
+  run_query(make_insert('t', 0, 1000));
+  run_query("SELECT count(*) FROM t");
+  environment_.get_scheduler().run_for(100ms);
+  EXPECT_GT(hint_count, 0);
+}
+
 TEST_F(PrimaryWriterTest, MemoryLimitCountsChangedPagesAndNotScannedOnes) {
   settings_.cache_size = 16 * kPageSize;
   settings_.max_run_memory_size = 64 * kPageSize;
