@@ -46,6 +46,18 @@ def get_thread_latencies(scenario, thread, since):
     ]
 
 
+def runs_private_payments(scenario, number):
+    """Whether the next 30 payments between the own accounts of instance `number` are in its redo thread."""
+    since = time.monotonic()
+    scenario.wait_for_commits(f"a.{number}", count=30, is_shared=False)
+    writer = scenario.recorder.get_writer(f"a.{number}", is_shared=False)
+    return all(
+        payment.scn % MAX_THREAD_COUNT == number - 1
+        for payment in scenario.get_acknowledged("a", since=since)
+        if payment.writer == writer and payment.scn is not None
+    )
+
+
 def test_01_late_link_is_routed_around(scenario):
     initial_sizes = get_resident_sizes(scenario)
     for round_trip, duration in (("300ms", 2), ("30s", 35)):
@@ -66,6 +78,8 @@ def test_01_late_link_is_routed_around(scenario):
 
 def test_02_failover_with_unassisted_late_link_loses_nothing(start_scenario):
     scenario = start_scenario(settings=UNASSISTED)
+    # While the payment table has only a few leaves, all payments conflict and run on one instance.
+    wait_until(lambda: runs_private_payments(scenario, 4), "a.4 to run its own payments")
     scenario.run_dev("link", "a.4", "b", "--rtt", "300ms")
     since = time.monotonic()
     assert_not_delayed(scenario, ["a.1", "a.2", "a.3"], is_shared=False)

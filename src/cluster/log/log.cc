@@ -97,7 +97,7 @@ CommitResult Log::get_refusal() const {
 }
 
 void Log::submit_commit(CommitRequest request, CommitCallback callback) {
-  if (request.placement.is_short_read) {
+  if (request.placement.is_short_read || request.placement.has_reservations) {
     short_reads_.add_request(std::move(request), std::move(callback));
     return signal_.notify_loop_urgently();
   }

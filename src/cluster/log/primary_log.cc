@@ -167,7 +167,10 @@ bool PrimaryLog::run_round(const Admission& admission) {
   WriterOutput output = dependencies_.channel->take_output(needs_new_scn);
   // The time of a frame claims that all commits which were acknowledged by then are at or below its SCN.
   const ClockReading& covered = reading.scn <= output.sealable_scn ? reading : previous_reading_;
-  streams_.set_leased_time(covered.scn <= output.sealable_scn ? covered.leased_time : WallTime{});
+  // Around a large record, frames end below sealable_scn.
+  const bool is_time_valid =
+      covered.scn <= output.sealable_scn && std::ranges::none_of(output.batches, &RecordBatch::is_large);
+  streams_.set_leased_time(is_time_valid ? covered.leased_time : WallTime{});
   previous_reading_ = reading;
   process_report(output.report);
   routes_.add_samples(std::move(output.samples));
@@ -258,12 +261,7 @@ void PrimaryLog::release_replies() {
   const InstanceState& state = context_.state;
   const ReplyWindow window{state.evicted_lease_deadline,
                            std::min(state.membership_deadline, state.write_lease_deadline)};
-  ScnVector protected_vector = context_.protection.get_protected_vector();
-  if (is_mutation_enabled(Mutation::kAssumeOtherStreamsDurable) &&
-      !context_.get_configuration().requires_standby()) {
-    protected_vector = ScnVector::make_uniform(kMaxScn, kMaxStreamCount);
-    protected_vector[context_.own_stream] = context_.protection.get_protected_vector()[context_.own_stream];
-  }
+  const ScnVector& protected_vector = context_.protection.get_protected_vector();
   // A published SCN needs no confirmation: every stream's writer has already sealed a frame at or above it.
   dependencies_.read_gate.update_limits(protected_vector, window);
   if (window.contains(context_.loop.get_time())) replies_.release_replies(protected_vector);

@@ -11,7 +11,7 @@ struct LogSettings {
   Duration gossip_interval = failure_timing::kWriterGossipInterval;
   // Under load, the log takes new requests and seals a frame once in this time. Each frame costs every site
   // messages, wake-ups and padding, whatever its size.
-  Duration round_interval = 400us;
+  Duration round_interval = 700us;
   // The longest time between two frames of a stream. It bounds how early the time of a loss report can be.
   Duration heartbeat_interval = 600ms;
   // How long a stream without records stays behind the clock: while the site has readers, which wait for its

@@ -13,7 +13,9 @@ constexpr double kMinNewAccessFraction = 0.125;
 // Costs per run, where 1 is that of executing all runs on one instance.
 constexpr double kTransferCost = 8;  // If all its leaves come from another instance.
 constexpr double kForwardingCost = 0.3;
+// A plan must save this much for each run that it moves, and move more than a few sampled ones.
 constexpr double kMinCostReduction = 0.2;
+constexpr double kMinMovedFraction = 0.03;
 
 // Used pages per instance.
 class InstanceLoads {
@@ -44,6 +46,11 @@ struct SampledWorkload {
   [[nodiscard]] InstanceId get_executor(const RouteTable& routes, size_t sample_index) const {
     return select_executor(routes, samples[sample_index].key, samples[sample_index].origin, instances);
   }
+  // Whether the run would execute on the instance that has the route of this leaf.
+  [[nodiscard]] bool is_local(const RouteTable& routes, const LeafAccess& access) const {
+    const KeyRoute* route = find_route(routes, access.leaf);
+    return route != nullptr && route->instance == get_executor(routes, access.sample_index);
+  }
 };
 
 // The cost of the samples from `first_index` on. An access counts as a transfer if the preceding one in key
@@ -63,12 +70,28 @@ double estimate_cost(const SampledWorkload& workload, const RouteTable& routes, 
     originated.add_load(sample.origin, load);
     if (executor != sample.origin) cost += kForwardingCost * load;
     if (previous != nullptr && previous->leaf.tree_stamp == access.leaf.tree_stamp &&
-        workload.get_executor(routes, previous->sample_index) != executor) {
+        workload.get_executor(routes, previous->sample_index) != executor &&
+        (!workload.is_local(routes, access) || !workload.is_local(routes, *previous))) {
       cost += kTransferCost * load;
     }
   }
   // Sessions cost more than runs, so an instance can execute as much as it originates.
   return (cost + std::max(executed.get_maximum(), originated.get_maximum())) / executed.get_total();
+}
+
+bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate,
+                    const RouteTable& current_routes, size_t first_index) {
+  double total_load = 0;
+  double moved_load = 0;
+  for (size_t index = first_index; index < workload.samples.size(); ++index) {
+    total_load += workload.samples[index].page_count;
+    if (workload.get_executor(candidate, index) != workload.get_executor(current_routes, index))
+      moved_load += workload.samples[index].page_count;
+  }
+  const double moved_fraction = moved_load / total_load;
+  return moved_fraction >= kMinMovedFraction &&
+         estimate_cost(workload, candidate, first_index) + kMinCostReduction * moved_fraction <
+             estimate_cost(workload, current_routes, first_index);
 }
 
 // Returns the instance of each group. The largest group chooses first.
@@ -87,7 +110,8 @@ std::vector<InstanceId> assign_groups(const SampledWorkload& workload, const Row
     const AccessSample& sample = workload.samples[index];
     GroupLoad& load = loads[groups.sample_groups[index]];
     load.executed.add_load(workload.get_executor(current_routes, index), sample.page_count);
-    load.originated.add_load(sample.origin, sample.page_count);
+    // Unweighted, or a bulk load through one instance would decide where the later transactions run.
+    load.originated.add_load(sample.origin, 1);
     load.needs_coordinator |= sample.key.needs_coordinator;
     total_load += sample.page_count;
   }
@@ -156,10 +180,8 @@ std::optional<RouteTable> RoutePlanner::plan_routes(const RouteTable& current_ro
   std::ranges::sort(workload.accesses);
 
   const size_t first_new_index = std::exchange(fitted_sample_count_, samples_.size());
-  if (candidate_ && estimate_cost(workload, *candidate_, first_new_index) + kMinCostReduction <
-                        estimate_cost(workload, current_routes, first_new_index)) {
+  if (candidate_ && is_improvement(workload, *candidate_, current_routes, first_new_index))
     return std::exchange(candidate_, std::nullopt);
-  }
   candidate_ = fit_routes(workload, current_routes);
   return std::nullopt;
 }

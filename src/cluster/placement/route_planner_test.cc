@@ -131,6 +131,14 @@ TEST_P(RoutePlannerTest, WorkFollowsTheOnlyOrigin) {
   expect_single_executor({3}, draw_sample);
 }
 
+TEST_P(RoutePlannerTest, SmallGroupReturnsToItsOriginWhenItsConflictEnds) {
+  run_workload(1s, [this] { return draw_payment(draw_origin(), random_() % 2, random_() % 2); });
+  const auto draw_private_sample = [this] { return draw_payment({4}, 1, 1); };
+  run_workload(
+      10s, [&] { return random_() % 10 == 0 ? draw_private_sample() : draw_payment(draw_origin(), 0, 0); });
+  expect_single_executor({4}, draw_private_sample);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RoutePlannerTest, testing::Range<uint32_t>(0, 8));
 
 }  // namespace

@@ -112,12 +112,18 @@ RowGroups find_row_groups(std::span<const LeafAccess> accesses, size_t sample_co
   const size_t segment_access_count = std::max(kMinSegmentAccessCount, accesses.size() / kMaxSegmentCount);
   SegmentGraph graph;
   std::vector<std::vector<size_t>> sample_segments(sample_count);
-  for (size_t index = 0; index < accesses.size(); ++index) {
-    if (starts_tree(accesses, index) || (graph.get_last_access_count() >= segment_access_count &&
-                                         accesses[index].leaf != accesses[index - 1].leaf)) {
+  bool follows_hot_leaf = false;
+  for (size_t index = 0; index < accesses.size();) {
+    const size_t end =
+        std::ranges::upper_bound(accesses, accesses[index].leaf, {}, &LeafAccess::leaf) - accesses.begin();
+    // A hot leaf has enough links to be judged without its neighbors.
+    const bool is_hot_leaf = end - index >= kMinSegmentAccessCount;
+    if (starts_tree(accesses, index) || is_hot_leaf || follows_hot_leaf ||
+        graph.get_last_access_count() >= segment_access_count) {
       graph.add_segment();
     }
-    sample_segments[accesses[index].sample_index].push_back(graph.add_access());
+    follows_hot_leaf = is_hot_leaf;
+    for (; index < end; ++index) sample_segments[accesses[index].sample_index].push_back(graph.add_access());
   }
   for (const std::vector<size_t>& segments : sample_segments) {
     for (size_t index = 0; index < segments.size(); ++index)

@@ -19,6 +19,8 @@ void AccessSampler::add_sample(const TaskHeader& task, std::span<WriterPage* con
       sample.leaves.push_back(*leaf);
   }
   if (sample.leaves.empty()) return;
+  // A single page would not show which ranges belong together.
+  if (pages.size() == 1 && sample.key.position.tree_stamp != 0) sample.leaves.push_back(sample.key.position);
   samples_.push_back(std::move(sample));
   // The rate has risen since the previous interval.
   if (samples_.size() > kSamplesPerInterval) pages_per_sample_ = interval_page_count_ / kSamplesPerInterval;

@@ -60,7 +60,9 @@ void Committer::commit_run(WriterRun& run, Scn scn, uint64_t record_size) {
 void Committer::add_result(WriterTransaction& transaction, ResultHeader result, ByteSpan output) {
   result.id = transaction.task.header.id;
   result.size = static_cast<uint32_t>(output.size());
-  const bool is_read = transaction.task.header.kind == TaskKind::kShortRead && result.scn == Scn{};
+  const TaskHeader& task = transaction.task.header;
+  const bool is_read =
+      (task.kind == TaskKind::kShortRead || task.routing_key.needs_coordinator) && result.scn == Scn{};
   (is_read ? reads_.results : batch_.results).push_back(result);
   (is_read ? reads_.outputs : batch_.outputs) += output;
   acquirer_.release_pages(transaction);

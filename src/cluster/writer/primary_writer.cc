@@ -5,6 +5,7 @@ namespace {
 
 // After this many batches of short runs, the loop runs one slice and serves its connections.
 constexpr size_t kMaxConsecutiveBatchCount = 4;
+constexpr size_t kMinSampledWaitPageCount = 16;
 
 WriterInput take_first_input(WriterChannel& channel) {
   WriterInput input;
@@ -134,6 +135,10 @@ void PrimaryWriter::process_page_arrival(WriterPage& page) {
   channel_->get_clock().advance_to(page.content->header.scn);
   if (page.is_awaited_by_sliced_run) ++page.pin_count;
   page.is_awaited_by_sliced_run = false;
+  // Large transactions that compete for pages rarely finish, so the planner must learn of them while they
+  // wait.
+  if (!page.waiters.empty() && page.waiters.front().needed_pages.size() >= kMinSampledWaitPageCount)
+    context_.sampler.record_run(page.waiters.front().task.header, std::array{&page});
   context_.acquirer.process_arrival(page);
   schedule_batch();
 }

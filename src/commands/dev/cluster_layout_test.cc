@@ -44,8 +44,8 @@ TEST(ClusterLayoutTest, DedicatesCoresOnlyOnALargeMachine) {
   const CorePlan plan = plan_cores(cores, {4, 2});
   const Config config =
       parse_config(format_config_file({}, {32, 128 * kGibibyte}, plan).value(), "/redoguard.toml").value();
-  const DedicatedCores expected_cores = {{"writer", 8},     {"log", 9},       {"session-0", 10},
-                                         {"session-1", 11}, {"receiver", 24}, {"apply", 25}};
+  const DedicatedCores expected_cores = {
+      {"writer", 8}, {"log", 9}, {"session-0", 10}, {"session-1", 11}, {"apply", 24}};
   EXPECT_EQ(config.sites[0].instances[0].dedicated_cores, expected_cores);
   EXPECT_TRUE(config.sites[2].storage.dedicated_cores.empty());
   EXPECT_EQ(plan.shared_cores, std::vector(cores.begin() + 24, cores.end()));

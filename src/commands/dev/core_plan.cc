@@ -4,7 +4,7 @@ namespace redoguard {
 namespace {
 
 constexpr uint32_t kMinSharedCoreCount = 7;
-constexpr uint32_t kClientCoreCount = 2;
+constexpr uint32_t kClientCoreCount = 3;
 constexpr uint32_t kProxyThreadCount = 2;
 
 }  // namespace
@@ -27,18 +27,15 @@ CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& coun
       (plan.entries.push_back({process, threads, cores[used_count - 1]}), ...);
   };
   std::vector<std::string> site_a_instances;
-  std::vector<std::string> all_instances;
   for (uint32_t id = 1; id <= counts.instance_count; ++id) {
     const std::vector<std::string> instances = {fmt::format("a.{}", id), fmt::format("b.{}", id)};
     site_a_instances.push_back(instances[0]);
-    all_instances.insert(all_instances.end(), instances.begin(), instances.end());
     dedicate_core(instances, "writer");
     dedicate_core(instances, "log");
     for (uint32_t index = 0; index < counts.session_thread_count; ++index) {
       dedicate_core(instances, fmt::format("session-{}", index));
     }
   }
-  dedicate_core(all_instances, "receiver");
   // The primary's writers wait for the pages that this thread serves.
   dedicate_core(site_a_instances, "apply");
   dedicate_core({"a.storage"}, "storage", "durable-write");

@@ -22,7 +22,6 @@ enum class Mutation {
   kValuesRepeatScn,
   kCommitBelowValues,
   kOmitValueDependency,
-  kAssumeOtherStreamsDurable,
   kRetryWithoutReceipts,
   kRecomputeCut,
   kVoteWithOldStoreMember,

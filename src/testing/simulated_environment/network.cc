@@ -140,6 +140,15 @@ void Network::stall_connections(const Host& host, uint64_t percent, Duration dur
   }
 }
 
+void Network::stall_service_connections(const Host& client, const Host& server, Service service,
+                                        Duration duration) {
+  for (const StreamPointer& stream : list_streams()) {
+    if (stream->endpoints[kClient].host == client &&
+        stream->address == Address{server.site, server.instance, service})
+      stream->endpoints[kClient].stall_end_time = scheduler_.get_time() + duration;
+  }
+}
+
 std::unique_ptr<Connection> Network::open_connection(SimulatedLoop& loop, const Address& address) {
   const Host& client = loop.get_process().get_host();
   const Host server{address.site, address.instance};

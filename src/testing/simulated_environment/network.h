@@ -54,6 +54,8 @@ class Network {
   // Delays what some existing connections of `host` carry during the next `duration` until its end. New
   // connections are not affected, so a request can arrive after its own retry.
   void stall_connections(const Host& host, uint64_t percent, Duration duration);
+  // The same for what `client` sends on its connections to one service of `server`.
+  void stall_service_connections(const Host& client, const Host& server, Service service, Duration duration);
 
   // `observer` sees each message just before its receiver does. It must not end a process.
   using Observer = std::function<void(const Host& source, const Host& destination, const Message&)>;

@@ -24,6 +24,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
   using Self = FaultInjector;
   static const std::vector<FaultKind> kKinds{
       {"crash-process", &Self::crash_process, 5},
+      {"crash-with-unsent-appends", &Self::crash_with_unsent_appends, 4},
       {"crash-at-protocol-step", &Self::crash_at_protocol_step, 3},
       {"replace-applier", &Self::replace_applier, 8},
       {"pause-process", &Self::pause_process, 3},

@@ -68,6 +68,7 @@ class FaultInjector {
 
   // fault_kinds.cc
   void crash_process();
+  void crash_with_unsent_appends();
   void crash_at_protocol_step();
   void replace_applier();
   void drain_instance();

@@ -8,6 +8,18 @@ namespace redoguard {
 
 void FaultInjector::crash_process() { stop_hosts({draw_process(draw_site())}); }
 
+// The instance keeps talking to its peers while its last frames never reach storage.
+void FaultInjector::crash_with_unsent_appends() {
+  const Host storage{operator_.get_configuration().primary_site};
+  const Host host = scheduler_.draw_element(cluster_.list_instances(storage.site));
+  spdlog::info("fault unsent appends: host={}", host.get_name());
+  network_.cut_link(host, storage);
+  run_load();
+  network_.reset_connections(host, storage);
+  stop_hosts({host});
+  network_.heal_link(host, storage);
+}
+
 void FaultInjector::crash_at_protocol_step() {
   const uint16_t type =
       scheduler_.draw_element({UpdateSiteRecord::kType, UpdateSiteRecord::kType, TruncateStreams::kType,

@@ -1,0 +1,175 @@
+// Faults of one instance while another one originates or executes the same transactions.
+
+#include <ranges>
+
+#include "cluster/log/messages.h"
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+const Host kExecutor{"a", {1}};
+const Host kOrigin{"a", {2}};
+const Host kOtherOrigin{"a", {3}};
+
+void use_forwarding(ClusterSettings& settings) {
+  settings.sites = {{"a", 3}, {"b", 1}, {"c", 1}};
+  settings.instance.log = {.reference_horizon = settings.instance.log.reference_horizon,
+                           .min_placement_access_count = 32};
+  settings.instance.writer = {};
+  settings.instance.applier = {};
+  settings.instance.shipping = {.is_assistance_enabled = false};
+}
+
+// Payments with stored messages between the same two accounts, so that they run on one instance.
+class ConflictingPayments {
+ public:
+  explicit ConflictingPayments(Scenario& scenario) : scenario_(scenario) {
+    scenario.workload.stop_clients();
+    scenario.cluster.get_store().disable_anomalies();
+    // The samples of the initial load expire.
+    scenario.run_for(6s);
+    const auto is_forwarding = std::make_shared<bool>();
+    scenario.environment.get_network().add_observer(
+        [is_forwarding](const Host&, const Host& destination, const Message& message) {
+          *is_forwarding |=
+              message.type == ForwardedPrograms::kType && destination == kExecutor &&
+              decode_value<ForwardedPrograms>(message.header).value().headers.front().values.has_value();
+        });
+    submit_payments(500ms);
+    if (!*is_forwarding)
+      throw Violation("no program with values was forwarded to instance {}", kExecutor.get_name());
+  }
+
+  // Returns the index of the first attempt.
+  size_t submit_payments(Duration duration, Duration interval = 10ms) {
+    const size_t first_index = scenario_.history.attempts.size();
+    for (; duration > 0s; duration -= interval) {
+      for (const Host& host : {kExecutor, kOrigin, kOtherOrigin}) submit_payment(host);
+      scenario_.run_for(interval);
+    }
+    return first_index;
+  }
+
+  void submit_payment(const Host& host) {
+    Program program = scenario_.workload.draw_payment(0);
+    program.payment.source = 0;
+    program.payment.destination = 1;
+    program.message_size = 3000;
+    scenario_.workload.submit_program(host, program, [](const CommitAttempt&) {});
+  }
+
+  void expect_commits(size_t first_index, const Host& host, Duration max_latency) const {
+    for (const CommitAttempt& attempt : scenario_.history.attempts | std::views::drop(first_index)) {
+      const Duration latency = attempt.end_time - attempt.start_time;
+      if (attempt.host != host || (attempt.outcome == CommitOutcome::kCommitted && latency <= max_latency))
+        continue;
+      throw Violation("attempt={} host={} outcome={} latency_ms={}", attempt.program.attempt_index,
+                      host.get_name(), static_cast<int>(attempt.outcome), latency / 1ms);
+    }
+  }
+
+ private:
+  Scenario& scenario_;
+};
+
+void delay_origin(Scenario& scenario, Duration delay) {
+  for (const Host& host : scenario.cluster.list_processes("b"))
+    scenario.environment.get_network().get_link(kOrigin, host).extra_delay = delay;
+}
+
+void kill_executor_before_its_results_arrive(Scenario& scenario) {
+  ConflictingPayments payments(scenario);
+  Network& network = scenario.environment.get_network();
+  // The results that storage's answers would release stay at the executor; later records are not even stored.
+  network.cut_link({"a"}, kExecutor);
+  const size_t first_index = payments.submit_payments(20ms, 2ms);
+  network.cut_link(kExecutor, {"a"});
+  payments.submit_payments(20ms, 2ms);
+  network.reset_connections(kExecutor, {"a"});
+  scenario.cluster.stop_host(kExecutor);
+  network.heal_link({"a"}, kExecutor);
+  network.heal_link(kExecutor, {"a"});
+  scenario.run_for(2s);
+  // A second run of a committed payment would roll back with a duplicate key.
+  for (const Host& host : {kOrigin, kOtherOrigin})
+    payments.expect_commits(first_index, host, failure_timing::kMaxRecoveryTime);
+  scenario.cluster.start_host(kExecutor);
+}
+
+TEST(CommitPathTest, SurvivorsCommitEachPaymentOfAKilledExecutorOnce) {
+  check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, ValuesThatDieWithTheirOriginAreNotReferenced) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        Network& network = scenario.environment.get_network();
+        network.cut_link(kOrigin, {"a"});
+        const size_t first_index = payments.submit_payments(100ms);
+        scenario.run_for(50ms);
+        payments.expect_commits(first_index, kOtherOrigin, 50ms);
+        network.reset_connections(kOrigin, {"a"});
+        scenario.cluster.stop_host(kOrigin);
+        network.heal_link(kOrigin, {"a"});
+        scenario.run_for(1s);
+        scenario.cluster.start_host(kOrigin);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, LateOriginDelaysOnlyItsOwnPayments) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        delay_origin(scenario, 300ms);
+        payments.submit_payments(500ms);
+        const size_t first_index = payments.submit_payments(500ms);
+        scenario.run_for(1s);
+        for (const Host& host : {kExecutor, kOtherOrigin}) payments.expect_commits(first_index, host, 100ms);
+        delay_origin(scenario, 0s);
+        scenario.run_for(1s);
+        payments.expect_commits(first_index, kOrigin, 2500ms);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, PaymentWaitsForTheProtectionOfItsValues) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        scenario.run_for(100ms);
+        delay_origin(scenario, 300ms);
+        payments.submit_payment(kOrigin);
+        scenario.run_for(250ms);
+        EXPECT_EQ(scenario.history.attempts.back().outcome, CommitOutcome::kUnknown);
+        delay_origin(scenario, 0s);
+        scenario.run_for(500ms);
+        EXPECT_EQ(scenario.history.attempts.back().outcome, CommitOutcome::kCommitted);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+class SilentConnectionTest : public testing::TestWithParam<Service> {};
+
+TEST_P(SilentConnectionTest, CommitsResumeAlthoughNewConnectionsWork) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        const std::shared_ptr<bool> has_left = scenario.observe_departures();
+        scenario.environment.get_network().stall_service_connections(kOrigin, kExecutor, GetParam(), 30s);
+        scenario.run_for(failure_timing::kMaxRecoveryTime);
+        EXPECT_TRUE(*has_left);
+        const size_t first_index = payments.submit_payments(10ms);
+        scenario.run_for(1s);
+        for (const Host& host : {kExecutor, kOrigin, kOtherOrigin})
+          payments.expect_commits(first_index, host, 200ms);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+INSTANTIATE_TEST_SUITE_P(CommitPath, SilentConnectionTest, testing::Values(Service::kLog, Service::kWriter));
+
+}  // namespace
+}  // namespace redoguard
