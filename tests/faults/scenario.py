@@ -267,6 +267,7 @@ def run_load(
     seed: int = 1,
     bench_instances: Sequence[str] = (),
     max_bench_duration: int = MAX_DURATION,
+    bench_arguments: Sequence[object] = (),
 ) -> Iterator[Scenario]:
     """Runs the recorder's clients and `rate` payments per second of `redoguard bench` on `cluster`."""
     endpoints = cluster.endpoints.values()
@@ -284,6 +285,7 @@ def run_load(
         "--warmup",
         0,
         "--reset",
+        *bench_arguments,
     ]
     bench_endpoints = [cluster.endpoints[name] for name in bench_instances or cluster.endpoints]
     with BenchRun(bench_endpoints, environment, output_directory, arguments, max_bench_duration) as bench:
