@@ -106,6 +106,22 @@ def test_rewind_exports_new_values_and_keeps_old_ones(start_cluster):
     assert f"{len(row_ids)} values are intact on sites a, c" in output and "repaired" not in output
 
 
+def test_export_reports_a_damaged_value(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    fill_table(cluster, "documents", range(1))
+    assert_contents(cluster, "c", "documents", range(1))
+    cluster.run_dev("kill", "c.1")
+    with cluster.connect("a.1") as connection:
+        connection.execute("INSERT INTO documents VALUES (1, %b)", [make_content(1)])
+    for site in "ab":
+        damage_value(cluster, site, 1)
+    promote_c_and_restart_a(cluster)
+    export_file = cluster.directory / "lost.jsonl"
+    output = cluster.run_command("rejoin", "a", "--export", export_file).stdout
+    assert "missing from the export: 1 damaged or deleted large values" in output
+    assert json.loads(export_file.read_text())["changes"][0]["omitted_columns"] == ["content"]
+
+
 def test_damaged_values_are_repaired_or_named(start_cluster):
     cluster = start_cluster(instance_count=1)
     fill_table(cluster, "documents", range(3))

@@ -34,6 +34,11 @@ Result<std::string> export_transactions(const Config& config, const ExportOption
   if (!tail) return tl::unexpected(tail.error());
 
   std::string summary = tail->describe_missing_redo();
+  if (tail->lost_value_count != 0) {
+    summary +=
+        fmt::format("missing from the export: {} damaged or deleted large values; see omitted_columns\n",
+                    tail->lost_value_count);
+  }
   if (tail->transaction_count != 0) {
     summary += fmt::format(
         "exported {} {} to {}", tail->transaction_count,

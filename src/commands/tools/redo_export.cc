@@ -197,6 +197,7 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   };
   Result<> result = read_transactions(client, site, *status, kept.scn, formatter, export_record, add_damage);
   output.close();
+  tail.lost_value_count = formatter.get_lost_value_count();
   if (result && output && tail.transaction_count != 0 && !may_replace_file(file, temporary_file)) {
     result = make_error(ErrorCode::kConflict,
                         "file={} has other content, possibly an earlier export; move it or name another file "

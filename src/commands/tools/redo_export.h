@@ -31,6 +31,7 @@ struct MissingRedo {
 
 struct DroppedTail {
   uint64_t transaction_count = 0;
+  uint64_t lost_value_count = 0;  // Large values of those transactions that the site could not read.
   std::vector<MissingRedo> missing_redo;
 
   // One line for each range.

@@ -77,14 +77,18 @@ Result<> TransactionFormatter::skip_transaction(const MergedRecord& record) {
   return decode_changes(record.bytes).map([](const std::vector<RowChange>&) {});
 }
 
-Json TransactionFormatter::describe_change(const RowChange& change) {
+Json TransactionFormatter::describe_change(const RowChange& change, bool is_void) {
   const std::optional<std::string> table_name = decoder_.find_table_name(change.tree_stamp);
   Json object = {{"operation", get_operation_name(change.operation)},
                  {"table", table_name ? Json(*table_name) : Json()}};
   if (!table_name) object["tree"] = fmt::format("{:016x}", change.tree_stamp);
   if (change.operation >= RowOperation::kCreateTree) return object;
-  if (const auto row =
-          decoder_.decode_row(change, std::bind_front(&TransactionFormatter::take_value, this))) {
+  const auto read_value = [&](const ValueReference& reference) {
+    std::optional<Bytes> value = take_value(reference);
+    if (!value && !is_void) ++lost_value_count_;
+    return value;
+  };
+  if (const auto row = decoder_.decode_row(change, read_value)) {
     object["key"] = describe_columns(row->key);
     if (change.value) object["values"] = describe_columns(row->values);
     if (!row->omitted_columns.empty()) object["omitted_columns"] = row->omitted_columns;
@@ -122,6 +126,7 @@ Result<> TransactionFormatter::write_transaction(const MergedRecord& record, boo
                   record.frame->epoch, record.stream + 1,
                   absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()), is_void);
   transaction.record = record.bytes;
+  transaction.is_void = is_void;
   Result<std::vector<RowChange>> changes = decode_changes(transaction.record);
   if (!changes) {
     transactions_.pop_back();
@@ -149,7 +154,8 @@ Result<> TransactionFormatter::flush_transactions() try {
     output_ << transaction.header;
     for (const char* separator = ""; const RowChange& change : transaction.changes) {
       output_ << std::exchange(separator, ",")
-              << describe_change(change).dump(-1, ' ', false, Json::error_handler_t::replace);
+              << describe_change(change, transaction.is_void)
+                     .dump(-1, ' ', false, Json::error_handler_t::replace);
     }
     output_ << "]}\n";
   }

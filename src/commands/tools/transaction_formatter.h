@@ -27,24 +27,28 @@ class TransactionFormatter {
   // Transactions are buffered, so that one request reads the values of many.
   [[nodiscard]] Result<> write_transaction(const MergedRecord& record, bool is_void);
   [[nodiscard]] Result<> flush_transactions();
+  // The damaged or deleted values of the printed transactions that are not void.
+  [[nodiscard]] uint64_t get_lost_value_count() const { return lost_value_count_; }
 
  private:
   struct BufferedTransaction {
     std::string header;  // The JSON text up to the first change.
     Bytes record;
+    bool is_void = false;
     std::vector<RowChange> changes;  // They borrow `record`.
   };
 
   Result<std::vector<RowChange>> decode_changes(ByteSpan record);
   std::optional<Bytes> take_value(const ValueReference& reference);
   void add_table(ByteSpan catalog_value);
-  [[nodiscard]] nlohmann::ordered_json describe_change(const RowChange& change);
+  [[nodiscard]] nlohmann::ordered_json describe_change(const RowChange& change, bool is_void);
 
   ValueRequester request_values_;
   std::ostream& output_;
   sql::RowDecoder decoder_;
   std::deque<BufferedTransaction> transactions_;
   uint64_t buffered_size_ = 0;
+  uint64_t lost_value_count_ = 0;
   std::deque<ValueReference> references_;   // In the order in which the changes are printed.
   std::deque<Result<SharedBytes>> values_;  // Of the first references.
 };
