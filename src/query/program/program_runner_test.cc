@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "query/program/test_client.h"
+#include "query/tree/snapshot_page_access.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard {
@@ -56,6 +57,33 @@ TEST(ProgramRunnerTest, RunsABatchWhoseProgramsSplitEachOthersLeaves) {
   std::vector<std::string> expected_rows(320);
   for (size_t index = 0; index < expected_rows.size(); ++index) expected_rows[index] = std::to_string(index);
   EXPECT_EQ(client.database.run_query("SELECT a FROM t"), expected_rows);
+}
+
+TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
+  sql::TestDatabase database;
+  database.run_query("CREATE TABLE t (a int PRIMARY KEY, b int); CREATE TABLE u (a int PRIMARY KEY, b int)");
+  const auto fetch_catalog_pages = [&](std::span<const PageId> page_ids) {
+    std::vector<SnapshotPagePointer> pages;
+    for (const PageId page_id : page_ids)
+      pages.push_back(page_id.value < kExtentPageCount ? database.pages.get_committed_page(page_id)
+                                                       : nullptr);
+    return pages;
+  };
+  SnapshotPageAccess pages(fetch_catalog_pages, database.pages.get_stream_count(), 0);
+  constexpr std::string_view kQuery = "UPDATE t SET b = a; UPDATE u SET b = a";
+  const SharedBytes encoded_program = build_program(kQuery);
+  const DecodedProgram program = decode_program(encoded_program.get_span()).value();
+  sql::PlanCache plans;
+  StatementRegistry registry(plans);
+  const ReservationTable reservations;
+  RecordingPageAccess recorder(pages.get_context(), reservations, program.header.reservation);
+  std::ignore = ProgramRunner(registry).run_statements(program, pages.get_context(), recorder);
+  ASSERT_TRUE(pages.get_context().control.is_incomplete());
+  // An incomplete run caches no further plan, so only a cached one is returned twice.
+  for (const sql::ParsedStatement& parsed : database.parser.parse_simple_query(kQuery)) {
+    const sql::PlanPointer plan = plans.get_plan(parsed.statement->text, {}, pages.get_context());
+    EXPECT_EQ(plans.get_plan(parsed.statement->text, {}, pages.get_context()), plan);
+  }
 }
 
 TEST(ProgramRunnerTest, DamagedDataIsNoConflict) {
