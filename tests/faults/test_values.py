@@ -116,6 +116,7 @@ def test_export_reports_a_damaged_value(start_cluster):
     for site in "ab":
         damage_value(cluster, site, 1)
     promote_c_and_restart_a(cluster)
+    cluster.run_dev("start", "b")
     export_file = cluster.directory / "lost.jsonl"
     output = cluster.run_command("rejoin", "a", "--export", export_file).stdout
     assert "missing from the export: 1 damaged or deleted large values" in output
