@@ -151,6 +151,25 @@ TEST(CommitPathTest, PaymentWaitsForTheProtectionOfItsValues) {
       {.adjust_settings = use_forwarding});
 }
 
+TEST(CommitPathTest, PaymentWithoutAStandbyWaitsUntilItsValuesAreDurable) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumPerformance, "");
+        ConflictingPayments payments(scenario);
+        ASSERT_FALSE(scenario.cluster_operator.get_configuration().requires_standby());
+        scenario.run_for(100ms);
+        // In about half of the seeds, the write of the executor's record passes that of the origin's values.
+        SimulatedDisk& disk = scenario.cluster.get_disk("a");
+        disk.delay_requests(1, 300ms);
+        payments.submit_payment(kOrigin);
+        scenario.run_for(100ms);
+        scenario.stop_site("a");
+        disk.lose_unsynced_writes();
+        scenario.start_site("a");
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 class SilentConnectionTest : public testing::TestWithParam<Service> {};
 
 TEST_P(SilentConnectionTest, CommitsResumeAlthoughNewConnectionsWork) {
