@@ -93,7 +93,8 @@ RoutingKey Dispatcher::get_routing_key(const ClientTransaction& transaction) con
   const auto& rows = transaction.request.placement.rows;
   const auto* routed_row = std::ranges::find_if(
       rows, [this](const KeyPosition& row) { return find_route(routes_, row) != nullptr; });
-  return {routed_row != rows.end() ? *routed_row : rows.front(), transaction.needs_coordinator};
+  return {routed_row != rows.end() ? *routed_row : rows.front(), transaction.needs_coordinator,
+          is_batch_size(transaction.request.program.size())};
 }
 
 void Dispatcher::send_program(ClientTransaction& transaction,

@@ -139,6 +139,34 @@ TEST_P(RoutePlannerTest, SmallGroupReturnsToItsOriginWhenItsConflictEnds) {
   expect_single_executor({4}, draw_private_sample);
 }
 
+TEST_P(RoutePlannerTest, InsertsOfSortedRandomKeysGetOneRouteFromTheFirstPlan) {
+  const auto draw_sample = [this] {
+    std::vector<KeyPosition> rows(20);
+    for (KeyPosition& row : rows) row = {kPayments, {0, random_() % 200'000}};
+    std::ranges::sort(rows);
+    return make_sample(draw_origin(), rows);
+  };
+  EXPECT_EQ(run_workload(200ms, draw_sample), 1);
+  EXPECT_EQ(routes_.size(), 1);
+  EXPECT_EQ(run_workload(1s, draw_sample), 0);
+}
+
+TEST_P(RoutePlannerTest, BatchesWithoutARouteShareAnInstanceThatHasNoOtherWork) {
+  const auto draw_batch = [this](InstanceId origin) {
+    constexpr uint64_t kImports = 3;
+    AccessSample sample = make_sample(origin, {{kImports, {0, random_()}}, {kImports, {0, random_()}}});
+    sample.key.is_batch = true;
+    return sample;
+  };
+  const auto draw_sample = [&] { return draw_batch(draw_origin()); };
+  expect_single_executor({1}, draw_sample);
+  run_workload(200ms, [this] { return draw_payment(draw_origin(), 0, 0); });
+  expect_single_executor({2}, draw_sample);
+  EXPECT_EQ(run_workload(1s, draw_sample), 0);
+  run_workload(6s, [&] { return draw_batch({4}); });
+  expect_single_executor({4}, draw_sample);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RoutePlannerTest, testing::Range<uint32_t>(0, 8));
 
 }  // namespace

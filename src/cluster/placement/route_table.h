@@ -25,7 +25,23 @@ using RouteTable = std::vector<KeyRoute>;
 struct RoutingKey {
   KeyPosition position;
   bool needs_coordinator = false;  // It has row reservations, or needs pages that were reserved.
+  bool is_batch = false;           // See is_batch_size.
 };
+
+// Whether a program of `program_size` bytes uses so many pages that it must not compete for them with other
+// instances until its table has a route. A larger one is too rare and too expensive to forward on a guess.
+[[nodiscard]] constexpr bool is_batch_size(uint64_t program_size) {
+  return program_size >= 8 * kKibibyte && program_size <= 4 * kMebibyte;
+}
+
+// The first of `instances` without a route, so that batches do not delay unrelated work; otherwise the first.
+[[nodiscard]] inline InstanceId select_default_batch_executor(const RouteTable& routes,
+                                                              std::span<const InstanceId> instances) {
+  for (const InstanceId instance : instances) {
+    if (std::ranges::find(routes, instance, &KeyRoute::instance) == routes.end()) return instance;
+  }
+  return instances.front();
+}
 
 // `available_instances` is ascending. The first one is the coordinator, which also replaces an absent one.
 [[nodiscard]] inline InstanceId select_executor(const RouteTable& routes, const RoutingKey& key,
@@ -34,7 +50,10 @@ struct RoutingKey {
   if (available_instances.empty()) return origin;
   if (key.needs_coordinator) return available_instances.front();
   const KeyRoute* route = find_route(routes, key.position);
-  if (route == nullptr) return origin;
+  if (route == nullptr) {
+    const bool is_routable_batch = key.is_batch && key.position.tree_stamp != 0;
+    return is_routable_batch ? select_default_batch_executor(routes, available_instances) : origin;
+  }
   return std::ranges::count(available_instances, route->instance) > 0 ? route->instance
                                                                       : available_instances.front();
 }

@@ -9,8 +9,10 @@ namespace {
 
 constexpr size_t kMaxSegmentCount = 128;
 constexpr size_t kMinSegmentAccessCount = 8;
-// An access has two links. A group with more external links per access than this is not independent.
-constexpr double kMaxExternalLinkRatio = 0.4;
+// An access divides its links evenly among the other accesses of its sample.
+constexpr size_t kLinksPerAccess = 1000;
+// A group with more external links per access than this is not independent.
+constexpr double kMaxExternalLinkRatio = 0.2 * kLinksPerAccess;
 // Fewer consecutive accesses of another group are transactions between two groups, and start no range.
 constexpr size_t kMinRangeAccessCount = 4;
 
@@ -125,9 +127,12 @@ RowGroups find_row_groups(std::span<const LeafAccess> accesses, size_t sample_co
     follows_hot_leaf = is_hot_leaf;
     for (; index < end; ++index) sample_segments[accesses[index].sample_index].push_back(graph.add_access());
   }
+  // All pairs: a run may use its leaves in key order, and then consecutive ones link only adjacent segments.
   for (const std::vector<size_t>& segments : sample_segments) {
-    for (size_t index = 0; index < segments.size(); ++index)
-      graph.add_links(segments[index], segments[(index + 1) % segments.size()], 1);
+    for (size_t second = 1; second < segments.size(); ++second) {
+      for (size_t first = 0; first < second; ++first)
+        graph.add_links(segments[first], segments[second], kLinksPerAccess / (segments.size() - 1));
+    }
   }
   graph.merge_dependent_groups();
 
