@@ -39,7 +39,7 @@ void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& ru
   if (is_mutation_enabled(record_size == 0 ? Mutation::kRevealWithoutProtection
                                            : Mutation::kAcknowledgeOwnStreamOnly)) {
     result.dependencies = {};
-    result.dependencies[run.get_context().stream] = result.scn;
+    result.dependencies[run.get_record_stream()] = result.scn;
   }
   add_result(transaction, result, output);
 }

@@ -61,6 +61,7 @@ struct TestWriter {
   std::shared_ptr<WriterChannel> channel =
       std::make_shared<WriterChannel>(get_own_stream(identity.instance), Scn{}, log_signal, signal);
   WriterInput input{.max_records_size = UINT64_MAX};
+  Scn appended_scn;
   std::optional<PrimaryWriter> writer;
 };
 
@@ -127,8 +128,9 @@ class PrimaryWriterTest : public testing::Test {
     for (TestWriter& writer : writers_) {
       for (RecordBatch& batch : writer.channel->take_output(false).batches) {
         apply_batch(batch);
-        writer.input.control.accepted_scn = std::max(writer.input.control.accepted_scn, batch.last_scn);
+        writer.appended_scn = std::max(writer.appended_scn, batch.last_scn);
       }
+      if (accepts_redo_) writer.input.control.accepted_scn = writer.appended_scn;
     }
     for (TestWriter& writer : writers_) {
       writer.input.published_scn = writer.channel->get_clock().get_scn();
@@ -246,6 +248,7 @@ class PrimaryWriterTest : public testing::Test {
   std::map<PageId, Page> stored_pages_;
   std::deque<Submission> submissions_;
   size_t pending_count_ = 0;
+  bool accepts_redo_ = true;
 };
 
 class RandomProgramTest : public PrimaryWriterTest, public testing::WithParamInterface<uint32_t> {};
@@ -287,6 +290,34 @@ TEST_F(PrimaryWriterTest, SlicedRunsThatLockPagesInOppositeOrdersBothCommit) {
   EXPECT_GT(demand_count, 0);
   for (const Submission& submission : submissions_)
     EXPECT_EQ(submission.result->outcome, CommitOutcome::kCommitted);
+  expect_serial_results();
+}
+
+TEST_F(PrimaryWriterTest, SplitUnderAnotherParentDoesNotWaitForASlicedInsert) {
+  start_writers(2);
+  // The tree gets three levels, and its first and last leaves different parents.
+  for (uint32_t first_key = 0; first_key < 40'000; first_key += 5000)
+    run_query(make_insert('t', 100'000 + first_key, 5000));
+  // The first leaf's parent now has room for further separators.
+  run_query(make_insert('t', 0, 100));
+  // After its splits, the sliced run waits for the leaf of u until that page's redo is accepted.
+  accepts_redo_ = false;
+  submit_query(make_insert('u', 0, 1), 1);
+  finish_queries();
+  const TransactionId sliced_id = submit_query(make_insert('t', 200'000, 1000) + "SELECT * FROM u");
+  environment_.get_scheduler().run_for(100ms);
+  submit_query(make_insert('t', 100, 80));
+  environment_.get_scheduler().run_for(100ms);
+  run_event();
+  EXPECT_FALSE(submissions_[sliced_id.number].result);
+  const std::optional<ResultHeader> result = submissions_.back().result;
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->outcome, CommitOutcome::kCommitted);
+  EXPECT_EQ(result->dependencies[0], result->scn);
+  accepts_redo_ = true;
+  submit_query(make_insert('t', 300'000, 1000), 1);
+  finish_queries();
+  expect_pages_to_match_redo();
   expect_serial_results();
 }
 

@@ -14,6 +14,7 @@ void ShortRun::start_run(size_t max_work_count, WriterTransaction* transaction) 
   REDOGUARD_CHECK(written_count_ == 0, "written_count={}", written_count_);
   transaction_ = transaction;
   set_request_values(transaction != nullptr ? transaction->task.header.values : std::nullopt);
+  select_allocation_stream(transaction != nullptr && transaction->uses_next_stream);
   // A program that reserves rows must not read a version which the sliced run is about to replace.
   const bool waits_for_writer =
       transaction != nullptr && transaction->task.header.routing_key.needs_coordinator;
@@ -22,7 +23,7 @@ void ShortRun::start_run(size_t max_work_count, WriterTransaction* transaction) 
   work_count_ = 0;
   max_work_count_ = max_work_count;
   max_read_lock_ = waits_for_writer ? PageLock::kRead : PageLock::kWrite;
-  needs_locked_page_ = false;
+  locked_page_ = nullptr;
   dependencies_ = {};
   used_pages_.clear();
   missing_pages_.clear();
@@ -70,7 +71,7 @@ void ShortRun::record_use(WriterPage& page) {
 const Page* ShortRun::use_page(PageId page_id, PageLock max_lock) {
   WriterPage* page = exceeds_work_limit() ? nullptr : ownership_.find_page(page_id);
   const bool is_locked = page != nullptr && page->lock > max_lock;
-  needs_locked_page_ |= is_locked;
+  if (is_locked && locked_page_ == nullptr) locked_page_ = page;
   if (page == nullptr || is_locked || !page->is_readable()) {
     record_missing_page(page_id);
     return nullptr;

@@ -23,7 +23,9 @@ class ShortRun final : public WriterRun {
 
   // Two reasons for is_incomplete.
   [[nodiscard]] bool exceeds_work_limit() const { return work_count_ > max_work_count_; }
-  [[nodiscard]] bool needs_locked_page() const { return needs_locked_page_; }
+  [[nodiscard]] bool needs_locked_page() const { return locked_page_ != nullptr; }
+  // The first one. Requires needs_locked_page.
+  [[nodiscard]] const WriterPage& get_locked_page() const { return *locked_page_; }
 
   const Page* read_page(PageId page_id) override;
   const Page* read_hint(PageId page_id) override;
@@ -60,7 +62,7 @@ class ShortRun final : public WriterRun {
   size_t work_count_ = 0;
   size_t max_work_count_ = 0;
   PageLock max_read_lock_ = PageLock::kWrite;
-  bool needs_locked_page_ = false;
+  const WriterPage* locked_page_ = nullptr;
   std::vector<WrittenPage> written_pages_;  // Entries past written_count_ only keep their capacity.
   size_t written_count_ = 0;
   WrittenPage* last_written_ = nullptr;

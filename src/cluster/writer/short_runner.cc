@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxBatchSize = 64 * kKibibyte;  // A batch ends with the program that exceeds it.
 // A row can get another value while the transaction waits for the old one. A sliced run locks the row.
 constexpr uint32_t kMaxValueWaitCount = 3;
+// Another transaction can allocate the page of the next stream that this one waits for, any number of times.
+constexpr uint32_t kMaxNextStreamRunCount = 32;
 
 }  // namespace
 
@@ -56,7 +58,7 @@ void ShortRunner::prepare_batch(Batch& batch) {
 }
 
 void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index) {
-  ++transaction.run_count;
+  if (++transaction.run_count > kMaxNextStreamRunCount) transaction.uses_next_stream = false;
   clear_buffer(output_, kMebibyte);
   run_.start_run(context_.settings.max_unsliced_work_count, &transaction);
   const ProgramOutcome outcome = run_.execute_program(context_.executor, prepared_index, output_);
@@ -66,8 +68,7 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   if (run_.exceeds_work_limit()) {
     queue_for_slices(transaction);
   } else if (run_.needs_locked_page()) {
-    context_.acquirer.release_pages(transaction);
-    context_.transactions.set_state(transaction, ExecutionState::kAwaitingUnlock);
+    handle_locked_page(transaction);
   } else if (run_.get_missing_pages().empty()) {
     wait_for_values(transaction);
   } else if (!transaction.task.header.routing_key.needs_coordinator &&
@@ -76,6 +77,18 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   } else {
     context_.acquirer.request_pages(transaction, run_);
   }
+}
+
+// A locked page that is no leaf may belong to the own stream's allocation state, which the transaction can
+// avoid by allocating from another stream. If that run needs a locked page too, the transaction waits.
+void ShortRunner::handle_locked_page(WriterTransaction& transaction) {
+  context_.acquirer.release_pages(transaction);
+  const Page* content = run_.get_locked_page().content.get();
+  const bool may_be_allocation_page = content != nullptr && !context_.executor.locate_leaf(*content);
+  transaction.uses_next_stream = may_be_allocation_page && !transaction.uses_next_stream &&
+                                 context_.stream_count > 1 && transaction.run_count < kMaxNextStreamRunCount;
+  context_.transactions.set_state(
+      transaction, transaction.uses_next_stream ? ExecutionState::kReady : ExecutionState::kAwaitingUnlock);
 }
 
 void ShortRunner::wait_for_values(WriterTransaction& transaction) {

@@ -23,6 +23,7 @@ class ShortRunner {
   [[nodiscard]] Batch take_ready_transactions();
   void prepare_batch(Batch& batch);
   void run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index);
+  void handle_locked_page(WriterTransaction& transaction);
   void wait_for_values(WriterTransaction& transaction);
   void queue_for_slices(WriterTransaction& transaction);
 

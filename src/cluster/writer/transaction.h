@@ -32,9 +32,10 @@ struct WriterTransaction : TransactionNode {
   };
 
   State state{};
-  bool is_sliced = false;      // Its further runs are in slices.
-  bool was_unblocked = false;  // It precedes the next sliced run.
-  uint32_t run_count = 0;      // Of its short runs, or of its sliced ones.
+  bool is_sliced = false;         // Its further runs are in slices.
+  bool was_unblocked = false;     // It precedes the next sliced run.
+  bool uses_next_stream = false;  // Its next short run allocates from the stream after the own one.
+  uint32_t run_count = 0;         // Of its short runs, or of its sliced ones.
   uint32_t value_wait_count = 0;
   ProgramTask task;
   TimePoint deadline;

@@ -12,7 +12,7 @@ namespace redoguard {
 class WriterRun : public PageAccess, public ValueAccess, public ChangeReporter, public RunControl {
  public:
   WriterRun(EventLoop& loop, StreamIndex stream, StreamIndex stream_count)
-      : loop_(loop), context_{*this, *this, *this, *this, stream, stream_count} {}
+      : loop_(loop), own_stream_(stream), context_{*this, *this, *this, *this, stream, stream_count} {}
   WriterRun(const WriterRun&) = delete;
   WriterRun& operator=(const WriterRun&) = delete;
 
@@ -26,6 +26,8 @@ class WriterRun : public PageAccess, public ValueAccess, public ChangeReporter, 
   }
 
   [[nodiscard]] const RunContext& get_context() const { return context_; }
+  // The stream of the record. RunContext::stream may be another one.
+  [[nodiscard]] StreamIndex get_record_stream() const { return own_stream_; }
   [[nodiscard]] const ScnVector& get_dependencies() const { return dependencies_; }
   [[nodiscard]] std::span<WriterPage* const> get_used_pages() const { return used_pages_; }
   [[nodiscard]] std::span<const PageId> get_missing_pages() const { return missing_pages_; }
@@ -50,16 +52,19 @@ class WriterRun : public PageAccess, public ValueAccess, public ChangeReporter, 
   void set_request_values(const std::optional<StoredValues>& values) {
     context_.request_values = values ? std::optional(values->position) : std::nullopt;
   }
+  void select_allocation_stream(bool uses_next_stream) {
+    context_.stream = uses_next_stream ? (own_stream_ + 1) % context_.stream_count : own_stream_;
+  }
   void record_missing_page(PageId page_id) {
     is_incomplete_ = true;
     if (missing_pages_.empty() || missing_pages_.back() != page_id) missing_pages_.push_back(page_id);
   }
   // Adds `scn` to the dependencies and returns the vector of the written pages.
   ScnVector add_own_dependency(Scn scn) {
-    dependencies_[context_.stream] = scn;
+    dependencies_[own_stream_] = scn;
     if (!is_mutation_enabled(Mutation::kNonTransitiveVectors)) return dependencies_;
     ScnVector own_dependency;
-    own_dependency[context_.stream] = scn;
+    own_dependency[own_stream_] = scn;
     return own_dependency;
   }
 
@@ -73,6 +78,7 @@ class WriterRun : public PageAccess, public ValueAccess, public ChangeReporter, 
  private:
   static constexpr size_t kMaxReportedPageCount = 16;
 
+  StreamIndex own_stream_;
   RunContext context_;
 };
 
