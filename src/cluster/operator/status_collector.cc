@@ -68,6 +68,17 @@ void StatusCollector::request_descriptions(const SiteTopology& site, std::vector
   }
 }
 
+// Apply keeps changes in memory for a long time, so its lag does not show that the data files hang.
+void StatusCollector::probe_data_files(const SiteTopology& site, Future<bool> completion,
+                                       InstanceAnswers* answers) {
+  const auto on_result = [answers, completion = std::move(completion)](const Result<PageImages>& response) {
+    answers->has_page_read_failed = !response;
+    completion.set_value(true);
+  };
+  clients_.get_client({site.name, {}, Service::kStorage})
+      .send_request(ReadPages{.page_ids = {PageId{}}}, timeout_, on_result);
+}
+
 Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {
   const auto answers = std::make_shared<AnswersPointer::element_type>();
   const auto processes = std::make_shared<ProcessDescriptions>();
@@ -93,6 +104,7 @@ Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callba
                                                own->applier_time = loop_.get_wall_time();
                                              });
     request_descriptions(site, completions, processes);
+    probe_data_files(site, completions.emplace_back(), own);
   }
   ClusterState state = co_await fetch_timed_state(answers);
   for (const Future<bool>& completion : completions) co_await completion;

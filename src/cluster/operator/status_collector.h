@@ -64,6 +64,7 @@ struct InstanceAnswers {
   WallTime storage_time{};  // When storage and the applier answered; lags are ages at these times.
   WallTime applier_time{};
   std::map<InstanceId, LinkReport> links;
+  bool has_page_read_failed = false;  // Storage has not returned a page of the data files within the timeout.
 
   [[nodiscard]] const LinkReport* find_coordinator() const;
   // Whether a writer's link to the standby `site` satisfies `predicate`.
@@ -99,6 +100,7 @@ class StatusCollector {
   Task<> run_collection(std::function<void(ClusterStatus)> callback);
   void request_descriptions(const SiteTopology& site, std::vector<Future<bool>>& completions,
                             const std::shared_ptr<ProcessDescriptions>& processes);
+  void probe_data_files(const SiteTopology& site, Future<bool> completion, InstanceAnswers* answers);
   template <typename Request>
   void request_from_instances(const SiteTopology& site, Service service,
                               std::vector<Future<bool>>& completions,

@@ -213,6 +213,10 @@ Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& si
                               const InstanceAnswers& answers) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
   const SiteStatus* status = find_site_status(cluster.state.statuses, site.name);
+  if (status != nullptr && answers.has_page_read_failed) {
+    return make_error(ErrorCode::kUnavailable,
+                      "apply on site {} cannot read pages: the data files do not answer", site.name);
+  }
   if (status == nullptr || !site.apply_lag || status->get_role() == SiteRole::kClosed) return {};
   WallTime applicable_time = get_oldest_tail_time(*status);
   // A standby applies only redo that the synchronous standby holds.

@@ -21,7 +21,8 @@ struct Readiness {
 [[nodiscard]] Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site,
                                          const ClusterAnswers& answers);
 
-// Fails if the applier of `site` has answered and is far behind the redo that it may apply.
+// Fails if the data files of `site` hang, or if its applier has answered and is far behind the redo that it
+// may apply.
 [[nodiscard]] Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& site,
                                             const InstanceAnswers& answers);
 

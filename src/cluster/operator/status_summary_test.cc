@@ -196,6 +196,14 @@ TEST_F(StatusSummaryTest, NamesStalledApplyAndInstanceFaults) {
   EXPECT_THAT(get_status().sites[0].reasons, testing::Contains("instance a.2: the writer loop is stalled"));
 }
 
+TEST_F(StatusSummaryTest, HangingDataFilesAreNotReady) {
+  for (const std::string site : {"b", "c"}) {
+    answers_[site].has_page_read_failed = true;
+    expect_not_ready("apply on site " + site + " cannot read pages");
+    answers_[site].has_page_read_failed = false;
+  }
+}
+
 TEST_F(StatusSummaryTest, NamesAFork) {
   const ClusterRecord common_record = record_;
   promote_site("c", {.accepts_data_loss = true});
