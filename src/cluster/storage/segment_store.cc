@@ -1,5 +1,7 @@
 #include "cluster/storage/segment_store.h"
 
+#include <deque>
+
 #include "common/base/check.h"
 
 namespace redoguard::storage {
@@ -7,6 +9,7 @@ namespace {
 
 // Bounds the time for which the loop copies bytes.
 constexpr uint64_t kMaxCopySize = kMebibyte;
+constexpr size_t kMaxOverwriteCount = 4;  // Writes in flight.
 
 }  // namespace
 
@@ -70,12 +73,21 @@ Task<bool> SegmentStore::overwrite_range(StreamIndex stream, RedoOffset offset, 
     const std::optional<FilePosition> position = map_.find_position(stream, offset);
     REDOGUARD_CHECK(position, "thread={} offset={}", stream + 1, offset);
     const ByteSpan part = bytes.substr(0, map_.get_segment_end(offset).value - offset.value);
-    for (size_t written_size = 0; written_size < part.size(); written_size += kMaxCopySize) {
-      const SharedBytes data = disk_.gather_bytes(part.substr(written_size, kMaxCopySize));
-      const bool is_written =
-          co_await disk_.write_range(position->file_name, position->offset + written_size, data);
-      if (!is_written) co_return false;
+    std::deque<Future<bool>> writes;
+    bool has_space = true;
+    for (size_t started_size = 0; started_size < part.size() || !writes.empty();) {
+      if (started_size < part.size() && writes.size() < kMaxOverwriteCount) {
+        const SharedBytes data = disk_.gather_bytes(part.substr(started_size, kMaxCopySize));
+        writes.push_back(disk_.write_range(position->file_name, position->offset + started_size, data));
+        started_size += kMaxCopySize;
+        continue;
+      }
+      const Future<bool> write = writes.front();
+      writes.pop_front();
+      const bool is_written = co_await write;
+      has_space = has_space && is_written;
     }
+    if (!has_space) co_return false;
     co_await disk_.sync_file(position->file_name);
     offset.value += part.size();
     bytes.remove_prefix(part.size());
