@@ -6,6 +6,9 @@ import re
 import shutil
 import subprocess
 from pathlib import Path
+from typing import Any
+
+import psycopg
 
 from harness import Cluster
 
@@ -63,3 +66,12 @@ def write_bulk_redo(cluster: Cluster, size_mib: int) -> None:
         for _ in range(size_mib):
             connection.execute("TRUNCATE bulk")
             connection.execute("INSERT INTO bulk VALUES (1, %b)", [content])
+
+
+def fill_data_pages(connection: psycopg.Connection[Any], size_kib: int) -> None:
+    """Commits about `size_kib` of rows to the table documents (content bytea). A column of 256 bytes or more
+    would be stored outside the data pages, and would cause the applier almost no work.
+    """
+    content = random.Random(1).randbytes(240)
+    with connection.cursor().copy("COPY documents FROM STDIN") as copy:
+        copy.write(f"\\\\x{content.hex()}\n" * 4 * size_kib)

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import random
 import re
 import shlex
 import urllib.request
@@ -10,7 +9,7 @@ import urllib.request
 import psycopg
 import pytest
 
-from faults.disk_images import restore_image, save_image
+from faults.disk_images import fill_data_pages, restore_image, save_image
 from harness import REPOSITORY_DIRECTORY, get_binary_path, wait_until
 
 ORIGINAL_ROLES = {"a": "primary", "b": "synchronous", "c": "asynchronous"}
@@ -153,11 +152,10 @@ def stall_apply(runbook, site):
     """Hangs the data files of `site`, and writes on site a until its unwritten pages fill the cache."""
     cluster = runbook.cluster
     (cluster.directory / f"{site}.storage.faults").write_text("hang-data\n")
-    content = random.Random(1).randbytes(2**20)
     with cluster.connect("a.1") as connection, pytest.raises(psycopg.errors.CannotConnectNow):
         connection.execute("CREATE TABLE IF NOT EXISTS documents (content bytea)")
         for _ in range(1000):
-            connection.execute("INSERT INTO documents VALUES (%s)", [content])
+            fill_data_pages(connection, 1024)
     runbook.wait_for_status(
         lambda status: status["refusal"] == "redo apply is slower than the commits", "refused commits"
     )
