@@ -19,6 +19,8 @@ from history.recorder import Recorder
 # Injects a fault and returns the function that ends it.
 Fault = Callable[[Scenario, random.Random], Callable[[], object]]
 EPISODES_PER_ROUND = 8
+# Rounds alternate between one executing instance and all four.
+LEDGER_COUNTS = (1, 4)
 # Limits the data files of a site to about 9 GB, because each round drops the benchmark's previous table.
 MAX_ROUND_PAYMENT_COUNT = 2_000_000
 
@@ -173,8 +175,14 @@ def run_fault_mix(
             counts["rounds"] += 1
             round_directory = directory / f"round{counts['rounds']}"
             round_directory.mkdir()
+            round_seed = seed + counts["rounds"]
             with run_load(
-                cluster, round_directory, rate, seed + counts["rounds"], max_bench_duration=max_bench_duration
+                cluster,
+                round_directory,
+                rate,
+                round_seed,
+                max_bench_duration=max_bench_duration,
+                ledger_count=LEDGER_COUNTS[round_seed % len(LEDGER_COUNTS)],
             ) as scenario:
                 counts.update(run_round(scenario, generator, max_bench_duration))
             counts.update(

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import itertools
 import json
+import os
 import signal
 import statistics
 import time
@@ -23,6 +24,8 @@ from history.recorder import Recorder
 # Longer than failure detection, the write lease and an automatic promotion together. A scenario keeps a fault
 # this long before it asserts that something did not happen.
 OBSERVATION_SECONDS = 4.0
+# The payments of one ledger share their accounts, so one instance executes them all.
+DEFAULT_LEDGER_COUNT = int(os.environ.get("REDOGUARD_TEST_LEDGERS", "1"))
 
 
 def get_pause_points(cluster_directory: Path) -> PausePoints:
@@ -268,6 +271,7 @@ def run_load(
     bench_instances: Sequence[str] = (),
     max_bench_duration: int = MAX_DURATION,
     bench_arguments: Sequence[object] = (),
+    ledger_count: int = DEFAULT_LEDGER_COUNT,
 ) -> Iterator[Scenario]:
     """Runs the recorder's clients and `rate` payments per second of `redoguard bench` on `cluster`."""
     endpoints = cluster.endpoints.values()
@@ -278,6 +282,8 @@ def run_load(
         rate,
         "--accounts",
         max(20000, 20 * rate),
+        "--ledgers",
+        ledger_count,
         "--connections",
         max(32, rate // 32),
         "--seed",
