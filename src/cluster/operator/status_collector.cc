@@ -1,5 +1,7 @@
 #include "cluster/operator/status_collector.h"
 
+#include "common/protocol/probe_messages.h"
+
 namespace redoguard {
 
 StatusCollector::StatusCollector(EventLoop& loop, std::vector<SiteTopology> sites,
@@ -71,12 +73,12 @@ void StatusCollector::request_descriptions(const SiteTopology& site, std::vector
 // Apply keeps changes in memory for a long time, so its lag does not show that the data files hang.
 void StatusCollector::probe_data_files(const SiteTopology& site, Future<bool> completion,
                                        InstanceAnswers* answers) {
-  const auto on_result = [answers, completion = std::move(completion)](const Result<PageImages>& response) {
+  const auto on_result = [answers,
+                          completion = std::move(completion)](const Result<EmptyResponse>& response) {
     answers->has_page_read_failed = !response;
     completion.set_value(true);
   };
-  clients_.get_client({site.name, {}, Service::kStorage})
-      .send_request(ReadPages{.page_ids = {PageId{}}}, timeout_, on_result);
+  clients_.get_client({site.name, {}, Service::kStorage}).send_request(ProbeDataFiles{}, timeout_, on_result);
 }
 
 Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {

@@ -64,7 +64,7 @@ struct InstanceAnswers {
   WallTime storage_time{};  // When storage and the applier answered; lags are ages at these times.
   WallTime applier_time{};
   std::map<InstanceId, LinkReport> links;
-  bool has_page_read_failed = false;  // Storage has not returned a page of the data files within the timeout.
+  bool has_page_read_failed = false;  // Storage has not read a page of the data files within the timeout.
 
   [[nodiscard]] const LinkReport* find_coordinator() const;
   // Whether a writer's link to the standby `site` satisfies `predicate`.

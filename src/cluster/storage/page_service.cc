@@ -73,6 +73,7 @@ void PageService::route_requests(RequestRouter& router) {
   route_request<ReadPages>(router, store_);
   route_request<WritePages>(router, store_);
   route_request<ListStoredPages>(router, store_);
+  route_request<ProbeDataFiles>(router, store_);
   route_request<OpenHandoffLog>(router, store_);
   route_request<ReadHandoffChanges>(router, store_);
   route_request<WriteVersions>(router, version_files_);

@@ -93,10 +93,24 @@ void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> call
   if (Result<> validity = validate_page_ids(request.page_ids); !validity) {
     return callback(tl::unexpected(validity.error()));
   }
-  if (reads_.size() >= kMaxConcurrentReadCount) {
-    return callback(make_error(ErrorCode::kUnavailable, "too many page reads: read_count={}", reads_.size()));
-  }
+  if (Result<> capacity = check_read_capacity(); !capacity) return callback(tl::unexpected(capacity.error()));
   tasks_.start_task(run_read(std::move(request), std::move(callback)));
+}
+
+Result<> PageStore::check_read_capacity() const {
+  if (reads_.size() < kMaxConcurrentReadCount) return {};
+  return make_error(ErrorCode::kUnavailable, "too many page reads: read_count={}", reads_.size());
+}
+
+void PageStore::serve_request(ProbeDataFiles /*request*/, ResultCallback<EmptyResponse> callback) {
+  if (Result<> capacity = check_read_capacity(); !capacity) return callback(tl::unexpected(capacity.error()));
+  tasks_.start_task(run_probe(std::move(callback)));
+}
+
+Task<> PageStore::run_probe(ResultCallback<EmptyResponse> callback) {
+  const std::vector<PageId> page_ids(1);
+  co_await read_stored_pages(page_ids);
+  callback(EmptyResponse{});
 }
 
 void PageStore::add_replacements(PendingRead& read) const {

@@ -5,6 +5,7 @@
 #include "cluster/storage/page_files.h"
 #include "cluster/storage/page_handoff_log.h"
 #include "cluster/storage/page_scn_index.h"
+#include "common/protocol/probe_messages.h"
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard::storage {
@@ -44,6 +45,7 @@ class PageStore {
   [[nodiscard]] const PageFiles& get_files() const { return files_; }
 
   void serve_request(ListStoredPages request, ResultCallback<PageRanges> callback);
+  void serve_request(ProbeDataFiles request, ResultCallback<EmptyResponse> callback);
   void serve_request(ReadPages request, ResultCallback<PageImages> callback);
   void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
   void serve_request(const OpenHandoffLog& request,
@@ -71,6 +73,8 @@ class PageStore {
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
   Task<StoredPages> read_stored_pages(const std::vector<PageId>& page_ids);
+  Task<> run_probe(ResultCallback<EmptyResponse> callback);
+  [[nodiscard]] Result<> check_read_capacity() const;
   Task<> run_listing(PageRange range, ResultCallback<PageRanges> callback);
   void enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback);
   Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);
