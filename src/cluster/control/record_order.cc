@@ -17,11 +17,13 @@ bool shares_epoch(const ClusterRecord& record, Epoch epoch, uint64_t epoch_id) {
          (epoch <= record.configuration.epoch && record.get_epoch(epoch).promotion.id == epoch_id);
 }
 
-// The epoch history decides for a record that is older than the whole lineage.
+// The epoch history decides for a record that is older than the whole lineage. A default-constructed record
+// has no history and precedes every other.
 bool precedes_lineage(const ClusterRecord& record, const ClusterRecord& descendant) {
   const RecordId oldest_id = descendant.lineage.empty() ? descendant.get_id() : descendant.lineage.front();
   return record.configuration.version < oldest_id.version &&
-         shares_epoch(descendant, record.configuration.epoch, record.get_epoch_id());
+         (record.history.empty() ||
+          shares_epoch(descendant, record.configuration.epoch, record.get_epoch_id()));
 }
 
 bool is_forced(const Promotion& promotion) {

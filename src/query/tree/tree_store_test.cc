@@ -112,7 +112,7 @@ TEST_F(TreeStoreTest, FindsARowWithAnyLeafHint) {
   insert_rows(0, 1000, 1500);
   run_transaction([&] {
     for (uint64_t page_number = 0; page_number < tree_.root.value + kExtentPageCount; ++page_number) {
-      store_.set_leaf_hint({page_number});
+      store_.set_leaf_hint({PageId{page_number}});
       EXPECT_EQ(store_.find_value(tree_, make_key(page_number)), Bytes(1500, 'v'));
     }
   });
