@@ -29,3 +29,17 @@ large commit, a takeover over a slow link can take longer than reported.
 
 The first version copied the reason of c, including ``run `redoguard seed c` ``, into the reasons of b. The simulated operator follows
 such advice for the site under which it appears, so it seeded b for ever. A site's reasons now carry only its own repair commands.
+
+## Data files that hang
+
+Once values bypassed the pages, a standby whose data files hung stayed ready for a whole minute at 3,000 payments/s, with an apply lag of 23 ms. All its changes fit
+into memory. After a promotion, every commit that needed an uncached page would have waited.
+
+| Option | Decision |
+|---|---|
+| The age of the oldest pending page write | Rejected: writes can be 30 s apart, and an idle site has none |
+| Withhold the leases, as for a hanging redo disk | Rejected: the standby still protects commits, which would then stop |
+| The status collection sends `ReadPages` for the first page | Built. It sends a page over the link and can mark a site as damaged. It also stopped `status` at a pause point that scenario 5 had set for the applier |
+| The same read as a request of its own, with an empty response | Chosen. It costs nothing while nobody asks, but misses a fault that spares the first page or affects only writes |
+
+Two other tests had filled the applier's cache with large values, which no longer reach it. They now write rows of 240 bytes, with unchanged limits.

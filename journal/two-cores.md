@@ -175,3 +175,20 @@ says both, and has a test.
 
 Scenario 19 reached generation 2 of 5 in its 180 s. No lease lapsed, no instance left and no scan was wrong; the logs have 226 route changes. It was neither changed nor rerun.
 It also needed 103 s on 22 busy cores, so its 1,200 sequential commits leave little margin on a slow machine.
+
+## With the log loop
+
+Eleven fault and runbook tests passed in 272 s on 2 cores of a busy 32-core machine. Without that limit, one sample of 3 s each gave:
+
+| Cores | Idle | 300 payments/s |
+|---|---|---|
+| Whole cluster | 1.06 | 2.68 |
+| etcd | 0.23 | 0.23 |
+| Proxy | 0.16 | 0.38 |
+| Log loops | 0.13 | 0.53 |
+| Agents, with their probes and monitors | 0.12 | About the same |
+
+The idle cost is again spread over wake-ups. The largest parts belong to leases and failure detection, so no interval was changed.
+
+Three tests had taken 140, 93 and 90 s at a load average above 100. At about 30, and on a build that was 17 minutes newer, the absent standby of scenario 16 took 17 s, the dropped table 11 s, and the 4,000
+connections 27 s. One connection costs the client 3.2 ms of CPU time, and the server 0.4 ms.

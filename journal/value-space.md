@@ -45,6 +45,9 @@ One run each, with three sites on one machine that other work saturated.
 | Seed over the 30 ms link | 1,829 MiB in 7.5 s, or 255 MB/s; the goal is 500. Storage executes one `WriteSegment` at a time, each with a flush |
 | DELETE of seven rows in eight | 190 MiB live; 186 MiB relocated, and nothing more in the next minute. After 43 s each site had 448 MiB, of which 239 MiB was retained redo |
 
+The four writes of one `WriteSegment` now run concurrently. The gain is not known: at a load average near 200, two seeds of 1,042 MiB took 9.9 and 5.9 s, and storage's
+disk threads were the busiest.
+
 The cost of a count in time, and the commit p99 during a relocation at 60,000 payments/s, were not measured.
 
 ## Faulty variants
