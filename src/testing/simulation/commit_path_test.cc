@@ -17,7 +17,11 @@ void use_forwarding(ClusterSettings& settings) {
   settings.instance.log = {.reference_horizon = settings.instance.log.reference_horizon,
                            .min_placement_access_count = 32};
   settings.instance.writer = {};
-  settings.instance.applier = {};
+  // MappedMemory prefaults the default sizes, which takes gibibytes for each applier.
+  settings.instance.applier = {.cache_size = 32 * kMebibyte,
+                               .version_history_size = 8 * kMebibyte,
+                               .change_buffer_size = 32 * kMebibyte,
+                               .handoff_log_size = 16 * kMebibyte};
   settings.instance.shipping = {.is_assistance_enabled = false};
 }
 
