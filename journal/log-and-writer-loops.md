@@ -30,7 +30,7 @@ The rejected options below were rejected by reasoning and not built, unless a re
 - The bulk load of the accounts made its instance the executor of all later payments, because origins were weighted by pages.
 - With 32 clients inserting 150 random rows each through all instances, a 4 s run reached 5,025 rows/s, against 72,000 through one instance. Only finished runs were sampled, and few finished.
   Waits of large transactions are now sampled too, which gave 49,275 against 148,200 rows/s with a p99 of 2.1 s. Parallel COPY gave 408,733 against 792,426 rows/s.
-  These are single runs on a saturated machine. The probable remaining cost is the time before the first routes.
+  These are single runs on a saturated machine. [Batches](batches.md) has the remaining causes.
 - A preview took 0.8 ms on an idle cluster, because it used two rounds. Previews and short reads now bypass the rounds.
 - Random faults did not find the three mutations that release a program, a result or a page before ACCEPTED within 150 s each. The fault `crash-with-unsent-appends` was added for them, and finds each with the first seed.
   A mutation that trusts the other streams without a standby was not found either, and was dropped: storage flushes all streams together. A unit test covers that rule.
