@@ -355,5 +355,6 @@ class ValueRecorder:
                 session = WireSession(stack, self.cluster, instance, "any")
                 for generation, indexes in final_indexes.items():
                     snapshot = record.read_snapshot(session, instance, generation)
-                    assert snapshot and snapshot.indexes == indexes, f"{instance=} {generation=}"
+                    assert snapshot, f"a read failed: {instance=} {record.counts}"
+                    assert snapshot.indexes == indexes, f"the sites differ: {snapshot}"
         return record
