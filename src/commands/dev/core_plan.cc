@@ -4,7 +4,7 @@ namespace redoguard {
 namespace {
 
 constexpr uint32_t kMinSharedCoreCount = 7;
-constexpr uint32_t kClientCoreCount = 3;
+constexpr uint32_t kClientCoreCount = 4;  // The load generator uses 3.5 cores at 120,000 payments/s.
 constexpr uint32_t kProxyThreadCount = 2;
 
 }  // namespace
