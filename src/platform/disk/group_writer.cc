@@ -55,26 +55,38 @@ GroupWriter::Jobs GroupWriter::take_jobs(bool waits) {
 
 void GroupWriter::run_thread() {
   set_up_thread("durable-write");
-  for (unsigned in_flight_count = 0;;) {
-    Jobs jobs = take_jobs(in_flight_count == 0);
-    if (jobs.empty() && in_flight_count == 0) return;
+  for (;; ++group_number_) {
+    Jobs jobs = take_jobs(in_flight_count_ == 0);
+    if (jobs.empty() && in_flight_count_ == 0) return;
     const unsigned started_count = start_writes(std::move(jobs));
-    in_flight_count += started_count;
+    in_flight_count_ += started_count;
+    flush_writes(wait_for_writes(started_count));
+  }
+}
+
+// Completions of earlier groups do not count. Otherwise, after one timeout, each group would end the wait of
+// the next one, and every write would miss its flush.
+GroupWriter::Jobs GroupWriter::wait_for_writes(unsigned pending_count) {
+  const auto deadline = std::chrono::steady_clock::now() + kWriteTimeout;
+  Jobs written_jobs;
+  for (Duration remaining_time = kWriteTimeout; remaining_time > 0ns;
+       remaining_time = deadline - std::chrono::steady_clock::now()) {
     io_uring_cqe* completion = nullptr;
-    __kernel_timespec timeout{0, kWriteTimeout / 1ns};
+    __kernel_timespec timeout{0, remaining_time / 1ns};
     const int result =
-        io_uring_submit_and_wait_timeout(&ring_, &completion, std::max(started_count, 1U), &timeout, nullptr);
+        io_uring_submit_and_wait_timeout(&ring_, &completion, std::max(pending_count, 1U), &timeout, nullptr);
     REDOGUARD_CHECK(
         result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN || result == -EBUSY,
         "result={}", result);
-    Jobs written_jobs;
-    for (; io_uring_peek_cqe(&ring_, &completion) == 0; --in_flight_count) {
+    for (; io_uring_peek_cqe(&ring_, &completion) == 0; --in_flight_count_) {
       const std::unique_ptr<MergedWrite> write(static_cast<MergedWrite*>(io_uring_cqe_get_data(completion)));
+      if (write->group_number == group_number_) --pending_count;
       finish_write(*write, completion->res, written_jobs);
       io_uring_cqe_seen(&ring_, completion);
     }
-    flush_writes(std::move(written_jobs));
+    if (pending_count == 0) break;
   }
+  return written_jobs;
 }
 
 unsigned GroupWriter::start_writes(Jobs jobs) {
@@ -89,6 +101,7 @@ unsigned GroupWriter::start_writes(Jobs jobs) {
       continue;
     }
     auto write = std::make_unique<MergedWrite>();
+    write->group_number = group_number_;
     for (; job != jobs.end() && (*job)->request.offset == first.offset + write->size &&
            (*job)->request.file_name == first.file_name;
          ++job) {

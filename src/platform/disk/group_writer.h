@@ -29,6 +29,7 @@ class GroupWriter {
     Jobs jobs;
     std::vector<iovec> buffers;
     uint64_t size = 0;
+    uint64_t group_number = 0;
   };
 
   void run_thread();
@@ -36,6 +37,9 @@ class GroupWriter {
   Jobs take_jobs(bool waits);
   // Returns the number of requests.
   unsigned start_writes(Jobs jobs);
+  // Waits for the `pending_count` requests of the current group, or for any request if that is 0. Returns the
+  // jobs of all groups that were written before the timeout.
+  Jobs wait_for_writes(unsigned pending_count);
   // Moves the jobs that succeeded to `written_jobs`.
   void finish_write(MergedWrite& write, int result, Jobs& written_jobs);
   void flush_writes(Jobs jobs);
@@ -43,6 +47,8 @@ class GroupWriter {
   Directory& directory_;
   DiskJobHandler write_durably_;
   io_uring ring_{};
+  uint64_t group_number_ = 0;
+  unsigned in_flight_count_ = 0;
   std::thread thread_;
 
   std::mutex mutex_;
