@@ -10,7 +10,9 @@ constexpr Duration kProbeInterval = 10ms;
 constexpr Duration kReconnectDelay = 25ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kConnectTimeout = 5s;
-constexpr uint32_t kConnectionsPerConnectThread = 500;
+constexpr uint32_t kConnectionsPerConnectThread = 125;
+// Independent of the core count, because connecting over a network mostly waits for round trips.
+constexpr uint32_t kMaxExtraConnectThreadCount = 8;
 
 uint32_t divide_rounding_up(uint32_t dividend, uint32_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -72,7 +74,7 @@ EndpointMonitor::EndpointMonitor(RunState& state, size_t endpoint_index,
       probe_thread_([this](const std::stop_token& stop_token) { probe_endpoint(stop_token); }) {
   // Further threads shorten the start; during the load they would take cores from the servers.
   const uint32_t thread_count = 1 + std::min(state.settings.connection_count / kConnectionsPerConnectThread,
-                                             std::thread::hardware_concurrency() / 8);
+                                             kMaxExtraConnectThreadCount);
   for (uint32_t index = 0; index < thread_count; ++index) {
     connect_threads_.emplace_back(
         [this, index](const std::stop_token& stop_token) { open_connections(stop_token, index > 0); });
