@@ -60,19 +60,37 @@ std::optional<WallTime> find_forced_promotion_time(const ClusterRecord& record, 
   return record.history[*index].promotion.requested_time;
 }
 
+// The loss reports of `fork` that cover a third branch, of which `record` may never learn. Such a report
+// starts before the last shared epoch, or earlier than the one that `record` has for the same epoch.
+std::vector<LossStart> list_inherited_losses(const ClusterRecord& record, const ClusterRecord& fork) {
+  std::vector<LossStart> starts = fork.unreported_losses;
+  const size_t shared_count = find_branch_start(fork, record);
+  for (size_t index = 0; index < fork.history.size(); ++index) {
+    const EpochRecord& entry = fork.history[index];
+    const Epoch epoch{fork.get_first_epoch().value + index};
+    if (entry.promotion.is_lossless || epoch < record.get_first_epoch()) continue;
+    const bool is_inherited =
+        index < shared_count
+            ? entry.complete_scn < record.get_epoch(epoch).complete_scn
+            : shared_count >= 2 &&
+                  entry.complete_scn <= fork.configuration.cuts[shared_count - 2].get_last_scn();
+    if (is_inherited) starts.push_back({entry.complete_scn, entry.complete_time});
+  }
+  return starts;
+}
+
 // The epochs of `fork` may have lower SCNs and earlier times than those of `record`, so the report of a
 // forced promotion that follows both must start where they parted.
 void report_fork_loss(ClusterRecord& record, const ClusterRecord& fork) {
-  const size_t own_index = find_branch_start(record, fork);
-  if (own_index == record.history.size()) return;
-  const EpochRecord& first_epoch = record.history[own_index];
-  const LossStart start{first_epoch.complete_scn, first_epoch.complete_time};
-  if (record.promotion && is_forced(*record.promotion)) {
-    record.unreported_losses.push_back(start);
-  } else if (const std::optional<size_t> index = find_forced_epoch(record, fork);
-             index && *index > own_index) {
-    record.history[*index].extend_loss(start);
-  }
+  std::vector<LossStart> starts = list_inherited_losses(record, fork);
+  const bool is_pending = record.promotion && is_forced(*record.promotion);
+  const std::optional<size_t> report_index =
+      is_pending ? record.history.size() : find_forced_epoch(record, fork);
+  if (!report_index) return;
+  if (const size_t index = find_branch_start(record, fork); index < *report_index)
+    starts.push_back({record.history[index].complete_scn, record.history[index].complete_time});
+  for (const LossStart& start : starts)
+    is_pending ? record.unreported_losses.push_back(start) : record.history[*report_index].extend_loss(start);
 }
 
 }  // namespace

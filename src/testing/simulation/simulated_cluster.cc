@@ -231,6 +231,12 @@ void SimulatedCluster::create_process(Node& node) {
       });
 }
 
+bool SimulatedCluster::has_published(const Host& host, Scn scn) {
+  Instance* instance = get_node(host).instance.get();
+  const auto point = instance ? instance->get_snapshot_source().get_commit_point() : std::nullopt;
+  return point && point->scn >= scn;
+}
+
 bool SimulatedCluster::stop_collectors() {
   are_collectors_stopped_ = true;
   return std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.is_collecting; });

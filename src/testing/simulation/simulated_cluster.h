@@ -71,6 +71,8 @@ class SimulatedCluster {
   void drain_host(const Host& host);
   // Ends the collectors' work for good. Returns whether all have finished their last step.
   bool stop_collectors();
+  // Whether the commit point of the instance `host` has reached `scn`.
+  bool has_published(const Host& host, Scn scn);
   // From now on the site's storage process may terminate itself. Any other termination is a Violation.
   void allow_storage_termination(const std::string& site) { sites_with_disk_errors_.insert(site); }
 

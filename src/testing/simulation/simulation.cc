@@ -134,14 +134,8 @@ class Simulation {
     const Scn scn = history_.attempts.back().scn;
     wait_for("the schema on all sites", [&] {
       return std::ranges::all_of(cluster_.list_instances(),
-                                 [&](const Host& host) { return has_published(host, scn); });
+                                 [&](const Host& host) { return cluster_.has_published(host, scn); });
     });
-  }
-
-  bool has_published(const Host& host, Scn scn) {
-    Instance* instance = cluster_.get_node(host).instance.get();
-    const auto point = instance ? instance->get_snapshot_source().get_commit_point() : std::nullopt;
-    return point && point->scn >= scn;
   }
 
   // Commits on every instance of the primary, then reads those commits on every instance of every site.
@@ -164,7 +158,7 @@ class Simulation {
     QueryResult state;
     for (const Host& host : cluster_.list_instances()) {
       wait_for(fmt::format("a read on {}", host.get_name()), [&] {
-        if (!has_published(host, final_scn_)) return false;
+        if (!cluster_.has_published(host, final_scn_)) return false;
         const auto read = await_result<const CompletedRead*>([&](auto callback) {
           workload_.submit_query(host, {{}, {}, true, host.instance.value == 1, true}, callback);
         });

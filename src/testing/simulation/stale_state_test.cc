@@ -78,6 +78,8 @@ TEST(StaleStateTest, TwoOldDisksWaitForTheStorageOfTheThirdSite) {
       images[site] = scenario.cluster.get_disk(site).copy_image();
       scenario.run_load(100ms);
     }
+    // Otherwise no disk may hold more than the image of site a, and nothing shows that it is old.
+    scenario.run_until_next_commit_is_published("c");
     scenario.cluster.stop_host({"c"});
     for (const auto& [site, image] : images) {
       scenario.cluster.stop_host({site});
@@ -122,6 +124,41 @@ TEST(StaleStateTest, EpochRestoredFromAForkIsNotReportedAsAForcedPromotion) {
     force_promotion(scenario, "a", {"b", "c"});
     scenario.cluster_operator.set_repair_percent(100);
     set_site_power(scenario, {"b", "c"}, true);
+  });
+}
+
+// Site c superseded the fork of site a, and site b that of site c. The report of b omitted the commits of a.
+TEST(StaleStateTest, LossReportCoversAForkThatTheSupersededForkHadSuperseded) {
+  check_scenario([](Scenario& scenario) {
+    set_site_power(scenario, {"a", "b"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"b"}, true);
+    scenario.run_until_next_commit_is_published("b");
+    scenario.cluster_operator.set_repair_percent(0);
+    set_site_power(scenario, {"b", "c"}, false);
+    set_site_power(scenario, {"a"}, true);
+    force_promotion(scenario, "a", {"b", "c"});
+    const Scn dropped_scn = scenario.run_until_next_commit_is_published("a");
+    set_site_power(scenario, {"a"}, false);
+    set_site_power(scenario, {"b"}, true);
+    force_promotion(scenario, "b", {"a", "c"});
+    set_site_power(scenario, {"b"}, false);
+
+    set_site_power(scenario, {"a", "c"}, true);
+    scenario.run_for(2s);
+    set_site_power(scenario, {"a"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"a"}, true);
+    scenario.run_for(2s);
+    set_site_power(scenario, {"c"}, false);
+
+    set_site_power(scenario, {"b", "c"}, true);
+    scenario.run_for(2s);
+    force_promotion(scenario, "b", {});
+    scenario.cluster_operator.wait_for_status();
+    EXPECT_LT(scenario.cluster_operator.get_status().state.record.value().history.back().complete_scn,
+              dropped_scn);
+    scenario.cluster_operator.set_repair_percent(100);
   });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // Fixture of scripted simulations. Each script runs with several seeds, and is followed by the checks of
-// every simulation. Set REDOGUARD_TRACE to print its events.
+// every simulation. Set REDOGUARD_TRACE to print its events, and REDOGUARD_SEED_COUNT to run more seeds.
 
 #include <gtest/gtest.h>
 
@@ -11,6 +11,8 @@
 #include "testing/simulation/workload.h"
 
 namespace redoguard {
+
+inline constexpr uint64_t kScenarioSeedCount = 8;
 
 class Scenario : public ScenarioContext {
  public:
@@ -79,6 +81,25 @@ class Scenario : public ScenarioContext {
       if (!environment.get_scheduler().run_until(is_writable, 2s))
         throw Violation("instance {} is not writable", host.get_name());
     }
+  }
+
+  // Returns the SCN of a commit that starts after this call, once instance 1 of `site` can read it.
+  Scn run_until_next_commit_is_published(const std::string& site) {
+    const auto is_commit = [](const CommitAttempt& attempt) {
+      return attempt.outcome == CommitOutcome::kCommitted && attempt.program.kind == Program::Kind::kPay;
+    };
+    Scn scn;
+    const auto is_published = [&, first_index = std::ssize(history.attempts)] {
+      const auto commit =
+          std::find_if(history.attempts.begin() + first_index, history.attempts.end(), is_commit);
+      if (commit == history.attempts.end()) return false;
+      scn = commit->scn;
+      return cluster.has_published({site, {1}}, scn);
+    };
+    workload.start_burst(20ms);
+    if (!environment.get_scheduler().run_until(is_published, 20s))
+      throw Violation("site {} published no new commit: scn={}", site, scn);
+    return scn;
   }
 
   void expect_no_writable_instance(const std::string& site) {
@@ -164,8 +185,11 @@ inline void expect_no_service(Scenario& scenario, const std::vector<std::string>
   }
 }
 
-inline void check_scenario(const std::function<void(Scenario&)>& script, SimulationOptions options = {}) {
-  const auto run_scenario = [&](const ScenarioContext& context) {
+using ScenarioScript = std::function<void(Scenario&)>;
+
+inline void run_scenario_seeds(const ScenarioScript& script, SimulationOptions options,
+                               const std::function<bool(const SimulationResult&)>& on_result) {
+  options.run_scenario = [&](const ScenarioContext& context) {
     Scenario scenario(context);
     scenario.run_load(50ms);
     const testing::TestResult& test_result = *testing::UnitTest::GetInstance()->current_test_info()->result();
@@ -177,11 +201,31 @@ inline void check_scenario(const std::function<void(Scenario&)>& script, Simulat
   };
   const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
   options.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone;
-  options.run_scenario = run_scenario;
-  run_seeds(options, 8, is_traced ? 1 : 2, [](const SimulationResult& result) {
+  const char* seed_count = std::getenv("REDOGUARD_SEED_COUNT");
+  run_seeds(options, seed_count ? std::stoull(seed_count) : kScenarioSeedCount, is_traced ? 1 : 2, on_result);
+}
+
+inline void check_scenario(const ScenarioScript& script, const SimulationOptions& options = {}) {
+  run_scenario_seeds(script, options, [](const SimulationResult& result) {
     EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
     return true;
   });
+}
+
+// `script` must pass without options.mutation. With it, a seed must fail with a message that contains
+// `expected_failure`. `scripts/test mutations` runs only tests that have "Mutation" in their names.
+inline void check_scenario_with_mutation(const ScenarioScript& script, const SimulationOptions& options,
+                                         [[maybe_unused]] const std::string& expected_failure) {
+  SimulationOptions unmutated_options = options;
+  unmutated_options.mutation = Mutation::kNone;
+  check_scenario(script, unmutated_options);
+#ifdef REDOGUARD_MUTATIONS
+  std::string failures;
+  run_scenario_seeds(script, options, [&](const SimulationResult& result) {
+    return (failures += result.failure).find(expected_failure) == std::string::npos;
+  });
+  EXPECT_NE(failures.find(expected_failure), std::string::npos) << "failures=" << failures;
+#endif
 }
 
 }  // namespace redoguard
