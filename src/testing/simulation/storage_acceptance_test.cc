@@ -18,19 +18,10 @@ void run_load_on_hanging_standby_disk(Scenario& scenario) {
   scenario.cluster.get_disk("b").set_hanging(false);
 }
 
-TEST(StorageAcceptanceTest, StandbyAcknowledgesOnlyDurableFrames) {
-  check_scenario(run_load_on_hanging_standby_disk);
-#ifdef REDOGUARD_MUTATIONS
-  SimulationOptions options{.mutation = Mutation::kStandbyAcknowledgesAccepted};
-  options.run_scenario = [](const ScenarioContext& context) {
-    Scenario scenario(context);
-    run_load_on_hanging_standby_disk(scenario);
-  };
-  std::string failure;
-  run_seeds(options, 8, 2,
-            [&](const SimulationResult& result) { return (failure += result.failure).empty(); });
-  EXPECT_NE(failure.find("before the standby's flush"), std::string::npos) << "failure=" << failure;
-#endif
+TEST(StorageAcceptanceMutationTest, StandbyAcknowledgesOnlyDurableFrames) {
+  check_scenario_with_mutation(run_load_on_hanging_standby_disk,
+                               {.mutation = Mutation::kStandbyAcknowledgesAccepted},
+                               "before the standby's flush");
 }
 
 }  // namespace

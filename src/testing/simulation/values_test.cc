@@ -92,26 +92,19 @@ class ValueScenario : public Scenario {
 // The script must pass, and with `mutation` fail with a message that contains `expected_failure`.
 void check_value_scenario(const std::function<void(ValueScenario&)>& script,
                           Mutation mutation = Mutation::kNone,
-                          [[maybe_unused]] const std::string& expected_failure = "lost value",
+                          const std::string& expected_failure = "lost value",
                           const std::function<void(ClusterSettings&)>& adjust_settings = {}) {
-  SimulationOptions options;
+  SimulationOptions options{.mutation = mutation};
   options.adjust_settings = [&](ClusterSettings& settings) {
     shorten_life_cycle(settings);
     if (adjust_settings) adjust_settings(settings);
   };
-  options.run_scenario = [&](const ScenarioContext& context) {
+  const auto run_script = [&](const ScenarioContext& context) {
     ValueScenario scenario(context);
     script(scenario);
   };
-  check_scenario(options.run_scenario, options);
-  options.mutation = mutation;
-#ifdef REDOGUARD_MUTATIONS
-  if (mutation == Mutation::kNone) return;
-  std::string failure;
-  run_seeds(options, 8, 2,
-            [&](const SimulationResult& result) { return (failure += result.failure).empty(); });
-  EXPECT_NE(failure.find(expected_failure), std::string::npos) << "failure=" << failure;
-#endif
+  if (mutation == Mutation::kNone) return check_scenario(run_script, options);
+  check_scenario_with_mutation(run_script, options, expected_failure);
 }
 
 TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
@@ -132,7 +125,7 @@ TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
   });
 }
 
-TEST(ValuesTest, ASeedCopiesValuesBeforeTheCheckpoint) {
+TEST(ValuesMutationTest, ASeedCopiesValuesBeforeTheCheckpoint) {
   check_value_scenario(
       [](ValueScenario& scenario) {
         scenario.fill_table("documents");
@@ -146,7 +139,7 @@ TEST(ValuesTest, ASeedCopiesValuesBeforeTheCheckpoint) {
       Mutation::kSeedWithoutSegments);
 }
 
-TEST(ValuesTest, ALaggingSiteHoldsBackDeletion) {
+TEST(ValuesMutationTest, ALaggingSiteHoldsBackDeletion) {
   check_value_scenario(
       [](ValueScenario& scenario) {
         scenario.fill_table("documents");
@@ -160,7 +153,7 @@ TEST(ValuesTest, ALaggingSiteHoldsBackDeletion) {
       Mutation::kDeleteBeforeRetention, "deleted values");
 }
 
-TEST(ValuesTest, ASiteThatDeletedValuesAfterTheCutIsSeeded) {
+TEST(ValuesMutationTest, ASiteThatDeletedValuesAfterTheCutIsSeeded) {
   check_value_scenario(
       [](ValueScenario& scenario) {
         // Site a no longer sees the checkpoint of c, so its retention limit overrides c, although c is
@@ -183,39 +176,48 @@ TEST(ValuesTest, ASiteThatDeletedValuesAfterTheCutIsSeeded) {
       [](ClusterSettings& settings) { settings.storage.max_retained_redo_size = 3 * kMebibyte; });
 }
 
-TEST(ValuesTest, ADelayedTransactionDoesNotReferenceADeletedValue) {
-  check_value_scenario(
-      [](ValueScenario& scenario) {
-        scenario.fill_table("documents");
-        // Each further row renews the reservation. The overwritten values fill segments and advance the
-        // clock.
-        uint64_t row_id = 1;
-        const auto hold_reservation = [&](Duration duration) {
-          const Scheduler& scheduler = scenario.environment.get_scheduler();
-          for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end; ++row_id) {
-            scenario.start_transaction(
-                {{{"SELECT id FROM documents WHERE id = $1 FOR UPDATE", {row_id}}}, UINT32_MAX, true, true});
-            scenario.commit_transaction(
-                {{"UPDATE documents SET content = $1 WHERE id = 300", {make_content(row_id, 2)}}});
-            scenario.run_for(10ms);
-          }
-        };
-        hold_reservation(400ms);
-        const auto result = scenario.start_transaction(
-            {{{"UPDATE documents SET content = $1 WHERE id = 1", {make_content(1, 1)}}}, UINT32_MAX - 1});
-        hold_reservation(800ms);
-        EXPECT_FALSE(result->has_value());
-        scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
-        EXPECT_EQ((*result)->outcome, CommitOutcome::kCommitted);
-      },
-      Mutation::kSkipHorizonCheck, "lost value",
-      [](ClusterSettings& settings) {
-        settings.set_reference_horizon(128, 500ms);
-        settings.collector.release_interval = 20ms;
-      });
+// The UPDATE waits for a reservation after it has appended its value.
+void run_delayed_update(ValueScenario& scenario) {
+  scenario.fill_table("documents");
+  // Each further row renews the reservation. The overwritten values fill segments and advance the
+  // clock.
+  uint64_t row_id = 1;
+  const auto hold_reservation = [&](Duration duration) {
+    const Scheduler& scheduler = scenario.environment.get_scheduler();
+    for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end; ++row_id) {
+      scenario.start_transaction(
+          {{{"SELECT id FROM documents WHERE id = $1 FOR UPDATE", {row_id}}}, UINT32_MAX, true, true});
+      scenario.commit_transaction(
+          {{"UPDATE documents SET content = $1 WHERE id = 300", {make_content(row_id, 2)}}});
+      scenario.run_for(10ms);
+    }
+  };
+  hold_reservation(400ms);
+  const auto result = scenario.start_transaction(
+      {{{"UPDATE documents SET content = $1 WHERE id = 1", {make_content(1, 1)}}}, UINT32_MAX - 1});
+  hold_reservation(800ms);
+  EXPECT_FALSE(result->has_value());
+  scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
+  EXPECT_EQ((*result)->outcome, CommitOutcome::kCommitted);
 }
 
-TEST(ValuesTest, ARelocationKeepsAConcurrentUpdate) {
+TEST(ValuesMutationTest, ADelayedTransactionDoesNotReferenceADeletedValue) {
+  check_value_scenario(run_delayed_update, Mutation::kSkipHorizonCheck, "lost value",
+                       [](ClusterSettings& settings) {
+                         settings.set_reference_horizon(128, 500ms);
+                         settings.collector.release_interval = 20ms;
+                       });
+}
+
+TEST(ValuesMutationTest, StorageKeepsAnUnreferencedValueWithinTheHorizon) {
+  check_value_scenario(run_delayed_update, Mutation::kDeleteWithinHorizon, "lost value",
+                       [](ClusterSettings& settings) {
+                         settings.set_reference_horizon(1 << 20, 60s);
+                         settings.collector.release_interval = 20ms;
+                       });
+}
+
+TEST(ValuesMutationTest, ARelocationKeepsAConcurrentUpdate) {
   check_value_scenario(
       [](ValueScenario& scenario) {
         scenario.fill_table("documents");
