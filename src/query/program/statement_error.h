@@ -5,6 +5,10 @@
 #include "query/sql/sql_error.h"
 #include "query/tree/tree_id.h"
 
+namespace redoguard::sql::sqlstate {
+inline constexpr std::string_view kSnapshotTooOld = "72000";
+}  // namespace redoguard::sql::sqlstate
+
 namespace redoguard {
 
 // Runs `function` and returns the statement error that it threw, so that the caller can wait while handling
@@ -17,6 +21,8 @@ template <typename Function>
   } catch (sql::SqlError& error) {
     return std::move(error);
   } catch (const TreeError& error) {
+    if (error.get_code() == ErrorCode::kSnapshotTooOld)
+      return sql::SqlError(sql::sqlstate::kSnapshotTooOld, "snapshot too old", error.what());
     const bool is_limit = error.get_code() == ErrorCode::kLimitExceeded;
     return sql::SqlError(is_limit ? sql::sqlstate::kProgramLimitExceeded : sql::sqlstate::kDataCorrupted,
                          error.what());

@@ -22,7 +22,6 @@ inline constexpr std::string_view kTooManyConnections = "53300";
 inline constexpr std::string_view kCannotChangeParameter = "55P02";
 inline constexpr std::string_view kAdminShutdown = "57P01";
 inline constexpr std::string_view kCannotConnectNow = "57P03";
-inline constexpr std::string_view kSnapshotTooOld = "72000";
 inline constexpr std::string_view kInternalError = "XX000";
 }  // namespace redoguard::sql::sqlstate
 
