@@ -15,7 +15,7 @@ Task<StepResult> PrimarySupervisor::execute_step(const RoleInputs& inputs) {
   const ClusterConfiguration& configuration = inputs.record.configuration;
   if (!next && !inputs.record.promotion &&
       configuration.protection_mode == ProtectionMode::kMaximumAvailability) {
-    const bool is_due = co_await is_degradation_change_due(configuration);
+    const bool is_due = co_await is_degradation_change_due(inputs);
     if (is_due) {
       spdlog::warn("maximum availability {} waiting for site {}",
                    configuration.is_degraded ? "resumes" : "stops", configuration.synchronous_site);
@@ -110,7 +110,8 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_standby_change(const RoleIn
   return next;
 }
 
-Task<bool> PrimarySupervisor::is_degradation_change_due(const ClusterConfiguration& configuration) {
+Task<bool> PrimarySupervisor::is_degradation_change_due(const RoleInputs& inputs) {
+  const ClusterConfiguration& configuration = inputs.record.configuration;
   const Duration timeout = context_.settings.downgrade_timeout;
   const Result<WriterStatus> writer = co_await context_.clients.send_request(
       context_.identity.site, context_.identity.instance, Service::kLog, GetWriterStatus{}, timeout);
@@ -125,9 +126,10 @@ Task<bool> PrimarySupervisor::is_degradation_change_due(const ClusterConfigurati
       std::ranges::find(writer->links, configuration.synchronous_site, &StandbyLinkStatus::site);
   if (link == writer->links.end()) co_return false;
 
-  // The standby's lag is the time that it takes to reach an SCN that the primary had at the start.
+  // The standby's lag is the time that it takes to reach an SCN that was durable on the primary at the start.
+  // A degradation for the primary's own pending writes would rule out the failover from its hanging disk.
   if (!is_continuous || link->durable.get_minimum(configuration.stream_count) >= catch_up_scn_) {
-    catch_up_scn_ = writer->last_commit_scn;
+    catch_up_scn_ = inputs.get_own_status().get_watermark();
     catch_up_start_time_ = now;
   }
   const Duration lag = std::max({link->silence, link->apply_stall_time, now - catch_up_start_time_});

@@ -20,7 +20,7 @@ class PrimarySupervisor {
   // Confirms a provisional synchronous standby that has caught up, or replaces one that cannot.
   [[nodiscard]] std::optional<ClusterRecord> plan_standby_change(const RoleInputs& inputs) const;
   // Whether maximum availability should start or stop waiting for the synchronous standby.
-  Task<bool> is_degradation_change_due(const ClusterConfiguration& configuration);
+  Task<bool> is_degradation_change_due(const RoleInputs& inputs);
 
   RoleContext& context_;
   uint64_t opened_epoch_id_ = 0;

@@ -346,7 +346,10 @@ WriterStatus PrimaryLog::get_status() const {
   const LogSettings& settings = context_.settings;
   const TimePoint now = context_.loop.get_time();
   const Admission admission = decide_admission(context_, streams_, now);
-  const bool is_short_pause = admission.is_pacing && now - unpaced_time_ < settings.outage_timeout;
+  const Shipper* standby = streams_.find_synchronous_shipper();
+  const Duration apply_stall_time = standby != nullptr ? standby->get_status().apply_stall_time : 0s;
+  const bool is_short_pause =
+      admission.is_pacing && std::max(now - unpaced_time_, apply_stall_time) < settings.outage_timeout;
   const char* block_reason = is_short_pause ? nullptr : admission.block_reason;
   const char* refusal =
       block_reason != nullptr ? block_reason : find_reply_block_reason(context_, streams_, now);

@@ -206,6 +206,36 @@ TEST(PartialFailureTest, MaximumAvailabilityDegradesWhileApplyStallsOnTheStandby
       {.adjust_settings = use_one_instance});
 }
 
+// The primary took its own pending writes for a lag of site b and degraded, which ruled out the failover.
+TEST(PartialFailureTest, MaximumAvailabilityFailsOverFromAHangingDisk) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+    scenario.run_for(scenario.environment.get_scheduler().draw_duration(2s, 3s));
+    scenario.cluster.get_disk("a").set_hanging(true);
+    scenario.workload.start_burst(20ms);
+    scenario.run_until_primary("b", failure_timing::kMaxTakeoverTime);
+    scenario.cluster.get_disk("a").set_hanging(false);
+  });
+}
+
+// The status took the exhausted credit for a short pause, although no further credit could come.
+TEST(PartialFailureTest, StatusReportsTheFirstCommitThatWaitsForStalledApply) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        scenario.run_for(1s);
+        stall_loop(scenario, {"b", {1}}, "apply-1", 2 * kFaultDuration);
+        scenario.workload.wait_for_commit(200ms);
+        scenario.run_for(2s);
+        int commit_count = 0;
+        while (commit_count < 20 && scenario.workload.wait_for_commit(200ms)) ++commit_count;
+        scenario.cluster_operator.wait_for_status();
+        scenario.expect_primary("a", false);
+      },
+      {.adjust_settings = use_one_instance});
+}
+
 TEST(PartialFailureTest, LagGrowsBehindAPrimaryWithoutTheWriteLease) {
   check_scenario([](Scenario& scenario) {
     const auto change_store_links = [&](auto change_link) {
