@@ -120,7 +120,8 @@ ShipperState StreamSet::get_shipper_state(const std::string& site) const {
   const WallTime wall_time = context_.loop.get_wall_time();
   const Scn clock = context_.clock.get_scn();
   const TimePoint now = context_.loop.get_time();
-  const bool is_member = now < context_.state.membership_deadline;
+  // The others do not wait for the lease of an instance that leaves.
+  const bool is_member = !context_.is_leaving && now < context_.state.membership_deadline;
   const bool holds_write_lease = now < context_.state.write_lease_deadline;
   const bool may_apply_all =
       protection.is_synchronous(site) || is_mutation_enabled(Mutation::kIgnoreAsynchronousApplyLimit);

@@ -1,5 +1,6 @@
 // Stalled loops and failed links of processes that keep renewing their leases.
 
+#include "cluster/shipping/messages.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
@@ -234,6 +235,28 @@ TEST(PartialFailureTest, StatusReportsTheFirstCommitThatWaitsForStalledApply) {
         scenario.expect_primary("a", false);
       },
       {.adjust_settings = use_one_instance});
+}
+
+// Its clock missed the commits of the remaining instances, so the standbys reported too small a lag.
+TEST(PartialFailureTest, InstanceThatHasLeftReportsNoLeasedTime) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.run_until_all_writable("a");
+        Network& network = scenario.environment.get_network();
+        const std::shared_ptr<bool> has_left = scenario.observe_departures();
+        network.add_observer([departed_hosts = std::set<Host>()](const Host& source, const Host&,
+                                                                 const Message& message) mutable {
+          if (message.type == LeaveSite::kType) departed_hosts.insert(source);
+          if (message.type == JoinSite::kType) departed_hosts.erase(source);
+          if (message.type == ShipperReport::kType && departed_hosts.contains(source) &&
+              decode_value<ShipperReport>(message.header).value().state.leased_time != WallTime{})
+            throw Violation("leased time after LeaveSite: host={}", source.get_name());
+        });
+        network.stall_service_connections({"a", {2}}, {"a", {1}}, Service::kLog, 2s);
+        scenario.run_for(2s);
+        EXPECT_TRUE(*has_left);
+      },
+      {.adjust_settings = use_three_instances});
 }
 
 TEST(PartialFailureTest, LagGrowsBehindAPrimaryWithoutTheWriteLease) {
