@@ -103,16 +103,19 @@ SiteReport describe_site(const ClusterState& state, const std::string& site, con
 
   const std::string& primary_site = record.configuration.primary_site;
   const SiteStatus* primary = find_site_status(state.statuses, primary_site);
-  if (primary != nullptr && status->get_role() == SiteRole::kStandby && status->is_in_epoch_of(record) &&
-      answers.at(primary_site).has_link(site, &StandbyLinkStatus::needs_seed)) {
+  if (primary == nullptr || status->get_role() != SiteRole::kStandby || !status->is_in_epoch_of(record))
+    return report;
+  const InstanceAnswers& primary_answers = answers.at(primary_site);
+  if (has_redo_gap(*primary, *status) && primary_answers.has_link(site, &StandbyLinkStatus::needs_seed)) {
     report.needs_seed = true;
-    add_reason(report, has_redo_gap(*primary, *status)
-                           ? fmt::format("the primary has recycled redo that site {0} needs; run "
-                                         "`redoguard seed {0}`",
-                                         site)
-                           : fmt::format("the redo of site {0} differs from the primary's; run "
-                                         "`redoguard seed {0} --discard-data`",
-                                         site));
+    add_reason(
+        report,
+        fmt::format("the primary has recycled redo that site {0} needs; run `redoguard seed {0}`", site));
+  } else if (primary_answers.has_link(site, &StandbyLinkStatus::has_other_history)) {
+    report.needs_seed = true;
+    add_reason(report, fmt::format("the redo of site {0} differs from the primary's; run "
+                                   "`redoguard seed {0} --discard-data`",
+                                   site));
   }
   return report;
 }

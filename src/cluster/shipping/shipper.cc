@@ -1,6 +1,7 @@
 #include "cluster/shipping/shipper.h"
 
 #include "common/base/mutation.h"
+#include "common/protocol/failure_timing.h"
 
 namespace redoguard {
 
@@ -23,6 +24,7 @@ void Shipper::add_stream(StreamIndex stream, const RecentFrames& frames) {
 
 void Shipper::remove_stream(StreamIndex stream) {
   cursors_.erase(stream);
+  other_history_time_.reset();
   window_.discard_samples(get_in_flight_size());
 }
 
@@ -123,7 +125,11 @@ void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   }
   has_other_history_ = has_other_history(acknowledgement);
   needs_rewind_ = needs_rewind_ || is_new_session || has_other_history_;
-  if (has_other_history_) return;
+  if (has_other_history_) {
+    other_history_time_ = other_history_time_.value_or(loop_.get_time());
+    return;
+  }
+  other_history_time_.reset();
 
   if (acknowledgement.drain_index != acknowledgement_.drain_index) window_.drain_if_congested();
   acknowledgement_ = acknowledgement;
@@ -201,7 +207,13 @@ StandbyLinkStatus Shipper::get_status() const {
   status.apply_stall_time = acknowledgement_.apply_stall_time;
   status.is_backlog_full = acknowledgement_.credit.is_backlog_full();
   status.assistant = link_.get_assistant();
-  status.needs_seed = has_other_history_ || std::ranges::any_of(cursors_, [](const auto& entry) {
+  // The standby is also ahead if another instance has taken over a stream. A membership lease that was
+  // granted after the acknowledgement rules that out.
+  status.has_other_history =
+      other_history_time_ &&
+      loop_.get_time() - *other_history_time_ > failure_timing::kMembershipLeaseDuration &&
+      host_.get_shipper_state(site_).protection_term != 0;
+  status.needs_seed = status.has_other_history || std::ranges::any_of(cursors_, [](const auto& entry) {
                         return entry.second.reader->is_recycled();
                       });
   return status;

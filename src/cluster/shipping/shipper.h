@@ -77,6 +77,7 @@ class Shipper {
   bool is_send_blocked_ = false;  // The last send_chunks left bytes behind.
   bool needs_rewind_ = false;     // The next acknowledgement shows that the route works, and where to resume.
   bool has_other_history_ = false;
+  std::optional<TimePoint> other_history_time_;  // Of the first such acknowledgement for these streams.
 };
 
 }  // namespace redoguard

@@ -13,10 +13,11 @@ struct StandbyLinkStatus {
   Duration silence{};                  // Since the last acknowledgement by any route.
   bool is_protecting = false;          // It has passed the barrier of the current protection term.
   ScnVector durable;
-  InstanceId assistant;          // The peer that ships this instance's redo; 0 if it ships directly.
-  bool needs_seed = false;       // The redo that the standby lacks was recycled, or it has another history.
-  Duration apply_stall_time{};   // How long the standby has had redo to apply without publishing any.
-  bool is_backlog_full = false;  // Its unapplied redo or checkpoint age exceeds what commits may build up.
+  InstanceId assistant;            // The peer that ships this instance's redo; 0 if it ships directly.
+  bool needs_seed = false;         // The redo that the standby lacks was recycled, or it has another history.
+  Duration apply_stall_time{};     // How long the standby has had redo to apply without publishing any.
+  bool is_backlog_full = false;    // Its unapplied redo or checkpoint age exceeds what commits may build up.
+  bool has_other_history = false;  // Its redo differs from the primary's.
 };
 
 struct WriterStatus {

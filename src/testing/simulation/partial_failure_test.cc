@@ -259,6 +259,22 @@ TEST(PartialFailureTest, InstanceThatHasLeftReportsNoLeasedTime) {
       {.adjust_settings = use_three_instances});
 }
 
+// The standbys held more of its stream than it had written, so the status advised to discard their data.
+TEST(PartialFailureTest, EvictedInstanceCausesNoAdviceToSeed) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.run_until_all_writable("a");
+        Network& network = scenario.environment.get_network();
+        network.cut_link({"a"}, {"a", {1}});
+        const auto is_seed_advised = [&] {
+          return std::ranges::any_of(scenario.cluster_operator.get_status().sites, &SiteReport::needs_seed);
+        };
+        EXPECT_FALSE(scenario.environment.get_scheduler().run_until(is_seed_advised, 3s));
+        network.heal_link({"a"}, {"a", {1}});
+      },
+      {.adjust_settings = use_three_instances});
+}
+
 TEST(PartialFailureTest, LagGrowsBehindAPrimaryWithoutTheWriteLease) {
   check_scenario([](Scenario& scenario) {
     const auto change_store_links = [&](auto change_link) {
