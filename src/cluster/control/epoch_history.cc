@@ -149,6 +149,9 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   } else if (configuration.primary_site != record.configuration.primary_site) {
     configuration.synchronous_site = select_synchronous_site(next, sites, statuses);
     next.is_standby_provisional = true;
+    // Waiting for a site that cannot protect commits would only add the downgrade timeout to the takeover.
+    configuration.is_degraded = configuration.protection_mode == ProtectionMode::kMaximumAvailability &&
+                                !check_standby_candidate(next, configuration.synchronous_site, statuses);
   }
   return next;
 }

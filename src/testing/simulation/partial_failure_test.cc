@@ -220,6 +220,22 @@ TEST(PartialFailureTest, MaximumAvailabilityFailsOverFromAHangingDisk) {
   });
 }
 
+TEST(PartialFailureTest, MaximumAvailabilityTakesOverInTimeWithoutAThirdSite) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.cluster.stop_host({"c", {1}});
+        scenario.run_for(2s);
+        set_isolation(scenario, "a", true);
+        scenario.run_for(100ms);
+        EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxTakeoverTime - 100ms));
+        set_isolation(scenario, "a", false);
+        scenario.cluster.start_host({"c", {1}});
+      },
+      {.adjust_settings = use_three_instances});
+}
+
 // The status took the exhausted credit for a short pause, although no further credit could come.
 TEST(PartialFailureTest, StatusReportsTheFirstCommitThatWaitsForStalledApply) {
   check_scenario(
