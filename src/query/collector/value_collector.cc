@@ -51,6 +51,7 @@ class ValueCollector::Implementation {
     uint64_t earlier_live_size = 0;  // Of the windows before it.
 
     std::unique_ptr<RelocationScan> scan;
+    bool is_scan_paused = false;
     std::map<StreamRange, TimePoint> retry_times;              // Of the ranges of finished scans.
     std::optional<std::pair<TimePoint, RedoOffset>> own_tail;  // At the previous release.
   };
@@ -87,13 +88,14 @@ class ValueCollector::Implementation {
       term_ = {view->applier.token, view->record.revision};
     if (engine_.get_access().mode == AccessMode::kUnavailable) return false;
     if (site_.get_time() >= term_.examination_time) examine_window(*view);
-    if (!term_.scan) return false;
+    if (!term_.scan || term_.is_scan_paused) return false;
     continue_scan(*view);
     return true;
   }
 
   void examine_window(const SiteView& view) {
     const StorageStatus storage = get_value_or_throw(site_.send_storage_request(GetStorageStatus{}));
+    term_.is_scan_paused = storage.retains_redo_for_copy;
     send_pending_release(storage);
     const std::vector<StreamRange> stored_ranges = list_value_segments(storage);
 

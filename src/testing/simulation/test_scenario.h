@@ -109,14 +109,16 @@ class Scenario : public ScenarioContext {
     }
   }
 
-  // The result becomes true when an instance leaves its site.
-  std::shared_ptr<bool> observe_departures() {
-    auto has_left = std::make_shared<bool>();
-    environment.get_network().add_observer([has_left](const Host&, const Host&, const Message& message) {
-      *has_left |= message.type == LeaveSite::kType;
+  // The result becomes true when any host sends a message of `type`.
+  std::shared_ptr<bool> observe_message(uint16_t type) {
+    auto is_sent = std::make_shared<bool>();
+    environment.get_network().add_observer([is_sent, type](const Host&, const Host&, const Message& message) {
+      *is_sent |= message.type == type;
     });
-    return has_left;
+    return is_sent;
   }
+
+  std::shared_ptr<bool> observe_departures() { return observe_message(LeaveSite::kType); }
 
   void run_switchovers(int count) {
     for (int index = 0; index < count; ++index) {
@@ -191,7 +193,6 @@ inline void run_scenario_seeds(const ScenarioScript& script, SimulationOptions o
                                const std::function<bool(const SimulationResult&)>& on_result) {
   options.run_scenario = [&](const ScenarioContext& context) {
     Scenario scenario(context);
-    scenario.run_load(50ms);
     const testing::TestResult& test_result = *testing::UnitTest::GetInstance()->current_test_info()->result();
     const int failure_count = test_result.total_part_count();
     script(scenario);
@@ -206,7 +207,11 @@ inline void run_scenario_seeds(const ScenarioScript& script, SimulationOptions o
 }
 
 inline void check_scenario(const ScenarioScript& script, const SimulationOptions& options = {}) {
-  run_scenario_seeds(script, options, [](const SimulationResult& result) {
+  const auto run_script = [&](Scenario& scenario) {
+    scenario.run_load(50ms);
+    script(scenario);
+  };
+  run_scenario_seeds(run_script, options, [](const SimulationResult& result) {
     EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
     return true;
   });

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "common/protocol/value_messages.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
@@ -123,6 +124,39 @@ TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
       EXPECT_LE(relocated_size, 2 * *statistics.live_size);
     }
   });
+}
+
+// With a low retention limit, the redo of the relocation made each seed fail, also without any client.
+TEST(ValuesTest, RelocationPausesDuringASeed) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        const auto get_row_count = [&] { return scenario.get_statistics("a").relocated_row_count; };
+        const auto wait_for_relocation = [&] {
+          scenario.wait_until("a relocation",
+                              [&, row_count = get_row_count()] { return get_row_count() > row_count; });
+        };
+        scenario.fill_table("documents");
+        scenario.commit_transaction({{"DELETE FROM documents WHERE id % 4 <> 0"}});
+        wait_for_relocation();
+        scenario.stop_site("c");
+        scenario.cluster.get_disk("c").restore_image({});
+        scenario.start_site("c");
+        const std::shared_ptr<bool> is_copying = scenario.observe_message(WriteSegment::kType);
+        scenario.wait_until("a seed", [&] { return *is_copying; });
+        scenario.cluster_operator.set_repair_percent(0);
+        scenario.cluster_operator.interrupt_commands();
+        scenario.run_for(1s);
+        const uint64_t paused_row_count = get_row_count();
+        scenario.run_for(1s);
+        EXPECT_EQ(get_row_count(), paused_row_count);
+        scenario.cluster_operator.set_repair_percent(100);
+        wait_for_relocation();
+      },
+      Mutation::kNone, "",
+      [](ClusterSettings& settings) {
+        settings.collector.max_batch_row_count = 1;
+        settings.collector.relocation_rate = 64 * kKibibyte;
+      });
 }
 
 TEST(ValuesMutationTest, ASeedCopiesValuesBeforeTheCheckpoint) {
