@@ -113,9 +113,13 @@ bool SimulatedOperator::is_primary_open() const {
 }
 
 bool SimulatedOperator::is_synchronous_standby_empty() const {
-  const SiteStatus* standby =
-      find_site_status(status_.state.statuses, record_.configuration.synchronous_site);
-  return standby != nullptr && standby->is_empty();
+  const auto is_empty = [&](const std::string& site) {
+    const SiteStatus* status = find_site_status(status_.state.statuses, site);
+    return status != nullptr && status->is_empty();
+  };
+  // A restarted primary must be compared with the standbys that it has replaced in this epoch too.
+  return is_empty(record_.configuration.synchronous_site) ||
+         std::ranges::any_of(record_.replaced_standbys, is_empty, &ReplacedStandby::site);
 }
 
 bool SimulatedOperator::is_complete_since(Duration time) const {
