@@ -56,6 +56,35 @@ TEST(SimulationTest, EqualSeedsGiveEqualTraces) {
   }
 }
 
+// With all kinds of faults, the search for these mutations takes hundreds of seeds.
+std::vector<std::string> select_fault_names(Mutation mutation) {
+  switch (mutation) {
+    case Mutation::kNonTransitiveVectors:
+    case Mutation::kIgnoreAsynchronousApplyLimit:
+    case Mutation::kWriteUnprotectedPage:
+    case Mutation::kOmitValueDependency:
+      return {"lose-primary-with-unshipped-redo"};
+    case Mutation::kForwardBeforeAccepted:
+    case Mutation::kTransferBeforeAccepted:
+    case Mutation::kAnswerBeforeAccepted:
+      return {"crash-with-unsent-appends"};
+    case Mutation::kRecomputeCut:
+      return {"depose-running-primary", "replace-applier"};
+    case Mutation::kRetryWithoutReceipts:
+      return {"cut-inside-site"};
+    case Mutation::kValuesRepeatScn:
+      return {"reset-connections"};
+    case Mutation::kFenceDiscardsAccepted:
+      return {"stall-disk-requests"};
+    case Mutation::kVoteWithOldStoreMember:
+      return {"form-outdated-majority"};
+    case Mutation::kSeedWithoutSegments:
+      return {"lose-disk"};
+    default:
+      return {};
+  }
+}
+
 class MutationTest : public testing::TestWithParam<std::pair<std::string, Mutation>> {};
 
 TEST_P(MutationTest, CausesAViolation) {
@@ -63,12 +92,16 @@ TEST_P(MutationTest, CausesAViolation) {
   GTEST_SKIP() << "needs cmake -DREDOGUARD_MUTATIONS=ON";
 #endif
   std::optional<SimulationResult> failed;
-  run_seeds({.mutation = GetParam().second}, 2000, kJobCount, [&](const SimulationResult& result) {
+  SimulationOptions options{.mutation = GetParam().second};
+  options.fault_names = select_fault_names(options.mutation);
+  run_seeds(options, 2000, kJobCount, [&](const SimulationResult& result) {
     if (!result.failure.empty()) failed = result;
     return !failed;
   });
   ASSERT_TRUE(failed);
-  run_seeds({failed->seed}, 1, 1, [&](const SimulationResult& result) {
+  options.seed = failed->seed;
+  options.mutation = Mutation::kNone;
+  run_seeds(options, 1, 1, [&](const SimulationResult& result) {
     EXPECT_EQ(result.failure, "") << "seed=" << result.seed << " also fails without the mutation";
     return true;
   });
