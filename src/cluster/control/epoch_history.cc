@@ -46,6 +46,20 @@ uint64_t select_start_scn(const ClusterRecord& record, const std::vector<SiteTop
          offset;
 }
 
+// The SCN up to which `target`, a site in the current epoch, holds every commit. A stream without a frame of
+// the next epoch keeps the watermark below the end of an epoch that the site holds completely.
+Scn find_complete_scn(const SiteStatus& target) {
+  Scn scn = target.get_watermark();
+  const auto has_reached = [](const StreamPosition& tail, const StreamPosition& end) {
+    return tail.offset >= end.offset;
+  };
+  const std::vector<StreamPosition> tails = target.get_tails();
+  for (const EpochCut& cut : target.get_configuration().cuts) {
+    if (std::ranges::equal(tails, cut.ends, has_reached)) scn = std::max(scn, cut.get_last_scn());
+  }
+  return scn;
+}
+
 LossStart get_loss_start(const EpochCut& cut) {
   return {cut.kept.get_minimum(cut.ends.size()), std::ranges::min(cut.ends, {}, &StreamPosition::time).time};
 }
@@ -111,7 +125,8 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
 
   EpochCut cut{{}, target.get_tails(), target.get_durable_vector()};
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
-    cut.kept = ScnVector::make_uniform(limiting_tail.scn, configuration.stream_count);
+    epoch.complete_scn = find_complete_scn(target);
+    cut.kept = ScnVector::make_uniform(epoch.complete_scn, configuration.stream_count);
   }
   if (promotion.abandons_epochs) {
     const Epoch common_epoch = find_last_common_epoch(record, target);

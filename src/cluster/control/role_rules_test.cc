@@ -77,6 +77,16 @@ TEST_F(RoleRulesTest, AsynchronousStandbyNeedsAcceptedLossAndIsCutAtItsWatermark
             "commits after SCN 7 (1970-01-01T00:00:00.007000Z) are lost");
 }
 
+// The cut at the watermark voided commits that the target itself had acknowledged, and no site exported them.
+TEST_F(RoleRulesTest, ForcedPromotionKeepsAnEarlierEpochThatTheTargetHoldsCompletely) {
+  for (const char* site : {"a", "b"}) set_tails(site, 12, 15);
+  promote_site("b");
+  adopt_record("a");
+  promote_site("a", {true});
+  EXPECT_EQ(record_.configuration.cuts.front().kept, statuses_["a"].get_durable_vector());
+  EXPECT_EQ(record_.history.back().complete_scn, Scn{15});
+}
+
 TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsEveryMissingSiteDeclaredOff) {
   const auto get_outcome = [&](std::vector<std::string> sites_off) {
     return get_refusal(plan_failover(record_, "c", statuses_, {true, std::move(sites_off)}, false));
