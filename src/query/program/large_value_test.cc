@@ -6,6 +6,7 @@
 #include "query/sql/compression.h"
 #include "query/sql/row_codec.h"
 #include "query/sql/row_decoder.h"
+#include "query/tree/snapshot_page_access.h"
 #include "query/tree/tree_cursor.h"
 #include "query/tree/value_usage.h"
 
@@ -22,6 +23,12 @@ std::string make_text(size_t size, uint64_t seed = 0) {
   return text;
 }
 
+std::vector<int> list_keys(int end, int step) {
+  std::vector<int> keys;
+  for (int key = 0; key < end; key += step) keys.push_back(key);
+  return keys;
+}
+
 // Counts the round trips that a snapshot would need.
 class CountingValueAccess final : public ValueAccess {
  public:
@@ -29,14 +36,18 @@ class CountingValueAccess final : public ValueAccess {
 
   std::optional<ByteSpan> read_value(const ValueReference& reference) override {
     fetch_count += fetched_references.insert(reference).second ? 1 : 0;
+    ++read_count;
     return values_.read_value(reference);
   }
   void prefetch_values(std::span<const ValueReference> references) override {
     ++fetch_count;
     fetched_references.insert(references.begin(), references.end());
+    max_unread_count = std::max(max_unread_count, std::ssize(fetched_references) - read_count);
   }
 
   size_t fetch_count = 0;
+  ptrdiff_t read_count = 0;
+  ptrdiff_t max_unread_count = 0;
   absl::flat_hash_set<ValueReference> fetched_references;
 
  private:
@@ -155,6 +166,45 @@ TEST_F(LargeValueTest, ScansPrefetchOnlyTheValuesThatTheyRead) {
     EXPECT_LT(values.fetch_count, 10) << query;
   }
   EXPECT_EQ(database.get_error_code("SELECT a FROM t WHERE 1 / (5 - id) >= 0 LIMIT 4"), "");
+}
+
+TEST_F(LargeValueTest, PrefetchDistanceGrowsWithTheVisitedRows) {
+  commit_query(fmt::format("INSERT INTO t (id) VALUES ({})", fmt::join(list_keys(400, 1), "), (")));
+  for (int id = 0; id < 400; ++id)
+    commit_query(fmt::format("UPDATE t SET a = '{}' WHERE id = {}", make_text(60'000), id));
+  const ptrdiff_t values_per_mebibyte = kMebibyte / list_references(load_table())[0].reference.size;
+  EXPECT_GT(count_fetches("SELECT a FROM t").max_unread_count, 4 * values_per_mebibyte);
+  EXPECT_LT(count_fetches("SELECT a FROM t LIMIT 3").max_unread_count, values_per_mebibyte);
+}
+
+TEST_F(LargeValueTest, PrefetchedValuesFitIntoTheReadAheadOfASnapshot) {
+  const std::string text = make_text(3'500'000);
+  for (int id = 0; id < 12; ++id)
+    commit_query(fmt::format("INSERT INTO t (id, a) VALUES ({}, '{}')", id, text));
+  EXPECT_LE(
+      count_fetches("SELECT a FROM t").max_unread_count * list_references(load_table())[0].reference.size,
+      ValueReadAhead::kMaxSize);
+}
+
+TEST_F(LargeValueTest, KeyListsPrefetchOnlyTheValuesThatTheyRead) {
+  for (int id = 0; id < 1200; id += 2)
+    commit_query(
+        fmt::format("INSERT INTO t VALUES ({0}, {0} % 4, '', '{1}', '{1}')", id, make_text(1000, id)));
+  // Every second key has no row.
+  const std::string condition = fmt::format("id IN ({})", fmt::join(list_keys(1200, 3), ", "));
+  for (const auto& [query, expected_value_count] : std::initializer_list<std::pair<const char*, size_t>>{
+           {"SELECT a FROM t WHERE {}", 200},
+           {"SELECT a, b FROM t WHERE {} ORDER BY id DESC", 400},
+           {"SELECT b FROM t WHERE {} AND n = 2", 100},
+           {"SELECT n FROM t WHERE {}", 0},
+           {"SELECT a FROM t WHERE {} LIMIT 1", 1},
+           {"DELETE FROM t WHERE {} RETURNING a", 200}}) {
+    const CountingValueAccess values = count_fetches(fmt::format(fmt::runtime(query), condition));
+    EXPECT_EQ(values.fetched_references.size(), expected_value_count) << query;
+    EXPECT_LT(values.fetch_count, 10) << query;
+  }
+  EXPECT_EQ(list_references(load_table()).size(), 800);
+  EXPECT_TRUE(has_exact_usage());
 }
 
 TEST_F(LargeValueTest, RelocationChangesOnlyRowsThatStillHoldTheReference) {

@@ -64,9 +64,11 @@ void LargeValueStore::add_prefetched_value(Value value) {
   }
 }
 
-bool LargeValueStore::is_prefetch_full() const {
-  return prefetched_size_ + prefetched_pages_.size() * kPageSize >= max_prefetched_size_;
+size_t LargeValueStore::get_prefetch_size() const {
+  return prefetched_size_ + prefetched_pages_.size() * kPageSize;
 }
+
+bool LargeValueStore::is_prefetch_full() const { return get_prefetch_size() >= max_prefetched_size_; }
 
 void LargeValueStore::prefetch_values() {
   if (!prefetched_references_.empty()) run_->values.prefetch_values(prefetched_references_);

@@ -21,6 +21,7 @@ class LargeValueStore final : public ValueLoader {
 
   // Adds `value` to the next prefetch_values if it is a reference.
   void add_prefetched_value(Value value);
+  [[nodiscard]] size_t get_prefetch_size() const;
   // The limit grows with each prefetch, because the statement may stop at any row.
   [[nodiscard]] bool is_prefetch_full() const;
   void prefetch_values();

@@ -139,27 +139,38 @@ class RowScanner {
     return true;
   }
 
-  void visit_keys(std::span<const Bytes> keys) {
+  void visit_keys(std::vector<Bytes> all_keys) {
+    std::erase_if(all_keys, [](const Bytes& key) { return key.size() > kMaxKeySize; });
+    ValuePrefetcher prefetcher(execution_, source_);
+    prefetcher.start_keys(all_keys);
     std::vector<RowAddress>& rows = buffers_.row_addresses;
-    for (; !keys.empty(); keys = keys.subspan(rows.size())) {
+    for (std::span<const Bytes> keys = all_keys; !keys.empty(); keys = keys.subspan(rows.size())) {
       rows.clear();
       for (const Bytes& key : keys.first(std::min(keys.size(), kLeafRequestGroupSize)))
         rows.push_back({table_.tree, key});
       request_leaves(buffers_.store.get_run().pages, rows);
       for (const RowAddress& row : rows) {
+        execution_.start_row();
+        prefetcher.prepare_row(row.key);
         buffers_.store.set_leaf_hint(row.leaf);
-        if (!visit_key(row.key)) return;
+        if (!load_row(row.key)) continue;
+        if (!visit_loaded_row(row.key)) return;
+        prefetcher.finish_row();
       }
     }
   }
 
-  bool visit_key(ByteSpan key) {
+  void visit_key(ByteSpan key) {
     execution_.start_row();
+    if (load_row(key)) visit_loaded_row(key);
+  }
+
+  // Returns false if no row has `key`.
+  bool load_row(ByteSpan key) {
     const std::optional<ByteSpan> value =
         key.size() <= kMaxKeySize ? buffers_.store.find_value(table_.tree, key) : std::nullopt;
-    if (!value) return true;
-    execution_.load_row(table_, key, *value);
-    return visit_loaded_row(key);
+    if (value) execution_.load_row(table_, key, *value);
+    return value.has_value();
   }
 
   bool visit_loaded_row(ByteSpan key) {

@@ -5,8 +5,11 @@
 namespace redoguard::sql {
 namespace {
 
-// The leaves with twice this much data stay in the cache of a snapshot until the scan reaches them.
+// Per batch. It bounds the leaves that a selective filter makes the prefetcher read ahead of the scan.
 constexpr size_t kMaxExaminedSize = 256 * kKibibyte;
+// Of the requested batches that the scan has not used. A snapshot's read-ahead holds these and one more.
+constexpr size_t kMaxUnusedBatchCount = 4;
+constexpr size_t kMaxUnusedSize = 5 * kMebibyte;
 
 // Evaluates a filter without following references.
 class FilterProbe final : public ValueLoader {
@@ -62,30 +65,40 @@ void ValuePrefetcher::open_cursor(ByteSpan key) {
                   source_.is_reverse ? ScanDirection::kReverse : ScanDirection::kForward);
 }
 
+std::optional<ByteSpan> ValuePrefetcher::cover_next_row() {
+  const size_t row_index = visited_row_count_ + covered_row_count_;
+  if (cursor_ ? !cursor_->advance_row() : row_index == keys_.size()) return std::nullopt;
+  ++covered_row_count_;
+  ++batch_row_count_;
+  execution_.add_cost(WorkMeter::kRowCost);
+  return cursor_ ? cursor_->get_key() : ByteSpan(keys_[row_index]);
+}
+
 void ValuePrefetcher::prefetch_batch(ByteSpan key) {
   has_new_loads_ = false;
   batch_row_count_ = 0;
-  if (covered_row_count_ == 0) open_cursor(key);
-  TreeCursor& cursor = *cursor_;
+  if (range_ && covered_row_count_ == 0) open_cursor(key);
   const Table& table = *execution_.body.table;
   LargeValueStore& large_values = execution_.buffers.large_values;
   FilterProbe probe(execution_);
   Arena arena;
   std::vector<Value> row(table.columns.size());
-  for (size_t examined_size = 0;
-       examined_size < kMaxExaminedSize && !large_values.is_prefetch_full() && cursor.advance_row();) {
-    ++covered_row_count_;
-    ++batch_row_count_;
-    execution_.add_cost(WorkMeter::kRowCost);
-    const std::optional<ByteSpan> value = cursor.read_value();
-    if (!value) break;
-    examined_size += cursor.get_key().size() + value->size();
+  for (size_t examined_size = 0; examined_size < kMaxExaminedSize && !large_values.is_prefetch_full();) {
+    const std::optional<ByteSpan> row_key = cover_next_row();
+    if (!row_key) break;
+    const std::optional<ByteSpan> value =
+        cursor_ ? cursor_->read_value() : execution_.buffers.store.find_value(table.tree, *row_key);
+    if (!value && cursor_) break;  // An overflow page is missing.
+    examined_size += row_key->size() + value.value_or("").size();
+    if (!value) continue;
     arena.release_memory();
-    decode_row_key(table, cursor.get_key(), arena, row.data());
+    decode_row_key(table, *row_key, arena, row.data());
     decode_row_value(table, *value, arena, probe, row.data(), source_.value_column_count);
     if (!probe.may_qualify(source_.filter, row, arena)) continue;
     for (const size_t index : loaded_columns_) large_values.add_prefetched_value(row[index]);
   }
+  max_batch_count_ =
+      std::clamp<size_t>(kMaxUnusedSize / (large_values.get_prefetch_size() + 1), 1, kMaxUnusedBatchCount);
   large_values.prefetch_values();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "query/sql/execution.h"
 #include "query/tree/tree_cursor.h"
 
@@ -11,25 +13,33 @@ class ValuePrefetcher {
  public:
   ValuePrefetcher(Execution& execution, const RowSource& source) : execution_(execution), source_(source) {}
 
-  // `range` must outlive the calls for its rows.
   void start_range(const KeyRange& range) {
-    range_ = &range;
+    range_ = range;
     covered_row_count_ = 0;
   }
+  // For a scan that looks up `keys` in this order instead of reading ranges. They must outlive the calls.
+  void start_keys(std::span<const Bytes> keys) { keys_ = keys; }
   // Called before the row with `key` is loaded. Invalidates the pointers of the store.
   void prepare_row(ByteSpan key) {
-    // The next batch is requested when the last one starts to be used.
-    if (has_new_loads_ && covered_row_count_ <= batch_row_count_) prefetch_batch(key);
+    if (has_new_loads_ && is_batch_due()) prefetch_batch(key);
     if (covered_row_count_ != 0) --covered_row_count_;
+    ++visited_row_count_;
   }
-  // Called after the visitor of that row.
+  // Called after the visitor of that row, if the row exists.
   void finish_row() {
     if (execution_.buffers.large_values.get_load_count() != load_count_) record_loaded_columns();
   }
 
  private:
+  // A scan can stop at any row, so it is more than one batch ahead only after it has visited as many rows.
+  [[nodiscard]] bool is_batch_due() const {
+    return covered_row_count_ <=
+           std::clamp(visited_row_count_, batch_row_count_, max_batch_count_ * batch_row_count_);
+  }
   void record_loaded_columns();
   void open_cursor(ByteSpan key);
+  // Covers one more row and returns its key; nullopt at the end of the range or of `keys_`.
+  std::optional<ByteSpan> cover_next_row();
   void prefetch_batch(ByteSpan key);
 
   Execution& execution_;
@@ -37,10 +47,13 @@ class ValuePrefetcher {
   uint64_t load_count_ = 0;
   bool has_new_loads_ = false;
   std::vector<size_t> loaded_columns_;
-  const KeyRange* range_ = nullptr;
+  std::span<const Bytes> keys_;
+  std::optional<KeyRange> range_;
   std::optional<TreeCursor> cursor_;
-  size_t covered_row_count_ = 0;  // By how many rows `cursor_` is ahead of the scan.
+  size_t visited_row_count_ = 0;
+  size_t covered_row_count_ = 0;  // By how many rows the prefetcher is ahead of the scan.
   size_t batch_row_count_ = 0;    // Of the last batch.
+  size_t max_batch_count_ = 1;    // No batch is requested while more than this many are unused.
 };
 
 }  // namespace redoguard::sql
