@@ -44,10 +44,24 @@ stayed at 256. The cost per row jumps by more than twice there, in both directio
 A scan learns which columns it loads. A second cursor runs ahead, evaluates the filter without following references, and requests
 those columns for the rows that can qualify, in batches that grow from 32 KiB to 1 MiB. Requesting all values of a leaf would be
 simpler, but would read ten times too much for a filter that keeps a tenth. A sort keeps references and loads only the rows that it returns.
-Lookups by a list of keys still read one value at a time.
 
 COPY TO of 4,000-character rows reached 35,000 rows/s, against a target of 105,000. Per row, the session thread took 12 to 13 µs,
 over half of it in Zstandard, and storage took 13 to 14 µs for one read per value. So one session thread cannot pass about 80,000 rows/s.
+
+A later profile showed that none of these threads was the limit. In a COPY of 6.9 s, the session ran for 2.4 s, the disk thread for 1.9 s and the
+page loop of storage for 1.3 s: with one batch in transit, they waited for each other. A scan now stays up to four batches ahead, but beyond
+one batch only by as many rows as it has visited, so a small LIMIT reads no more than before. The batches are also limited to 5 MiB, because four
+values of 3 MB would evict each other from the snapshot's read-ahead. A list of keys, which read one value per round trip, uses the same prefetcher.
+
+The runs alternated between two clusters that differ only in this change, on 32 cores with a load average near 70.
+
+| Case | Before | After |
+|---|---|---|
+| COPY TO, rows/s | 45,800; 59,200; 50,700 | 76,100; 93,500; 76,000 |
+| The same in an earlier series, with a new cluster for each run | 54,500; 43,600; 44,300 | 50,900; 54,300; 52,400 |
+| 1,000 values by an IN list, ms | 243; 283; 309 | 143; 106; 83 |
+
+PostgreSQL reached 52,500 rows/s on another machine. The target is still missed. Decompression on helper threads is the next step, and was not built.
 
 ## Compression settings
 

@@ -25,7 +25,24 @@ A snapshot on the primary waits until every stream has sealed a frame and the ap
 
 **The target of 157,000/s is missed.** The first version gave 17,700/s at a p50 of 3.0 ms, 19% of the rate without writes; 0.3.0 had 14%. Reading the code showed that each lookup waited for up to three
 rounds of a log loop, 0.4 ms apart, so short reads now bypass the rounds. That gave 25% and 26% in two runs at load averages of 166 and 185, where each of a lookup's four to six
-thread handoffs waits for a core, and 23,700/s or 19% at a load average of 114, so its gain is not established. It has not been measured or profiled on an idle machine. A lookup of a large value also decompresses it on the executing thread.
+thread handoffs waits for a core, and 23,700/s or 19% at a load average of 114, so its gain is not established. A lookup of a large value also decompresses it on the executing thread.
+
+### Profile
+
+The runs had 64 clients beside 4,000 transfers/s, on tmpfs and shared cores. The primary served 26,600, 28,200, 30,900 and 52,800 lookups/s, and the standby 120,500 and 186,700.
+We suspected that the leaves move between the instances. The counters showed no page transfer after the first run: the routes divide the table, and three of four lookups are forwarded.
+
+| Threads of the primary, in the fastest run | CPU time per lookup without that of the transfers, µs | Wait for a core per wake-up, µs |
+|---|---|---|
+| Sessions | 12 | 67 |
+| Logs | 3.6 | 84 |
+| Writers | 2.2 | 77 |
+
+No thread was busy for more than a third of the time, so latency limits the rate. Six handoffs wait about 0.5 ms for cores, of a p50 of 0.87 ms; the target needs a mean of 0.4 ms.
+Nothing was changed: only the first option above removes the handoffs. The rate has not been measured on an idle machine.
+
+On the standby, about two thirds of the sessions' samples are in the kernel, for sockets and context switches. The largest own functions, allocation and `VersionCache::find_version`,
+have under 2% of all samples each, so nothing was changed there either.
 
 ## Long snapshots
 
@@ -41,3 +58,13 @@ An export of 60 s beside 8,000 payments/s with a cache of 128 MiB now finishes o
 
 Prefetching used to block. It now returns at once, with up to 256 leaves or 8 MiB of values ahead. On 200,000 rows of 4 KB, `sum` read 1,946,000 rows/s and COPY TO 31,900, against 29,000 and 18,000 in 0.3.0.
 Most of the first gain is the new row format; read-ahead was not measured by itself. Both miss their targets of 5,540,000 and 105,000.
+[Large columns](large-columns.md#prefetching) has the later work on COPY TO.
+
+The figure for `sum` includes the start of psql, which alone took 75 ms on the loaded machine. On an open connection, a repeated scan takes 17 to 41 ms, and the first one
+mostly 100 to 150 ms. The difference is mainly the first use of the cache's memory: the reader's thread ran for 60 to 130 ms, and 85% of its samples were the kernel
+clearing new pages, on a virtual machine with shared cores. The fastest first scans took about 50 ms, or 4,000,000 rows/s.
+
+| Option | First scan on each of four instances, ms |
+|---|---|
+| **Batches of 256 leaves** | 91; 125; 111; 75 |
+| Batches of 64 leaves in the order of use, so that the scan starts on the first while the others are in transit | 104; 98; 96; 97. No gain, so not kept |
