@@ -51,7 +51,8 @@ UsageKey decode_key(ByteSpan bytes) {
 }
 
 void add_size(ValueUsage& usage, const UsageKey& key, int64_t size) {
-  if ((usage[key] += size) == 0) usage.erase(key);
+  const auto new_size = usage[key] += size;
+  if (new_size == 0) usage.erase(key);
 }
 
 template <typename Visitor>

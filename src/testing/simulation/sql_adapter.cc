@@ -96,8 +96,9 @@ SqlSubmitter create_sql_submitter() {
         .owner_id = transaction.owner_id,
         .priority = time,
         .duration = kReservationDuration};
-    const std::shared_ptr<PendingTransaction> pending(new PendingTransaction{
-        cache, reservation, std::move(send_request), std::move(callback), transaction.is_short_read});
+    const std::shared_ptr<PendingTransaction> pending(
+        new PendingTransaction{cache, reservation, std::move(send_request), std::move(callback)});
+    pending->is_short_read = transaction.is_short_read;
     ProgramBuilder& builder = pending->builder;
     for (const SqlStatement& statement : transaction.statements) {
       builder.add_statement({.reserves_rows = transaction.is_preview,
