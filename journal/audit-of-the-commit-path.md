@@ -38,7 +38,7 @@ its seed.
 
 ## The scripts of the previous review
 
-At f96a428, 15 of the 16 reproduction scripts report the correct behavior. `repro_second_forced_promotion.sh` stops in its setup, which waits for
+At f96a428, 15 of the 16 reproduction scripts report the correct behavior. The one for a second forced promotion stops in its setup, which waits for
 "Failover ready" while site c is cut off; the status no longer claims that. Waiting for a commit instead, it passes all 7 attempts.
 
 ## Changed tests

@@ -137,3 +137,14 @@ a merged log file would halve their memory, but the table knows only a lower lim
 | `data-1x`: largest instance; median; storage | 274; 193; 75 | 203; 56; 73 |
 
 The two cases still differ by 75 MiB. Their mappings of cached pages and old versions differ by 92.
+
+## Memory per connection
+
+The figures are the growth of the process's `RssAnon` and `VmPTE`, measured before version 0.4.0.
+
+| State of each of 4,000 connections | KiB per connection, measured | With TLS |
+|---|---|---|
+| After a prepared write of 4,000 characters | 19 | 40 |
+| After a result of 240 KB | 27 | 45 |
+| Then after a statement nested 150 deep; after its stack was trimmed | 183; 58 | 205; 76 |
+| Then inside a transaction that has changed one row | 64 | 81 |

@@ -42,7 +42,7 @@ baseline:sustained@60000x50 tps=41769 ms=5028/5072/5132 lag=67.3/105 gap=46 disk
 It had Linux 7.3, where those of version 0.2.0 had 6.18. Nothing else ran on it, but its host was busy throughout. In the last two blocks the virtual CPUs waited for up to a fifth of the time.
 
 ```text
-# --postgresql-directory /opt/postgresql/bin
+# --postgresql-directory POSTGRESQL/bin
 postgresql:one-client@0 tps=175 ms=5.4/10.3/12.8 lag=0.0/21.0 gap=13 disk=11/11 send_p99=0.0 PASS 45s steal=4s
 postgresql:zipf@1000 tps=983 ms=5.7/18.0/64.4 lag=0.0/20.4 gap=10 disk=29/28 send_p99=0.9 PASS 19s steal=6s
 postgresql:zipf@1500 tps=1300 ms=314/3429/5885 lag=0.0/25.0 gap=8 disk=32/29 attempts=2 send_p99=674 PASS 20s steal=17s
@@ -170,7 +170,7 @@ zipf@30000x3 tps=30051 ms=4.8/11.5/17.6 lag=27.0/55.2 gap=11 disk=709/706 send_p
 baseline:zipf@30000x3 tps=29879 ms=9.6/16.7/29.2 lag=12.6/34.9 gap=5 disk=1008/990 send_p99=0.9 PASS 19s
 zipf@30000x3 tps=30000 ms=4.8/12.9/25.8 lag=30.2/55.5 gap=14 disk=720/705 send_p99=0.1 PASS 21s steal=1s
 
-# --postgresql-directory /opt/postgresql/bin, with 18.6 from conda-forge
+# --postgresql-directory POSTGRESQL/bin, with 18.6 from conda-forge
 postgresql:one-client@0 tps=304 ms=3.3/3.9/4.5 lag=0.0/18.6 gap=5 disk=16/16 send_p99=0.0 PASS 27s
 postgresql:zipf@1000 tps=1000 ms=3.7/7.4/17.2 lag=0.0/18.5 gap=8 disk=34/34 send_p99=0.4 PASS 15s
 postgresql:zipf@1500 tps=1492 ms=3.7/9.9/34.8 lag=0.0/18.3 gap=7 disk=47/46 send_p99=0.4 PASS 15s

@@ -74,5 +74,5 @@ Three alarms were faults of the checks. A dropped commit may be exported by anot
 deposed primary legitimately needs a rewind. A lasting stall of the loop on which the simulated clients run measures nothing.
 
 Seeds 10000 to 11999 passed with all kinds of faults, before storage, shipping and large values were redesigned. After that, 3 of 150 seeds
-failed the timed checks, one of them without any fault: programs waited for pages for seconds. The cause is not known. The two kinds with timed
-checks are unchanged, but have weight 0 until it is fixed.
+failed the timed checks, one of them without any fault: programs waited for pages for seconds. The two kinds with timed
+checks had weight 0 until [the cause](audit-of-the-commit-path.md#defects), a deadlock between sliced runs that ended only at a tick, was fixed.
