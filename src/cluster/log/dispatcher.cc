@@ -105,6 +105,7 @@ void Dispatcher::send_program(ClientTransaction& transaction,
                           .values = transaction.values,
                           .reservation_lifetime = request.placement.reservation_lifetime,
                           .kind = get_task_kind(request.placement),
+                          .is_background = request.placement.is_background,
                           .size = static_cast<uint32_t>(request.program.size())};
   const InstanceId executor =
       select_executor(routes_, header.routing_key, header.id.origin, available_instances);

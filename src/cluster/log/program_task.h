@@ -37,6 +37,7 @@ struct TaskHeader {
   std::optional<StoredValues> values;
   Duration reservation_lifetime{};  // See ProgramPlacement.
   TaskKind kind = TaskKind::kWrite;
+  bool is_background = false;  // See ProgramPlacement.
   uint32_t size = 0;  // Of the program.
 };
 

@@ -10,6 +10,7 @@ class AccessSampler {
   explicit AccessSampler(const ProgramExecutor& executor) : executor_(executor) {}
 
   void record_run(const TaskHeader& task, std::span<WriterPage* const> pages) {
+    if (task.is_background) return;
     interval_page_count_ += pages.size();
     unsampled_page_count_ += pages.size();
     if (unsampled_page_count_ >= pages_per_sample_) add_sample(task, pages);

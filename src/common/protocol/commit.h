@@ -36,6 +36,8 @@ struct ProgramPlacement {
   // It only looks up a few rows, so it needs no credit and no disk space. Any other obstacle to admission
   // refuses it at once, because the session can read a snapshot instead.
   bool is_short_read = false;
+  // No client waits for it, so it follows the routes of its tables and does not change them.
+  bool is_background = false;
 
   // Call it in the order of the statements. `key` may be a prefix, or empty if it is unknown.
   void add_row(uint64_t tree_stamp, ByteSpan key) {

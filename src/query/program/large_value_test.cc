@@ -214,6 +214,7 @@ TEST_F(LargeValueTest, RelocationChangesOnlyRowsThatStillHoldTheReference) {
   const std::vector<ValueRelocation> relocations = list_references(table);
   const CommitRequest request = build_relocation_request(table, relocations);
   EXPECT_EQ(request.values.size(), relocations[0].reference.size);
+  EXPECT_TRUE(request.placement.is_background);
   commit_query(fmt::format("UPDATE t SET a = '{}' WHERE id = 1; DELETE FROM t WHERE id = 2", make_text(999)));
   EXPECT_EQ(get_relocated_row_count(run_request(request).output), 2);
   EXPECT_EQ(load_unaligned<RecordHeader>(database.last_record.data()).annotation_size, 0);

@@ -19,6 +19,7 @@ CommitRequest build_relocation_request(const sql::Table& table,
   CommitRequest request{build_service_program(ProgramKind::kRelocateValues, encode_value(arguments)),
                         SharedBytes(std::move(values))};
   if (!relocations.empty()) request.placement.add_row(table.tree.stamp, relocations.front().key);
+  request.placement.is_background = true;
   return request;
 }
 
