@@ -246,6 +246,7 @@ void PrimaryLog::update_control(const Admission& admission) {
   control.is_disk_full = context_.state.view->is_disk_full;
   control.returns_own_programs = !context_.get_configuration().switchover_target.empty();
   control.returns_forwarded_programs = control.returns_own_programs || context_.state.is_draining;
+  control.routes_version = routes_.get_version();
   control.accepted_scn =
       std::min(last_record_scn_, streams_.get_own_stream().get_appender().get_accepted_scn());
 }

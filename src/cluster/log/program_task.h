@@ -38,7 +38,7 @@ struct TaskHeader {
   Duration reservation_lifetime{};  // See ProgramPlacement.
   TaskKind kind = TaskKind::kWrite;
   bool is_background = false;  // See ProgramPlacement.
-  uint32_t size = 0;  // Of the program.
+  uint32_t size = 0;           // Of the program.
 };
 
 struct ProgramTask {

@@ -18,6 +18,7 @@ class RouteExchange {
   // Call it every tick.
   void deliver_samples(TimePoint now);
   [[nodiscard]] const RouteTable& get_routes() const { return current_.routes; }
+  [[nodiscard]] uint64_t get_version() const { return current_.version; }
 
  private:
   void start_planning(const PeerGroup::InstanceList& instances);

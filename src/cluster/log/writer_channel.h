@@ -23,6 +23,8 @@ struct WriterControl {
   bool returns_forwarded_programs = false;
   bool returns_own_programs = false;
   Scn accepted_scn;  // Storage has accepted the writer's records up to it.
+  uint64_t routes_version =
+      0;  // When it changes, short programs that wait for pages return to their origins.
 
   // Why a program that has not run is refused at once; nullptr if it runs or waits.
   [[nodiscard]] const char* find_refusal(TaskKind kind) const {

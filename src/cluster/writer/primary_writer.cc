@@ -65,6 +65,8 @@ void PrimaryWriter::apply_input() {
   const WriterControl& control = input_.control;
   context_.batch_time = context_.loop.get_time();
   if (control.view != view_) change_membership();
+  if (std::exchange(routes_version_, control.routes_version) != control.routes_version)
+    return_waiting_programs();
   context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
   for (ProgramTask& task : input_.tasks) {
     WriterTransaction& transaction = context_.transactions.add_transaction(ExecutionState::kReady);
@@ -77,6 +79,18 @@ void PrimaryWriter::apply_input() {
     std::ranges::sort(input_.cancellations);
     context_.transactions.visit_transactions(std::bind_front(&PrimaryWriter::enforce_control, this));
   }
+}
+
+// Each program that stayed on its former executor would take the hot pages from the new one.
+void PrimaryWriter::return_waiting_programs() {
+  context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
+    const bool is_acquiring_pages =
+        transaction.state == ExecutionState::kAwaitingPage ||
+        (transaction.state == ExecutionState::kReady && !transaction.needed_pages.empty());
+    if (is_acquiring_pages && !transaction.is_sliced &&
+        !transaction.task.header.routing_key.needs_coordinator)
+      end_transaction(transaction, std::nullopt, {});
+  });
 }
 
 void PrimaryWriter::change_membership() {

@@ -33,6 +33,7 @@ class PrimaryWriter {
   void process_batch();
   void apply_input();
   void change_membership();
+  void return_waiting_programs();
   // Returns true if more can run without waiting for an event.
   bool run_transactions();
   // Ends the transaction if the control or a cancellation requires that.
@@ -53,6 +54,7 @@ class PrimaryWriter {
   ShortRunner short_runner_;
   SlicedRunner sliced_runner_;
   std::shared_ptr<const SiteView> view_;
+  uint64_t routes_version_ = 0;
   TimePoint next_expiry_time_;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> tick_timer_;

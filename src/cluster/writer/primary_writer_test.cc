@@ -321,6 +321,18 @@ TEST_F(PrimaryWriterTest, SplitUnderAnotherParentDoesNotWaitForASlicedInsert) {
   expect_serial_results();
 }
 
+TEST_F(PrimaryWriterTest, NewRoutesReturnAProgramThatWaitsForAPage) {
+  start_writers(2);
+  const TransactionId waiting_id = submit_query(make_insert('t', 0, 1), 1);
+  const auto& transactions = writers_[1].writer->get_context().transactions;
+  ASSERT_TRUE(environment_.get_scheduler().run_until([&] { return !transactions.is_empty(); }, 1s));
+  ++writers_[1].input.control.routes_version;
+  writers_[1].channel->send_input(writers_[1].input);
+  finish_queries();
+  EXPECT_EQ(submissions_[waiting_id.number].result->disposition, Disposition::kReturned);
+  EXPECT_EQ(run_query(make_insert('t', 0, 1)).result->outcome, CommitOutcome::kCommitted);
+}
+
 TEST_F(PrimaryWriterTest, CommitFollowsALoadedPageThatIsNewerThanTheClock) {
   constexpr Scn kPageScn{1'000'000};
   start_writers(1);
