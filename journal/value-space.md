@@ -50,6 +50,12 @@ disk threads were the busiest.
 
 The cost of a count in time, and the commit p99 during a relocation at 60,000 payments/s, were not measured.
 
+## A small volume
+
+The test of an absent standby writes 1,700 MiB of short-lived values beside payments, on a volume of 2,600 MiB. It filled the volume in one run of two. Every segment holds a few live
+payments, so only a relocation frees it. The log showed a relocation every 7 s, of which three intervals of 2 s were waits, and their sizes grew from 5 to 17 segments. With less than 3 GiB
+free, the interval is now 0.5 s. In the next run the free space stayed above 1,700 MiB, where 1,024 MiB counts as full.
+
 ## Faulty variants
 
 200 random seeds ran 167 relocation scans without a failure. Each faulty variant has a script in `values_test.cc`. Two needed an unusual sequence:

@@ -10,7 +10,7 @@ struct CollectorSettings {
   Duration request_timeout = 10s;
   // Counters are this old when they are released, so that the applier knows of every earlier snapshot.
   Duration release_delay = 1500ms;
-  // With less free space, values are deleted even if an open snapshot may read them.
+  // With less free space, values are deleted sooner, and even if an open snapshot may read them.
   uint64_t min_free_disk_size = 3 * kGibibyte;
   // One release covers the granules whose counters fill this many leaves per stream.
   size_t max_counter_leaf_count = 2048;

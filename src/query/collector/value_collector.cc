@@ -15,6 +15,8 @@ namespace {
 
 // The interval between releases is at least this multiple of the time that reading the counters takes.
 constexpr int kReleaseIntervalFactor = 20;
+// Freeing a segment takes three intervals, in which a nearly full disk would fill up.
+constexpr int kLowSpaceIntervalDivisor = 4;
 constexpr size_t kMaxErasureCount = 16;  // Transactions per release.
 // One scan appends at most this fraction of the free space.
 constexpr uint64_t kFreeSizeDivisor = 4;
@@ -42,6 +44,7 @@ class ValueCollector::Implementation {
   struct Term {
     FencingToken applier_token;
     uint64_t record_revision = 0;
+    bool has_space = true;  // At the last examination.
     TimePoint examination_time;
     std::optional<ReleaseValues> pending_release;
     TimePoint release_time;
@@ -58,8 +61,12 @@ class ValueCollector::Implementation {
 
   [[noreturn]] void run_steps() {
     while (true) {
-      if (!try_step()) site_.sleep_for(settings_.release_interval);
+      if (!try_step()) site_.sleep_for(scale_interval(settings_.release_interval));
     }
+  }
+
+  [[nodiscard]] Duration scale_interval(Duration interval) const {
+    return term_.has_space ? interval : interval / kLowSpaceIntervalDivisor;
   }
 
   bool try_step() {
@@ -96,7 +103,8 @@ class ValueCollector::Implementation {
   void examine_window(const SiteView& view) {
     const StorageStatus storage = get_value_or_throw(site_.send_storage_request(GetStorageStatus{}));
     term_.is_scan_paused = storage.retains_redo_for_copy;
-    send_pending_release(storage);
+    term_.has_space = !storage.view.is_disk_full && storage.free_disk_size >= settings_.min_free_disk_size;
+    send_pending_release();
     const std::vector<StreamRange> stored_ranges = list_value_segments(storage);
 
     const TimePoint start_time = site_.get_time();
@@ -110,13 +118,13 @@ class ValueCollector::Implementation {
           view.applier.token,   commit_point.epoch,
           commit_point.scn,     list_referenced_ranges(window, term_.window_start, run.stream_count),
           view.record.revision, list_free_extent_pages(run)};
-      term_.release_time = start_time + settings_.release_delay;
+      term_.release_time = start_time + scale_interval(settings_.release_delay);
     }
     const std::vector<SegmentUsage> segments = list_segment_usage(window, term_.window_start, stored_ranges);
     // A stalled request says nothing about the cost.
     const Duration duration = std::min(site_.get_time() - start_time, settings_.release_interval);
     term_.examination_time =
-        start_time + std::max(settings_.release_interval, kReleaseIntervalFactor * duration);
+        start_time + std::max(scale_interval(settings_.release_interval), kReleaseIntervalFactor * duration);
 
     if (!term_.window_scn) term_.window_scn = commit_point.scn;
     // While a lagging site or a snapshot holds back deletion, a relocation would only take more space.
@@ -131,11 +139,9 @@ class ValueCollector::Implementation {
     if (view.record.role == SiteRole::kPrimary) erase_counters(window.obsolete_keys);
   }
 
-  void send_pending_release(const StorageStatus& storage) {
+  void send_pending_release() {
     if (!term_.pending_release || site_.get_time() < term_.release_time) return;
-    const bool has_space =
-        !storage.view.is_disk_full && storage.free_disk_size >= settings_.min_free_disk_size;
-    if (has_space && site_.fetch_oldest_snapshot_scn() < term_.pending_release->scn) return;
+    if (term_.has_space && site_.fetch_oldest_snapshot_scn() < term_.pending_release->scn) return;
     const ReleaseValues request = *std::exchange(term_.pending_release, std::nullopt);
     get_value_or_throw(site_.send_storage_request(request));
   }
