@@ -311,8 +311,7 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   ReleaseRedo request{std::vector(record.configuration.stream_count, RedoOffset{UINT64_MAX}), kMaxScn};
   for (const auto& [site, peer] : context_.observer.get_peers()) {
     const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
-    request.retains_redo_for_copy |= is_known && peer.last_status->control.copy &&
-                                     !has_redo_gap(inputs.get_own_status(), *peer.last_status);
+    request.has_seeding_peer |= is_known && peer.is_reachable && peer.last_status->control.copy;
     request.checkpoint_scn =
         std::min(request.checkpoint_scn, is_known ? peer.last_status->storage.checkpoint.scn : Scn{});
     for (StreamIndex stream = 0; stream < request.offsets.size(); ++stream) {

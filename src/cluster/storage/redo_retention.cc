@@ -5,7 +5,7 @@ namespace redoguard::storage {
 void RedoRetention::set_release(ReleaseRedo release) {
   release.offsets.resize(kMaxStreamCount);
   std::ranges::copy(release.offsets, released_offsets_.begin());
-  retains_redo_for_copy_ = release.retains_redo_for_copy;
+  has_seeding_peer_ = release.has_seeding_peer;
   released_scn_ = release.checkpoint_scn;
   const auto is_retained = [](RedoOffset offset, const RedoStream& stream) {
     return offset >= stream.get_start().offset;

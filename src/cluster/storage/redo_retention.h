@@ -19,14 +19,14 @@ class RedoRetention {
   // The site retains the values that rows reference as of this SCN or a later one. It is the lowest
   // checkpoint of all sites, or the site's own once the others have lost their claim in advance_starts.
   [[nodiscard]] Scn get_retention_scn(const ControlRecord& control, uint64_t missing_size) const;
-  [[nodiscard]] bool retains_redo_for_copy() const { return retains_redo_for_copy_; }
+  [[nodiscard]] bool has_seeding_peer() const { return has_seeding_peer_; }
 
  private:
   const StorageSettings& settings_;
   std::deque<RedoStream>& streams_;
   std::array<RedoOffset, kMaxStreamCount> released_offsets_{};
   Scn released_scn_;
-  bool retains_redo_for_copy_ = false;
+  bool has_seeding_peer_ = false;
   bool has_dropped_needed_redo_ = false;
 };
 

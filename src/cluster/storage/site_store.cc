@@ -138,7 +138,7 @@ StorageStatus SiteStore::get_status() const {
                        control_.get_checkpoint(), page_status.page_limit,
                        free_disk_size_,           page_status.damage,
                        control_.deletion_scn};
-  status.retains_redo_for_copy = retention_.retains_redo_for_copy();
+  status.has_seeding_peer = retention_.has_seeding_peer();
   status.page_deletion_scn = control_.page_deletion_scn;
   for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
     status.streams.push_back({streams_[stream].get_start(), streams_[stream].get_tail()});

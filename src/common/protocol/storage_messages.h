@@ -81,7 +81,7 @@ struct StorageStatus {
   // Like deletion_scn, for unused pages. Redo at or below it may change pages that now read as zero, so a
   // copy of the site's pages must not start from a lower checkpoint.
   Scn page_deletion_scn;
-  bool retains_redo_for_copy = false;  // From the last ReleaseRedo.
+  bool has_seeding_peer = false;  // From the last ReleaseRedo.
 };
 
 struct GetStorageStatus {
@@ -174,7 +174,7 @@ struct ReleaseRedo {
   using Response = EmptyResponse;
   std::vector<RedoOffset> offsets;
   Scn checkpoint_scn;  // The lowest among the other sites; 0 if one is unknown or in another epoch.
-  bool retains_redo_for_copy = false;  // An unfinished seed or rewind needs redo that the site still has.
+  bool has_seeding_peer = false;  // A reachable site has begun a seed and not finished it.
 };
 
 struct PageImages {

@@ -102,7 +102,7 @@ class ValueCollector::Implementation {
 
   void examine_window(const SiteView& view) {
     const StorageStatus storage = get_value_or_throw(site_.send_storage_request(GetStorageStatus{}));
-    term_.is_scan_paused = storage.retains_redo_for_copy;
+    term_.is_scan_paused = storage.has_seeding_peer;
     term_.has_space = !storage.view.is_disk_full && storage.free_disk_size >= settings_.min_free_disk_size;
     send_pending_release();
     const std::vector<StreamRange> stored_ranges = list_value_segments(storage);
