@@ -7,6 +7,7 @@
 #include "common/protocol/failure_timing.h"
 #include "query/tree/page_allocator.h"
 #include "testing/simulation/fault_injector.h"
+#include "testing/simulation/frame_checker.h"
 #include "testing/simulation/history_checker.h"
 #include "testing/simulation/simulation_log.h"
 #include "testing/simulation/value_checker.h"
@@ -28,21 +29,6 @@ ClusterSettings draw_settings(Environment& environment, const SimulationOptions&
   return settings;
 }
 
-// A cut at a watermark would keep such a record without the redo or the values that it depends on.
-void check_record_dependencies(const Host& source, const Host& /*destination*/, const Message& message) {
-  if (message.type != AppendFrames::kType) return;
-  for (ByteSpan frames = message.payload.get_span(); !frames.empty();) {
-    for (ByteSpan records = take_frame(frames).records; !records.empty();) {
-      const auto record = load_unaligned<RecordHeader>(records.data());
-      if (record.dependencies.get_maximum() > record.scn) {
-        throw Violation("record below its dependency: host={} scn={} dependency_scn={}", source.get_name(),
-                        record.scn, record.dependencies.get_maximum());
-      }
-      records.remove_prefix(record.size);
-    }
-  }
-}
-
 class Simulation {
  public:
   explicit Simulation(const SimulationOptions& options)
@@ -55,7 +41,7 @@ class Simulation {
         faults_(environment_, cluster_, operator_, workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
-    environment_.get_network().add_observer(check_record_dependencies);
+    check_appended_frames(environment_.get_network());
     environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
       has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
     });

@@ -1,0 +1,35 @@
+#include "testing/simulation/frame_checker.h"
+
+#include "common/protocol/storage_messages.h"
+
+namespace redoguard {
+namespace {
+
+void check_frame(const Host& writer, Frame frame, const FrameHeader& previous) {
+  if (frame.header.values_size > 0 && frame.header.previous_checksum == previous.checksum &&
+      frame.header.last_scn == previous.last_scn) {
+    throw Violation("values without a new SCN: host={} scn={}", writer.get_name(), previous.last_scn);
+  }
+  while (!frame.records.empty()) {
+    const RecordHeader record = take_record(frame.records).header;
+    if (record.dependencies.get_maximum() <= record.scn) continue;
+    throw Violation("record below its dependency: host={} scn={} dependency_scn={}", writer.get_name(),
+                    record.scn, record.dependencies.get_maximum());
+  }
+}
+
+}  // namespace
+
+void check_appended_frames(Network& network) {
+  network.add_observer([last_headers = std::map<std::pair<std::string, StreamIndex>, FrameHeader>()](
+                           const Host& source, const Host&, const Message& message) mutable {
+    if (message.type != AppendFrames::kType) return;
+    for (ByteSpan frames = message.payload.get_span(); !frames.empty();) {
+      const Frame frame = take_frame(frames);
+      check_frame(source, frame,
+                  std::exchange(last_headers[{source.site, frame.header.stream}], frame.header));
+    }
+  });
+}
+
+}  // namespace redoguard

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "testing/simulation/history.h"
+
+namespace redoguard {
+
+// Makes `network` throw Violation for an appended frame whose SCNs would let a cut or an acknowledgement
+// separate a record from what it depends on. Clients would see that only after a fault at the right moment.
+void check_appended_frames(Network& network);
+
+}  // namespace redoguard
