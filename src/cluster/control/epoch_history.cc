@@ -209,8 +209,10 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
       record.configuration.get_history_start_scn()) {
     return make_history_refusal(record, site);
   }
-  plan.needs_rewind =
-      status.storage.checkpoint.page_scn_limit > plan.limit.kept.get_minimum(own.stream_count);
+  // Storage cannot truncate a stream to an SCN below its checkpoint, even if the cut keeps every record.
+  plan.needs_rewind = status.storage.checkpoint.page_scn_limit >
+                      std::min(plan.limit.kept.get_minimum(own.stream_count),
+                               std::ranges::min(plan.limit.ends, {}, &StreamPosition::scn).scn);
   if (has_diverged) {
     plan.restarts_applier = plan.needs_export = true;
     return plan;

@@ -85,6 +85,8 @@ TEST_F(RoleRulesTest, ForcedPromotionKeepsAnEarlierEpochThatTheTargetHoldsComple
   promote_site("a", {true});
   EXPECT_EQ(record_.configuration.cuts.front().kept, statuses_["a"].get_durable_vector());
   EXPECT_EQ(record_.history.back().complete_scn, Scn{15});
+  statuses_["b"].storage.checkpoint.page_scn_limit = {14};
+  EXPECT_TRUE(get_follow_plan("b").needs_rewind);
 }
 
 TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsEveryMissingSiteDeclaredOff) {
