@@ -120,7 +120,9 @@ struct WriteLease {
 struct CopyProgress {
   bool is_rewind = false;
   uint64_t source_start_id = 0;  // SiteView::storage_start_id of the source.
-  Checkpoint checkpoint;         // Where the site continues when the copy is complete.
+  // Where the site continues when the copy is complete. Until then a rewind sets only `scn`, its lowest
+  // target.
+  Checkpoint checkpoint;
   PageId next_page_id;
   PageId page_limit;
   bool are_pages_copied = false;  // In a seed, the segments too.

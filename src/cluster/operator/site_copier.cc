@@ -408,13 +408,20 @@ Task<Result<>> SiteCopier::attempt_rejoin(Copy& copy) {
 }
 
 // The site's redo stays intact until all pages are copied, so a repeated run finds the same pages.
-Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
+Task<Result<>> SiteCopier::rewind_pages(Copy& copy, EpochCut limit) {
+  // An interrupted rewind to a lower SCN may have copied pages of another history. Release 0.3.0 stored no
+  // SCN.
+  const Scn previous_scn = copy.target.control.copy.value_or(CopyProgress{}).checkpoint.scn;
+  if (previous_scn != Scn{})
+    clamp_cut(limit, {limit.epoch, limit.ends, ScnVector::make_uniform(previous_scn, limit.ends.size())});
+  const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
   // The first check precedes the change of role, so a refused site keeps a database that can be opened.
   if (Result<> validity = check_rewind(copy.site, copy.target, limit); !validity) co_return validity;
-  if (!copy.target.control.copy) {
+  if (!copy.target.control.copy || common_scn != previous_scn) {
     // The applier may write pages until the role changes, so the plan is made again afterwards.
     SiteControlState control = copy.target.control;
     control.copy.emplace().is_rewind = true;
+    control.copy->checkpoint.scn = common_scn;
     const ClusterConfiguration configuration = copy.target.get_configuration();
     co_return co_await update_target(copy, SiteRole::kEmpty, configuration, control);
   }
@@ -426,7 +433,6 @@ Task<Result<>> SiteCopier::rewind_pages(Copy& copy, const EpochCut& limit) {
   if (!dropped) co_return tl::unexpected(dropped.error());
 
   // Recovery starts before the site's own checkpoint, the source's checkpoint and the dropped redo.
-  const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
   CopyProgress progress{
       true, copy.source.storage.view.storage_start_id, {common_scn, dropped->starts, common_scn}};
   for (const Checkpoint* checkpoint : {&copy.target.storage.checkpoint, &copy.source.storage.checkpoint}) {

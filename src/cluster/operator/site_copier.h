@@ -50,7 +50,7 @@ class SiteCopier {
   Task<Result<>> describe_seed(Copy& copy, CopyProgress progress);
   Task<Result<>> copy_database(Copy& copy);
   Task<Result<>> attempt_rejoin(Copy& copy);
-  Task<Result<>> rewind_pages(Copy& copy, const EpochCut& limit);
+  Task<Result<>> rewind_pages(Copy& copy, EpochCut limit);
   Task<Result<>> copy_pages(const Copy& copy, const std::vector<PageId>& page_ids);
   Task<Result<>> complete_page_copy(Copy& copy, CopyProgress progress);
   Task<Result<>> open_standby(Copy& copy);

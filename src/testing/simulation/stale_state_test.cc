@@ -162,5 +162,42 @@ TEST(StaleStateTest, LossReportCoversAForkThatTheSupersededForkHadSuperseded) {
   });
 }
 
+// The second rewind of site a needed fewer pages, and left those that the first had copied from site c.
+TEST(StaleStateTest, RewindToAnotherForkReplacesThePagesOfAnInterruptedRewind) {
+  check_scenario(
+      [](Scenario& scenario) {
+        set_site_power(scenario, {"c"}, false);
+        scenario.run_load(100ms);
+        scenario.workload.stop_clients();
+        scenario.run_for(7s);
+        set_site_power(scenario, {"a", "b"}, false);
+        set_site_power(scenario, {"c"}, true);
+        scenario.workload.start_clients();
+        force_promotion(scenario, "c", {"a", "b"});
+        scenario.run_for(7s);
+
+        const auto is_copying = std::make_shared<bool>();
+        scenario.environment.get_network().add_observer(
+            [is_copying](const Host& source, const Host&, const Message& message) {
+              *is_copying |= source.site == SimulatedOperator::kSite && message.type == WritePages::kType;
+            });
+        set_site_power(scenario, {"a"}, true);
+        EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *is_copying; }, 10s));
+        scenario.cluster_operator.set_repair_percent(0);
+        scenario.cluster.pause_host({"c"});
+        scenario.run_for(200ms);
+        scenario.cluster_operator.interrupt_commands();
+        set_site_power(scenario, {"a", "c"}, false);
+        scenario.cluster.resume_host({"c"});
+        set_site_power(scenario, {"b"}, true);
+        force_promotion(scenario, "b", {"a", "c"});
+        scenario.cluster_operator.set_repair_percent(100);
+        set_site_power(scenario, {"a", "c"}, true);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.storage.max_retained_redo_size = 256 * kMebibyte;
+      }});
+}
+
 }  // namespace
 }  // namespace redoguard
