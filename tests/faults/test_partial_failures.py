@@ -72,13 +72,14 @@ def get_applier(scenario, site):
     "site, stalls",
     [
         ("a", [("writer", "block"), ("writer", "spin"), ("apply", "block"), ("apply-2", "block")]),
+        ("a", [("log", "block")]),
         ("b", [("receiver", "block"), ("apply", "block"), ("apply-1", "block")]),
     ],
-    ids=["primary", "standby"],
+    ids=["primary", "primary-log", "standby"],
 )
 def test_instance_with_a_stalled_loop_is_evicted_and_returns(scenario, site, stalls):
     for loop, mode in stalls:
-        instance = "a.1" if loop == "writer" else get_applier(scenario, site)
+        instance = "a.1" if loop in ("writer", "log") else get_applier(scenario, site)
         eviction_count = count_evictions(scenario, site)
         since = time.monotonic()
         with stall_loop(scenario, instance, loop, mode):
