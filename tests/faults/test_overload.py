@@ -1,0 +1,93 @@
+"""Overload and CPU starvation slow a site down, and must cause no eviction and no failover."""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+
+import pytest
+
+from faults.test_partial_failures import EVICTION_MESSAGE
+from harness.cluster import SITES
+
+OVERLOAD_FACTOR = 4.5
+BUSY_LOOP_COUNT = 40
+
+
+def set_affinity(cluster, name_prefix, cores):
+    """Confines every thread of the processes whose names start with `name_prefix` to `cores`."""
+    for name, process in cluster.list_processes().items():
+        if name.startswith(name_prefix):
+            for thread_id in os.listdir(f"/proc/{process['pid']}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread_id), cores)
+
+
+@contextlib.contextmanager
+def starve_site(cluster, site):
+    """Makes all processes of `site` share one core with BUSY_LOOP_COUNT busy loops."""
+    allowed_cores = os.sched_getaffinity(0)
+    core = max(allowed_cores)
+    # A busy loop also ends when its parent process is killed.
+    command = ["taskset", "--cpu-list", str(core), "sh", "-c", "while kill -0 $PPID; do :; done"]
+    with contextlib.ExitStack() as stack:
+        busy_loops = []
+        try:
+            for _ in range(BUSY_LOOP_COUNT):
+                # Linux shares the CPU equally between sessions, so each busy loop needs its own.
+                busy_loops.append(stack.enter_context(subprocess.Popen(command, start_new_session=True)))
+            set_affinity(cluster, f"{site}.", {core})
+            cluster.log_event(f"starving site {site}: core={core}")
+            yield
+        finally:
+            for busy_loop in busy_loops:
+                busy_loop.kill()
+    set_affinity(cluster, f"{site}.", allowed_cores)
+
+
+@contextlib.contextmanager
+def assert_no_eviction_or_failover(cluster):
+    def count_site_evictions():
+        return {site: cluster.read_log(f"{site}.storage").count(EVICTION_MESSAGE) for site in SITES}
+
+    expected_counts = count_site_evictions()
+    expected_epoch = cluster.get_status()["epoch"]
+    yield
+    assert count_site_evictions() == expected_counts
+    cluster.wait_for_primary("a")
+    assert cluster.get_status()["epoch"] == expected_epoch
+
+
+def measure_throughput(cluster, rate, duration):
+    """Returns the payments per second of a verified bench run; rate=0 runs a closed loop."""
+    arguments = f"--rate {rate} --connections 1000 --duration {duration} --warmup 1s"
+    arguments += " --accounts 20000 --max-queue-delay 1s --json"
+    report = json.loads(cluster.run_command("bench", *arguments.split(), check=False).stdout)
+    cluster.log_event(
+        f"rate={rate} payments_per_second={report['payments_per_second']} "
+        f"latency_ms={report['latency_ms']} payments={report['payments']} errors={report['errors']}"
+    )
+    assert report["passed"], report["verification"]
+    return report["payments_per_second"]
+
+
+def test_overload_causes_no_eviction_or_failover(cluster):
+    set_affinity(cluster, "", sorted(os.sched_getaffinity(0))[:2])
+    with assert_no_eviction_or_failover(cluster):
+        capacity = measure_throughput(cluster, rate=0, duration="2s")
+        assert capacity > 0
+        assert measure_throughput(cluster, OVERLOAD_FACTOR * capacity, duration="4s") > 0
+
+
+@pytest.mark.parametrize("site", ["a", "b"])
+def test_cpu_starvation_causes_no_eviction_or_failover(scenario, site):
+    with assert_no_eviction_or_failover(scenario.cluster):
+        with starve_site(scenario.cluster, site):
+            since = time.monotonic()
+            scenario.keep_fault()
+            commit_count = len(scenario.get_acknowledged("a", since=since))
+            sqlstates = scenario.get_write_sqlstates("a", since=since)
+            scenario.cluster.log_event(f"starvation ends: commit_count={commit_count} sqlstates={sqlstates}")
+        scenario.wait_for_commits(scenario.wait_for_primary())
+    scenario.check_promises("a", "bc")
