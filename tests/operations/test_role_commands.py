@@ -1,12 +1,19 @@
 """Refusals, dry runs and output of the role commands."""
 
 import json
+import re
 import subprocess
+import time
 
 import psycopg
 import pytest
 
+from faults.scenario import OBSERVATION_SECONDS
 from harness import get_binary_path, wait_until
+
+
+def list_epochs(cluster):
+    return json.loads(cluster.run_command("history", "--json").stdout)["epochs"]
 
 
 @pytest.mark.parametrize(
@@ -68,7 +75,7 @@ def test_restart_of_all_sites_keeps_the_roles(start_cluster):
         cluster.run_dev("kill", site)
     cluster.run_dev("up")
     wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
-    epochs = json.loads(cluster.run_command("history", "--json").stdout)["epochs"]
+    epochs = list_epochs(cluster)
     assert [(epoch["primary"], epoch["reason"], epoch["loss"]) for epoch in epochs] == [
         ("a", "initialization", None),
         ("a", "restart", None),
@@ -172,3 +179,76 @@ def test_sites_off_is_refused_while_any_process_answers_the_command(start_cluste
         assert result.returncode == 1 and f"{process} answers" in result.stderr
         cluster.run_dev("kill", process)
     assert "site c is the primary" in cluster.run_command(*arguments).stdout
+
+
+def force_promotion(cluster, site, sites_off):
+    arguments = f"--to {site} --sites-off {sites_off} --accept-data-loss --protection maximum-performance"
+    cluster.run_command("failover", *arguments.split())
+    cluster.wait_for_primary(site)
+
+
+def read_configuration_version(cluster, instance):
+    return int(re.findall(r"info configuration: version=(\d+)", cluster.read_log(instance))[-1])
+
+
+def test_serving_promoted_site_stays_the_primary_when_a_fork_returns(start_cluster):
+    """After one forced promotion that site c missed, random numbers decide which fork has the higher
+    configuration version. After two, the fork of sites a and b always has.
+    """
+    cluster = start_cluster(instance_count=2)
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE payments (id int PRIMARY KEY)")
+
+    def read_payment_ids():
+        with cluster.connect("c.1") as connection:
+            return [row[0] for row in connection.execute("SELECT id FROM payments ORDER BY id")]
+
+    def insert_payments(payment_ids):
+        with cluster.connect("c.1") as connection:
+            for payment_id in payment_ids:
+                connection.execute("INSERT INTO payments VALUES (%s)", [payment_id])
+
+    wait_until(lambda: read_payment_ids() == [], "the table on site c", ignored=(psycopg.Error,))
+    # Cut links would not isolate site c, because commands bypass the link proxy.
+    cluster.run_dev("kill", "c")
+    for old_primary, new_primary in ["ab", "ba"]:
+        cluster.run_dev("kill", old_primary)
+        force_promotion(cluster, new_primary, f"{old_primary},c")
+        cluster.run_dev("start", old_primary)
+        cluster.run_command("rejoin", old_primary)
+        cluster.run_command("set-protection", "maximum-protection", "--sync-standby", old_primary)
+        wait_until(
+            lambda: cluster.get_status()["sites"][old_primary]["holds_all_commits"],
+            f"holds_all_commits on {old_primary}",
+        )
+        wait_until(lambda: cluster.get_status()["etcd_majority"], "an etcd majority")
+    time.sleep(OBSERVATION_SECONDS)
+
+    for site in (old_primary, new_primary):
+        cluster.run_dev("kill", site)
+    cluster.run_dev("start", "c")
+    wait_until(lambda: cluster.read_log("c.storage").count("member joined") > 1, "the restart of c.1")
+    force_promotion(cluster, "c", "a,b")
+    assert read_configuration_version(cluster, "a.1") > read_configuration_version(cluster, "c.1")
+    insert_payments(range(20))
+    promoted_epoch = list_epochs(cluster)[-1]
+    assert [epoch["primary"] for epoch in list_epochs(cluster)] == ["a", "c"]
+
+    for site in "ab":
+        cluster.run_dev("start", site)
+
+    def is_fork_deposed():
+        status = cluster.get_status()
+        return status["etcd_majority"] and all(status["sites"][site]["role"] == "deposed" for site in "ab")
+
+    wait_until(is_fork_deposed, "an etcd majority and role=deposed on sites a and b")
+    time.sleep(2 * OBSERVATION_SECONDS)
+    assert cluster.get_status()["primary"] == "c"
+    epochs = list_epochs(cluster)
+    assert promoted_epoch in epochs
+    assert {epoch["primary"] for epoch in epochs if epoch["epoch"] >= promoted_epoch["epoch"]} == {"c"}
+    insert_payments([20])
+    assert read_payment_ids() == list(range(21))
+    for instance in ("a.1", "a.2", "b.1", "b.2"):
+        with pytest.raises(psycopg.OperationalError):
+            cluster.connect(instance, target_session_attrs="read-write")
