@@ -71,3 +71,52 @@ The first five seeds pass after their fixes, and both regression tests fail with
 256 KiB per 38 ms, of which 30 ms are the round trip. So a standby's catch-up rate was proportional to the number of instances, although the
 load is not. Reading ahead and appending at once could save at most the other 8 ms, so that was not built. Fewer than four threads now share four
 windows. With that change on `765121a` the run is identical until the first rejoin starts; the two rejoins then take 5.3 and 4.8 s, and the seed passes.
+
+## Runs for release 0.4.0
+
+These ran on other machines, with all kinds of faults. A starred commit was rebased afterwards and is not in the history.
+The last three runs were stopped at a deadline, and only their finished groups of seeds are counted.
+
+| Commit | Seeds, with gaps, from | Count | Failed seeds |
+|---|---|---|---|
+| `ef45c24` with uncommitted simulator changes | 20013000 | 16,000 | 12 |
+| `728adeb` | 21130000 | 24,000 | 11 |
+| `ea58914`* | 22130000 | 48,000 | 23 |
+| `10ec529`* with the check of record dependencies | 24130000 | 24,000 | 2 |
+| `f21419b`* | 25130000 | 73,000 | 6 |
+| `ee80247`* | 31300000 | 52,000 | 4 |
+| `524b246`*, whose `src/` equals that of `dda517d` | 41300000 | 92,150 | 7 |
+
+These causes were fixed. Not every seed with the same message was traced.
+
+| Failure | Cause |
+|---|---|
+| Data loss without consent | The history called an epoch that was restored from a fork a forced promotion |
+| Acknowledged commit lost | With three forks, the report of the first disappeared when the third superseded the second |
+| Reported lag is too small | An instance that had left its site kept reporting a leased time with its outdated clock |
+| All copies erased | An evicted instance saw both standbys ahead of its stream, and the status advised `seed --discard-data` |
+| A page of another fork after `rejoin` | A repeated rewind with a later cut left pages that the interrupted one had copied |
+| Dropped commit was not exported | A forced promotion cut below the end of an epoch that it held completely. The first fix omitted a necessary rewind |
+| XX001 for a dropped table | The error of a snapshot that is too old was reported as corruption |
+| No failover under maximum availability | The primary degraded because its own disk hung |
+| Takeover above 2 s under maximum availability | The new primary waited 1 s for a standby that was known to be unusable |
+| False report of accepted commits | A wait for stalled apply counted as a short pause. This is only partly fixed |
+| Every seed fails without load | The redo of a relocation exceeded the retention limit. A pause during each attempt alone began too late |
+
+`TwoOldDisksWaitForTheStorageOfTheThirdSite` failed 4 of 300 seeds, and none once it waited for site c to hold a commit newer than both disks.
+
+### Open failures
+
+The first seven reproduce at `dda517d`. No diagnosis below is confirmed by a fix.
+
+| Seeds | Failure | What is known |
+|---|---|---|
+| 41600467 | Snapshot is no prefix | Site c read its own fork, which had dropped the commit, and another fork won later. The checker probably assigns that SCN to the wrong epoch |
+| 41410686 | False report of a lost page write | It follows a `rejoin` without a rewind, for a page that reads as zero |
+| 42121572, 42621095 | False report of accepted commits | Commits wait for apply. Not traced |
+| 41321226 | No progress without a synchronous standby | Not traced |
+| 42820664 | No failover with `--sites-off` | Not traced |
+| 42321593 | The run exceeded 120 s of CPU time | Not traced |
+| 31610406 | Reported lag is too small | A standby showed a commit before its acknowledgement, while an evicted instance still had its lease and could report a leased time |
+| 32020482 | No failover with `--sites-off` | The survivor's seed was unfinished, so the refusal looks right |
+| 32300485 | No seed succeeds | After three old disks, a page of the primary has a wrong checksum |
