@@ -159,3 +159,66 @@ found identical pages on all sites after both runs. `rejoin a` succeeded twice u
 
 After the double loss, the new epoch began 2.1 s after storage was up, probably waiting for etcd; a.1 logged its attempt every 100 ms. The logs have 114 route changes.
 Not exercised: power loss on c, a forced promotion, large transactions and higher rates. This power loss tears no block and loses no direct write.
+
+## Runs of the second commit path
+
+Sites a and b ran on separate virtual machines of 8 cores, one for each instance or storage service. Site c had one machine and the clients two. The runs used TLS,
+default settings and bench's default workload. The round trip was 2 to 7 ms, and 30 ms to c. Traffic passed through tunnels that use the machines' cores: with plain TCP a machine sent
+260 to 390 MB/s, and one link carried only about 60 MB/s. Speeds varied between runs. Each figure is one run of 5 s after 2 to 6 s of warm-up, and bench verified every run in the first table.
+
+| Instances | Offered/s | Committed/s | p50 / p99, ms | Limit or note |
+|---|---|---|---|---|
+| 1 | Closed loop | 23,876 | 83 / 128 | Its machine sends 282 MB/s: three copies of each payment |
+| 2 | Closed loop | 25,253 | 157 / 187 | Not identified |
+| 4 | Closed loop | 58,184; 39,849 | 95 / 211; 197 / 260 | Probably the executor's network, at 247 MB/s; not identified in the slower run |
+| 4 | 110,000 | 59,505 | 593 / 718 | No refusal or unknown outcome; the client dropped payments that had waited 500 ms |
+| 4 | 10,000 | 9,997 | 28 / 112 | |
+| 4 | 30,000 | 29,926 | 43 / 78 | |
+| 4 | 40,000 | 30,994 | 2,069 / 2,364 | Rate missed; the placement had changed just before the run |
+| 4, four ledgers | Closed loop | 37,296 | 146 / 362 | Each instance executed 23 to 30% of the commits |
+| 1; 4 | One client, 3 s | 93; 45 | 10 / 18; 22 / 35 | 4 serial round trips; 4.5 if another instance executes |
+
+Site c fell up to 5 s behind in the saturated runs. Eight instances were not measured.
+
+Each fault was injected once, at 38,000/s offered by one client machine, under `scripts/check-history`. No acknowledged payment was lost, and `verify` found identical pages and
+intact values on the sites that it compared. Times include the outage itself.
+
+| Fault | Gap in commits |
+|---|---|
+| The executing instance is cut off from site b | Under 0.2 s |
+| Two instances of the primary are cut off from each other | 0.7 s |
+| Power loss on the executing instance | 0.7 s, and 0.2 s more just afterwards |
+| Power loss on the primary's storage, with a failover | 1.5 s |
+| Power loss on site a, with a failover | 2.6 s |
+| Site a is cut off, with a failover | 4.2 s |
+| Power loss on site b, started again after 2 s | 3.4 s |
+| Power loss on all sites, started again after 2 s | 7.6 s |
+
+Two of the three failovers missed the 2 s target, and no backlog was gone within 2 s.
+
+The three histories hold 880,111, 681,358 and 1,175,673 bench payments. `verify` compared b and c after the power losses, and all sites after the partitions.
+The history of the partitions failed one check, because bench's own verification timed out (finding 3); its balances were therefore not checked by bench.
+The rows for 10,000/s, 30,000/s and one client precede fixes 1 and 2.
+
+The serial round trips, counted in the code, are: client to origin, values to storage, half a trip to the executor, its record to storage, and that record to site b.
+
+### Findings
+
+1. **Programs stayed on their origins after the first plan.** 8,000 connections started on a table without routes. The plan came after 0.45 s, but the waiting programs then took the
+   hot pages from the executor one by one, at 7,100 transfers/s. The full rate came after 6 s, and 2,939 attempts timed out. Such programs now return to their origins when the
+   routes change: the full rate came after 0.5 to 1 s, without a timeout.
+2. **Relocations moved the payments table.** They all start on the applier's instance, so in a pause the planner routed their table there. The next load had to move the account pages:
+   at 60,000/s offered it began at 6,000/s and reached 38,000/s after 5 s. Relocations are no longer sampled. This fix was not measured by itself, and the run at 40,000/s shows that other
+   light traffic still changes the routes of an idle table.
+3. **A query of bench never returned.** The first guess, a lost wake-up in the server, was wrong. The server sent TLS records of 16 KiB, libpq left the end of the last one in
+   OpenSSL's buffer, and the client polled an empty socket. It happened for 37 of 199 queries on wide rows, and for none with records of 8 KiB.
+4. **After a promotion, the first commit came 1.1 to 2.7 s after the new primary had opened.** The first guess was that the backlog competes for pages until the first plan. Running it on one instance gave a
+   gap of 2.7 s instead of 4.2 s, in one run each, which proves little. The more probable cause is that site c must catch up before it can protect commits: in the slowest run it
+   received 0, 15 and 57 MB in the three seconds around the promotion. This is open.
+5. **The rate recovers slowly after a failover or a change of membership.** The writers lose their caches, and the executor loaded pages from the applier at 40 MB/s. The client
+   also had to open connections again.
+6. **A healthy cluster changes shipping routes**, up to three times a minute on one instance, and usually returns after 2 s. Probes took up to 43 ms under load, against a margin of 8 ms.
+   No client saw an error from it. A margin that grows with the measured jitter was not tried.
+7. **The old primary needed `rejoin`** after every failover, because it held unacknowledged transactions.
+8. **One slow link limits the whole cluster if it is the executor's link to storage.** With that link at 55 to 63 MB/s, four instances committed 43,270/s and one committed 16,421/s. The later
+   runs in the table put the first instance on another machine.
