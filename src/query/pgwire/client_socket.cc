@@ -9,6 +9,10 @@
 namespace redoguard {
 namespace {
 
+// libpq may read only this much of a record. The rest stays in OpenSSL's buffer, so an asynchronous client
+// that polls the socket would wait forever for the end of a result.
+constexpr long kMaxTlsRecordSize = 8192;
+
 void wait_until_deadline(TimePoint deadline) {
   if (TimePoint::clock::now() >= deadline) throw ConnectionClosed{};
   Fiber::get_current().wait_for_wake(deadline);
@@ -63,6 +67,7 @@ Result<TlsContext> create_tls_context(const std::filesystem::path& certificate_f
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_max_send_fragment(context.get(), kMaxTlsRecordSize);
   SSL_CTX_set_read_ahead(context.get(), 1);
   return context;
 }

@@ -27,6 +27,11 @@ class TlsTest : public ServerFixture {
     SSL_set_msg_callback_arg(session, &update_count);
     SSL_set_msg_callback(
         session, [](int is_sent, int, int content_type, const void* message, size_t, SSL*, void* count) {
+          if (is_sent == 0 && content_type == SSL3_RT_HEADER) {
+            // A larger record can stall an asynchronous libpq client. Encryption adds up to 24 bytes.
+            const auto* header = static_cast<const uint8_t*>(message);
+            EXPECT_LE(header[3] << 8 | header[4], 8192 + 24);
+          }
           if (is_sent != 0 && content_type == SSL3_RT_HANDSHAKE &&
               *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE) {
             ++*static_cast<size_t*>(count);
