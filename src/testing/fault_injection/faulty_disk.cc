@@ -21,6 +21,8 @@ namespace {
 using enum DiskOperation;
 
 constexpr size_t kSectorSize = 512;
+// More than the storage service writes between two flushes.
+constexpr uint64_t kMaxUnsyncedSize = 64 * kMebibyte;
 
 class FaultyDisk final : public Disk {
  public:
@@ -126,6 +128,14 @@ class FaultyDisk final : public Disk {
     }
   }
 
+  // Disk reports kDiskFull from a write and never from kSync, so a write that may not fit is not deferred.
+  // It must not overtake a deferred write of its file.
+  [[nodiscard]] bool may_defer_write(const std::string& file_name) const {
+    std::error_code error;  // A removed directory reports the maximum size.
+    return unsynced_writes_.contains(file_name) ||
+           std::filesystem::space(directory_, error).available >= kMaxUnsyncedSize;
+  }
+
   void execute_request(EventLoop& loop, DiskRequest request, DiskCallback callback) {
     const auto complete = [&](Result<DiskResponse> response) {
       loop.post_task([callback, response = std::move(response)] { callback(response); });
@@ -149,7 +159,7 @@ class FaultyDisk final : public Disk {
       return complete({});
     }
     // Reads do not see these writes. The storage service reads no range between its write and its flush.
-    if (operation == kWrite) {
+    if (operation == kWrite && may_defer_write(name)) {
       unsynced_writes_.emplace(name, std::move(request));
       return complete({});
     }
