@@ -41,3 +41,17 @@ with all processes on a machine whose 32 cores were oversubscribed by other work
 | a.1 cut from all peers; a.3 to a.1 cut one way | 1,016 ms; 933 ms |
 | Receiver cut both ways; towards the primary; from the primary | 744 ms; 710 ms; 742 ms |
 | Apply stalled on the only standby instance, maximum availability | 917 ms |
+
+## An open false alarm: slow memory in a new applier
+
+One demo run, at a load average of 76 and with the default cache, evicted seven appliers in 25 s. Each time an apply worker made no progress for 0.6 to 3.5 s, a few
+seconds after its role began, and the successor then did the same. The first stall hit all three sites within 160 ms, which points to the kernel and not to one task.
+
+The likely cause is the first use of huge pages while each applier prefaults 3 GiB. That is unconfirmed, and a later run at a similar load did not repeat it. `LoopMonitor` excuses a
+thread that waits for a core, but counts one that waits in a page fault. The candidates are a longer, bounded timeout for that state, and slower prefaulting. Neither is built.
+
+## A fault of the fault-injecting disk
+
+`test_storage_restarts_and_recycles_on_full_xfs` failed once because storage ended with "No space left on device". The injector deferred every write until the flush, so a
+page write into a hole of the full file system failed the flush, which is fatal. The production disk fails the write, which storage retries. The injector now
+passes writes through when less than 64 MiB are free. The test is unchanged.
