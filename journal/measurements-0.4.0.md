@@ -46,3 +46,63 @@ The threads of `shared-cores@40000`, in µs per payment on sites a/b/c:
 ```text
 session-*=71.7/2.1/0.5 log=44.6/0.1/0.0 storage=10.0/8.4/4.3 durable-write=5.7/5.3/1.3 writer=11.5/0.0/0.0 apply-*=2.6/2.6/2.5 apply=2.2/2.2/1.6 etcd=1.6/2.3/1.4 storage-pages=1.3/1.3/1.4 receiver=0.2/1.9/0.9 agent=1.3/1.2/0.3 snapshot=0.4/1.6/0.3 disk=0.4/0.4/0.5 a.1/log=62% a.4/session-0=40% a.3/session-1=40% a.storage/storage=40% a.1/session-0=40% a.3/log=39% a.4/log=39% a.2/log=38% client_cores=1.73
 ```
+
+## Commit 78bc272, with PostgreSQL 15.20
+
+Each paragraph is one invocation of `benchmarks/run_suite.py results`, with the options in its comment. A line shows steal time only from 1 s.
+
+```text
+# --accounts 1000000 --warmup 3 --duration 5
+storage-killed@60000 tps=59493 ms=33.9/243/362 gap=245 disk=533/488 refused=351 full_s=0.3 end_p99=46.0 PASS 32s
+site-paused@60000 tps=59471 ms=390/1478/1569 gap=1409 disk=534/28 full_s=1.5 end_p99=350 PASS 23s
+site-cut@60000 tps=59554 ms=476/1527/1671 gap=1466 disk=546/54 refused=394 full_s=1.6 end_p99=504 PASS 23s
+switchover@60000 tps=59397 ms=6.6/64.4/187 gap=103 disk=692/673 refused=2578 full_s=0.3 end_p99=13.4 PASS 19s
+link-late@60000 tps=59999 ms=6.3/10.8/30.9 lag=21.8/48.5 gap=25 disk=695/684 each_p99=11.2/10.8/10.6/10.8 PASS 17s
+instance-killed@60000 tps=59830 ms=6.4/332/372 lag=24.5/51.4 gap=341 disk=685/661 full_s=0.4 end_p99=15.3 PASS 17s
+applier-killed@60000 tps=60105 ms=6.6/347/385 lag=25.7/52.7 gap=350 disk=687/673 full_s=0.4 end_p99=13.9 PASS 18s
+receiver-killed@60000 tps=60208 ms=7.1/28.7/42.9 lag=121/58.0 gap=28 disk=695/679 full_s=0.2 end_p99=12.6 PASS 18s steal=2s
+
+# --accounts 1000000 --shared-cluster --warmup 3 --duration 3
+idle@0 redo_kib_s=29 PASS 15s
+one-client@0 tps=281 ms=3.5/4.8/6.6 lag=27.0/53.7 gap=7 disk=14/14 send_p99=0.0 PASS 13s
+zipf@20000x5 tps=20045 ms=6.0/10.7/14.4 lag=21.4/51.6 gap=7 disk=267/258 send_p99=0.1 PASS 14s steal=7s
+zipf@20000x5 tps=20079 ms=5.4/8.2/12.6 lag=19.6/50.8 gap=6 disk=271/266 send_p99=0.1 PASS 12s
+zipf@20000x5 tps=20061 ms=5.8/9.8/23.4 lag=19.7/51.1 gap=12 disk=270/265 send_p99=0.1 PASS 14s steal=1s
+small-messages@0 tps=172260 ms=5.6/9.4/13.9 lag=31.8/59.1 gap=7 disk=390/366 send_p99=0.4 PASS 13s steal=1s
+backlog@60000x8 apply_tps=999969 mb_s=441 backlog_mb=212 seconds=0.48 primary_tps=60003 PASS 22s
+
+# --shared-cluster --warmup 2 --duration 3
+beside-batches@5000 tps=5036 ms=4.2/6.0/8.8 lag=19.3/51.3 gap=4 disk=161/151 send_p99=0.1 batch_ms=8.5/14.1 PASS 18s
+beside-deletes@5000 tps=4934 ms=4.6/6.5/40.6 lag=19.3/51.4 gap=4 disk=111/104 send_p99=0.1 purge_ms=8.2/13.0 PASS 16s
+multi-row-inserts@0 tps=3357 ms=9.1/16.3/21.7 rows_s=503600 PASS 14s
+parallel-copy@0 rows_s=1017019 PASS 7s
+wide-scans@0 sum_rows_s=5236446 copy_rows_s=92675 PASS 11s
+status-updates@0 tps=53450 ms=4.7/6.8/11.7 redo_bytes=166 PASS 14s
+primary-lookups@5000 tps=4953 ms=4.4/6.8/9.5 lag=19.1/49.6 gap=4 disk=81/73 send_p99=0.1 lookup_tps=160668 lookup_ms=0.3/1.4/7.7 PASS 11s steal=2s
+standby-lookups@5000 tps=5042 ms=5.3/10.1/14.0 lag=21.0/49.8 gap=4 disk=101/87 send_p99=0.1 lookup_tps=201695 lookup_ms=0.2/2.1/7.0 PASS 11s
+read-then-write@2000 tps=1974 ms=5.3/9.3/10.8 PASS 9s
+pipeline@0 tps=11521 PASS 11s
+
+# --warmup 2 --duration 3
+postgresql:beside-batches@5000 tps=4998 ms=4.3/7.8/13.4 lag=0.0/20.8 gap=6 disk=110/109 send_p99=0.8 batch_ms=18.1/39.9 PASS 17s
+postgresql:beside-deletes@5000 tps=4998 ms=4.3/8.3/12.6 lag=0.0/19.8 gap=5 disk=254/244 send_p99=0.9 purge_ms=23.2/34.4 PASS 10s
+postgresql:multi-row-inserts@0 tps=2364 ms=13.2/25.7/36.6 rows_s=354600 PASS 7s
+postgresql:parallel-copy@0 rows_s=827054 PASS 4s
+postgresql:wide-scans@0 sum_rows_s=4720190 copy_rows_s=75974 PASS 13s
+postgresql:status-updates@0 tps=27516 ms=9.0/22.9/49.3 redo_bytes=224 PASS 9s
+postgresql:primary-lookups@5000 tps=4936 ms=5.7/12.6/19.2 lag=0.0/19.9 gap=7 disk=93/92 send_p99=4.0 lookup_tps=198537 lookup_ms=0.2/1.7/61.9 PASS 8s steal=2s
+postgresql:standby-lookups@5000 tps=4982 ms=4.5/6.8/11.8 lag=0.0/18.8 gap=4 disk=104/101 send_p99=1.2 lookup_tps=151842 lookup_ms=0.2/3.9/28.5 PASS 8s
+postgresql:read-then-write@2000 tps=2017 ms=4.2/5.7/7.8 PASS 6s
+postgresql:pipeline@0 tps=348 PASS 4s
+
+# --accounts 1000000 --warmup 2 --duration 3
+postgresql:zipf@0 tps=2088 ms=4.0/1629/3437 lag=0.0/18.9 gap=4 disk=56/53 attempts=2 send_p99=0.4 PASS 17s
+
+# --warmup 3 --duration 5
+mixed@60000 tps=32018 ms=4406/5042/5050 lag=31.1/60.3 gap=50 disk=537/500 dropped=85196 lookup_ms=4395/5059 send_p99=5000 update_tps=29984 update_ms=11.1/34.8/82.8 batch_ms=44.1/165 purge_ms=17.3/57.8 scan_b_ms=1764 scan_c_ms=1505 PASS 42s steal=2s
+
+# --accounts 1000000 --warmup 3 --duration 5
+uuid-keys@60000 tps=59845 ms=6.8/11.7/26.8 lag=22.7/49.5 gap=10 disk=759/725 send_p99=0.1 PASS 24s
+tls@60000 tps=60024 ms=8.2/12.7/21.2 lag=24.1/47.9 gap=8 disk=690/683 send_p99=0.2 PASS 21s
+primary-reader@60000 tps=59904 ms=6.8/10.1/14.5 lag=22.3/48.6 gap=6 disk=688/668 send_p99=0.1 reads=311 PASS 18s
+```
