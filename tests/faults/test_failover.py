@@ -86,7 +86,7 @@ def test_07_promotion_is_finished_by_another_instance(start_scenario, step):
 def test_08_unprotected_commit_is_never_revealed(scenario):
     cluster = scenario.cluster
     with cluster.connect("a.1") as connection:
-        connection.execute("CREATE TABLE transfers (transfer_id bigint PRIMARY KEY)")
+        connection.execute("CREATE TABLE transfers (transfer_id bigint PRIMARY KEY, is_original boolean)")
 
     def try_statement(instance, statement, timeout_ms=0):
         """The rows, or else the SQLSTATE; 08006 stands for a failed connection."""
@@ -111,13 +111,14 @@ def test_08_unprotected_commit_is_never_revealed(scenario):
     with cluster.connect("a.1") as connection, ThreadPoolExecutor() as executor:
         scenario.run_dev("link", "a", "b", "--cut")
         cut_time = time.monotonic()
-        cancelled = executor.submit(connection.execute, "INSERT INTO transfers VALUES (1)")
-        timed_out = executor.submit(try_statement, "a.2", "INSERT INTO transfers VALUES (2)", 100)
+        cancelled = executor.submit(connection.execute, "INSERT INTO transfers VALUES (1, true)")
+        timed_out = executor.submit(try_statement, "a.2", "INSERT INTO transfers VALUES (2, true)", 100)
         scenario.keep_fault(0.1)
         connection.cancel()
         assert_hidden()
-        assert cancelled.exception().sqlstate in ("08007", "57P03")
-        assert timed_out.result() in ("08007", "57P03")
+        # 57014 ends a statement that has no commit record yet.
+        sqlstates = {1: cancelled.exception().sqlstate, 2: timed_out.result()}
+        assert set(sqlstates.values()) <= {"08007", "57P03", "57014"}
     scenario.keep_fault()
     status = cluster.get_status()
     assert (status["primary"], status["protection"]["configured"]) == ("a", "maximum-protection")
@@ -135,6 +136,9 @@ def test_08_unprotected_commit_is_never_revealed(scenario):
     scenario.run_dev("link", "a", "b", "--reset")
     primary = scenario.wait_for_primary()
     scenario.wait_for_commits(primary)
+    with cluster.connect(f"{primary}.3") as connection:
+        committed_rows = connection.execute("SELECT transfer_id FROM transfers WHERE is_original").fetchall()
+    assert {sqlstates[transfer_id] for (transfer_id,) in committed_rows} <= {"08007"}
     for transfer_id in (1, 2):
         assert try_statement(f"{primary}.3", f"INSERT INTO transfers VALUES ({transfer_id})") in (
             "success",
