@@ -113,9 +113,9 @@ The first seven reproduce at `dda517d`. No diagnosis below is confirmed by a fix
 |---|---|---|
 | 41600467 | Snapshot is no prefix | The checker is wrong. The forced promotion of site c reported the loss of all commits after SCN 8589934673. Its first commit point in epoch 3 has SCN 8589934681 and correctly lacks the dropped commit with that SCN. `EpochTracker::find_epoch_index` prefers the nearest SCN range to the epoch number, so it assigns the read to epoch 2, whose commit survived in the fork that won later |
 | 41410686 | False report of a lost page write | It follows a `rejoin` without a rewind, for a page that reads as zero |
-| 42121572, 42621095 | False report of accepted commits | Commits wait for apply. Not traced |
-| 41321226 | No progress without a synchronous standby | Not traced |
-| 42820664 | No failover with `--sites-off` | Not traced |
+| 42121572, 42621095 | False report of accepted commits | Commits wait for apply. See [open-simulator-failures.md](open-simulator-failures.md) |
+| 41321226 | No progress without a synchronous standby | See [open-simulator-failures.md](open-simulator-failures.md) |
+| 42820664 | No failover with `--sites-off` | See [open-simulator-failures.md](open-simulator-failures.md) |
 | 42321593 | The run exceeded 120 s of CPU time | Not traced |
 | 31610406 | Reported lag is too small | The product understates the lag; this reproduces at `ee80247`. Site b showed SCN 57705 at 4.083 s, and at 4.136 s site c reported a time after 4.083 s for SCN 57640. That snapshot had all acknowledged commits, which ended at SCN 57536. A frame's time covers only those, while the check also counts commits that a read has shown. The time probably came from instance a.1, which was cut off from its peer but held its lease. The seed passes at `dda517d`, but the code that sets frame times is unchanged |
 | 32020482 | No failover with `--sites-off` | The survivor's seed was unfinished, so the refusal looks right |
