@@ -106,3 +106,21 @@ uuid-keys@60000 tps=59845 ms=6.8/11.7/26.8 lag=22.7/49.5 gap=10 disk=759/725 sen
 tls@60000 tps=60024 ms=8.2/12.7/21.2 lag=24.1/47.9 gap=8 disk=690/683 send_p99=0.2 PASS 21s
 primary-reader@60000 tps=59904 ms=6.8/10.1/14.5 lag=22.3/48.6 gap=6 disk=688/668 send_p99=0.1 reads=311 PASS 18s
 ```
+
+## Commit 428ad44, lower rates
+
+No rate of the first series met the limits, so this one tried two lower rates. Neither met them three times. 0.3.0 did not run on this machine. Its p50 at 20,000/s
+was 4.0 to 4.2 ms on the first machine, against 5.4 to 6.0 ms for this version on the other two. The cause of that difference was not profiled.
+
+```sh
+benchmarks/measure_costs.py results --disk-probe --repeat 3 zipf@20000 zipf@30000
+```
+
+```text
+zipf@20000 19976/s 5.5/9.2ms lag=19.6/52.6 probe=1261/3.4 steal=2.4 cpu=49.9/868* 14.6KB 34/22/22/22% MET PASS
+zipf@30000 29995/s 5.8/10.8ms lag=20.7/53.0 probe=1193/3.4 steal=2.9 cpu=33.2/579* 13.4KB 34/22/22/22% MISSED PASS
+zipf@20000 19972/s 5.9/10.9ms lag=21.4/53.2 probe=1378/3.0 steal=5.6 cpu=49.5/867* 14.6KB 34/22/22/22% MISSED PASS
+zipf@30000 30010/s 6.4/12.1ms lag=22.4/52.7 probe=1338/3.1 steal=7.2 cpu=32.9/577* 13.2KB 34/22/22/22% MISSED PASS
+zipf@20000 20091/s 5.6/9.0ms lag=19.4/51.7 probe=1319/2.9 steal=1.9 cpu=49.6/863* 14.6KB 34/22/22/22% MET PASS
+zipf@30000 30046/s 5.8/10.1ms lag=20.2/52.1 probe=1190/3.3 steal=1.9 cpu=33.2/579* 13.3KB 34/22/22/22% MISSED PASS
+```
