@@ -53,7 +53,7 @@ def make_apply_case(message_size: int, cluster_options: str = "") -> Case:
 
 
 def make_backlog_case(cluster_options: str = "") -> Case:
-    """At 40,000 payments/s or more, the backlog is larger than the cache."""
+    """From 40,000 payments/s the stored redo exceeds the cache, but the records that apply reads do not."""
     return dataclasses.replace(make_apply_case(4000, f"--cache-size 1GiB {cluster_options}"), duration=10)
 
 
