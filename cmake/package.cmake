@@ -3,6 +3,8 @@ install(TARGETS redoguard)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/redoguard.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/redoguard)
 install(DIRECTORY docs/ TYPE DOC)
+install(DIRECTORY examples TYPE DOC PATTERN __pycache__ EXCLUDE)
+install(FILES CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

@@ -63,12 +63,16 @@ public class PaymentClient {
     connection.commit();
   }
 
-  void openConnection() throws SQLException {
+  static Properties makeDriverProperties() {
     Properties properties = new Properties();
     properties.putAll(Map.of("user", System.getenv("PGUSER"), "password", System.getenv("PGPASSWORD"),
         "targetServerType", "primary", "hostRecheckSeconds", "0", "connectTimeout", "2",
         "socketTimeout", "30"));
-    connection = DriverManager.getConnection(url, properties);
+    return properties;
+  }
+
+  void openConnection() throws SQLException {
+    connection = DriverManager.getConnection(url, makeDriverProperties());
     connection.setAutoCommit(false);
   }
 
@@ -79,12 +83,15 @@ public class PaymentClient {
     }
   }
 
-  public static void main(String[] arguments) throws Exception {
-    PaymentClient client = new PaymentClient(arguments[0]);
+  void processInput() throws SQLException, InterruptedException {
     for (Scanner input = new Scanner(System.in); input.hasNextLong(); ) {
       Payment payment = new Payment(input.nextLong(), input.nextLong(), input.nextLong(), input.nextLong());
-      client.makePayment(payment);
+      makePayment(payment);
       System.out.println("paid " + payment.paymentId);
     }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    new PaymentClient(arguments[0]).processInput();
   }
 }

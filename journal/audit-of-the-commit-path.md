@@ -12,7 +12,7 @@ histories on real processes. It found no lost commit and no wrong answer.
 | An evicted instance aborted after loading a page that the remaining members had changed | A seed | `CommitFollowsALoadedPageThatIsNewerThanTheClock` |
 | Changed inner pages were no longer sent to the other instances | Reading | `SplitSendsTheParentToTheOtherInstances` |
 | `rejoin` did not mention that its export lacked a damaged value | Reading | `test_export_reports_a_damaged_value` |
-| The frames around a large record understated a standby's lag | Reading | None |
+| The frames around a large record understated a standby's lag | Reading | `FrameOfALargeRecordCoversTheCommitsBeforeItsTime` |
 | A snapshot whose pages were deleted on a nearly full disk failed with XX001 instead of 72000 | Reading | `TreeErrorsKeepTheirCause`, for the SQLSTATE only |
 
 Not fixed: an export with a damaged value fails until every site that may hold the value is reachable.

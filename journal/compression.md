@@ -43,3 +43,22 @@ Both changes together, because neither saves pages alone. 8 cores, 1,000,000 acc
 A payment's record has 3,622 bytes on average, of which the row is about 3,080. By the format, about 410 are overhead: 80 for the
 record header, 130 for page change headers, 100 for the annotation and 100 for ranges and the leaf entry. Shorter headers might
 save 135 bytes, under 2% of what a site writes, so they were not built. Moved slots raise the record to 4,084 bytes for UUID keys.
+
+## Bit packing
+
+Zstandard later had 23% of the session threads' samples. For base64 or hexadecimal ciphertext it searches for matches and builds a Huffman table, only to arrive at codes of equal width.
+Such values now get fixed-width codes directly. Cells are as above, for values of 4,000 bytes in a loop.
+
+| Codec | Bench | Base64 | Hexadecimal | Text with uneven letters |
+|---|---|---|---|---|
+| zstd 1 | 3,043; 8.4; 4.6 | 3,045; 8.2; 4.7 | 2,037; 9.2; 3.1 | 1,839; 21.7; 4.7 |
+| Lookup tables and a full histogram | 3,035; 4.5; 2.2 | 3,035; 5.2; 2.2 | 2,037; 6.5; 2.1 | Rejected in 0.4 µs |
+| Lookup tables and a sampled histogram (`b325f2b`), while zstd took 11.6 µs | 3,035; 5.2; 3.1 | 3,035; 5.1; 3.1 | | Rejected in 0.4 µs |
+| **Up to five ranges, in vectors of 16 bytes** | 3,015; 1.7; 0.8 | 3,015; 2.2; 1.1 | 2,019; 2.2; 0.8 | Rejected in 0.2 µs |
+
+We expected 3 µs from the tables. In one cluster at 27,000 payments/s, an instance without packing took 72, 77 and 75 µs of session time per offered payment, and two with it 59 to 68 µs.
+
+XML and JSON gain nothing. A value goes to Zstandard if a sample is uneven, a sequence repeats, or a byte lies outside the sampled alphabet; that last case includes base64 with line breaks.
+Up to 1% of uniformly random values fail the test of the sample.
+
+Writing a Zstandard frame with a fixed Huffman table would have kept the format. Its table, without further entropy coding, would add about 40 bytes to each value, so it was not built.

@@ -47,6 +47,17 @@ The test is three shippers that catch up through one unlimited first-in, first-o
 Never measuring again was rejected on paper: a path that grows from 2 to 60 ms would look like a queue forever, and the window would shrink to a few MB/s.
 On real processes, a standby that was 15 s behind 5.1 MiB/s of redo caught up over 10 MiB/s in 17 s, polled every 2 s; the ideal is 15.6 s.
 
+### A late link under light load
+
+In `LateOriginDelaysOnlyItsOwnPayments`, one link is 300 ms late and carries about 120 KB. Its payments took 306 ms until the shipper took the delay for a queue
+and drained the link, and then 1,183 ms: four round trips. The test's limit was first raised from 1 s to 2.5 s, which hid this; it is 1 s again.
+
+| Option | Result |
+|---|---|
+| Omit the second measuring chunk | Not built: three round trips, and the table above shows its longer queue |
+| No drain while the delay is constant and less than half of the window is in use | The overloaded link's latency rose to 1,318 ms, above its test's 1 s. A sender that the backlog limit holds probably has a constant queue too |
+| The same, but only below three quarters of the lowest backlog limit | **Chosen.** Both tests pass. A sender with more than 192 KiB in flight still pays the four round trips once |
+
 ## Admission
 
 200 clients insert 512 KiB each over 4 MiB/s, which allows 8 per second.

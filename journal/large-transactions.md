@@ -55,6 +55,8 @@ On 32 cores beside 30,000 payments/s, after step 2 and the parser changes, while
 
 ## What remains
 
+[record-parts.md](record-parts.md) has the later removal of the wait behind the record.
+
 The writer's own work is small: a scratch program that drives `CommitScheduler` without I/O needs, on warm memory, 30 to 35 ms for the COPY of 100,000
 rows and, before the cursor change, 49 to 54 ms for their purge, with a flat profile (`memmove` 15%, slot search 9%). The commits per 100 ms stay level during the
 slices and drop only around the commit. That points to the record: it is stored, shipped and stored again as one frame, and the later records

@@ -39,3 +39,17 @@ The simulator has a fault that drops a page write, and fails any run that report
 A review of the crash windows of the log switch, the merge, seeds and rewinds found no fault. It noted two limits, neither tested. An interrupted
 rewind is correct only because it copies all its pages again, which replaces the entries that the crash dropped. And when the disk has no
 free block for the sparse table, a full log refuses even writes of existing pages, until space is freed.
+
+## A damaged log forgot a deletion
+
+Seed 41410686 at `dda517d` flipped a bit in the log after a deletion of pages. The damaged record ended its file, so the entry with SCN 0 was
+gone, the earlier entry applied again, and the hole counted as a lost write. The claim that entries are lower bounds holds only while SCNs
+grow. A rewind lowers them too, and had the same fault.
+
+| Option | Decision |
+|---|---|
+| After damage, reset the entries of holes | Misses rewinds. Damage to the last record also looks like the normal end of a reused file |
+| Confirm each record with a second write, and discard the index at a gap | One flipped bit would end the detection for all pages, on a disk that has just proved faulty |
+| **Store each record twice, and skip invalid blocks** | Chosen. One damaged or lost write loses nothing, for 32 instead of 16 bytes per page write and two writes per checkpoint step |
+
+Damage to both copies can still cause a false report, whose cost is a needless seed.

@@ -1,6 +1,6 @@
 # Measurements of 0.4.0
 
-These are all results behind [docs/performance.md](../docs/performance.md), in the order of execution. [benchmarks/README.md](../benchmarks/README.md) explains the
+These are all results that were published with 0.4.0, in the order of execution. [benchmarks/README.md](../benchmarks/README.md) explains the
 figures. Each section had a fresh virtual machine with 32 AMD EPYC cores that ran nothing else.
 
 ## Commit 79496c9, alternating with 0.3.0 (f2b2094)

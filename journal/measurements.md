@@ -1,6 +1,6 @@
 # Measurements up to 0.3.0
 
-[measurements-0.4.0.md](measurements-0.4.0.md) has the current results. Those of commit `739164c` were published with 0.3.0; the others are of version 0.2.0, mostly on quieter hosts.
+[measurements-0.5.0.md](measurements-0.5.0.md) has the current results. Those of commit `739164c` were published with 0.3.0; the others are of version 0.2.0, mostly on quieter hosts.
 [benchmarks/README.md](../benchmarks/README.md) explains the figures. Each block is one invocation of `benchmarks/run_suite.py results`, with the options in its comment
 and the cases that begin its lines. Unless stated, each commit had a fresh 32-core machine that ran nothing else.
 

@@ -42,13 +42,32 @@ with all processes on a machine whose 32 cores were oversubscribed by other work
 | Receiver cut both ways; towards the primary; from the primary | 744 ms; 710 ms; 742 ms |
 | Apply stalled on the only standby instance, maximum availability | 917 ms |
 
-## An open false alarm: slow memory in a new applier
+## A false alarm: slow memory in a new applier
 
 One demo run, at a load average of 76 and with the default cache, evicted seven appliers in 25 s. Each time an apply worker made no progress for 0.6 to 3.5 s, a few
-seconds after its role began, and the successor then did the same. The first stall hit all three sites within 160 ms, which points to the kernel and not to one task.
+seconds after its role began, and the successor then did the same.
 
-The likely cause is the first use of huge pages while each applier prefaults 3 GiB. That is unconfirmed, and a later run at a similar load did not repeat it. `LoopMonitor` excuses a
-thread that waits for a core, but counts one that waits in a page fault. The candidates are a longer, bounded timeout for that state, and slower prefaulting. Neither is built.
+To reproduce it, a cluster with a cache of 2 GiB ran 1,000 payments/s, site b shared two cores with 10 or 24 busy loops, and its receiver was killed three or four times. Both runs
+of the old build had false stalls, five in all, and three of them evicted an instance. Samples of `/proc/PID/task/*/stack` showed the cause: the loops waited for `mmap_lock` in `mmap`,
+`madvise`, `mprotect` and page faults, for up to 2.5 s at a time. The first use of one huge page cost about 30 ms of CPU time on this virtual machine. `MADV_POPULATE_WRITE` holds the lock
+meanwhile, and also while its thread then waits for a core. A writer loop of site a, which was not confined, stalled in the same calls.
+
+| Change | Result |
+|---|---|
+| Prefault with an atomic addition of 0, which locks only the mapping | Kept, but not enough: waits still reached 3.6 s, in a run with more load. Some were now in `__vma_start_write`, probably for merges of adjacent mappings, which now have margins. Any starved thread can hold the lock |
+| Join the prefaulting thread and free the memory outside the loop, 2 MiB at a time | Kept; from reading the code, not measured |
+| Count an uninterruptible wait only after 5 s | Chosen. That same run had no stall. The price is that a loop which hangs in the kernel stops commits for 6 s |
+| Instead, report any loop that gets no CPU time for 10 s | Dropped: in that run, runnable workers needed 10.5 s for 41 ms of CPU time |
+| Count no loop as blocked while another is starved | Added, because the apply loop spent about 0.6 s of that run waiting for a mutex |
+| Delay the eviction of the fourth applier in sequence by 5 s | Added, for causes that are not known yet. A lower count would slow the recovery from unrelated stalls that follow each other |
+
+**A test that proved nothing.** A process test that starved the successor with a cache of 512 MiB passed three times on the old build, so it was dropped. The tests instead put a loop into state D with
+`CLONE_VFORK`, and script the sequence of stalls in the simulator.
+
+## Overload
+
+The overload test offered 4.5 times the rate of a short closed loop, but the cluster commits about half as much again under overload (1,160 and 1,756/s in one run), so the factor was 3. The test now confines the cluster
+to one core, counts the payments that were really offered, and takes the highest rate of any run as the capacity.
 
 ## A fault of the fault-injecting disk
 

@@ -51,3 +51,18 @@ instead of 25 s.
 
 Sorts and groupings allocate from mapped blocks and share 1 GiB. Twenty groupings of 1,000,000 rows peaked at 1,157 MiB instead of 4,500,
 16 of them got 53200, and the instance returned to 120 MiB.
+
+## The executing thread at 4 µs
+
+**The target is missed.** At 27,000 payments/s on a loaded machine without polling, the thread took 10 µs per payment: 34% for the statements, 17% for finding the batch's leaves,
+4% for the record, and 26% in the kernel, mostly to sleep and wake. `executor_benchmark` took 2.7 to 4.0 µs for the first two parts.
+
+| Attempt | Four alternating runs, µs; unchanged code took 4.0, 3.8, 2.7 and 3.7 | Kept |
+|---|---|---|
+| Link-time optimization, because the profile consists of small functions in many files | 4.1; 4.0; 4.8; 4.2 | No |
+| Keeping each decoded program from the search for its leaves | 4.1; 2.6; 4.1; 3.8 | No |
+
+A second thread that finds the leaves could save at most the 17%, and was not built.
+
+The peak of 172,000/s with 100 characters may not be the server's. With 300 characters, `redoguard bench` took 27 µs per payment on the loaded machine, and it has four cores.
+Its 1,000 connections at a p50 of 5.6 ms also allow only 179,000/s.

@@ -222,3 +222,54 @@ The serial round trips, counted in the code, are: client to origin, values to st
 7. **The old primary needed `rejoin`** after every failover, because it held unacknowledged transactions.
 8. **One slow link limits the whole cluster if it is the executor's link to storage.** With that link at 55 to 63 MB/s, four instances committed 43,270/s and one committed 16,421/s. The later
    runs in the table put the first instance on another machine.
+
+## Runs with early shipping
+
+[docs/performance.md](../docs/performance.md#separate-machines) has the setup and the final figures. All builds also logged their queues and windows every 100 ms, which found
+the causes below. Each comparison is one run before and one after, on machines whose speed varies, and most runs added several changes at once. They are evidence for the causes, not measured gains.
+
+### Takeover
+
+The first run, with site a cut off at 38,000/s, had a gap of 3.24 s. Site b had its leases after 1.2 s, but site c lacked 11 MiB of the executor's stream and received only 5 MB/s for 1.2 s.
+
+| Cause | Change | Evidence |
+|---|---|---|
+| That rate is one segment of 60,000 bytes per round trip and connection, so the receive buffer had probably not grown | Connections start with a buffer of 2 MiB | With the next change: 4 MiB in 0.25 s, and a gap of 1.75 s |
+| The data connections were opened at the first chunk | They are opened with the control connection | Four round trips fewer |
+| The control connection's handshake | The standby keeps spare connections | The first acknowledgement came after 130 ms instead of at most 210 |
+| The send window took TCP's slow start for a queue | It doubles until the round trip has doubled | Not measured by itself |
+| bench took each instance's new role for another promotion, and closed the connections that waited on the others | One promotion per second | Before, one instance served most clients for 10 s, at 25,000 to 30,000/s |
+
+Those first runs still overlapped the promotion with the clock margin of the old leases. That was then reverted, which costs about 170 ms. In the final build, the new primary opens about 1.3 s after the
+fault. The rest is c's adoption of the epoch, its catch-up and barrier, the writer's first page loads and one round trip to c. A gap of 1.2 s is impossible while the old leases alone last 1.18 s.
+At 70% of the peak, the backlog of a gap of 1.2 s would need 2.8 s, so that target contradicts the one of 2 s for the backlog.
+
+Running transactions before the barrier would overlap the page loads with the catch-up. It was not built, because it turns refusals into unknown outcomes when the standby then fails.
+
+### Rate
+
+| Build, four instances | Payments/s | Into storage's machine, per payment | Note |
+|---|---|---|---|
+| Before | 54,858 | 4.6 KB | The executor sent 265 MB/s |
+| Records of frames up to 64 KiB compressed | 52,218 | 4.7 KB | A saturated executor's frames are larger, so they stayed uncompressed |
+| Also page writes, the handoff log and page loads compressed | 43,469 | 3.8 KB | Other machines. The executor was also the applier, and 4 to 6 MiB waited for its link to b |
+| Also frames up to 512 KiB compressed, and the executor's own values limited | 60,262 | 3.5 KB | The final build gave 51,886 to 53,165 half an hour later; the difference is not explained |
+
+An earlier series of the final build had three runs, whose output was lost except for the last one's time series, of about 59,000/s.
+
+- **Two instances were hardly faster than one** probably because all commits waited behind the executor's own values. Every instance then committed as much as the executor's link allowed. Now they reach 38,000/s against 26,000/s.
+- **One slow machine decides.** With an executor whose plain TCP links to b and c carried 20 to 30 MB/s, two instances committed 10,885/s. That was before its values were limited. Placement does not consider links.
+- **Compressing the lists of changes for snapshot readers was removed again.** It ran once per subscriber, and the applier's coordinator reached 54% of a core at 60,000/s.
+- **Half of the programs often waited for the protection of their values,** because jitter exceeded the 5 ms after which a stream counted as late. The margin now grows with the latency. Saturated origins are still late at times.
+- **An idle table's placement still changes,** and the next load then starts slowly: with eight instances it took 4 s to reach the full rate.
+
+### Routes and evictions
+
+With the fixed margin of 8 ms, the instance on the slow machine changed its route 12 times in under a minute, and twice in another run. With a margin of four times the longest
+recent stall, none changed in about six minutes of load, table creation and verification, but the slow machine was no longer a primary instance. Ten minutes in one piece were not run.
+
+The membership lease of 200 ms caused no false eviction. The one eviction without an injected fault followed a stall of almost 3 s between one instance and storage, while that instance still reached site b in 1 ms.
+
+### Not done
+
+A seed beside commits, the commit p99 during a catch-up, a switchover, a paused site, and three runs of each fault. `verify` was started once and had not finished after 40 s, so pages were not compared.

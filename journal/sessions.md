@@ -106,3 +106,15 @@ Our guess was that serial cache misses dominate and that prefetching would overl
 
 TLS adds about 15% of the samples in OpenSSL, or 11 µs when scaled by zstd's time, against a target of 4. Preferring AES-128 and keeping the record buffers gave nothing that exceeded the noise.
 A record layer of our own with one cipher context per thread would avoid OpenSSL's per-connection state. It was not built, because its faults would be security faults.
+
+## After bit packing
+
+A profile at a load average of 130 divided the sessions' time into 37% kernel, 31% our code, 23% Zstandard and 8% copies and allocation. [Bit packing](compression.md#bit-packing) removed most of
+the third part. **The target of 100 µs for all servers is still missed:** the one `recv` and one `send` of a payment, with their wake-ups, take about 25 µs, and the sessions about 60.
+
+Runs in turn differed by more than any change. Starting the instances of one cluster from different binaries works better, because all of them see the same host at the same time.
+
+| Change | By itself, on one instance beside two others | Kept |
+|---|---|---|
+| jemalloc. We guessed that its last-in, first-out caches would keep short-lived objects in the CPU's cache | Sessions took 63, 68 and 72 µs, against 59 to 68 µs | No |
+| Unix domain sockets between the servers of one machine (`6b95393`) | At 20,000/s the log loop took 63, 55 and 51 µs per payment, against 68, 59 and 57 µs. With lookups, 7 to 12% less | No: a deployment has its instances on separate machines |

@@ -105,18 +105,112 @@ These causes were fixed. Not every seed with the same message was traced.
 
 `TwoOldDisksWaitForTheStorageOfTheThirdSite` failed 4 of 300 seeds, and none once it waited for site c to hold a commit newer than both disks.
 
+### Failures that release 0.4.0 left open
+
+The first seven reproduce at `dda517d`, and all are resolved. A fix of the product usually changes the random draws, so each has a scripted test.
+
+| Seeds | Failure | Cause and resolution |
+|---|---|---|
+| 41321226 | No seed succeeds, and commits stay blocked | A [torn page](#torn-pages) on the primary |
+| 42820664 | No failover with `--sites-off` | The status advised a seed for a torn page of the isolated survivor. That seed could not finish, so the refusal was right. The advice is fixed, and `lose-city` no longer seeds its survivor; it still requires the promotion |
+| 41410686 | False report of a lost page write | A damaged record of the page SCN log [forgot a deletion](lost-page-writes.md#a-damaged-log-forgot-a-deletion) |
+| 42121572, 42621095 | False report of accepted commits | After a failover, stalled apply on the new standby counted as pacing; see [status-reports.md](status-reports.md) |
+| 41600467 | Snapshot is no prefix | The checker was wrong. After a forced promotion, a commit point had the SCN of a dropped commit, which survived in the fork that won later. Such a read now belongs to the epoch that dropped the commit. That is stricter, because it used to be skipped as part of the reported loss |
+| 42321593 | The run exceeded 120 s of CPU time | No hang. With 4 MiB of redo retention and a heavy load, seeds failed for 20 s after each fault, until the load stopped, and each copied a larger database. The operator now follows the advice to lower the load after three failures, with the same 20 s to finish. The run takes 13 s |
+| 31610406 | Reported lag is too small | At `ee80247`. Site b showed SCN 57705 at 4.083 s, and at 4.136 s site c reported a time after 4.083 s for SCN 57640. That snapshot had all acknowledged commits, but the check also counts commits that a read has shown. The first guess, frame times, was wrong: they hold per stream. But the time in a shipper's report counted for all streams, also if its sender was evicted and still held its lease. It now counts only for the sender's streams, and an instance that joins waits for the leases of evicted adopters. `lag_test.cc` reproduces both cases |
+| 32020482, 32300485 | As 42820664 and 41321226 | The same symptoms, on a commit that is not in the history. They were not run again |
+
+### Torn pages
+
+A formatted page is written without a double-write copy, so a power loss can tear it. Recovery formats it again in the cache, but a primary writes
+no page above the protected SCN. That SCN needed the standby, the standby needed a seed, and the seed needed an intact stored page.
+
+| Option | Verdict |
+|---|---|
+| Relax the write limit | Rejected: a lossless promotion would then need a rewind |
+| The seed reads the current page from the applier | Rejected on paper: an asynchronous standby could show an unprotected commit |
+| The seed reads it as of `page_scn_limit` | Rejected on paper: the deadlock returns when a large unprotected transaction wraps the version history |
+| Hide all checksum errors until the checkpoint passes the recovered limit | Rejected on paper: for up to 30 s, `seed` would copy nothing to a site with real damage |
+| Storage rewrites the page from its redo | Rejected on paper: if the page was valid when the applier read it, nobody applies its later changes again |
+| Storage finds the format in its redo, reports no damage, and serves that version to a copy | **Chosen.** It costs one scan of the redo after the checkpoint, and only after a failed read |
+
+With a temporary edit that kept the random draws, both seeds logged that the redo formats their pages (449 and 435), and passed. Without the product's fix,
+the checker's changes let 41600467, 42820664 and 42321593 pass while 41321226 still failed, as did 6 of the 8 seeds of the new scripted test.
+
+## Runs for release 0.5.0
+
+Simulated reads had never registered their snapshots, and any 72000 of the scratch table was accepted. They now register, some stay open for 3 s, and
+missing pages need a drop that began before the applier knew of the snapshot, or a nearly full disk. A 72000 for a page version or a value that is no longer retained is still
+not judged, because the simulator's version history is as small as 64 KiB.
+
+All runs drew all kinds of faults. Only finished groups of 500 seeds are counted.
+
+| Commit | New in it | Seeds, with gaps, from | Count | Simulated seconds | Commits | Failed seeds |
+|---|---|---|---|---|---|---|
+| `ff85549`*, rebased to `8624039` | The fixes above, and long reads | 50000000 | 109,500 | 1,274,963 | 50,900,114 | 0 |
+| `f620449`*, a merge with the protocol of `efebed7` | Automatic rejoin, early shipping, shorter membership lease | 52000000 | 107,400 | 1,315,787 | 55,023,780 | 0 |
+| `e319873`*, on `a58f6ed` | Snapshots across a handoff; the index workload in a tenth of the seeds | 56300000 | 35,900 | 438,806 | 18,287,015 | 18 |
+| `8f05cc2`*, on `e273683` | Two corrections of that workload | 61300000 | 102,900 | 1,262,451 | 52,620,054 | 6 |
+
+At `f620449`, 6,400 more seeds with `--fault lose-unflushed-redo`, alone and with role changes or lost disks, passed. Every failed seed had the index workload.
+
+| Failure | Cause and resolution |
+|---|---|
+| Pages differ | A request of the index workload committed after the final reads, which now wait for its answers. The same histories then pass |
+| No commit within the limit of a timed check | Its scans overloaded a writer with slices of one unit or a cache of 12 pages, and payments that were sliced too waited behind them. With 12 pages, a scan fetched single pages hundreds of times, probably the same evicted hint. Such seeds now get at least 32 units and 64 pages, and pass; no limit changed. See the review below |
+
+### Two faults of the product
+
+Both seeds fail at `8f05cc2`, and pass there with their fixes.
+
+**Seed 62401959: a forced promotion drops commits that its own site holds, and nothing exports them.** Site a fails with unflushed frames that b has already
+received. Site b is promoted and loses its disk 0.1 s later, while a follows it. The forced promotion of a then cuts at a's watermark, SCN 1682, because
+`find_complete_scn` requires the whole ended epoch. The loss is reported, but a's disk held the acknowledged commits up to SCN 1792. [forced-cuts.md](forced-cuts.md) has the fix.
+
+**Seed 61302249: a seed starts again every 2.8 s.** The primary keeps deleting the pages of dropped indexes during each copy. The third site, which
+had lost redo that it needed, disabled the retention for the site that was being seeded too. Deletion now waits for an unfinished seed unless disk space is short.
+
+### Review of the changed checks
+
+A reviewer who had not made these changes read each of them.
+
+| Change | Finding |
+|---|---|
+| `lose-city` does not seed its survivor | As strict. The promotion is still required, now also of a survivor with damage |
+| The load stops after three overloaded seeds | As strict. It already stopped after 20 s, and the 20 s that follow are unchanged. But the index workload kept running, which failed seed 71050109 |
+| A read at a void SCN belongs to the dropping epoch | Stricter. Such a read is now compared with the final rows, unless a later promotion drops that epoch too |
+| The final reads wait for index requests | Stricter. Each such request must now be answered |
+| Index seeds get 32 units per slice and 64 pages | No livelock is hidden. A sliced run copies its hints, an awaited page is pinned on arrival, and only a bounded number of runs collect missing pages. `ScansAndBuildsFinishWithTheSmallestSlicesAndWriterCache` restores the coverage of one unit and 12 pages. Under a continuous load, one of its seeds finished no build in 5 s, because repeated table creations of up to 0.9 s each had queued up; all of those completed, and the test now pauses its load. The smallest configurable writer cache has 64 pages |
+
+### Runs on the final code
+
+| Commit | New in it | Seeds, with gaps, from | Count | Simulated seconds | Commits | Failed seeds |
+|---|---|---|---|---|---|---|
+| `cb5ecd6` | Compressed records, and records in parts | 70000000 | 51,200 | 629,679 | 26,603,837 | 2 |
+| `22b8eec`*, rebased to `174fe11` | The first two fixes below, and the [forced cuts](forced-cuts.md) | 75100000 | 101,000 | 1,234,392 | 51,950,835 | 1 |
+| `4feb0a7` | The third fix | 80000000 | 101,200 | 1,237,063 | 51,787,133 | 1 |
+| `356cfd2`*, amended to `253e229` | The fourth fix | 84200000 | 98,900 | 1,210,394 | 50,713,307 | 1 |
+| `4a8ac6b`*, which is `57ad9da` with an unused parameter | The fifth fix | 90000000 | 102,500 | 1,247,890 | 52,131,081 | 2, both open |
+
+| Seed | Failure | Cause and resolution |
+|---|---|---|
+| 70900080 | False report of failover readiness | Site c was a fraction of a second behind, but that was more than the retention limit of 4 MiB. Site b recycled that redo during the takeover, and then had no standby. The smallest `redo_retention`, 64 MiB, is 0.1 s at 60,000 payments/s, so this could happen in production. The limit now spares the redo in transit to a site that keeps up. Reporting "not ready" instead was rejected, because the gap arises after the report |
+| 71050109 | No seed succeeds | The simulator's operator stopped the payments as advised, but not the index workload. That now pauses too |
+| 76500665 | No failover under maximum availability | The page loop of the primary's storage stalled, so the shipper could not read frames that the standby lacked. The primary blamed the standby and degraded, 0.1 s before it released its lease. It now degrades only while storage renews its membership |
+| 82800298 | No seed succeeds in time | A seed whose redo had been recycled noticed that only after its whole copy, here 10 s. It now checks between batches, at most once per second |
+| 85200490 | **An acknowledged commit was half lost** | A [leaf that only a part had written](record-parts.md#a-lost-commit) did not depend on the final record |
+
+Each fix of the product has a scripted or unit test that fails without it. The last fault passed 350,000 seeds before one found it, so 100,000 passing seeds are weak
+evidence against a fault that needs a new leaf, a stalled stream and a failover together.
+
+One observation is left alone. Parts of a transaction that rolls back hold back all recycling for the reference horizon, which the simulator does not shorten there. Seeds with
+small parts therefore recycle less redo than the others.
+
 ### Open failures
 
-The first seven reproduce at `dda517d`. No diagnosis below is confirmed by a fix.
+Both reproduce at `57ad9da`. They are a lack of progress, so their runs ended before the history check. No time was left for a fix and another run.
 
-| Seeds | Failure | What is known |
+| Seed | Failure | What the trace shows |
 |---|---|---|
-| 41600467 | Snapshot is no prefix | The checker is wrong. The forced promotion of site c reported the loss of all commits after SCN 8589934673. Its first commit point in epoch 3 has SCN 8589934681 and correctly lacks the dropped commit with that SCN. `EpochTracker::find_epoch_index` prefers the nearest SCN range to the epoch number, so it assigns the read to epoch 2, whose commit survived in the fork that won later |
-| 41410686 | False report of a lost page write | It follows a `rejoin` without a rewind, for a page that reads as zero |
-| 42121572, 42621095 | False report of accepted commits | Commits wait for apply. See [open-simulator-failures.md](open-simulator-failures.md) |
-| 41321226 | No progress without a synchronous standby | See [open-simulator-failures.md](open-simulator-failures.md) |
-| 42820664 | No failover with `--sites-off` | See [open-simulator-failures.md](open-simulator-failures.md) |
-| 42321593 | The run exceeded 120 s of CPU time | Not traced |
-| 31610406 | Reported lag is too small | The product understates the lag; this reproduces at `ee80247`. Site b showed SCN 57705 at 4.083 s, and at 4.136 s site c reported a time after 4.083 s for SCN 57640. That snapshot had all acknowledged commits, which ended at SCN 57536. A frame's time covers only those, while the check also counts commits that a read has shown. The time probably came from instance a.1, which was cut off from its peer but held its lease. The seed passes at `dda517d`, but the code that sets frame times is unchanged |
-| 32020482 | No failover with `--sites-off` | The survivor's seed was unfinished, so the refusal looks right |
-| 32300485 | No seed succeeds | After three old disks, a page of the primary has a wrong checksum |
+| 90150578 | No commit within 2.5 s of a hanging primary disk | Site c was still catching up, seconds behind, when the timed check began. The new primary chose the hung site as its standby, because that one was not lagging. By reading, c replaces it once it has caught up, and the check should wait for c first |
+| 91300395 | No site opens after a fork | Site b was rewinding to follow c when c lost power. An interrupted forced promotion of a then superseded c's branch, so the record names b, which has no complete copy. `status` advises only `rejoin`, which needs an open primary, and not the forced promotion that is necessary |

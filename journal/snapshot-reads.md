@@ -44,6 +44,35 @@ Nothing was changed: only the first option above removes the handoffs. The rate 
 On the standby, about two thirds of the sessions' samples are in the kernel, for sockets and context switches. The largest own functions, allocation and `VersionCache::find_version`,
 have under 2% of all samples each, so nothing was changed there either.
 
+### Beside PostgreSQL
+
+These are single runs of 3 s of the suite's cases, on shared cores and tmpfs. Each of pgbench's eight threads used at most 24% of a core.
+
+| Case | 8 otherwise idle cores: RedoGuard | PostgreSQL | 32 cores at a load average of 55: RedoGuard | PostgreSQL |
+|---|---|---|---|---|
+| `primary-lookups@5000`, per second | 31,697 | 75,108 | 24,695 | 105,852 |
+| `standby-lookups@5000`, per second | 116,822 | 76,754 | 112,528 | 108,308 |
+| `status-updates@0`, per second | 32,021 | 12,806 | 18,352 | 10,261 |
+| `read-then-write@0`, per second | 7,217 | 6,679 | 4,279 | 4,268 |
+| `read-then-write@2000`, p50 in ms; steal in s | 10.4; 6.7 | 6.0; 4.9 | 15.6; 8.5 | 4.9; 0.5 |
+
+In three of its four lookup runs, PostgreSQL committed only about 4,000 of the 5,000 payments/s.
+
+**Only status updates reach twice PostgreSQL, and when threads wait for cores, lookups on the primary are far behind.**
+On the 32 cores, a lookup on the standby took 26 µs of session time, 62% of it in the kernel, and
+15 µs in pgbench. A read-then-write took about 270 µs of session time for its seven round trips, 54% of it in the kernel. Its two previews and its commit were 88% of its latency.
+
+With dedicated cores, bench polled on four of the cores that pgbench may use, and the rest also run site c and the apply workers. PostgreSQL's pgbench has no such restriction.
+The lookup cases now give bench one thread.
+
+We worked through three designs without handoffs, and built none:
+
+| Design | Obstacle |
+|---|---|
+| Members broadcast the pages that they change, and a lookup reads an older commit point if the lists reach its clock | Each frame of values advances the clock, so under load the lists almost never reach it |
+| The same, but the lists need only reach the highest SCN that this instance has confirmed | A standby or a snapshot can reveal a commit that no member has confirmed. Their limits, and all replies, would have to wait for a second exchange between all members |
+| Shared page copies that a writer invalidates before it commits | Uniform lookups cache every leaf, so nearly every payment would wait for a round trip |
+
 ## Long snapshots
 
 | Option | Result |
@@ -52,7 +81,23 @@ have under 2% of all samples each, so nothing was changed there either.
 | Storage keeps the stored page before it overwrites it | Not built: that is not the snapshot's version |
 | **One image per changed page and snapshot, started when half of the ring is newer** | Chosen: 300 MB for all accounts, however long the read takes |
 
-An export of 60 s beside 8,000 payments/s with a cache of 128 MiB now finishes on all three sites. A read of 30 minutes was not run. The index of the images is in the applier's memory, so a handoff still ends such a read.
+An export of 60 s beside 8,000 payments/s with a cache of 128 MiB now finishes on all three sites. A read of 30 minutes was not run.
+
+### Across a handoff
+
+At first a handoff ended such a read: the ring and the index of the images were in the applier's memory, and a successor kept no before-images while it recovered.
+
+| Option | Result |
+|---|---|
+| Hold the checkpoint at the snapshot | Not built. The data files are overwritten anyway, and the takeover time would have no bound |
+| Keep `page_scn_limit` below the first change whose version is not copied | Not built. A cold page gets its buffered changes long after the limit has passed them |
+| Copy from the moment of registration | Not built. Every read of 200 ms would write a page for each changed page |
+| **Copy after 5 s; storage keeps the list; the successor saves before-images where the chain is exact; page writes wait for a short queue** | Chosen |
+
+**A test that proved too little.** Twelve handoffs under load passed although a missing increment had disabled the wait of the page writes. A handoff just after the write of a cold page
+fails without it. Another test fails if a combined change of the handoff log gets a before-image. The effect of the earlier copying on commit latency was not measured.
+
+A handoff can still end a read that is younger than 5 s, whose first copies are unfinished, or whose versions were replaced in an earlier epoch.
 
 ## Scans
 

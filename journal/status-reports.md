@@ -43,3 +43,9 @@ into memory. After a promotion, every commit that needed an uncached page would 
 | The same read as a request of its own, with an empty response | Chosen. It costs nothing while nobody asks, but misses a fault that spares the first page or affects only writes |
 
 Two other tests had filled the applier's cache with large values, which no longer reach it. They now write rows of 240 bytes, with unchanged limits.
+
+## Accepted commits during stalled apply
+
+In seeds 42121572 and 42621095 a failover chose a synchronous standby whose apply had stalled. The primary takes an exhausted apply credit for pacing during 1.5 s, counted from the start of its epoch,
+so `status` said "accepting commits" while none was acknowledged. Passing the hidden reason on to `status` was proposed, but a report from just before the credit ends would still be wrong. The state is now
+unknown whenever the agent of that standby's applier reports a stalled loop. The checker is unchanged, and the scripted test fails in all 8 seeds without the fix.

@@ -1,4 +1,4 @@
-# Three slow takeovers
+# Slow takeovers
 
 ## Problem and results
 
@@ -74,3 +74,55 @@ Its instances refused commits at once after releasing their leases. But 100 ms a
 in the writer's admission, and it queues commits for 1.5 s. So the refusals stopped, the load generator used those endpoints again, and all its
 unfinished payments ended up waiting there until the instances lost their membership, 2 s after the pause. Any client with a bounded pool
 would do the same. A missing lease now causes refusals whatever the standby's state.
+
+## The serial waits after the loss of a site or an instance
+
+Version 0.4.0 had gaps of 1,409 and 1,466 ms for a paused and an isolated site (target 1,200), and of 341 and 350 ms for a killed instance and applier (target 250).
+The runs below had 3,000 payments/s, tmpfs and shared cores at load averages of 47 to 190, so **they are not quiet timings**.
+
+| Step after a pause of site a, in ms, one run each | Before | After |
+|---|---|---|
+| Site b starts the failover | 1,076 | 970 |
+| The promotion and the epoch are stored, each with the vote of site c | 1,113; 1,152 | 1,005; 1,046 |
+| Site c has adopted the epoch | 1,219 | 1,102 |
+| The old leases have ended on any clock | 1,076 | 1,153 |
+| The first new lease | 1,192 | 1,190 |
+| The first commit, after the barrier | 1,384 | 1,287 |
+| **From the end of the old leases to that commit** | **308** | **134** |
+
+The last 183 ms of the wait cover clocks that slew in opposite directions. Only the first lease of the new epoch needs them, so commit 5f618f8 let the promotion and the connections to site c overlap them. The column "After" includes that overlap, which was [reverted](#the-overlap-was-reverted).
+The gap after a killed instance was entirely the wait for its membership lease, 306 to 356 ms. That lease now lasts 200 ms instead of 300. A late renewal only delays replies, and the timeouts that evict or refuse are unchanged.
+
+| Gap in ms, alternately, at load averages of 131 to 190 | Before | After |
+|---|---|---|
+| Site a paused | 2,098; 1,742; 1,671 | 1,837; 1,379; 1,362 |
+| a.1 killed | 327; 986; 339 | 172; 537; 219 |
+
+The gap of 986 ms began 2.2 s after the kill. The one of 537 ms began with it and is unexplained.
+
+**The target of 1,200 ms is still missed:** the old leases end 1,033 to 1,183 ms after the fault, which gave 1,170 to 1,320 ms with the overlap, and gives 1,340 to 1,490 ms without it.
+
+| Option | Verdict |
+|---|---|
+| A write lease of 800 ms | Not built. It would meet the target, but an etcd election would usually stop commits, and leases already lapse [on two cores](two-cores.md) |
+| Acquire the new leases during the margin, and hold back only the replies | Not built. It would save about 100 ms, but the new leases overwrite the evidence of the old ones |
+
+**A false failover.** One benchmark cluster failed over while it loaded its accounts, at a load average of 190 with 22 s of steal. Its logs were not kept, and ten repetitions at load averages of 100 to 130 had no failover,
+so the cause is unknown. The earlier start may have contributed, because it leaves a stalled machine 183 ms less to recover. Commit 8038fb3 therefore started early only if neither the standby nor etcd had stalled meanwhile.
+
+**Site c's catch-up.** With site c 1 s behind at 10,000 payments/s, about 34 MB, the first commit came 285 ms after the end of the old leases instead of 134. No further serial wait appeared.
+At 38,000/s, each second of lag is 130 MB, which takes 0.5 to 2 s on the links of the [separate machines](separate-machines.md). That fits their takeovers of 2.6 and 4.2 s, which were not repeated.
+Site b could ship that redo while it waits for the leases; this is not built.
+
+## The overlap was reverted
+
+Storing a promotion ends the primary's renewals, so the earlier start also shortened the stall that a primary survives. The [audit](audit-of-0.5.0.md) stopped the instances and the
+storage of site a for fixed times, at load averages of 34 to 43.
+
+| Stall | Failovers in 0.4.0 | With the overlap and 8038fb3 |
+|---|---|---|
+| 1,000 ms | 0 of 6 | 3 of 6 |
+| 1,100 ms | 1 of 6 | 6 of 6 |
+
+A site that is starved of CPU time stalls in the same way, and a needless failover closes every client connection. The 170 ms did not reach the target of 1,200 ms reliably, and the limit of 2 s holds without them.
+The membership lease stays at 200 ms, because no eviction and no failover depends on it. Whether the overlap caused the false failover above remains unknown: a stall of more than 1.2 s causes one in every version.

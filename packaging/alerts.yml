@@ -84,3 +84,13 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} serves no clients."}
+      - alert: RedoGuardBackupLags
+        expr: min by (job, directory, id) (redoguard_backup_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The backup in {{ $labels.directory }} is {{ $value | humanizeDuration }} behind."}
+      - alert: RedoGuardBackupGap
+        expr: min by (job, directory, id) (redoguard_backup_gap) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Redo was recycled before the backup in {{ $labels.directory }} archived it."}

@@ -50,3 +50,21 @@ tests:
           - exp_labels: {job: redoguard, severity: critical}
             exp_annotations:
               summary: "Commits may not resume after a loss of the primary; `redoguard status` gives the reason."
+  # An instance that reaches only its own site may miss the redo; a gap needs all views.
+  - interval: 10s
+    input_series:
+      - {series: 'redoguard_backup_gap{job="redoguard",instance="c-1",directory="/srv",id="1"}', values: 1x30}
+      - {series: 'redoguard_backup_gap{job="redoguard",instance="a-1",directory="/srv",id="1"}', values: 0x15 1x15}
+      - {series: 'redoguard_backup_lag_seconds{job="redoguard",instance="a-1",directory="/srv",id="1"}', values: 0+10x30}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: RedoGuardBackupGap, exp_alerts: []}
+      - eval_time: 4m
+        alertname: RedoGuardBackupGap
+        exp_alerts:
+          - exp_labels: {job: redoguard, directory: /srv, id: "1", severity: critical}
+            exp_annotations: {summary: "Redo was recycled before the backup in /srv archived it."}
+      - eval_time: 3m
+        alertname: RedoGuardBackupLags
+        exp_alerts:
+          - exp_labels: {job: redoguard, directory: /srv, id: "1", severity: warning}
+            exp_annotations: {summary: "The backup in /srv is 3m 0s behind."}

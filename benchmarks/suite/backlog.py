@@ -12,8 +12,11 @@ POLL_INTERVAL = 0.005
 DIGEST_QUERY = "SELECT sum(balance * (account_id % 9973)) FROM accounts"
 
 
-def measure_apply(run: Run) -> Report:
-    """The time runs from the last poll before the standby's position moves until it is complete."""
+def measure_apply(run: Run, cache_size: int | None = None) -> Report:
+    """The time runs from the last poll before the standby's position moves until it is complete.
+
+    With `cache_size`, the figure `backlog_per_cache` shows whether the records exceeded that many bytes.
+    """
     system = run.system
     primary_query, standby_query = system.get_position_queries()
     with system.connect("c") as standby:
@@ -48,4 +51,6 @@ def measure_apply(run: Run) -> Report:
         "seconds": f"{apply_time:.2f}",
         "primary_tps": report["figures"]["tps"],
     }
+    if cache_size:
+        report["figures"]["backlog_per_cache"] = f"{redo_size / cache_size:.1f}"
     return report

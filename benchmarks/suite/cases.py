@@ -4,14 +4,16 @@ import dataclasses
 import functools
 from typing import Any
 
-from suite import mixed_work, operations
+from suite import backups, mixed_work, operations
 from suite.backlog import measure_apply
-from suite.concurrent_work import BatchWork, measure_standby_scans
+from suite.concurrent_work import BatchWork, LargeCopy, measure_standby_scans
 from suite.faults import Fault, add_answer_figures, add_instance_figures, add_survivor_figures
+from suite.indexes import measure_index_build, measure_indexed_payments
 from suite.mixed_work import MixedWork
 from suite.model import Case
 from suite.payments import measure_bursts, measure_payments
 from suite.resources import TakeoverAtSize, measure_idle_redo, measure_memory, measure_sustained_load
+from suite.sweep import SWEEPS
 from suite.tpcb import measure_tpcb
 
 NO_ASSISTANCE = "--set assisted_shipping=false"
@@ -53,13 +55,24 @@ def make_apply_case(message_size: int, cluster_options: str = "") -> Case:
 
 
 def make_backlog_case(cluster_options: str = "") -> Case:
-    """From 40,000 payments/s the stored redo exceeds the cache, but the records that apply reads do not."""
-    return dataclasses.replace(make_apply_case(4000, f"--cache-size 1GiB {cluster_options}"), duration=10)
+    """Apply skips large values. The records that it reads exceed the cache from 31,000 payments/s."""
+    cache_mebibytes = 256
+    return dataclasses.replace(
+        make_apply_case(4000, f"--cache-size {cache_mebibytes}MiB {cluster_options}"),
+        measure=functools.partial(measure_apply, cache_size=cache_mebibytes * 2**20),
+        account_divisor=10,
+    )
 
 
-def make_concurrent_case(*preparations: Any) -> Case:
+def make_concurrent_case(*preparations: Any, bench_options: str = "") -> Case:
     """Uniform accounts, because PostgreSQL commits only one payment per round trip on a hot one."""
-    return Case(MixedWork(preparations), "--distribution uniform", account_divisor=10)
+    return Case(MixedWork(preparations), f"--distribution uniform {bench_options}", account_divisor=10)
+
+
+def make_lookup_case(site: str) -> Case:
+    """Each further thread of bench would poll on a core that pgbench needs."""
+    preparation = functools.partial(mixed_work.prepare_lookups, site)
+    return make_concurrent_case(preparation, bench_options="--threads 1")
 
 
 def make_size_case(factor: int, preload_size: int, cluster_options: str, bench_options: str = "") -> Case:
@@ -137,10 +150,15 @@ CASES: dict[str, Case] = {
     "lookups": make_workload_case("--lookup-ratio 0.5"),
     "simple-protocol": make_workload_case("--style simple"),
     "small-messages": make_workload_case("--message-size 100"),
+    "indexes": Case(measure_indexed_payments, can_share_cluster=False),
+    "index-build": Case(measure_index_build, can_share_cluster=False),
     "batch-inserts": Case(BatchWork("insert", 10_000)),
     "purges": Case(BatchWork("purge", 100_000)),
     "copy": Case(BatchWork("copy", 100_000)),
-    "large-copy": Case(BatchWork("copy", 1_000_000, period=10)),
+    "large-copy": Case(LargeCopy("batch_payments", 1_000_000)),
+    "large-copy-payments": Case(LargeCopy("payments", 1_000_000)),
+    "huge-copy": Case(LargeCopy("batch_payments", 9_300_000), duration=55),
+    "huge-copy-payments": Case(LargeCopy("payments", 9_300_000), duration=55),
     "standby-scans": Case(measure_standby_scans, duration=8),
     "mixed": Case(
         MixedWork(
@@ -158,8 +176,8 @@ CASES: dict[str, Case] = {
     ),
     "beside-batches": make_concurrent_case(mixed_work.prepare_batches),
     "beside-deletes": make_concurrent_case(mixed_work.prepare_purges),
-    "primary-lookups": make_concurrent_case(functools.partial(mixed_work.prepare_lookups, "a")),
-    "standby-lookups": make_concurrent_case(functools.partial(mixed_work.prepare_lookups, "b")),
+    "primary-lookups": make_lookup_case("a"),
+    "standby-lookups": make_lookup_case("b"),
     "multi-row-inserts": make_operation_case(operations.measure_multi_row_inserts, connection_count=32),
     "parallel-copy": make_operation_case(operations.measure_parallel_copy),
     "wide-scans": make_operation_case(operations.measure_wide_scans),
@@ -172,6 +190,15 @@ CASES: dict[str, Case] = {
     ),
     "read-then-write": make_operation_case(operations.measure_read_then_write, connection_count=96),
     "pipeline": make_operation_case(operations.measure_pipeline),
+    **{
+        f"sweep-{name}-{count}": make_operation_case(
+            sweep, instance_count=count, cluster_options="--share-cores", runs_on_postgresql=False
+        )
+        for name, sweep in SWEEPS.items()
+        for count in (1, 2, 4, 8)
+    },
+    "backup-and-restore": make_isolated_case(backups.measure_backup_and_restore),
+    "during-backup": make_isolated_case(backups.measure_payments_during_backup),
     "small-cache": make_isolated_case(measure_memory, "--distribution uniform", cluster_options=SMALL_CACHE),
     **{f"data-{factor}x": make_size_case(factor, 400_000_000, "--cache-size 256MiB") for factor in (1, 10)},
     **{

@@ -83,6 +83,37 @@ class BatchWork:
         return report
 
 
+@dataclass(frozen=True)
+class LargeCopy:
+    """One COPY of `row_count` payments with ascending keys, which precede those of the load."""
+
+    table: Literal["payments", "batch_payments"]
+    row_count: int
+
+    def __call__(self, run: Run) -> Report:
+        data = "".join(generate_rows(-self.row_count, self.row_count, "%d\t1\t2\t1\t%s\n")).encode()
+        columns = "payment_id, debtor_id, creditor_id, amount, message"
+        with start_load(run) as load, run.system.connect() as connection:
+            connection.execute(
+                "CREATE TABLE batch_payments (payment_id bigint PRIMARY KEY, debtor_id bigint, "
+                "creditor_id bigint, amount bigint, message text)"
+            )
+            load.sleep_until(FIRST_OFFSET)
+            start_time = time.monotonic()
+            with connection.cursor().copy(f"COPY {self.table} ({columns}) FROM STDIN") as copy:
+                copy.write(data)
+            end_time = time.monotonic()
+            report = load.wait_for_report()
+            query = f"SELECT count(*) FROM {self.table} WHERE payment_id < 0"
+            actual_rows = connection.execute(query).fetchall()
+            connection.execute("DROP TABLE batch_payments")
+        report["passed"] &= actual_rows == [(self.row_count,)]
+        report["figures"]["batch_ms"] = format_milliseconds((end_time - start_time) * 1000)
+        if end_time > load.end_time:
+            report["figures"]["after_load_ms"] = format_milliseconds((end_time - load.end_time) * 1000)
+        return report
+
+
 def repeat_scan(
     run: Run, load: PaymentLoad, site: str, index: int, query: str
 ) -> list[tuple[int | None, float]]:

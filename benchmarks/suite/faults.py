@@ -16,7 +16,7 @@ from suite.payments import (
 from suite.redoguard_system import get_redoguard_system
 
 FULL_RATE_SHARE = 0.95
-# The forwarding target, which runs all payments under load.
+# The coordinator, which runs all payments under load.
 BUSIEST_WRITER = "a.1"
 
 

@@ -98,6 +98,7 @@ class Run:
     output_stem: Path
     account_count: int
     max_disk_size: float
+    backup_directory: Path
 
     def scale_count(self, row_count: int) -> int:
         """`row_count` applies to the default number of accounts."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import subprocess
 import tempfile
 import time
@@ -9,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy
-from harness import Endpoint
+from harness import Endpoint, wait_until
 from harness.program import get_clean_environment
 
 from suite.model import Run
@@ -34,13 +35,26 @@ class ScriptResult:
     latency: str  # p50/p99/max in milliseconds.
     transaction_count: int  # With the warm-up.
     output: str
+    client_utilization: float  # The CPU time of pgbench per thread and second. Near 1 it limits the rate.
 
     def format_figures(self, prefix: str = "") -> dict[str, str]:
-        return {f"{prefix}tps": f"{self.rate:.0f}", f"{prefix}ms": self.latency}
+        return {
+            f"{prefix}tps": f"{self.rate:.0f}",
+            f"{prefix}ms": self.latency,
+            f"{prefix}client": f"{self.client_utilization:.0%}",
+        }
 
 
-def run_pgbench(run: Run, name: str, commands: dict[Endpoint, str], timeout: float) -> str:
-    """Runs pgbench on each endpoint at once, and returns the output of all."""
+def wait_for_cpu_time(process: subprocess.Popen[bytes], timeout: float) -> float:
+    """Returns the seconds of CPU time once `process` has ended, and leaves its exit status to Popen."""
+    flags = os.WEXITED | os.WNOHANG | os.WNOWAIT
+    wait_until(lambda: os.waitid(os.P_PID, process.pid, flags), "the end of pgbench", timeout)
+    user_ticks, system_ticks = Path(f"/proc/{process.pid}/stat").read_text().split()[13:15]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def run_pgbench(run: Run, name: str, commands: dict[Endpoint, str], timeout: float) -> tuple[str, float]:
+    """Runs pgbench on each endpoint at once, and returns the output and the CPU time of all."""
     log_file = run.get_file(f".{name}.log")
     launcher = [*run.system.make_client_launcher(), "pgbench"]
     with contextlib.ExitStack() as stack:
@@ -53,10 +67,11 @@ def run_pgbench(run: Run, name: str, commands: dict[Endpoint, str], timeout: flo
                 stack.enter_context(subprocess.Popen(command, env=environment, stdout=log, stderr=log))
             )
             stack.callback(processes[-1].kill)
-        exit_statuses = [process.wait(timeout) for process in processes]
+        cpu_time = sum(wait_for_cpu_time(process, timeout) for process in processes)
+        exit_statuses = [process.wait() for process in processes]
     if any(exit_statuses):
         raise RuntimeError(f"pgbench: exit statuses {exit_statuses}: {log_file.read_text()[:300]}")
-    return log_file.read_text()
+    return log_file.read_text(), cpu_time
 
 
 def run_script(run: Run, load: ScriptLoad) -> ScriptResult:
@@ -73,7 +88,8 @@ def run_script(run: Run, load: ScriptLoad) -> ScriptResult:
             + (f"--rate={load.rate / len(endpoints)}" if load.rate else "")
         )
         start_time = time.time() + total_time - run.duration
-        output = run_pgbench(run, load.name, dict.fromkeys(endpoints, options), total_time + OVERHEAD_TIMEOUT)
+        commands = dict.fromkeys(endpoints, options)
+        output, cpu_time = run_pgbench(run, load.name, commands, total_time + OVERHEAD_TIMEOUT)
         # Fields: client, transaction, latency in microseconds, script, end in seconds and microseconds.
         log_files = Path(directory).glob("log.*")
         lines = (line.split() for file in log_files for line in file.read_text().splitlines())
@@ -84,4 +100,5 @@ def run_script(run: Run, load: ScriptLoad) -> ScriptResult:
     if len(latencies) == 0:
         raise RuntimeError(f"pgbench finished no transaction of {load.name} after the warm-up")
     latency = format_milliseconds(*numpy.percentile(latencies, [50, 99, 100]))
-    return ScriptResult(len(latencies) / run.duration, latency, len(samples), output)
+    utilization = cpu_time / total_time / min(THREAD_COUNT, load.client_count)
+    return ScriptResult(len(latencies) / run.duration, latency, len(samples), output, utilization)

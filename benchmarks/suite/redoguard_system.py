@@ -133,9 +133,6 @@ class RedoGuardLauncher:
             self.directory / "cluster", self.base_port, {"REDOGUARD_BINARY": str(self.binary)}
         )
         arguments = shlex.split(f"{options} {self.cluster_options}")
-        # A version without that option dedicates no cores.
-        if "--share-cores" not in cluster.run_dev("up", "--help").stdout:
-            arguments = [argument for argument in arguments if argument != "--share-cores"]
         try:
             cluster.start_processes(*arguments)
             yield RedoGuardSystem(cluster)

@@ -166,6 +166,7 @@ class Suite:
             output_stem,
             account_count,
             arguments.max_disk_gb * 1e9,
+            arguments.backup_directory or self.directory,
         )
         if arguments.rest and arguments.has_preload and not is_warm:
             options = "--connections 1500 --max-queue-delay 1s"
@@ -240,6 +241,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add_argument("--repeat", type=int, default=1, help="how often the whole list runs; default: %(default)s")
     add_argument("--shared-cluster", action="store_true", help="reuse a cluster where cases allow it")
     add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="default: %(default)s")
+    add_argument("--backup-directory", type=Path, help="default: the data directory")
     add_argument("--max-disk-gb", type=float, default=math.inf, help="ends the load; default: %(default)s")
     add_argument("--disk-probe", action="store_true", help="measure durable appends for 2 s after each case")
     add_argument(

@@ -1,12 +1,14 @@
-"""The current build opens the databases and the redo that each released format version wrote."""
+"""The current build opens the databases, the redo and the backups that each released format version wrote."""
 
 import json
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from compatibility.stored_database import (
+    BATCH_ROWS,
     BULK_ROWS,
     CHECKPOINTED_IDS,
     DELETED_ID,
@@ -14,10 +16,15 @@ from compatibility.stored_database import (
     DOCUMENT_COUNT,
     INSTANCE_COUNT,
     REDO_ONLY_IDS,
+    TRANSFER_ID_GROUPS,
     get_expected_rows,
+    make_transfer,
 )
 from harness import wait_until
 from harness.cluster import run_cluster
+from operations.backups import Backup
+
+TRANSFERS = [make_transfer(row_id) for row_ids in TRANSFER_ID_GROUPS for row_id in row_ids]
 
 
 def read_rows(cluster, instance):
@@ -25,14 +32,14 @@ def read_rows(cluster, instance):
         return sorted(connection.execute("SELECT * FROM entries").fetchall())
 
 
-def check_bulk_rows(cluster, transactions):
+def check_copied_rows(cluster, transactions, table, expected_rows):
     with cluster.connect("b.1") as connection:
-        assert sorted(connection.execute("SELECT * FROM bulk").fetchall()) == BULK_ROWS
-    assert BULK_ROWS == [
+        assert sorted(connection.execute(f"SELECT * FROM {table}").fetchall()) == expected_rows
+    assert expected_rows == [
         (int(change["key"]["id"]), change["values"]["label"])
         for transaction in transactions
         for change in transaction["changes"]
-        if change.get("table") == "bulk" and change["operation"] == "insert"
+        if change.get("table") == table and change["operation"] == "insert"
     ]
 
 
@@ -43,7 +50,30 @@ def check_documents(cluster):
         assert [content == DOCUMENT for (content,) in rows] == [True] * DOCUMENT_COUNT
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+def check_transfers(cluster):
+    with cluster.connect("b.1") as connection:
+        for row in TRANSFERS:
+            query = "SELECT * FROM transfers WHERE reference = %s"
+            assert connection.execute(query, [row[1]]).fetchall() == [row]
+            with pytest.raises(psycopg.errors.UniqueViolation):
+                connection.execute("INSERT INTO transfers VALUES (-1, %s)", [row[1]])
+
+
+def check_backup(cluster):
+    backup = Backup(cluster)
+    (cluster.directory / backup.directory.name).rename(backup.directory)
+    assert len(cluster.get_status()["backups"]) == 1
+    assert "intact" in backup.run_command("--verify").stdout
+    (series,) = backup.get_listing()["series"]
+    tables = {"entries": get_expected_rows(), "transfers": TRANSFERS, "bulk": BULK_ROWS, "batch": BATCH_ROWS}
+    with backup.restore_copy("--to-scn", series["last_scn"]) as copy:
+        for table, expected_rows in tables.items():
+            assert copy.execute_statement("a.1", f"SELECT * FROM {table} ORDER BY id") == expected_rows
+        assert copy.execute_statement("a.1", "SELECT content FROM documents WHERE id = 0") == [(DOCUMENT,)]
+        assert "the indexes of table transfers match its rows" in copy.run_command("verify")
+
+
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_version):
     directory = output_directory / "cluster"
     directory.mkdir(mode=0o700)
@@ -67,9 +97,13 @@ def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_v
         inserts = [("insert", row_id) for row_id in [*CHECKPOINTED_IDS, *REDO_ONLY_IDS]]
         assert sorted(changes[:-1]) == inserts and changes[-1] == ("delete", DELETED_ID)
         if format_version >= 2:
-            check_bulk_rows(cluster, transactions)
+            check_copied_rows(cluster, transactions, "bulk", BULK_ROWS)
         if format_version >= 3:
             check_documents(cluster)
+        if format_version >= 4:
+            check_copied_rows(cluster, transactions, "batch", BATCH_ROWS)
+            check_transfers(cluster)
+            check_backup(cluster)
 
         with cluster.connect("b.2") as connection:
             assert connection.execute("DELETE FROM entries").rowcount == len(expected_rows)

@@ -1,5 +1,7 @@
 """When `redoguard etcd` lets a member vote. faults/test_etcd_members.py has the cases under load."""
 
+import contextlib
+
 import pytest
 
 from faults.disk_images import restore_image, save_image
@@ -22,6 +24,15 @@ def start_members(start_cluster, witness_count=0):
     members = {name: EtcdMember(cluster, name) for name in names}
     assert not any(member.has_marker() for member in members.values())
     return cluster, members
+
+
+def change_membership(member, action, body, expected_names):
+    def is_applied():
+        with contextlib.suppress(OSError):
+            member.post_request(f"/v3/cluster/member/{action}", body)
+        return set(member.get_member_ids()) == expected_names
+
+    wait_until(is_applied, f"the membership after action={action}")
 
 
 def test_a_client_without_the_certificate_is_refused(shared_cluster):
@@ -65,6 +76,27 @@ def test_a_restarted_member_is_replaced_only_if_its_data_is_old_or_lost(start_cl
     cluster.run_dev("destroy", "c.etcd")
     cluster.run_command("etcd", "--site", "c", "--bootstrap")
     assert list_replaced_members() == ["c"]
+
+
+def test_a_replacement_continues_after_a_change_whose_response_was_lost(start_cluster):
+    """The test makes the launcher's requests, so etcd has applied them without the launcher's knowledge."""
+    cluster, members = start_members(start_cluster)
+    peer = members["a"]
+    for is_learner_added in (False, True):
+        peer.write_marker()
+        entries = peer.repeat_request("/v3/cluster/member/list", {})["members"]
+        entry = next(entry for entry in entries if entry.get("name") == "c")
+        cluster.run_dev("destroy", "c.etcd")
+        change_membership(peer, "remove", {"ID": entry["ID"]}, expected_names={"a", "b"})
+        if is_learner_added:
+            body = {"peerURLs": entry["peerURLs"], "isLearner": True}
+            change_membership(peer, "add", body, expected_names={"a", "b", None})
+        learner_id = peer.get_member_ids().get(None)
+        members["c"].start_process()
+        assert members["c"].has_marker()
+        member_ids = members["c"].get_member_ids()
+        assert set(member_ids) == {"a", "b", "c"}
+        assert (member_ids["c"] == learner_id) == is_learner_added
 
 
 @pytest.mark.parametrize("witness_count, old_names", [(0, ["a", "b"]), (2, ["a", "b", "w1", "w2"])])

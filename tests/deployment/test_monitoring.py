@@ -6,8 +6,11 @@ import resource
 import socket
 import subprocess
 
+import pytest
+
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.bench import BenchRun
+from operations.backups import Backup
 
 PACKAGING_DIRECTORY = REPOSITORY_DIRECTORY / "packaging"
 
@@ -75,15 +78,39 @@ def test_health_checks_do_not_wait_for_idle_connections(shared_cluster):
     assert get_status_code(shared_cluster, "a.1", "/") == 404
 
 
-def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(shared_cluster):
-    texts = [send_request(shared_cluster, f"a.{number}", "/metrics")[1] for number in range(1, 5)]
+def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(start_cluster):
+    cluster = start_cluster(instance_count=2)
+    with Backup(cluster).follow_redo():
+        wait_until(lambda: "backup_lag_seconds" in send_request(cluster, "a.1", "/metrics")[1])
+        texts = [send_request(cluster, instance, "/metrics")[1] for instance in ("a.1", "a.2")]
     for text in texts:
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-    exported_names = set(re.findall(r"^redoguard_\w+", "".join(texts), re.MULTILINE))
+    exported_names = set(re.findall(r"^# TYPE (redoguard_\w+)", "".join(texts), re.MULTILINE))
     rules = (PACKAGING_DIRECTORY / "alerts.yml").read_text()
     assert set(re.findall(r"redoguard_\w+", rules)) <= exported_names
     manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
     assert [name for name in exported_names if f"`{name.removeprefix('redoguard_')}`" not in manual] == []
+
+
+def test_the_stages_of_commits_add_up_to_their_latency(shared_cluster):
+    def read_samples():
+        text = send_request(shared_cluster, "a.1", "/metrics")[1]
+        samples = re.findall(r"^redoguard_commit_(\S+) (\S+)", text, re.MULTILINE)
+        return {name: float(value) for name, value in samples}
+
+    initial_samples = read_samples()
+    with shared_cluster.connect() as connection:
+        connection.execute("CREATE TABLE measured_rows (id int)")
+        for _ in range(20):
+            connection.execute("INSERT INTO measured_rows VALUES (1)")
+    increases = {name: value - initial_samples[name] for name, value in read_samples().items()}
+    assert increases["duration_seconds_count"] == increases['duration_seconds_bucket{le="+Inf"}'] == 21
+    # No commit is faster than the round trip of 2 ms to the synchronous standby.
+    assert increases['duration_seconds_bucket{le="0.001"}'] == 0
+    stages = ("session", "execution", "protection")
+    stage_times = [increases[f'stage_duration_seconds_sum{{stage="{stage}"}}'] for stage in stages]
+    assert min(stage_times) > 0
+    assert sum(stage_times) == pytest.approx(increases["duration_seconds_sum"], abs=1e-4)
 
 
 def test_promtool_accepts_the_alert_rules():

@@ -5,6 +5,8 @@ import java.sql.*;
 import java.time.*;
 import java.util.*;
 import org.postgresql.PGConnection;
+import org.postgresql.jdbc.AutoSave;
+import org.postgresql.util.PGInterval;
 
 /** Exercises pgJDBC. Usage: JdbcChecks JDBC_URL, with PGUSER and PGPASSWORD. Prints each passed check. */
 public class JdbcChecks {
@@ -17,7 +19,7 @@ public class JdbcChecks {
 
   public static void main(String[] arguments) throws Exception {
     for (String name : List.of("checkTypes", "checkUpdateCounts", "checkFetchSize", "checkBatch",
-        "checkSessionProperties", "checkCopy", "checkQueryTimeout")) {
+        "checkSessionProperties", "checkCopy", "checkQueryTimeout", "checkArrays", "checkSavepoints")) {
       try (Connection connection = DriverManager.getConnection(
           arguments[0], System.getenv("PGUSER"), System.getenv("PGPASSWORD"))) {
         connection.createStatement().execute("DROP TABLE IF EXISTS jdbc_rows;"
@@ -144,5 +146,42 @@ public class JdbcChecks {
     statement.setQueryTimeout(1);
     expectSqlState("57014", () -> statement.execute("SELECT wait_for_scn(4611686018427387904)"));
     expectEqual(5L, fetchLong(connection, "SELECT count(*) FROM jdbc_rows"));
+  }
+
+  static void checkArrays(Connection connection) throws Exception {
+    Object[][] samples = {{"int2", new Short[] {1, 2}}, {"integer", new Integer[] {1, null}},
+        {"bigint", new Long[] {1L, 2L}}, {"numeric", new BigDecimal[] {new BigDecimal("1.50")}},
+        {"boolean", new Boolean[] {true}}, {"text", new String[] {"a,\"b", ""}},
+        {"varchar", new String[] {"NULL"}}, {"bpchar", new String[] {"a "}}, {"bytea", new byte[][] {{0, -1}}},
+        {"uuid", new UUID[] {new UUID(1, 2)}}, {"date", new LocalDate[] {LocalDate.of(2024, 2, 29)}},
+        {"timestamp", new Timestamp[] {new Timestamp(1000)}},
+        {"timestamptz", new OffsetDateTime[] {OffsetDateTime.parse("2024-01-01T08:00+08:00")}},
+        {"interval", new PGInterval[] {new PGInterval(1, 2, 3, 4, 5, 6.5)}}};
+    for (Object[] sample : samples) {
+      Object[] elements = (Object[]) sample[1];
+      PreparedStatement select = connection.prepareStatement("SELECT ?::" + sample[0] + " = ANY (?)");
+      for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+        select.setObject(1, elements[0]);
+        select.setArray(2, connection.createArrayOf((String) sample[0], elements));
+        ResultSet row = select.executeQuery();
+        expectEqual(true, row.next() && row.getBoolean(1));
+      }
+    }
+    PreparedStatement delete = connection.prepareStatement("DELETE FROM jdbc_rows WHERE id <> ALL (?)");
+    delete.setObject(1, new long[] {1, 2});
+    expectEqual(3, delete.executeUpdate());
+  }
+
+  static void checkSavepoints(Connection connection) throws Exception {
+    connection.setAutoCommit(false);
+    Statement statement = connection.createStatement();
+    Savepoint savepoint = connection.setSavepoint();
+    statement.execute("DELETE FROM jdbc_rows");
+    connection.rollback(savepoint);
+    connection.unwrap(PGConnection.class).setAutosave(AutoSave.ALWAYS);
+    statement.execute("INSERT INTO jdbc_rows VALUES (6)");
+    expectSqlState("23505", () -> statement.execute("INSERT INTO jdbc_rows VALUES (7), (1)"));
+    connection.commit();
+    expectEqual(6L, fetchLong(connection, "SELECT count(*) FROM jdbc_rows"));
   }
 }

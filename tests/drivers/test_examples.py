@@ -1,26 +1,81 @@
-"""The example clients, with multi-host connection strings, pay exactly once across a failover."""
+"""The example clients pay exactly once across a failover: with multi-host connection strings, and through
+HAProxy, PgBouncer and HikariCP.
+"""
 
 import contextlib
 import subprocess
 import sys
+from pathlib import Path
+from typing import Callable
+
+import psycopg
 
 from drivers.clients import (
-    JAVA_COMMAND, check_balances_match_payments, create_payment_schema, get_client_environment,
+    JAVA_COMMAND, JDBC_DRIVER, check_balances_match_payments, create_payment_schema, get_client_environment,
 )
-from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
+from drivers.proxies import EXAMPLES_DIRECTORY, run_proxies
+from harness import Cluster, wait_until
 
-EXAMPLES_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
-PAYMENT_COUNT = 300  # Per client.
+
+def format_multi_host_address(cluster: Cluster) -> str:
+    hosts = ",".join(endpoint.address for endpoint in cluster.endpoints.values())
+    return f"postgresql://{hosts}/{cluster.environment['PGDATABASE']}"
 
 
 def test_examples_survive_failover_with_unknown_outcomes(cluster: Cluster) -> None:
-    create_payment_schema(cluster, account_count=3)
-    hosts = ",".join(endpoint.address for endpoint in cluster.endpoints.values())
-    address = f"postgresql://{hosts}/{cluster.environment['PGDATABASE']}"
-    commands = [
+    address = format_multi_host_address(cluster)
+    check_payments_through_failover(cluster, 300, [
         [sys.executable, EXAMPLES_DIRECTORY / "payment_client.py", address],
         [*JAVA_COMMAND, EXAMPLES_DIRECTORY / "PaymentClient.java", "jdbc:" + address],
-    ]
+    ])
+
+
+def test_recipes_survive_failover(start_cluster: Callable[..., Cluster], output_directory: Path) -> None:
+    libraries = [JDBC_DRIVER.with_name(f"{name}.jar") for name in ("HikariCP", "slf4j-api", "slf4j-nop")]
+    class_path = ":".join(map(str, [output_directory, JDBC_DRIVER, *libraries]))
+    sources = EXAMPLES_DIRECTORY.glob("*.java")
+    subprocess.run(["javac", "-cp", class_path, "-d", output_directory, *sources], check=True)
+    settings = {"client_tls": True, "certificate_names": '["db.example"]'}
+    cluster = start_cluster(instance_count=2, settings=settings)
+    with run_proxies(cluster) as (haproxy_port, pgbouncer_port):
+        check_cancellation_through_haproxy(cluster, haproxy_port)
+        haproxy_address = (
+            f"host=db.example hostaddr=127.0.0.1 port={haproxy_port} sslmode=verify-full "
+            f"sslrootcert='{next(cluster.directory.rglob('ca.crt'))}'"
+        )
+        pgbouncer_address = f"jdbc:postgresql://127.0.0.1:{pgbouncer_port}/redoguard?prepareThreshold=0"
+        check_payments_through_failover(cluster, 40, [
+            [sys.executable, EXAMPLES_DIRECTORY / "payment_client.py", haproxy_address],
+            ["java", "-cp", class_path, "PaymentClient", pgbouncer_address],
+            ["java", "-cp", class_path, "PooledPaymentClient", "jdbc:" + format_multi_host_address(cluster)],
+        ])
+
+
+def check_cancellation_through_haproxy(cluster: Cluster, port: int) -> None:
+    """HAProxy sends the CancelRequest to the instance that does not have the session."""
+    session = wait_until(
+        lambda: cluster.connect(port=port, target_session_attrs="read-write"),
+        ignored=(psycopg.OperationalError,),
+    )
+    with session:
+        session.pgconn.send_query(f"SELECT wait_for_scn({2 ** 62})".encode())
+
+        def cancel_query() -> bool:
+            session.cancel()
+            session.pgconn.consume_input()
+            return not session.pgconn.is_busy()
+
+        wait_until(cancel_query)
+        [result] = iter(session.pgconn.get_result, None)
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
+
+
+def check_payments_through_failover(
+    cluster: Cluster, payment_count: int, commands: list[list[object]]
+) -> None:
+    """Each of `commands` makes `payment_count` payments."""
+    create_payment_schema(cluster, account_count=len(commands) + 1)
+    payment_ids = range(len(commands) * payment_count)
     with contextlib.ExitStack() as stack:
         clients = []
         for command in commands:
@@ -35,14 +90,14 @@ def test_examples_survive_failover_with_unknown_outcomes(cluster: Cluster) -> No
             for index, client in enumerate(clients):
                 assert client.stdin
                 for number in numbers:
-                    client.stdin.write(f"{2 * number + index} {1 + index} 3 {1 + number}\n")
+                    client.stdin.write(f"{len(clients) * number + index} {2 + index} 1 {1 + number}\n")
                 client.stdin.flush()
 
-        send_payments(range(PAYMENT_COUNT // 2))
-        wait_until(lambda: len(check_balances_match_payments(cluster, "a.2")) == PAYMENT_COUNT)
+        send_payments(range(payment_count // 2))
+        wait_until(lambda: len(check_balances_match_payments(cluster, "a.2")) == len(payment_ids) // 2)
         # The next commits end with an unknown outcome or are refused.
         cluster.run_dev("link", "a", "b", "--cut")
-        send_payments(range(PAYMENT_COUNT // 2, PAYMENT_COUNT))
+        send_payments(range(payment_count // 2, payment_count))
         for client in clients:
             assert client.stderr
             assert any("08007" in line or "57P03" in line for line in client.stderr)
@@ -51,5 +106,5 @@ def test_examples_survive_failover_with_unknown_outcomes(cluster: Cluster) -> No
         for index, client in enumerate(clients):
             output, errors = client.communicate(timeout=300)
             assert client.returncode == 0, errors
-            assert output.splitlines() == [f"paid {2 * number + index}" for number in range(PAYMENT_COUNT)]
-    assert check_balances_match_payments(cluster, "b.1") == list(range(2 * PAYMENT_COUNT))
+            assert output.splitlines() == [f"paid {number}" for number in payment_ids[index::len(clients)]]
+    assert check_balances_match_payments(cluster, "b.1") == list(payment_ids)

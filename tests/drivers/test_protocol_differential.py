@@ -27,20 +27,28 @@ DATA_STATEMENTS = [
     "SELECT count(*), sum(n) FROM protocol_rows",
     "SELECT n FROM protocol_rows WHERE id = {} FOR UPDATE",
     "SELECT 1 AS one",
+    "INSERT INTO protocol_rows VALUES ({}, 2) RETURNING id",
 ]
 SESSION_STATEMENTS = [
     "BEGIN", "BEGIN", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK", "SET application_name = 'first'",
     "SET application_name = 'second'", "SHOW application_name", "DEALLOCATE ALL", "DEALLOCATE s1",
     "SELECT * FROM missing_table", "",
 ]
+SAVEPOINT_STATEMENTS = [
+    "SAVEPOINT first", "SAVEPOINT second", "SAVEPOINT second", "RELEASE first", "RELEASE second",
+    "ROLLBACK TO first", "ROLLBACK TO second",
+]
 
 
 class RoundTripGenerator:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, has_savepoints: bool) -> None:
+        self.has_savepoints = has_savepoints
         self.random = random.Random(seed)
         self.portal_number = 0
 
     def choose_template(self) -> str:
+        if self.has_savepoints and self.random.random() < 0.3:
+            return self.random.choice(SAVEPOINT_STATEMENTS)
         return self.random.choice(DATA_STATEMENTS if self.random.random() < 0.65 else SESSION_STATEMENTS)
 
     def choose_values(self, count: int) -> list[str]:
@@ -88,7 +96,15 @@ class RoundTripGenerator:
             steps = [self.make_execution("BEGIN"), *steps, self.make_execution("COMMIT")]
         return b"".join(steps) + make_message(b"S")
 
-    def make_round_trip(self) -> bytes:
+    def make_recovery(self) -> bytes:
+        if not self.has_savepoints:
+            return make_query("ROLLBACK")
+        restart = "ROLLBACK; BEGIN; SAVEPOINT first; SAVEPOINT second"
+        return make_query(self.random.choice(["ROLLBACK TO first", "ROLLBACK TO second"] * 2 + [restart]))
+
+    def make_round_trip(self, is_idle: bool) -> bytes:
+        if self.has_savepoints and is_idle and self.random.random() < 0.7:
+            return make_query("BEGIN; SAVEPOINT first; SAVEPOINT second")
         return self.make_simple_query() if self.random.random() < 0.35 else self.make_pipeline()
 
 
@@ -101,18 +117,22 @@ def drop_description_before_error(responses: list[tuple[bytes, Any]]) -> list[tu
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_responses_equal_postgresql(shared_cluster: Cluster, postgres: PostgresServer, seed: int) -> None:
-    generator = RoundTripGenerator(seed)
+@pytest.mark.parametrize("has_savepoints", [False, True], ids=["plain", "savepoints"])
+def test_responses_equal_postgresql(
+    shared_cluster: Cluster, postgres: PostgresServer, seed: int, has_savepoints: bool
+) -> None:
+    generator = RoundTripGenerator(seed, has_savepoints)
     with (
         WireClient(postgres.connect()) as expected_server,
         WireClient(shared_cluster.connect()) as actual_server,
     ):
         for server in (expected_server, actual_server):
             assert server.exchange_messages(make_query(SETUP))[-2] == (b"C", b"CREATE TABLE\0")
-        is_failed = False
+        status = b"I"
         for index in range(ROUND_TRIP_COUNT):
-            messages = make_query("ROLLBACK") if is_failed and index % 2 == 0 else generator.make_round_trip()
+            recovers = status == b"E" and index % 2 == 0
+            messages = generator.make_recovery() if recovers else generator.make_round_trip(status == b"I")
             expected = drop_description_before_error(expected_server.exchange_messages(messages))
             actual = drop_description_before_error(actual_server.exchange_messages(messages))
             assert actual == expected, f"round trip {index}: {messages!r}"
-            is_failed = expected[-1] == (b"Z", b"E")
+            status = expected[-1][1]

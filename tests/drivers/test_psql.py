@@ -16,7 +16,7 @@ def test_script_with_copy_transactions_and_errors(shared_cluster: Cluster) -> No
         SELECT 1 / 0;
         SELECT 1;
         COMMIT;
-        SAVEPOINT unsupported;
+        LISTEN unsupported;
         COPY psql_notes TO STDOUT;
     """
     result = run_client(shared_cluster, *PSQL, input_text=script)
@@ -41,3 +41,15 @@ def test_every_primary_instance_writes_and_every_standby_instance_reads(shared_c
         result = run_client(shared_cluster, *PSQL, instance=endpoint.name, input_text=script)
         assert result.stdout.split() == ["t|t", *writer_names]
         assert result.stderr == "ERROR:  25006\n"
+
+
+def test_standby_lists_tables_and_names_a_missing_catalog_relation(shared_cluster: Cluster) -> None:
+    commands = ("-c", "CREATE TABLE psql_listed (id int PRIMARY KEY)", "-c", "SELECT last_commit_scn()")
+    scn = run_client(shared_cluster, *PSQL, *commands).stdout.split()[-1]
+    script = rf"SELECT wait_for_scn({scn}); \d \dt+ \di \l \dn \du \df"
+    result = run_client(shared_cluster, *PSQL, "--set=VERBOSITY=default", instance="b.1", input_text=script)
+    assert result.stdout.count("public|psql_listed|table|") == 2
+    assert "public|psql_listed_pkey|index|" in result.stdout
+    assert result.stderr.splitlines() == [
+        "ERROR:  the relation pg_catalog.pg_proc in a system catalog query is not supported"
+    ]

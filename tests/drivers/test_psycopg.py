@@ -25,6 +25,7 @@ VALUES = {
     "date": datetime.date(1999, 12, 31),
     "timestamp": datetime.datetime(2024, 2, 29, 23, 59, 59, 999999),
     "timestamptz": datetime.datetime(2024, 1, 1, 8, tzinfo=datetime.timezone(datetime.timedelta(hours=8))),
+    "interval": datetime.timedelta(days=-2, seconds=5, microseconds=7),
 }
 
 
@@ -156,3 +157,10 @@ def test_replication_view_lists_both_standbys(connection: Connection) -> None:
     query = "SELECT site, role FROM redoguard_replication WHERE site <> 'a' GROUP BY site, role ORDER BY site"
     expected_rows = [("b", "synchronous"), ("c", "asynchronous")]
     wait_until(lambda: connection.execute(query).fetchall() == expected_rows, "both standbys in the view")
+
+
+@pytest.mark.parametrize("placeholder", ["%s", "%t", "%b"])
+def test_lists_are_array_parameters(connection: Connection, placeholder: str) -> None:
+    for type_name, value in VALUES.items():
+        query = f"SELECT %s::{type_name} = ANY({placeholder}), %s::{type_name} <> ALL(%s)"
+        assert connection.execute(query, [value, [None, value], value, []]).fetchone() == (True, True)

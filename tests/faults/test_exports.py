@@ -1,6 +1,7 @@
 """The export of dropped transactions by `rejoin` and `seed`."""
 
 import os
+import random
 import re
 import signal
 import subprocess
@@ -12,13 +13,37 @@ from harness import get_binary_path, wait_until
 from harness.program import get_clean_environment
 
 
-def promote_c_and_restart_a(cluster):
+def promote_c(cluster):
     for action, target in (("kill", "b"), ("kill", "a"), ("start", "c.1")):
         cluster.run_dev(action, target)
     failover = "failover --to c --sites-off a,b --accept-data-loss --protection maximum-performance"
     wait_until(lambda: cluster.run_command(*failover.split()), "the promotion", ignored=(RuntimeError,))
+
+
+def promote_c_and_restart_a(cluster):
+    promote_c(cluster)
     cluster.run_dev("start", "a")
     wait_until(lambda: cluster.get_status()["sites"]["a"]["role"] == "deposed", "role=deposed on a")
+
+
+def test_promoted_site_exports_the_commits_that_its_cut_voids(start_cluster):
+    cluster = start_cluster(instance_count=2, settings={"assisted_shipping": "false"})
+    content = random.Random(1).randbytes(20000).hex()
+
+    def dump_redo(*options):
+        return cluster.run_command("redo", "dump", "--site", "c", *options).stdout
+
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY, content text)")
+        wait_until(lambda: "receipts" in dump_redo(), "the table on c")
+        cluster.run_dev("link", "a.2", "c", "--cut")
+        connection.execute("INSERT INTO receipts VALUES (1, %s)", [content])
+    wait_until(lambda: content in dump_redo("--include-void"), "the commit on c")
+    promote_c(cluster)
+    export_file = cluster.directory / "c.storage" / "exports" / "dropped-c-epoch-2.jsonl"
+    wait_until(export_file.exists, "the export")
+    (line,) = export_file.read_text().splitlines()
+    assert content in line
 
 
 def test_rejoin_exports_commits_of_every_missed_epoch(start_cluster):

@@ -13,6 +13,7 @@ from harness.cluster import SITES
 
 OVERLOAD_FACTOR = 4.5
 BUSY_LOOP_COUNT = 40
+WARMUP_SECONDS = 1
 
 
 def set_affinity(cluster, name_prefix, cores):
@@ -25,8 +26,8 @@ def set_affinity(cluster, name_prefix, cores):
 
 
 @contextlib.contextmanager
-def starve_site(cluster, site):
-    """Makes all processes of `site` share one core with BUSY_LOOP_COUNT busy loops."""
+def starve_processes(cluster, name_prefix):
+    """Makes the processes whose names start with `name_prefix` share one core with busy loops."""
     allowed_cores = os.sched_getaffinity(0)
     core = max(allowed_cores)
     # A busy loop also ends when its parent process is killed.
@@ -37,13 +38,13 @@ def starve_site(cluster, site):
             for _ in range(BUSY_LOOP_COUNT):
                 # Linux shares the CPU equally between sessions, so each busy loop needs its own.
                 busy_loops.append(stack.enter_context(subprocess.Popen(command, start_new_session=True)))
-            set_affinity(cluster, f"{site}.", {core})
-            cluster.log_event(f"starving site {site}: core={core}")
+            set_affinity(cluster, name_prefix, {core})
+            cluster.log_event(f"starving processes: name_prefix={name_prefix} core={core}")
             yield
         finally:
             for busy_loop in busy_loops:
                 busy_loop.kill()
-    set_affinity(cluster, f"{site}.", allowed_cores)
+    set_affinity(cluster, name_prefix, allowed_cores)
 
 
 @contextlib.contextmanager
@@ -59,9 +60,9 @@ def assert_no_eviction_or_failover(cluster):
     assert cluster.get_status()["epoch"] == expected_epoch
 
 
-def measure_throughput(cluster, rate, duration):
-    """Returns the payments per second of a verified bench run; rate=0 runs a closed loop."""
-    arguments = f"--rate {rate} --connections 1000 --duration {duration} --warmup 1s"
+def measure_rates(cluster, rate, seconds):
+    """Returns the offered and committed payments per second of a verified run; rate=0 is a closed loop."""
+    arguments = f"--rate {rate} --connections 1000 --duration {seconds}s --warmup {WARMUP_SECONDS}s"
     arguments += " --accounts 20000 --max-queue-delay 1s --json"
     report = json.loads(cluster.run_command("bench", *arguments.split(), check=False).stdout)
     cluster.log_event(
@@ -69,21 +70,29 @@ def measure_throughput(cluster, rate, duration):
         f"latency_ms={report['latency_ms']} payments={report['payments']} errors={report['errors']}"
     )
     assert report["passed"], report["verification"]
-    return report["payments_per_second"]
+    outcomes = "acknowledged", "resolved_as_duplicate", "refused", "unknown", "dropped"
+    offered_count = sum(report["payments"][outcome] for outcome in outcomes)
+    return offered_count / (WARMUP_SECONDS + seconds), report["payments_per_second"]
 
 
 def test_overload_causes_no_eviction_or_failover(cluster):
-    set_affinity(cluster, "", sorted(os.sched_getaffinity(0))[:2])
+    set_affinity(cluster, "", {min(os.sched_getaffinity(0))})
     with assert_no_eviction_or_failover(cluster):
-        capacity = measure_throughput(cluster, rate=0, duration="2s")
+        _, capacity = measure_rates(cluster, rate=0, seconds=2)
         assert capacity > 0
-        assert measure_throughput(cluster, OVERLOAD_FACTOR * capacity, duration="4s") > 0
+        offered_rate = 0
+        # The capacity is the highest rate of any run, because caches and placement improve under load.
+        while offered_rate < OVERLOAD_FACTOR * capacity:
+            offered_rate, committed_rate = measure_rates(cluster, 1.5 * OVERLOAD_FACTOR * capacity, seconds=4)
+            assert offered_rate >= OVERLOAD_FACTOR * capacity
+            assert committed_rate > 0
+            capacity = max(capacity, committed_rate)
 
 
 @pytest.mark.parametrize("site", ["a", "b"])
 def test_cpu_starvation_causes_no_eviction_or_failover(scenario, site):
     with assert_no_eviction_or_failover(scenario.cluster):
-        with starve_site(scenario.cluster, site):
+        with starve_processes(scenario.cluster, f"{site}."):
             since = time.monotonic()
             scenario.keep_fault()
             commit_count = len(scenario.get_acknowledged("a", since=since))

@@ -107,16 +107,14 @@ def test_one_end_of_a_failed_link_is_evicted_until_the_link_heals(start_scenario
     for source, destinations, options in cuts:
         eviction_count = count_evictions(scenario, "a")
         since = time.monotonic()
-        for destination in destinations:
-            scenario.run_dev("link", source, destination, "--cut", *options)
+        scenario.run_dev("link", source, *destinations, "--cut", *options)
         evicted_instances = wait_until(
             lambda: [name for name in (source, *destinations) if get_health_code(scenario, name) != 200],
             "an eviction",
         )
         check_commit_gap(scenario, since, evicted_instances[0])
         assert count_evictions(scenario, "a") == eviction_count + 1
-        for destination in destinations:
-            scenario.run_dev("link", source, destination, "--reset")
+        scenario.run_dev("link", source, *destinations, "--reset")
         scenario.wait_for_commits("a")
     scenario.check_promises("a", "bc")
 

@@ -2,28 +2,25 @@
 
 import json
 import shutil
-import urllib.request
 from pathlib import Path
 
 import psycopg
+import pytest
 
+from faults.pause_points import PausePoint
 from harness import wait_until
+from operations.backups import start_command
 
 
-def read_metrics(cluster, instance):
-    port = cluster.list_processes()[instance]["http_port"]
-    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as response:
-        return response.read().decode()
-
-
-def wait_for_obstacle(scenario, expected_reason):
-    def has_obstacle(status):
+def wait_until_not_ready(scenario, expected_reason):
+    def has_expected_reason(status):
         site = status["sites"]["b"]
         return site["failover_ready"] is False and expected_reason in " ".join(site["reasons"])
 
-    assert scenario.wait_for_status(has_obstacle, expected_reason)["sites"]["b"]["role"] == "synchronous"
+    status = scenario.wait_for_status(has_expected_reason, expected_reason)
+    assert status["sites"]["b"]["role"] == "synchronous"
     assert "Failover    not ready: " in scenario.run_command("status")[1]
-    assert 'redoguard_site_failover_ready{site="b"} 1' not in read_metrics(scenario.cluster, "a.1")
+    assert 'redoguard_site_failover_ready{site="b"} 1' not in scenario.cluster.read_metrics("a.1")
 
 
 def wait_for_readiness(scenario):
@@ -40,7 +37,7 @@ def test_readiness_names_each_fault_that_would_prevent_a_takeover(start_scenario
     ):
         wait_for_readiness(scenario)
         scenario.run_dev(*fault.split())
-        wait_for_obstacle(scenario, expected_reason)
+        wait_until_not_ready(scenario, expected_reason)
         scenario.run_dev(*repair.split())
     wait_for_readiness(scenario)
     scenario.run_dev("kill", "a")
@@ -50,7 +47,7 @@ def test_readiness_names_each_fault_that_would_prevent_a_takeover(start_scenario
 def test_readiness_names_stalled_apply(start_scenario):
     scenario = start_scenario(rate=3000, instance_count=2)
     scenario.set_disk_faults("b", "hang-data")
-    wait_for_obstacle(scenario, "apply on site b")
+    wait_until_not_ready(scenario, "apply on site b")
     scenario.set_disk_faults("b")
     wait_for_readiness(scenario)
 
@@ -85,7 +82,7 @@ def test_status_lists_the_processes_with_another_configuration(start_cluster):
     )
     wait_until(lambda: expected_line in cluster.run_command("status").stdout, "the difference")
     wait_until(lambda: "Failover    manual" in cluster.run_command("status").stdout, "manual failover")
-    assert "redoguard_cluster_configuration_differences 1" in read_metrics(cluster, "a.1")
+    assert "redoguard_cluster_configuration_differences 1" in cluster.read_metrics("a.1")
 
 
 def test_verify_fails_unless_it_compares_every_selected_site(start_cluster):
@@ -106,7 +103,7 @@ def test_a_read_that_waits_through_a_promotion_does_not_go_backwards(start_clust
             return connection.execute("SELECT balance, current_scn() FROM accounts").fetchone()
 
     def get_checkpoint_scn():
-        return float(read_metrics(cluster, "b.1").split("\nredoguard_applier_checkpoint_scn ")[1].split()[0])
+        return cluster.read_metric("b.1", "applier_checkpoint_scn")
 
     with cluster.connect("a.1") as primary, cluster.connect("b.1") as standby:
         primary.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance int)")
@@ -121,3 +118,18 @@ def test_a_read_that_waits_through_a_promotion_does_not_go_backwards(start_clust
     cluster.run_dev("start", "b.1")
     balance, scn = wait_until(read_balance, "a read on b.1", ignored=(psycopg.OperationalError,))
     assert balance == 0 and scn >= first_scn
+
+
+@pytest.mark.parametrize(
+    "command", ["verify", "set-protection maximum-protection --sync-standby c"], ids=["verify", "protection"]
+)
+def test_command_waits_for_a_standby_that_is_adopting_the_epoch(start_scenario, command):
+    scenario = start_scenario(instance_count=2)
+    after_close = PausePoint("after", "UpdateSiteRecord")
+    scenario.pause_points.enable_point("c", after_close)
+    scenario.run_command("switchover", "--to", "b")
+    scenario.pause_points.wait_for_pause("c", after_close)
+    with start_command(scenario.cluster.environment, *command.split()) as process:
+        scenario.keep_fault(0.5)
+        scenario.run_dev("resume", "c.1")
+        assert process.wait() == 0

@@ -11,6 +11,7 @@ from faults.pause_points import PausePoint, PausePoints
 from faults.scenario import run_faulty_cluster
 from harness import get_binary_path, wait_until
 from harness.program import get_clean_environment
+from operations.backups import start_command
 
 
 def create_foreign_table(cluster, instance):
@@ -125,13 +126,9 @@ def kill_command_at(scenario, site, arguments, point, is_instance_request=False)
     command_points = PausePoints(scenario.cluster.directory / "command-pause-points")
     pause_points = scenario.pause_points if is_instance_request else command_points
     pause_points.enable_point(site, point)
-    environment = get_clean_environment() | scenario.cluster.environment | command_points.environment
     scenario.cluster.log_event(f"{arguments} until {point}")
-    with subprocess.Popen([get_binary_path(environment), *arguments], env=environment) as process:
-        try:
-            pause_points.wait_for_pause(site, point)
-        finally:
-            process.kill()
+    with start_command(scenario.cluster.environment | command_points.environment, *arguments):
+        pause_points.wait_for_pause(site, point)
     restart_site(scenario, site)
 
 
@@ -167,7 +164,11 @@ def test_18_interrupted_seed_finishes(start_scenario):
     scenario.check_promises("a", "bc")
 
 
-def depose_primary(scenario):
+def get_export_directory(scenario):
+    return scenario.cluster.directory / "a.storage" / "exports"
+
+
+def kill_primary_with_tail(scenario):
     """Site a gets redo that b lacks, so a rejoin has something to export and drop."""
     scenario.run_dev("link", "a", "b", "--cut")
     scenario.keep_fault(0.5)
@@ -175,8 +176,18 @@ def depose_primary(scenario):
     scenario.wait_for_commits("b")
     # Not earlier: the proxy delivers what it held during the cut.
     scenario.run_dev("link", "a", "b", "--reset")
+
+
+def depose_primary(scenario):
+    """Site a returns with a tail that it cannot export by itself, so it waits for a command."""
+    kill_primary_with_tail(scenario)
+    get_export_directory(scenario).symlink_to("missing/exports")
     scenario.run_dev("start", "a")
-    scenario.wait_for_status(lambda status: status["sites"]["a"]["role"] == "deposed", "role=deposed on a")
+    status = scenario.wait_for_status(
+        lambda status: "cannot create directory" in " ".join(status["sites"]["a"]["reasons"]),
+        "the failure of the automatic export",
+    )
+    assert status["sites"]["a"]["role"] == "deposed"
 
 
 def test_18_rejoin_finishes_after_a_kill_at_each_step(start_scenario, output_directory):

@@ -1,9 +1,7 @@
 """A synchronous standby that applies more slowly than the primary could commit."""
 
 import contextlib
-import re
 import threading
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.disk_images import fill_data_pages
@@ -11,12 +9,6 @@ from harness import wait_until
 
 # At the offered rate the backlog would grow by this much in less than 3 s.
 MAX_BACKLOG_SIZE = 2 * 2**20
-
-
-def read_metric(scenario, instance, name):
-    port = scenario.cluster.list_processes()[instance]["http_port"]
-    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as response:
-        return float(re.findall(rf"^redoguard_{name} (\S+)$", response.read().decode(), re.MULTILINE)[0])
 
 
 @contextlib.contextmanager
@@ -44,11 +36,12 @@ def test_slow_data_files_slow_the_primary_and_leave_a_small_backlog_for_the_take
     scenario.set_disk_faults("b", "slow-data 1")
     with run_page_load(scenario.cluster) as page_load:
         wait_until(
-            lambda: read_metric(scenario, applier, "applier_backlog_seconds") > 1, "apply to fall behind"
+            lambda: scenario.cluster.read_metric(applier, "applier_backlog_seconds") > 1,
+            "apply to fall behind",
         )
         for _ in range(6):
             scenario.keep_fault(1)
-            assert read_metric(scenario, applier, "applier_backlog_bytes") < MAX_BACKLOG_SIZE
+            assert scenario.cluster.read_metric(applier, "applier_backlog_bytes") < MAX_BACKLOG_SIZE
         scenario.wait_for_commits("a", count=1)
         assert not page_load.done(), page_load.exception()
         scenario.run_dev("destroy", "a.storage")

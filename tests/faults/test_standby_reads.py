@@ -98,3 +98,21 @@ def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenari
         client.result()
     scenario.resume_load()
     scenario.check_promises("a", "bc")
+
+
+def test_long_snapshot_survives_the_loss_of_the_applier(start_cluster):
+    cluster = start_cluster(instance_count=2)
+    with cluster.connect("a.1") as writer:
+        writer.execute("CREATE TABLE totals (total_id int PRIMARY KEY, amount int)")
+        writer.execute("INSERT INTO totals VALUES (1, 100)")
+        writer.execute("CREATE TABLE reports (report_id int PRIMARY KEY)")
+        applier = wait_until(lambda: cluster.get_status()["sites"]["b"]["receiver"], "a receiver on b")
+        with cluster.connect(f"b.{3 - applier}") as reader:
+            reader.execute("SELECT wait_for_scn(%s)", writer.execute("SELECT current_scn()").fetchone())
+            with reader.transaction():
+                # This opens the snapshot without caching the page of `totals`.
+                reader.execute("SELECT count(*) FROM reports")
+                writer.execute("UPDATE totals SET amount = 200")
+                wait_until(lambda: any(cluster.directory.glob("b.storage/versions-*")), "stored versions")
+                cluster.run_dev("kill", f"b.{applier}")
+                assert reader.execute("SELECT amount FROM totals").fetchall() == [(100,)]

@@ -8,7 +8,6 @@ import psycopg
 import pytest
 
 from faults.test_exports import promote_c_and_restart_a
-from faults.test_reports import read_metrics
 from faults.test_role_changes import interrupt_until_finished
 from harness import wait_until
 from harness.cluster import SITES
@@ -45,7 +44,7 @@ def assert_contents(cluster, site, table, row_ids):
 
 def get_site_metric(cluster, site, name):
     """The sum over the site's instances."""
-    texts = "".join(read_metrics(cluster, endpoint.name) for endpoint in cluster.get_endpoints(site))
+    texts = "".join(cluster.read_metrics(endpoint.name) for endpoint in cluster.get_endpoints(site))
     return sum(map(float, re.findall(rf"^redoguard_{re.escape(name)} (\S+)$", texts, re.MULTILINE)))
 
 

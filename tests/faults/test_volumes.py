@@ -87,6 +87,23 @@ def test_storage_never_stays_underneath_its_volume(start_scenario, volume):
     scenario.check_promises("a", "bc")
 
 
+def test_storage_refuses_an_empty_volume_that_hides_its_database(start_scenario, volume):
+    scenario = start_scenario(instance_count=1)
+
+    def is_storage_stopped():
+        return scenario.cluster.list_processes()["c.storage"]["state"] == "stopped"
+
+    volume.mount_at(scenario.cluster.directory / "c.storage")
+    wait_until(is_storage_stopped, "the exit after the mount")
+    scenario.cluster.run_dev("start", "c.storage", check=False)
+    scenario.wait_for_log("c.storage", "held a database before mount_point=")
+    wait_until(is_storage_stopped, "the exit after the refusal")
+    assert list(volume.mount_point.iterdir()) == []
+    volume.remove_mount()
+    scenario.run_dev("start", "c.storage")
+    scenario.check_promises("a", "bc")
+
+
 @pytest.mark.slow
 def test_absent_standby_does_not_fill_primary_disk(start_scenario, volume):
     scenario = start_scenario(

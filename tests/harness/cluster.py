@@ -1,9 +1,11 @@
 import contextlib
 import json
+import re
 import shlex
 import shutil
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 from typing import Any, Iterator, Mapping, Sequence
 
@@ -82,6 +84,15 @@ class Cluster:
                 timeout,
                 ignored=(psycopg.OperationalError,),
             ).close()
+
+    def read_metrics(self, instance: str) -> str:
+        port = self.list_processes()[instance]["http_port"]
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as response:
+            return str(response.read(), "utf-8")
+
+    def read_metric(self, instance: str, name: str) -> float:
+        """The value of the metric redoguard_`name`, which has no labels."""
+        return float(re.findall(rf"^redoguard_{name} (\S+)$", self.read_metrics(instance), re.MULTILINE)[0])
 
     def read_log(self, process: str) -> str:
         return (self.directory / "logs" / f"{process}.log").read_text(errors="replace")

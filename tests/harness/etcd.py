@@ -21,7 +21,7 @@ class EtcdMember:
         self.client_port = cluster.list_processes()[self.process]["client_port"]
         self.log_offset = 0
 
-    def post_request(self, path: str, body: Mapping[str, str], presents_certificate: bool = True) -> Any:
+    def post_request(self, path: str, body: Mapping[str, Any], presents_certificate: bool = True) -> Any:
         """The decoded response of the JSON gateway. Raises OSError if there is none with status 200."""
         credentials = self.cluster.directory / "credentials"
         context = ssl.create_default_context(cafile=credentials / "ca.crt")
@@ -34,7 +34,7 @@ class EtcdMember:
             raise OSError(f"{path}: status={response.status} body={response.read()!r}")
         return json.load(response)
 
-    def repeat_request(self, path: str, body: Mapping[str, str]) -> Any:
+    def repeat_request(self, path: str, body: Mapping[str, Any]) -> Any:
         return wait_until(
             lambda: self.post_request(path, body), f"{path} on {self.process}", ignored=(OSError,)
         )

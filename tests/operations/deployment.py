@@ -33,6 +33,7 @@ class Deployment:
         directory: Path,
         instance_counts: Mapping[str, int],
         host: str = "127.0.0.1",
+        creates_database: bool = True,
     ) -> None:
         self.stack = stack
         self.directory = directory
@@ -49,7 +50,8 @@ class Deployment:
         for site in instance_counts:
             self.run_command("etcd", "--site", site, "--bootstrap")
             self.start_processes(*self.list_processes(site))
-        self.run_command("init")
+        if creates_database:
+            self.run_command("init")
 
     def list_instances(self, *sites: str) -> list[str]:
         return [f"{site}.{index + 1}" for site in sites for index in range(self.instance_counts[site])]

@@ -191,10 +191,59 @@ def read_configuration_version(cluster, instance):
     return int(re.findall(r"info configuration: version=(\d+)", cluster.read_log(instance))[-1])
 
 
-def test_serving_promoted_site_stays_the_primary_when_a_fork_returns(start_cluster):
-    """After one forced promotion that site c missed, random numbers decide which fork has the higher
-    configuration version. After two, the fork of sites a and b always has.
-    """
+def replace_primary_by_force(cluster, old_primary, new_primary, sites_off):
+    cluster.run_dev("kill", old_primary)
+    force_promotion(cluster, new_primary, sites_off)
+    cluster.run_dev("start", old_primary)
+    cluster.run_command("rejoin", old_primary)
+    cluster.run_command("set-protection", "maximum-protection", "--sync-standby", old_primary)
+    wait_until(
+        lambda: cluster.get_status()["sites"][old_primary]["holds_all_commits"],
+        f"holds_all_commits on {old_primary}",
+    )
+    wait_until(lambda: cluster.get_status()["etcd_majority"], "an etcd majority")
+
+
+def fork_after_two_promotions_while_c_is_off(cluster):
+    """The fork of sites a and b gets the higher configuration version."""
+    cluster.run_dev("kill", "c")
+    replace_primary_by_force(cluster, "a", "b", "a,c")
+    replace_primary_by_force(cluster, "b", "a", "b,c")
+    time.sleep(OBSERVATION_SECONDS)
+    for site in "ba":
+        cluster.run_dev("kill", site)
+    cluster.run_dev("start", "c")
+    wait_until(lambda: cluster.read_log("c.storage").count("member joined") > 1, "the restart of c.1")
+    force_promotion(cluster, "c", "a,b")
+    assert read_configuration_version(cluster, "a.1") > read_configuration_version(cluster, "c.1")
+
+
+def fork_after_one_promotion_while_c_is_partitioned(cluster):
+    """Site c never restarts. Only commands, which bypass the link proxy, tell it of the promotion."""
+    for site in "ab":
+        cluster.run_dev("link", site, "c", "--cut")
+    replace_primary_by_force(cluster, "a", "b", "a")
+    time.sleep(OBSERVATION_SECONDS)
+    assert not cluster.get_status()["sites"]["a"]["failover_ready"]
+    # The end of the proxy discards the bytes that the cut links hold.
+    for target in ("a", "b", "proxy"):
+        cluster.run_dev("kill", target)
+    cluster.run_dev("start", "proxy")
+    for site in "ab":
+        cluster.run_dev("link", site, "c", "--reset")
+    force_promotion(cluster, "c", "a,b")
+
+
+@pytest.mark.parametrize(
+    "fork_history, expected_primaries",
+    [
+        (fork_after_two_promotions_while_c_is_off, "ac"),
+        (fork_after_one_promotion_while_c_is_partitioned, "abc"),
+    ],
+)
+def test_serving_promoted_site_stays_the_primary_when_a_fork_returns(
+    start_cluster, fork_history, expected_primaries
+):
     cluster = start_cluster(instance_count=2)
     with cluster.connect("a.1") as connection:
         connection.execute("CREATE TABLE payments (id int PRIMARY KEY)")
@@ -209,30 +258,10 @@ def test_serving_promoted_site_stays_the_primary_when_a_fork_returns(start_clust
                 connection.execute("INSERT INTO payments VALUES (%s)", [payment_id])
 
     wait_until(lambda: read_payment_ids() == [], "the table on site c", ignored=(psycopg.Error,))
-    # Cut links would not isolate site c, because commands bypass the link proxy.
-    cluster.run_dev("kill", "c")
-    for old_primary, new_primary in ["ab", "ba"]:
-        cluster.run_dev("kill", old_primary)
-        force_promotion(cluster, new_primary, f"{old_primary},c")
-        cluster.run_dev("start", old_primary)
-        cluster.run_command("rejoin", old_primary)
-        cluster.run_command("set-protection", "maximum-protection", "--sync-standby", old_primary)
-        wait_until(
-            lambda: cluster.get_status()["sites"][old_primary]["holds_all_commits"],
-            f"holds_all_commits on {old_primary}",
-        )
-        wait_until(lambda: cluster.get_status()["etcd_majority"], "an etcd majority")
-    time.sleep(OBSERVATION_SECONDS)
-
-    for site in (old_primary, new_primary):
-        cluster.run_dev("kill", site)
-    cluster.run_dev("start", "c")
-    wait_until(lambda: cluster.read_log("c.storage").count("member joined") > 1, "the restart of c.1")
-    force_promotion(cluster, "c", "a,b")
-    assert read_configuration_version(cluster, "a.1") > read_configuration_version(cluster, "c.1")
+    fork_history(cluster)
     insert_payments(range(20))
     promoted_epoch = list_epochs(cluster)[-1]
-    assert [epoch["primary"] for epoch in list_epochs(cluster)] == ["a", "c"]
+    assert [epoch["primary"] for epoch in list_epochs(cluster)] == list(expected_primaries)
 
     for site in "ab":
         cluster.run_dev("start", site)

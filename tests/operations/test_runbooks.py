@@ -197,6 +197,7 @@ def test_lost_primary_storage(start_runbook):
     runbook.insert_row("b")
     runbook.cluster.run_dev("start", "a.storage")
     runbook.run_next_block()
+    runbook.wait_for_status(lambda status: status["sites"]["a"]["holds_all_commits"], "the return of site a")
     runbook.assert_recovered({"a": "synchronous", "b": "primary", "c": "asynchronous"})
 
 
@@ -402,4 +403,5 @@ def test_disaster_recovery_drill(runbook):
     output = runbook.run_next_block()
     assert "Primary     site c, epoch 2" in output
     assert "epoch 3: primary a, switchover" in output
+    assert "ended before its opening was recorded" not in output
     runbook.assert_recovered(ORIGINAL_ROLES)

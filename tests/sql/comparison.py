@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 from typing import Any, Sequence
 
 import psycopg
@@ -10,6 +11,8 @@ from psycopg.pq import DiagnosticField, ExecStatus
 UNSUPPORTED = "0A000"
 BINARY_FORMAT = 1
 CONDITIONAL_EXPRESSION = re.compile(rb"CASE |coalesce\(")
+ERROR_FIELDS = (DiagnosticField.TABLE_NAME, DiagnosticField.COLUMN_NAME, DiagnosticField.CONSTRAINT_NAME)
+UNIQUE_VIOLATION_FIELDS = (*ERROR_FIELDS, DiagnosticField.MESSAGE_PRIMARY, DiagnosticField.MESSAGE_DETAIL)
 
 
 @dataclass(frozen=True)
@@ -20,13 +23,22 @@ class Outcome:
     parameter_types: tuple[int, ...] = ()
     columns: tuple[tuple[bytes | None, int, int], ...] = ()  # Name, type OID and type modifier.
     rows: tuple[tuple[bytes | None, ...], ...] = ()
+    error_fields: tuple[bytes | None, ...] = ()
+
+
+def read_statements(name: str) -> list[str]:
+    """One statement per line."""
+    lines = (Path(__file__).parent / name).read_text(encoding="utf-8").splitlines()
+    return [line for line in lines if line and not line.startswith("--")]
 
 
 def read_outcome(result: Any) -> Outcome:
     if result.status == ExecStatus.FATAL_ERROR:
         sqlstate = result.error_field(DiagnosticField.SQLSTATE)
         assert sqlstate, result.error_message
-        return Outcome(sqlstate.decode(), result.error_message.decode(errors="replace"))
+        fields = UNIQUE_VIOLATION_FIELDS if sqlstate == b"23505" else ERROR_FIELDS
+        message = result.error_message.decode(errors="replace")
+        return Outcome(sqlstate.decode(), message, error_fields=tuple(map(result.error_field, fields)))
     columns = range(result.nfields)
     return Outcome(
         command_tag=result.command_status,
@@ -89,6 +101,7 @@ class Comparison:
         copy_data: bytes = b"",
         is_ordered: bool = False,
         may_be_unsupported: bool = False,
+        compares_error_fields: bool = False,
     ) -> Outcome:
         """Uses the simple protocol if `parameters` is None. Parameters of type bytes are sent as binary."""
         if parameters is None:
@@ -104,6 +117,8 @@ class Comparison:
             ]
         if not is_ordered:
             outcomes = [replace(outcome, rows=tuple(sorted(outcome.rows, key=repr))) for outcome in outcomes]
+        if not compares_error_fields:
+            outcomes = [replace(outcome, error_fields=()) for outcome in outcomes]
         actual, expected = outcomes
         self.success_count += actual.sqlstate is None
         if actual != expected and not (may_be_unsupported and actual.sqlstate == UNSUPPORTED):

@@ -1,7 +1,7 @@
 """Seeded generation of values and expressions of the supported SQL subset."""
 
 import random
-from typing import Mapping
+from typing import Iterable, Mapping
 
 TIME_ZONES = [
     "UTC",
@@ -112,6 +112,20 @@ VALUES = {
         "-infinity",
         "1850-01-01 00:00:00+0545",
     ],
+    "interval": [
+        "0",
+        "1 day",
+        "24 hours",
+        "1 mon",
+        "30 days",
+        "-1 year 2 mons -3 days 04:05:06.789",
+        "1.5 weeks ago",
+        "P1Y2M3DT4H5M6.5S",
+        "-00:00:00.000001",
+        "90 minutes",
+        "238 days",
+        "1-6",
+    ],
 }
 VALUES["varchar"] = VALUES["bpchar"] = VALUES["text"]
 TYPES = list(VALUES)
@@ -120,6 +134,9 @@ NUMBER_TYPES = ["smallint", "integer", "bigint", "numeric"]
 STRING_TYPES = ["text", "varchar", "bpchar"]
 DATETIME_TYPES = ["date", "timestamp", "timestamptz"]
 COMPARISONS = ["=", "<>", "<", "<=", ">", ">="]
+TIME_UNITS = (
+    "microseconds milliseconds second minute hour day week month quarter year decade century millennium"
+).split()
 
 MODIFIED_TYPES = {
     "numeric": ["numeric(12,2)", "numeric(38,10)", "numeric(5)", "numeric(4,4)"],
@@ -127,11 +144,17 @@ MODIFIED_TYPES = {
     "bpchar": ["char", "char(4)", "char(20)"],
     "timestamp": ["timestamp(0)"],
     "timestamptz": ["timestamptz(3)"],
+    "interval": ["interval(2)", "interval day to minute"],
 }
 
 
 def quote_literal(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
+
+
+def format_array(elements: Iterable[str | None]) -> str:
+    escaped = [text and text.replace("\\", "\\\\").replace('"', '\\"') for text in elements]
+    return "{" + ",".join("NULL" if text is None else f'"{text}"' for text in escaped) + "}"
 
 
 def get_category(type_name: str) -> list[str]:
@@ -160,6 +183,10 @@ class Generator:
     def make_literal(self, type_name: str) -> str:
         return f"{quote_literal(self.make_input(type_name))}::{type_name}"
 
+    def make_array_literal(self, type_name: str) -> str:
+        elements = [*(self.make_input(type_name) for _ in range(5)), None]
+        return quote_literal(format_array(self.random.sample(elements, self.random.randrange(5))))
+
     def make_declared_type(self, type_name: str) -> str:
         return self.random.choice([type_name, *MODIFIED_TYPES.get(type_name, [])])
 
@@ -178,6 +205,7 @@ class Generator:
         operand_types = {name: self.random.choice(get_category(type_name)) for name in "abc"}
         operand_types |= {name: self.random.choice(other_category) for name in "xyz"}
         operand_types |= {"boolean": "boolean", "text": self.random.choice(STRING_TYPES), "date": "date"}
+        operand_types |= {"interval": "interval", "time": self.random.choice(DATETIME_TYPES)}
         operands = {
             name: self.make_expression(operand_type, depth - 1)
             for name, operand_type in operand_types.items()
@@ -188,6 +216,7 @@ class Generator:
             + template.format(
                 **operands,
                 type=self.make_declared_type(type_name),
+                unit=self.random.choice(TIME_UNITS),
                 small=self.random.randint(-3, 6),
                 comparison=self.random.choice(COMPARISONS),
             )
@@ -224,6 +253,7 @@ class Generator:
                 "{a} || {b}",
                 "{a} || {x}",
                 "{x}::text",
+                "ARRAY[{x}, {y}]::text",
                 "upper({a})",
                 "lower({a})",
                 "repeat({a}, {small})",
@@ -232,6 +262,10 @@ class Generator:
             ]
         elif type_name in DATETIME_TYPES:
             templates += ["{a}::date + {small}", "{a}::date - {small}", "{a}::text::{type}"]
+            templates += 2 * ["{a} + {interval}", "{a} - {interval}", "date_trunc('{unit}', {a})"]
+        elif type_name == "interval":
+            templates += ["{a} + {b}", "{a} - {b}", "- {a}", "{a} * {small}.37", "{a} / {small}"]
+            templates += ["{time} - timestamp '2024-03-09'", "date_trunc('{unit}', {a})", "{a}::text::{type}"]
         elif type_name == "boolean":
             templates += 4 * ["{x} {comparison} {y}"] + [
                 "{a} AND {b}",
@@ -244,6 +278,8 @@ class Generator:
                 "{x} IS DISTINCT FROM {y}",
                 "{x} IN ({y}, {z})",
                 "{x} NOT IN ({y}, NULL)",
+                "{x} {comparison} ANY (ARRAY[{y}, {z}])",
+                "{x} {comparison} ALL (ARRAY[{y}, NULL])",
                 "{x} BETWEEN {y} AND {z}",
                 "{x} NOT BETWEEN {y} AND {z}",
                 "{text} LIKE 'a%'",
@@ -271,6 +307,9 @@ class Generator:
                 f"{name} {comparison} {quote_literal(self.make_input(type_name))}",
                 f"{name} IN ({first}, {second}, NULL, {third})",
                 f"{name} BETWEEN {first} AND {second}",
+                f"{name} = ANY (ARRAY[{first}, {second}, NULL])",
+                f"{name} = ANY ({self.make_array_literal(type_name)})",
+                f"{name} <> ALL ({self.make_array_literal(type_name)})",
                 f"{name} IS NOT NULL",
             ]
         )

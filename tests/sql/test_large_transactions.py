@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import itertools
+import json
 import random
 import threading
 
@@ -116,6 +117,29 @@ def test_copy_and_purge_share_a_table_with_inserts(bank):
             purge = f"DELETE FROM bank_transfers WHERE transfer_id < {first_id}"
             assert bank.run_statement(INSTANCES[index - 2], purge) == (OLD_TRANSFER_COUNT if index else 0)
     bank.check_tables(0, range(3 * OLD_TRANSFER_COUNT, 4 * OLD_TRANSFER_COUNT))
+
+
+def test_redo_dump_prints_a_copy_with_parts_as_one_transaction(shared_cluster):
+    expected_rows = [{"id": str(number), "body": f"{number:0200}"} for number in range(20_000)]
+    with shared_cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE divided_copy (id integer PRIMARY KEY, body text)")
+        copy_rows(connection, "divided_copy", (row.values() for row in expected_rows))
+        (scn,) = connection.execute("SELECT last_commit_scn()").fetchone()
+        output = shared_cluster.run_command("redo", "dump", "--site", "a", "--from-scn", scn).stdout
+        connection.execute("DROP TABLE divided_copy")
+    transaction = json.loads(output.splitlines()[0])
+    assert transaction["scn"] == scn
+    assert [change["values"] for change in transaction["changes"]] == expected_rows
+
+
+def test_rolled_back_statement_sees_the_rows_of_an_earlier_copy(bank):
+    with bank.cluster.connect("a.1") as connection:
+        with connection.transaction():
+            copy_rows(connection, "bank_accounts", ((-number, 0) for number in range(20_000, 0, -1)))
+            with connection.transaction(force_rollback=True):
+                assert connection.execute("DELETE FROM bank_accounts WHERE account_id < 0").rowcount == 20_000
+        (row_count,) = connection.execute("SELECT count(*) FROM bank_accounts").fetchone()
+    assert row_count == ACCOUNT_COUNT + 20_000
 
 
 def test_failure_at_the_last_row_changes_nothing(bank):

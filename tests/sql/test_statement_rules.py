@@ -1,15 +1,9 @@
 """Compares the rules of each clause with PostgreSQL 15, and checks the answer outside the subset."""
 
-from pathlib import Path
-
 import psycopg
 import pytest
 
-
-def read_statements(name: str) -> list[str]:
-    """One statement per line."""
-    lines = (Path(__file__).parent / name).read_text(encoding="utf-8").splitlines()
-    return [line for line in lines if line and not line.startswith("--")]
+from sql.comparison import read_statements
 
 
 @pytest.mark.parametrize("parameters", [None, []], ids=["simple", "extended"])

@@ -5,7 +5,7 @@ import struct
 
 import pytest
 
-from sql.generator import TIME_ZONES, TYPES, VALUES, quote_literal
+from sql.generator import DATETIME_TYPES, TIME_ZONES, TYPES, VALUES, quote_literal
 
 OPERANDS = {
     f"{quote_literal(VALUES[type_name][2])}::{type_name}": VALUES[type_name][2] for type_name in TYPES
@@ -115,6 +115,8 @@ DATETIME_INPUTS = [
         "CASE WHEN true THEN {} ELSE {} END",
         "{0} IN ({1}, {1})",
         "{} IN ({})",
+        "{} = ANY (ARRAY[{}])",
+        "ARRAY[{}, {}]",
         "{0} BETWEEN {1} AND {1}",
         "{} IS DISTINCT FROM {}",
         "CASE {} WHEN {} THEN 1 END",
@@ -127,6 +129,8 @@ def test_binary_type_resolution(comparison, template):
     for left, right in itertools.product([*OPERANDS, "'1'", "NULL"], repeat=2):
         comparison.compare_statement("SELECT " + template.format(left, right), may_be_unsupported=True)
     for operand, text in OPERANDS.items():
+        if operand.endswith("interval") and template in ("{} * {}", "{} / {}"):
+            continue  # The parameter is numeric instead of double precision; see test_intervals.py.
         for operands in (operand, "$1"), ("$1", operand):
             comparison.compare_statement(
                 "SELECT " + template.format(*operands), [text], may_be_unsupported=True
@@ -168,7 +172,7 @@ def test_casts_and_assignments(comparison):
 def test_text_input(comparison):
     for type_name in TYPES:
         for text in VALUES[type_name] + (
-            [] if "date" in type_name or "time" in type_name else MALFORMED_INPUTS
+            [] if type_name in (*DATETIME_TYPES, "interval") else MALFORMED_INPUTS
         ):
             comparison.compare_statement(f"SELECT $1::{type_name}", [text])
     comparison.assert_no_difference(100)

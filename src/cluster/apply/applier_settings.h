@@ -14,6 +14,8 @@ struct ApplierSettings {
   uint64_t version_history_size = 512 * kMebibyte;
   // Disk space for the page versions of registered snapshots that outlast those before-images.
   uint64_t version_store_size = 16 * kGibibyte;
+  // The versions of a snapshot go there after this long at the latest, so that a successor can serve it.
+  Duration long_snapshot_age = 5s;
   // Changes of pages that are not worth a dirty slot in the cache.
   uint64_t change_buffer_size = 512 * kMebibyte;
   // Frames that wait for the merge. Each stream may always hold one frame, whatever its size.

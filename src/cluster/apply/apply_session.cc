@@ -70,6 +70,7 @@ ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
           .database_id = record_.configuration.database_id,
           .stream_count = record_.configuration.stream_count,
           .recovery_end_scn = recovery_end_scn_,
+          .epoch_start_scn = record_.configuration.get_start_scn(),
           .handoff_scn = start.get_redo_scn(),
           .written_scn = start.get_written_scn(),
           .on_batch_applied = bind_to_loop([this] {
@@ -242,7 +243,11 @@ ApplySession::PendingBatch ApplySession::build_batch() {
     size += merged->bytes.size();
     ++pending.record_count;
     const char* record = merged->bytes.data();
-    for (ByteSpan changes = take_record(merged->bytes).changes; !changes.empty();) {
+    const Record decoded = take_record(merged->bytes);
+    if (const std::optional<PartMarker> marker = find_part_marker(decoded)) {
+      checkpointer_.record_part_marker(merged->stream, merged->scn, *marker, merged_.starts[merged->stream]);
+    }
+    for (ByteSpan changes = decoded.changes; !changes.empty();) {
       const char* change = changes.data();
       add_change(batch, {take_page_change(changes).header.page_id, merged->scn, record, change});
     }

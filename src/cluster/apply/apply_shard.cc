@@ -32,11 +32,11 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
                       std::bind_front(&ApplyShard::add_inherited_changes, this)),
       loader_(loop, context_, cache_, handoff_reader_,
               std::bind_front(&ApplyShard::handle_loaded_pages, this)),
-      writer_(loop, context_, cache_, std::bind_front(&ApplyShard::keep_replaced_page, this),
-              [this] { schedule_slice(); }),
       version_store_(loop, context_, worker_index),
       archiver_(loop, context_, cache_, history_, version_store_,
-                std::bind_front(&ApplyShard::add_query, this)),
+                std::bind_front(&ApplyShard::add_query, this), [this] { writer_.send_covered_writes(); }),
+      writer_(loop, context_, cache_, archiver_, std::bind_front(&ApplyShard::keep_replaced_page, this),
+              [this] { schedule_slice(); }),
       queries_(context_, cache_, history_, loader_, version_store_),
       buffer_(context_.settings),
       handoff_buffer_(context_.handoff_scn,
@@ -214,8 +214,9 @@ void ApplyShard::finish_merge(CachedPage& cached, const ChangeBuffer::Entry& ent
 void ApplyShard::apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry& entry) {
   bool is_applied = true;
   for (ByteSpan changes = entry.changes; is_applied && !changes.empty();) {
+    const bool is_first = changes.size() == entry.changes.size();
     const auto [scn, change] = take_listed_change(changes);
-    is_applied = apply_change(cached, change, scn, nullptr);
+    is_applied = apply_change(cached, change, scn, nullptr, is_first && scn != entry.first_scn);
   }
   if (entry.merge_state == MergeState::kNotStarted) return;
   writer_.remove_merging_page();
@@ -249,19 +250,23 @@ void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
   run_slice();
 }
 
-bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies) {
+bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies,
+                              bool may_be_combined) {
   const bool is_format = change.header.is_format != 0;
   const bool is_valid = cached.state == PageState::kValid;
   // No stored page is newer than recovery_end_scn, so beyond it a newer page is of another history.
   const bool is_recovering = scn <= context_.recovery_end_scn;
   if (is_valid ? is_recovering && cached.page->header.scn >= scn : !is_format) return true;
+  // During recovery the page may lack versions before this change, and a read must not skip them.
+  const bool may_skip_versions = is_recovering && (is_format || may_be_combined ||
+                                                   change.header.previous_scn != cached.page->header.scn);
   // A change from the handoff log may combine several, of which the stored page has the first.
   if (scn <= context_.handoff_scn)
     change.header.previous_scn = std::max(change.header.previous_scn, cached.page->header.scn);
 
   const bool was_damaged = is_format && loader_.clear_damage(cached.page_id);
   const HistoryPosition history =
-      is_recovering || was_damaged
+      may_skip_versions || was_damaged
           ? HistoryPosition{}
           : history_.save_before_image(is_valid ? cached.page : nullptr, cached.metadata, change);
   const Scn previous_scn = cached.page->header.scn;

@@ -45,7 +45,9 @@ class ApplyShard {
   bool buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge);
   // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr.
   // Sets `stored_history` if it changes a clean page. Returns false if apply has failed.
-  bool apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies);
+  // `may_be_combined`: the handoff log may have combined several changes into `change`.
+  bool apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies,
+                    bool may_be_combined = false);
   // Returns whether it freed space in the buffer.
   bool merge_due_changes();
   void merge_group(PageId due_page_id);
@@ -68,9 +70,9 @@ class ApplyShard {
   PageCache cache_;
   HandoffReader handoff_reader_;
   PageLoader loader_;
-  PageWriter writer_;
   VersionStore version_store_;
   VersionArchiver archiver_;
+  PageWriter writer_;
   QueryProcessor queries_;
   ChangeBuffer buffer_;
   absl::flat_hash_map<PageId, uint32_t> loading_counts_;  // Of kLoadingToWrite pages, by their group's start.

@@ -40,6 +40,7 @@ Checkpointer::Checkpointer(EventLoop& loop, const ApplierSettings& settings, con
       storage_(loop, {site}),
       durable_(checkpoint),
       next_(checkpoint),
+      next_position_{checkpoint.scn, checkpoint.starts},
       last_advance_time_(loop.get_time()) {}
 
 void Checkpointer::set_write_limit(Epoch epoch, Scn limit) {
@@ -83,13 +84,14 @@ void Checkpointer::advance_checkpoint(Scn written_scn) {
   while (candidates_.size() > 1 && candidates_[1].scn <= limit) candidates_.pop_front();
   if (epoch_ != Epoch{} && !candidates_.empty() && candidates_.front().scn <= limit) {
     const MergePosition& candidate = candidates_.front();
-    const double distance = count_periods(settings_, {next_.scn, next_.starts, next_record_size_}, candidate);
+    const double distance = count_periods(settings_, next_position_, candidate);
     const TimePoint now = loop_.get_time();
     if (distance * kStepsPerCheckpoint >= 1 ||
         ((distance > 0 || candidate.scn > next_.scn) &&
          now - last_advance_time_ >= settings_.idle_checkpoint_interval)) {
       next_ = {candidate.scn, candidate.starts, std::max(next_.page_scn_limit, candidate.scn)};
-      next_record_size_ = candidate.record_size;
+      part_retention_.clamp_starts(next_.scn, next_.starts);
+      next_position_ = candidate;
       candidates_.pop_front();
       last_advance_time_ = now;
       needs_write_ = true;
@@ -107,6 +109,7 @@ const MergePosition* Checkpointer::find_position(Scn scn) const {
 void Checkpointer::apply_cut(const EpochCut& cut) {
   clamp_positions(durable_.starts, cut);
   clamp_positions(next_.starts, cut);
+  clamp_positions(next_position_.starts, cut);
   for (MergePosition& candidate : candidates_) clamp_positions(candidate.starts, cut);
 }
 
@@ -125,7 +128,7 @@ void Checkpointer::write_if_needed() {
   }
   if (!std::exchange(needs_write_, false)) return;
   is_writing_ = true;
-  auto handle_response = [this, checkpoint = next_, record_size = next_record_size_,
+  auto handle_response = [this, checkpoint = next_, record_size = next_position_.record_size,
                           epoch = epoch_](const Result<EmptyResponse>& response) {
     is_writing_ = false;
     if (!response && !has_write_failed_)

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "cluster/apply/applier_settings.h"
+#include "cluster/apply/part_retention.h"
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard {
@@ -35,6 +36,12 @@ class Checkpointer {
   // For the positions of the handoff log, in ascending order and before any that is applied.
   void add_inherited_position(const MergePosition& position) { candidates_.push_back(position); }
   void record_applied_position(const MergePosition& position);
+  // For each merged record that has a marker. `start` is at or before its frame.
+  void record_part_marker(StreamIndex stream, Scn scn, const PartMarker& marker,
+                          const StreamPosition& start) {
+    // The first part may precede this session.
+    part_retention_.add_record(stream, scn, marker, scn == marker.first_scn ? start : next_.starts[stream]);
+  }
   // A page with `page_scn` waits to be written.
   void request_page_scn_limit(Scn page_scn, bool is_urgent);
   // Raises page_scn_limit if more than `period_count` periods of applied redo lie above it.
@@ -62,7 +69,8 @@ class Checkpointer {
   Checkpoint durable_;
   Checkpoint next_;  // Never behind a write that was sent, since a failed write may have taken effect.
   uint64_t durable_record_size_ = 0;
-  uint64_t next_record_size_ = 0;
+  MergePosition next_position_;  // That of `next_`, whose starts may be earlier.
+  PartRetention part_retention_;
   Epoch epoch_;
   Scn write_limit_;
   Scn applied_scn_;

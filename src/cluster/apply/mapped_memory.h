@@ -6,7 +6,7 @@
 namespace redoguard {
 
 // Anonymous memory that is returned on destruction. Large mappings ask for transparent huge pages, and get
-// them in the background.
+// and return them in the background.
 class MappedMemory {
  public:
   explicit MappedMemory(size_t size);

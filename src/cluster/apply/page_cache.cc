@@ -1,6 +1,7 @@
 #include "cluster/apply/page_cache.h"
 
 #include "common/base/check.h"
+#include "common/base/prefetch.h"
 
 namespace redoguard {
 namespace {
@@ -19,11 +20,8 @@ PageCache::PageCache(size_t size, VersionHistory& history)
 }
 
 void PageCache::prefetch_slot(PageId page_id) const {
-  constexpr size_t kCacheLineSize = 64;
-  const auto* slot = reinterpret_cast<const char*>(find_page(page_id));
-  if (slot == nullptr) return;
-  for (size_t offset = 0; offset < sizeof(CachedPage); offset += kCacheLineSize)
-    __builtin_prefetch(slot + offset);
+  if (const CachedPage* slot = find_page(page_id))
+    prefetch_bytes({reinterpret_cast<const char*>(slot), sizeof(*slot)});
 }
 
 void PageCache::prefetch_page_bytes(PageId page_id, ByteSpan ranges) const {

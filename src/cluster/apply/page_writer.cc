@@ -21,9 +21,11 @@ size_t compute_max_write_count(const ApplierSettings& settings, size_t target_pa
 }  // namespace
 
 PageWriter::PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
-                       ReplacedPageHandler on_replaced_page, std::function<void()> on_progress)
+                       VersionArchiver& archiver, ReplacedPageHandler on_replaced_page,
+                       std::function<void()> on_progress)
     : context_(context),
       cache_(cache),
+      archiver_(archiver),
       on_replaced_page_(std::move(on_replaced_page)),
       max_write_count_(compute_max_write_count(context.settings, get_target_page_count())),
       on_progress_(std::move(on_progress)),
@@ -204,8 +206,9 @@ void PageWriter::set_page_scn_limit(Scn limit) {
 
 void PageWriter::send_covered_writes() {
   for (auto write = writes_.begin(); write != writes_.end() && !is_draining_; ++write) {
-    if (write->is_in_flight || write->is_reading_replaced_pages || write->newest_scn > page_scn_limit_)
-      continue;
+    if (write->is_in_flight || write->is_reading_replaced_pages) continue;
+    if (!write->archive_sequence) write->archive_sequence = archiver_.get_end_sequence();
+    if (archiver_.request_copy(*write->archive_sequence) || write->newest_scn > page_scn_limit_) continue;
     write->is_in_flight = true;
     storage_.send_request(
         write->request, context_.settings.storage_timeout,

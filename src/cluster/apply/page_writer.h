@@ -7,6 +7,7 @@
 
 #include "cluster/apply/page_cache.h"
 #include "cluster/apply/shard_protocol.h"
+#include "cluster/apply/version_archiver.h"
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard {
@@ -22,7 +23,7 @@ class PageWriter {
   using ReplacedPageHandler = std::function<void(const CachedPage& cached, const Page& stored)>;
 
   // `on_progress` runs after pages have become evictable or the timer has advanced the clock.
-  PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache,
+  PageWriter(EventLoop& loop, const ShardContext& context, PageCache& cache, VersionArchiver& archiver,
              ReplacedPageHandler on_replaced_page, std::function<void()> on_progress);
 
   // False: the cache has no room for another unwritten page.
@@ -46,6 +47,8 @@ class PageWriter {
   void start_timer();
   // The durable Checkpoint::page_scn_limit. Copies of newer pages are held until it covers them.
   void set_page_scn_limit(Scn limit);
+  // Sends the copies that wait neither for that limit nor for the archiver.
+  void send_covered_writes();
   // The first change that is not in the data files, of the pages that are or were last in `state`; kMaxScn if
   // there is none.
   [[nodiscard]] Scn get_first_unwritten_scn(DirtyState state) const;
@@ -66,6 +69,7 @@ class PageWriter {
     std::vector<CachedPage*> pages;
     Scn first_dirty_scn = kMaxScn;
     Scn newest_scn;
+    std::optional<uint64_t> archive_sequence;  // Follows the versions that this write replaces.
     bool is_reading_replaced_pages = false;
     bool is_in_flight = false;
   };
@@ -81,12 +85,12 @@ class PageWriter {
   // Returns false if `pages` is empty.
   bool copy_pages(DirtyList& list, std::vector<CachedPage*> pages);
   void read_replaced_pages(PendingWrite& write);
-  void send_covered_writes();
   void finish_write(std::list<PendingWrite>::iterator write, const Result<EmptyResponse>& response);
   void report_if_drained();
 
   const ShardContext& context_;
   PageCache& cache_;
+  VersionArchiver& archiver_;
   ReplacedPageHandler on_replaced_page_;
   const size_t max_write_count_;  // Limits `writes_`.
   std::function<void()> on_progress_;

@@ -120,13 +120,15 @@ void RedoFeed::add_frames(StreamIndex stream, const SharedBytes& frames) {
   }
   loop_.announce_bulk_work(remaining.size());
   const RedoOffset start = merger_.get_queue_end(stream).offset;
+  const uint64_t queued_size = merger_.get_queued_size(stream);
   const auto added = merger_.add_frames(stream, frames.get_slice(frames.size() - remaining.size()));
   if (!added) return record_error(stream, added.error());
   scan_frames(remaining);
   Source& source = sources_[stream];
   source.failure.clear();
   const double decay = std::min(kDensityWindowSize / source.recent_stored_size, 1.0);
-  source.recent_size = source.recent_size * decay + static_cast<double>(remaining.size());
+  source.recent_size =
+      source.recent_size * decay + static_cast<double>(merger_.get_queued_size(stream) - queued_size);
   source.recent_stored_size = source.recent_stored_size * decay +
                               static_cast<double>(merger_.get_queue_end(stream).offset.value - start.value);
 }

@@ -1,5 +1,7 @@
 #include "cluster/apply/redo_merger.h"
 
+#include "common/redo/record_compression.h"
+
 namespace redoguard {
 namespace {
 
@@ -10,14 +12,14 @@ Scn get_first_scn(ByteSpan records) {
   return load_unaligned<Scn>(records.data() + offsetof(RecordHeader, scn));
 }
 
-Result<> validate_frame_content(const Frame& frame, Scn previous_scn) {
-  if (auto valid = validate_records(frame.records); !valid) return valid;
-  for (ByteSpan records = frame.records; !records.empty();) {
+Result<> validate_frame_content(ByteSpan records, Scn previous_scn, Scn last_scn) {
+  if (auto valid = validate_records(records); !valid) return valid;
+  while (!records.empty()) {
     const Scn scn = take_record(records).header.scn;
-    if (scn <= previous_scn || scn > frame.header.last_scn) {
+    if (scn <= previous_scn || scn > last_scn) {
       return make_error(ErrorCode::kCorruption,
                         "redo record outside the SCN range of its frame: scn={} previous_scn={} last_scn={}",
-                        scn, previous_scn, frame.header.last_scn);
+                        scn, previous_scn, last_scn);
     }
   }
   return {};
@@ -43,6 +45,7 @@ Result<> RedoMerger::add_frames(StreamIndex stream, SharedBytes frames) {
                                    FrameLayout::kWithoutValues);
   if (!end) return tl::unexpected(end.error());
   Scn previous_scn = queue.end.scn;
+  std::vector<QueuedFrame> added_frames;
   for (ByteSpan remaining = frames.get_span(); !remaining.empty();) {
     const Frame frame = take_frame(remaining, FrameLayout::kWithoutValues);
     if (frame.header.epoch > configuration_.epoch) {
@@ -50,35 +53,37 @@ Result<> RedoMerger::add_frames(StreamIndex stream, SharedBytes frames) {
                         "frame of a later epoch: thread={} offset={} frame_epoch={} epoch={}", stream + 1,
                         frame.header.offset, frame.header.epoch, configuration_.epoch);
     }
-    if (auto valid = validate_frame_content(frame, previous_scn); !valid) {
+    Result<SharedBytes> records = extract_records(frame, frames);
+    if (!records) return tl::unexpected(records.error());
+    if (auto valid = validate_frame_content(records->get_span(), previous_scn, frame.header.last_scn);
+        !valid) {
       return make_error(ErrorCode::kCorruption, "{} thread={} offset={}", valid.error().message, stream + 1,
                         frame.header.offset);
     }
     previous_scn = frame.header.last_scn;
+    added_frames.push_back({frame.header, std::move(*records)});
   }
   queue.end = *end;
-  queue.queued_size += frames.size();
-  queue.buffers.push_back(std::move(frames));
+  for (QueuedFrame& frame : added_frames) {
+    queue.queued_size += frame.get_size();
+    queue.later_frames.push_back(std::move(frame));
+  }
   return {};
 }
 
 bool RedoMerger::seek_record(StreamQueue& queue, Scn limit_scn) const {
   while (queue.records.empty()) {
     if (queue.frame) {
-      if (queue.frame->last_scn > limit_scn) return false;
-      queue.merged = queue.frame->get_end_position();
-      queue.queued_size -= queue.frame->get_frame_size(FrameLayout::kWithoutValues);
+      if (queue.frame->header.last_scn > limit_scn) return false;
+      queue.merged = queue.frame->header.get_end_position();
+      queue.queued_size -= queue.frame->get_size();
       queue.frame.reset();
-      if (queue.later_frames.empty()) queue.buffers.pop_front();
     }
-    if (queue.later_frames.empty()) {
-      if (queue.buffers.empty()) return false;
-      queue.later_frames = queue.buffers.front().get_span();
-    }
-    const Frame frame = take_frame(queue.later_frames, FrameLayout::kWithoutValues);
-    queue.frame = frame.header;
-    queue.records = frame.records;
-    queue.cut = configuration_.find_cut(frame.header.epoch);
+    if (queue.later_frames.empty()) return false;
+    queue.frame = std::move(queue.later_frames.front());
+    queue.later_frames.pop_front();
+    queue.records = queue.frame->records.get_span();
+    queue.cut = configuration_.find_cut(queue.frame->header.epoch);
     while (!queue.records.empty() && get_first_scn(queue.records) <= skipped_scn_) take_record(queue.records);
   }
   return true;
@@ -103,10 +108,10 @@ std::optional<MergedRecord> RedoMerger::take_next_record(Scn limit_scn) {
     __builtin_prefetch(&next_bytes[offset]);
   return MergedRecord{.bytes = {start, header.size},
                       .scn = header.scn,
-                      .stream = next_queue->frame->stream,
+                      .stream = next_queue->frame->header.stream,
                       .is_void = next_queue->cut != nullptr && !next_queue->cut->is_record_kept(header),
-                      .frame = &*next_queue->frame,
-                      .buffer = &next_queue->buffers.front()};
+                      .frame = &next_queue->frame->header,
+                      .buffer = &next_queue->frame->records};
 }
 
 Scn RedoMerger::get_watermark() const {

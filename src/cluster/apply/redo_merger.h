@@ -45,13 +45,20 @@ class RedoMerger {
   [[nodiscard]] uint64_t get_queued_size(StreamIndex stream) const { return streams_[stream].queued_size; }
 
  private:
+  struct QueuedFrame {
+    FrameHeader header;
+    SharedBytes records;
+
+    [[nodiscard]] uint64_t get_size() const {
+      return header.get_frame_size(FrameLayout::kWithoutValues) - header.records_size + records.size();
+    }
+  };
   struct StreamQueue {
     StreamPosition merged;
     StreamPosition end;
     uint64_t queued_size = 0;
-    std::deque<SharedBytes> buffers;
-    ByteSpan later_frames;             // In buffers.front(), after `frame`.
-    std::optional<FrameHeader> frame;  // The frame that starts at `merged`.
+    std::deque<QueuedFrame> later_frames;
+    std::optional<QueuedFrame> frame;  // The frame that starts at `merged`.
     ByteSpan records;                  // The rest of `frame`.
     const EpochCut* cut = nullptr;     // Of the epoch of `frame`.
     bool is_finished = false;

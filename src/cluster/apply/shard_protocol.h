@@ -87,10 +87,11 @@ struct ShardContext {
   FencingToken token;
   DatabaseId database_id;
   StreamIndex stream_count = 0;
-  // The page_scn_limit of the checkpoint from which apply started. No earlier version is served.
+  // The page_scn_limit of the checkpoint from which apply started. No stored page is newer.
   Scn recovery_end_scn;
-  Scn handoff_scn;  // The end of the predecessor's handoff log, from which redo is merged.
-  Scn written_scn;  // The data files held every change up to it when apply started.
+  Scn epoch_start_scn;  // Of the epoch in which apply started.
+  Scn handoff_scn;      // The end of the predecessor's handoff log, from which redo is merged.
+  Scn written_scn;      // The data files held every change up to it when apply started.
   std::function<void()> on_batch_applied;
   std::function<void(std::shared_ptr<PageQuery>)> on_query_finished;
   std::function<void(Scn, bool is_urgent)> on_page_scn_limit_needed;

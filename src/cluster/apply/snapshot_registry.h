@@ -8,6 +8,8 @@ namespace redoguard {
 // period, because a promotion closes all subscriptions and must not end the reads.
 class SnapshotRegistry {
  public:
+  static constexpr Duration kGracePeriod = 10s;
+
   void set_snapshots(PeerId peer, std::vector<Scn> scns) { registrations_[peer] = {std::move(scns)}; }
 
   void handle_close(PeerId peer, TimePoint now) {
@@ -30,8 +32,6 @@ class SnapshotRegistry {
   }
 
  private:
-  static constexpr Duration kGracePeriod = 10s;
-
   struct Registration {
     std::vector<Scn> scns;
     TimePoint deadline = TimePoint::max();

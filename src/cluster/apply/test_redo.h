@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "common/redo/frame.h"
+#include "common/redo/record_compression.h"
 
 namespace redoguard {
 
@@ -40,10 +40,14 @@ inline SharedBytes make_test_frame(StreamIndex stream, StreamPosition& tail, Byt
                                    Epoch epoch = Epoch{1}, WallTime time = {}) {
   Bytes frame(sizeof(FrameHeader), '\0');
   frame += records;
-  tail = seal_frame(
-      frame,
-      {.database_id = kTestDatabaseId, .epoch = epoch, .last_scn = last_scn, .time = time, .stream = stream},
-      tail);
+  tail = seal_frame(frame,
+                    {.format_version = compress_records(frame),
+                     .database_id = kTestDatabaseId,
+                     .epoch = epoch,
+                     .last_scn = last_scn,
+                     .time = time,
+                     .stream = stream},
+                    tail);
   return SharedBytes(std::move(frame));
 }
 

@@ -27,6 +27,7 @@ class MemoryStorage {
     serve_request<WriteCheckpoint>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
+    serve_request<OpenVersions>(page_server_);
     serve_request<WriteVersions>(page_server_);
     serve_request<ReadVersions>(page_server_);
     serve_request<RemoveVersions>(page_server_);
@@ -60,6 +61,7 @@ class MemoryStorage {
   Checkpoint checkpoint;
   std::map<PageId, Page> pages;
   std::map<uint32_t, std::map<uint32_t, Page>> version_files;  // By file index and slot.
+  std::map<uint32_t, Bytes> version_lists;                     // By file index.
   // If false, page requests share no state with the others.
   bool checks_page_writes = true;
   std::atomic<uint64_t> written_size = 0;  // Of pages and of the lines that are copied against tearing.
@@ -140,8 +142,16 @@ class MemoryStorage {
     return handoff_log.read_changes(request);
   }
 
+  Result<VersionList> execute_request(const OpenVersions& request) {
+    return VersionList{SharedBytes(Bytes(version_lists[request.file_index]))};
+  }
+
   Result<EmptyResponse> execute_request(const WriteVersions& request) {
+    Bytes& list = version_lists[request.file_index];
     for (size_t index = 0; index < request.slots.size(); ++index) {
+      const size_t offset = request.slots[index] * sizeof(VersionRange);
+      list.resize(std::max(list.size(), offset + sizeof(VersionRange)));
+      store_unaligned(&list[offset], request.ranges[index]);
       version_files[request.file_index][request.slots[index]] =
           load_unaligned<Page>(request.pages.data() + index * kPageSize);
     }
@@ -157,6 +167,7 @@ class MemoryStorage {
 
   Result<EmptyResponse> execute_request(const RemoveVersions& request) {
     version_files.erase(request.file_index);
+    version_lists.erase(request.file_index);
     return EmptyResponse{};
   }
 

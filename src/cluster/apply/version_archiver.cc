@@ -4,37 +4,58 @@
 
 #include <numeric>
 
+#include "cluster/apply/snapshot_registry.h"
+
 namespace redoguard {
 namespace {
 
 constexpr size_t kStepPageCount = 32;
-// Steps are a tick apart, and follow each other at once when the queue has outlasted this fraction of the
-// history.
+// Steps are a tick apart. They follow each other at once when a page write waits, or the queue has outlasted
+// this fraction of the history.
 constexpr uint64_t kUrgentHistoryDivisor = 8;
 constexpr size_t kUrgentStepPageCount = 256;
+constexpr uint64_t kMaxAwaitedPageCount = 4 * kUrgentStepPageCount;
 
 }  // namespace
 
 VersionArchiver::VersionArchiver(EventLoop& loop, const ShardContext& context, const PageCache& cache,
                                  const VersionHistory& history, VersionStore& store,
-                                 QueryHandler submit_query)
-    : context_(context),
+                                 QueryHandler submit_query, std::function<void()> on_progress)
+    : loop_(loop),
+      context_(context),
       cache_(cache),
       history_(history),
       store_(store),
       submit_query_(std::move(submit_query)),
+      on_progress_(std::move(on_progress)),
       marks_{{history.get_end_position()}},
-      timer_(loop.create_timer([this] { run_step(); })) {}
+      timer_(loop.create_timer([this] { run_step(); })),
+      inheritance_timer_(loop.create_timer([this] {
+        has_unneeded_versions_ = true;
+        schedule_step();
+      })) {
+  inheritance_timer_->start_after(SnapshotRegistry::kGracePeriod);
+}
 
-void VersionArchiver::set_snapshots(std::vector<Scn> snapshot_scns) {
-  snapshot_scns_ = std::move(snapshot_scns);
+void VersionArchiver::set_snapshots(const std::vector<Scn>& snapshot_scns) {
+  absl::erase_if(snapshots_,
+                 [&](const auto& entry) { return !std::ranges::binary_search(snapshot_scns, entry.first); });
+  for (const Scn scn : snapshot_scns) snapshots_.try_emplace(scn, loop_.get_time());
   schedule_step();
+}
+
+bool VersionArchiver::request_copy(uint64_t sequence) {
+  if (sequence <= copied_sequence_ || sequence > copied_sequence_ + kMaxAwaitedPageCount || has_write_failed_)
+    return false;
+  requested_sequence_ = std::max(requested_sequence_, sequence);
+  timer_->start_after(0s);
+  return true;
 }
 
 void VersionArchiver::add_mark() {
   marks_.push_back({history_.get_end_position(), newest_scn_});
   if (marks_.size() > kMarkCount) marks_.pop_front();
-  if (!snapshot_scns_.empty()) schedule_step();
+  if (!snapshots_.empty()) schedule_step();
 }
 
 void VersionArchiver::enqueue_if_needed(PageId page_id, Scn previous_scn, Scn scn) {
@@ -45,7 +66,10 @@ void VersionArchiver::enqueue_if_needed(PageId page_id, Scn previous_scn, Scn sc
 void VersionArchiver::enqueue_version(const PageAsOf& key) {
   if (queue_.empty()) queue_start_ = history_.get_end_position();
   // A longer queue could not fit into the store.
-  if (queue_.size() < context_.settings.version_store_size / kPageSize) queue_.push_back(key);
+  if (queue_.size() < context_.settings.version_store_size / kPageSize) {
+    queue_.push_back(key);
+    ++end_sequence_;
+  }
   schedule_step();
 }
 
@@ -55,10 +79,12 @@ void VersionArchiver::schedule_step() {
 
 void VersionArchiver::run_step() {
   if (is_copying_) return;
+  if (!store_.is_open()) return schedule_step();
   update_archived_snapshots();
   if (!queue_.empty() && store_.get_free_slot_count() == 0) abandon_oldest_snapshot();
   if (archived_scns_.empty()) queue_ = {};
-  const bool is_urgent = history_.get_size_after(queue_start_) >= history_.get_size() / kUrgentHistoryDivisor;
+  const bool is_urgent = requested_sequence_ > copied_sequence_ ||
+                         history_.get_size_after(queue_start_) >= history_.get_size() / kUrgentHistoryDivisor;
   const size_t max_count =
       std::min(is_urgent ? kUrgentStepPageCount : kStepPageCount, store_.get_free_slot_count());
   const auto query = std::make_shared<PageQuery>();
@@ -66,7 +92,7 @@ void VersionArchiver::run_step() {
     if (!store_.has_version(queue_.front())) query->requests.push_back(queue_.front());
   }
   if (!queue_.empty()) schedule_step();
-  if (query->requests.empty()) return;
+  if (query->requests.empty()) return finish_write({}, {});
   is_copying_ = true;
   query->kind = QueryKind::kArchivedPages;
   query->allocate_results();
@@ -84,26 +110,46 @@ void VersionArchiver::run_step() {
 
 void VersionArchiver::finish_write(const std::vector<PageAsOf>& keys, const Result<>& result) {
   is_copying_ = false;
-  schedule_step();
-  if (result) return;
-  queue_.insert(queue_.begin(), keys.begin(), keys.end());
-  if (result.error().code == ErrorCode::kDiskFull) abandon_oldest_snapshot();
+  has_write_failed_ = !result;
+  if (!keys.empty()) schedule_step();
+  if (!result) {
+    queue_.insert(queue_.begin(), keys.begin(), keys.end());
+    if (result.error().code == ErrorCode::kDiskFull) abandon_oldest_snapshot();
+  }
+  const bool is_awaited = requested_sequence_ > copied_sequence_;
+  copied_sequence_ = end_sequence_ - queue_.size();
+  if (is_awaited) on_progress_();
 }
 
 void VersionArchiver::update_archived_snapshots() {
-  if (std::erase_if(archived_scns_,
-                    [this](Scn scn) { return !std::ranges::binary_search(snapshot_scns_, scn); }) != 0)
-    store_.retain_versions(archived_scns_);
-  for (const Scn scn : snapshot_scns_) {
+  if (std::erase_if(archived_scns_, [this](Scn scn) { return !snapshots_.contains(scn); }) != 0)
+    has_unneeded_versions_ = true;
+  if (has_unneeded_versions_) release_versions();
+  for (const auto& [scn, registration_time] : snapshots_) {
     if (scn < first_kept_scn_ || std::ranges::binary_search(archived_scns_, scn)) continue;
     const auto next_mark = std::ranges::upper_bound(marks_, scn, {}, &Mark::scn);
     const HistoryPosition position =
         next_mark == marks_.begin() ? HistoryPosition{} : std::prev(next_mark)->position;
-    if (history_.get_size_after(position) < history_.get_size() / 2) return;
     // One per step, because it visits every cached page.
-    start_archiving(scn, position);
+    if (is_archiving_due(scn, position)) start_archiving(scn, position);
     return schedule_step();
   }
+}
+
+bool VersionArchiver::is_archiving_due(Scn snapshot_scn, HistoryPosition position) const {
+  const bool is_inherited = snapshot_scn < context_.recovery_end_scn;
+  return is_inherited || history_.get_size_after(position) >= history_.get_size() / 2 ||
+         loop_.get_time() - snapshots_.at(snapshot_scn) >= context_.settings.long_snapshot_age;
+}
+
+// Inherited versions may belong to a snapshot that is not archived yet.
+void VersionArchiver::release_versions() {
+  has_unneeded_versions_ = false;
+  std::vector<Scn> kept_scns;
+  for (const auto& [scn, registration_time] : snapshots_) {
+    if (scn >= first_kept_scn_) kept_scns.push_back(scn);
+  }
+  store_.retain_versions(kept_scns);
 }
 
 void VersionArchiver::start_archiving(Scn snapshot_scn, HistoryPosition position) {
@@ -123,7 +169,7 @@ void VersionArchiver::abandon_oldest_snapshot() {
                archived_scns_.front(), context_.settings.version_store_size);
   first_kept_scn_ = {archived_scns_.front().value + 1};
   archived_scns_.erase(archived_scns_.begin());
-  store_.retain_versions(archived_scns_);
+  release_versions();
 }
 
 }  // namespace redoguard

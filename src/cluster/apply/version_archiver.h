@@ -6,17 +6,19 @@
 namespace redoguard {
 
 // Copies the page versions that registered snapshots need from one shard's history to its VersionStore. It
-// starts for a snapshot when half of the history is newer than it, so shorter reads cost nothing. Apply never
-// waits for it: a version that expires before it is copied fails the read that needs it.
+// starts for a snapshot after `long_snapshot_age`, or when half of the history is newer, so shorter reads
+// cost nothing. Apply does not wait for it: a version that expires before it is copied fails the read that
+// needs it.
 class VersionArchiver {
  public:
   using QueryHandler = std::function<void(std::shared_ptr<PageQuery>, std::vector<uint32_t> indexes)>;
 
   VersionArchiver(EventLoop& loop, const ShardContext& context, const PageCache& cache,
-                  const VersionHistory& history, VersionStore& store, QueryHandler submit_query);
+                  const VersionHistory& history, VersionStore& store, QueryHandler submit_query,
+                  std::function<void()> on_progress);
 
   // `snapshot_scns` ascend.
-  void set_snapshots(std::vector<Scn> snapshot_scns);
+  void set_snapshots(const std::vector<Scn>& snapshot_scns);
   // Call when the history has received the version `previous_scn` of a page, which the record `scn` replaces.
   void record_change(PageId page_id, Scn previous_scn, Scn scn) {
     newest_scn_ = std::max(newest_scn_, scn);
@@ -24,6 +26,13 @@ class VersionArchiver {
     if (!archived_scns_.empty() && previous_scn <= archived_scns_.back())
       enqueue_if_needed(page_id, previous_scn, scn);
   }
+
+  // Follows all versions that are queued now.
+  [[nodiscard]] uint64_t get_end_sequence() const { return end_sequence_; }
+  // Whether a page write should wait for the versions before `sequence`, which a successor could not rebuild
+  // after that write. If so, they are copied without delay, and `on_progress` follows. A long queue and a
+  // failing disk delay no write.
+  bool request_copy(uint64_t sequence);
 
  private:
   static constexpr size_t kMarkCount = 32;
@@ -34,6 +43,8 @@ class VersionArchiver {
     Scn scn;
   };
 
+  [[nodiscard]] bool is_archiving_due(Scn snapshot_scn, HistoryPosition position) const;
+  void release_versions();
   void add_mark();
   void enqueue_if_needed(PageId page_id, Scn previous_scn, Scn scn);
   void enqueue_version(const PageAsOf& key);
@@ -44,20 +55,28 @@ class VersionArchiver {
   void abandon_oldest_snapshot();
   void finish_write(const std::vector<PageAsOf>& keys, const Result<>& result);
 
+  EventLoop& loop_;
   const ShardContext& context_;
   const PageCache& cache_;
   const VersionHistory& history_;
   VersionStore& store_;
   QueryHandler submit_query_;
+  std::function<void()> on_progress_;
   std::deque<Mark> marks_;
   Scn newest_scn_;
-  std::vector<Scn> snapshot_scns_;
-  std::vector<Scn> archived_scns_;  // Ascending; the snapshots whose versions are copied.
-  Scn first_kept_scn_;              // Earlier snapshots were abandoned for lack of space.
+  absl::btree_map<Scn, TimePoint> snapshots_;  // With the times of their registration.
+  std::vector<Scn> archived_scns_;             // Ascending; the snapshots whose versions are copied.
+  Scn first_kept_scn_;                         // Earlier snapshots were abandoned for lack of space.
   std::deque<PageAsOf> queue_;
   HistoryPosition queue_start_;  // The end of the history when the queue was last empty.
+  uint64_t end_sequence_ = 0;    // The number of versions that were ever queued.
+  uint64_t copied_sequence_ = 0;
+  uint64_t requested_sequence_ = 0;
   bool is_copying_ = false;
+  bool has_write_failed_ = false;
+  bool has_unneeded_versions_ = false;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> inheritance_timer_;  // Runs until the predecessor's readers have registered again.
 };
 
 }  // namespace redoguard

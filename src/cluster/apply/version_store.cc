@@ -7,7 +7,34 @@ VersionStore::VersionStore(EventLoop& loop, const ShardContext& context, uint32_
       file_index_(worker_index),
       capacity_(std::min<uint64_t>(
           context.settings.version_store_size / context.settings.worker_count / kPageSize, UINT32_MAX)),
-      storage_(loop, context.get_page_storage_address()) {}
+      storage_(loop, context.get_page_storage_address()) {
+  storage_.send_request(OpenVersions{context.token, file_index_, context.settings.worker_count},
+                        context.settings.storage_timeout, [this, &loop](const Result<VersionList>& list) {
+                          // Indexing a version takes about as long as copying this many times its range.
+                          constexpr uint64_t kIndexCostFactor = 16;
+                          if (list) {
+                            loop.announce_bulk_work(kIndexCostFactor * list->ranges.size());
+                            inherit_versions(list->ranges.get_span());
+                          }
+                          is_open_ = true;
+                          for (auto& [key, callback] : std::exchange(deferred_reads_, {}))
+                            read_version(key, std::move(callback));
+                          send_reads();
+                        });
+}
+
+void VersionStore::inherit_versions(ByteSpan ranges) {
+  for (; ranges.size() >= sizeof(VersionRange); ranges.remove_prefix(sizeof(VersionRange)), ++slot_count_) {
+    const auto range = load_unaligned<VersionRange>(ranges.data());
+    // A cut may have voided a change of an earlier epoch, and may yet void one after recovery_end_scn.
+    const bool is_inherited =
+        range.next_change_scn > context_.epoch_start_scn &&
+        range.next_change_scn <= context_.recovery_end_scn &&
+        versions_.try_emplace({range.page_id, range.scn}, Location{range.next_change_scn, slot_count_})
+            .second;
+    if (!is_inherited) free_slots_.insert(slot_count_);
+  }
+}
 
 const VersionStore::Index::value_type* VersionStore::find_version(const PageAsOf& key) const {
   const auto next = versions_.upper_bound(key);
@@ -32,6 +59,7 @@ void VersionStore::write_versions(const PageQuery& query, std::function<void(con
     Page& page = query.pages[request.slots.size()] = query.pages[index];
     seal_page(page, context_.database_id, version.page_id);
     written[version] = {description.next_change_scn, request.slots.emplace_back(allocate_slot())};
+    request.ranges.push_back({version.page_id, version.scn, description.next_change_scn});
   }
   if (written.empty()) return callback({});
   request.pages = share_pages(query.pages, request.slots.size());
@@ -62,6 +90,10 @@ void VersionStore::retain_versions(const std::vector<Scn>& snapshot_scns) {
 }
 
 void VersionStore::read_version(const PageAsOf& key, ReadCallback callback) {
+  if (!is_open_) {
+    deferred_reads_.emplace_back(key, std::move(callback));
+    return;
+  }
   const Index::value_type* entry = find_version(key);
   if (entry == nullptr) return callback(nullptr, {});
   unsent_reads_.push_back({entry->first, entry->second, std::move(callback)});

@@ -7,7 +7,8 @@
 
 namespace redoguard {
 
-// One shard's old page versions on the site's disk, and their index in memory.
+// One shard's old page versions on the site's disk, and their index in memory. It starts with the versions
+// that the predecessor stored.
 class VersionStore {
  public:
   // `image` is nullptr unless the version is stored and valid.
@@ -15,8 +16,12 @@ class VersionStore {
 
   VersionStore(EventLoop& loop, const ShardContext& context, uint32_t worker_index);
 
+  // Until then, only reads may be started.
+  [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] bool has_version(const PageAsOf& key) const { return find_version(key) != nullptr; }
-  [[nodiscard]] size_t get_free_slot_count() const { return capacity_ - versions_.size(); }
+  [[nodiscard]] size_t get_free_slot_count() const {
+    return capacity_ - std::min(capacity_, versions_.size());
+  }
   // Stores the results of `query` that are neither errors, current versions nor unused pages. They must not
   // be stored yet, and fit into the free slots. No other write may be in flight. `callback` may run inside
   // the call.
@@ -41,6 +46,7 @@ class VersionStore {
 
   [[nodiscard]] const Index::value_type* find_version(const PageAsOf& key) const;
   uint32_t allocate_slot();
+  void inherit_versions(ByteSpan ranges);
 
   const ShardContext& context_;
   const uint32_t file_index_;
@@ -50,6 +56,8 @@ class VersionStore {
   uint32_t slot_count_ = 0;
   absl::btree_set<uint32_t> free_slots_;  // Below `slot_count_`.
   std::vector<PendingRead> unsent_reads_;
+  bool is_open_ = false;
+  std::vector<std::pair<PageAsOf, ReadCallback>> deferred_reads_;  // Until the store is open.
 };
 
 }  // namespace redoguard

@@ -87,7 +87,8 @@ class Agent::Implementation {
                         lease_holder_.get_deadline(),
                         drain_controller_.is_draining(),
                         has_stalled_loop(),
-                        observer_.get_left_fork_count()};
+                        observer_.get_left_fork_count(),
+                        observer_.get_stored_barrier_term()};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();

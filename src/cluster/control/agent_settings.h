@@ -33,6 +33,8 @@ struct AgentSettings {
   bool is_automatic_failover_enabled = true;
   // Maximum availability stops waiting for a synchronous standby that has protected nothing for this long.
   Duration downgrade_timeout = failure_timing::kDowngradeTimeout;
+  // An old primary becomes the synchronous standby again after it has been current for this long.
+  Duration standby_stability_duration = 5s;
   // The primary cancels a switchover or promotion that has made no progress for this long.
   Duration switchover_timeout = 5000ms;
   // The record keeps this many epochs. With 8 streams they nearly fill a site record.

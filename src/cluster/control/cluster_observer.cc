@@ -26,8 +26,8 @@ ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identi
 }
 
 Task<> ClusterObserver::poll_peer(std::string site) {
-  Alarm& alarm = poll_alarms_.try_emplace(site, loop_).first->second;
-  co_await alarm.wait_for(Duration::zero());
+  InterruptibleTimer& timer = poll_timers_.try_emplace(site, loop_).first->second;
+  co_await timer.wait_for(Duration::zero());
   while (true) {
     const TimePoint start_time = loop_.get_time();
     Result<SiteStatus> status = co_await clients_.fetch_site_status(site, settings_.peer_timeout);
@@ -41,13 +41,13 @@ Task<> ClusterObserver::poll_peer(std::string site) {
     offer_peer_records();
     // Only a coordinator acts on the statuses. Other agents poll often enough for are_peers_current.
     const Duration relaxed_delay = start_time + settings_.peer_timeout / 2 - loop_.get_time();
-    co_await alarm.wait_for(std::max(settings_.peer_poll_interval, is_coordinator_ ? 0ns : relaxed_delay));
+    co_await timer.wait_for(std::max(settings_.peer_poll_interval, is_coordinator_ ? 0ns : relaxed_delay));
   }
 }
 
 void ClusterObserver::set_coordinator(bool is_coordinator) {
   if (std::exchange(is_coordinator_, is_coordinator) || !is_coordinator) return;
-  for (auto& [site, alarm] : poll_alarms_) alarm.notify_waiter();
+  for (auto& [site, timer] : poll_timers_) timer.notify_waiter();
 }
 
 void ClusterObserver::offer_peer_records() {
@@ -74,6 +74,7 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
     newest_record_.reset();
   }
   const Result<SiteControlState> control = decode_control_state(site_record);
+  stored_barrier_term_ = control ? control->verified_term : 0;
   if (control && !control->epoch_ids.empty()) {
     if (storage_epoch_id_ != 0 && std::ranges::count(control->epoch_ids, storage_epoch_id_) == 0)
       ++left_fork_count_;

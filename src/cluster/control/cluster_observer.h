@@ -54,6 +54,7 @@ class ClusterObserver {
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] uint64_t get_storage_epoch_id() const { return storage_epoch_id_; }
+  [[nodiscard]] uint64_t get_stored_barrier_term() const { return stored_barrier_term_; }
   [[nodiscard]] uint64_t get_left_fork_count() const { return left_fork_count_; }
   // The records, in the store or last seen on another site, that the newest one does not include.
   [[nodiscard]] std::vector<ClusterRecord> list_forks() const;
@@ -93,6 +94,7 @@ class ClusterObserver {
   Bytes own_control_state_;
   uint64_t left_fork_count_ = 0;
   uint64_t storage_epoch_id_ = 0;
+  uint64_t stored_barrier_term_ = 0;
   bool is_own_site_open_primary_ = false;
   std::optional<ClusterRecord> newest_record_;
   StoreSnapshot snapshot_;
@@ -105,7 +107,7 @@ class ClusterObserver {
   std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.
   std::map<std::string, Peer> peers_;
   bool is_coordinator_ = false;
-  std::map<std::string, Alarm> poll_alarms_;
+  std::map<std::string, InterruptibleTimer> poll_timers_;
   RpcPool clients_;
   TaskScope tasks_;
 };

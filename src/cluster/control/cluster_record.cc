@@ -7,7 +7,7 @@
 namespace redoguard {
 namespace {
 
-constexpr uint32_t kControlFormatVersion = 2;
+constexpr uint32_t kControlFormatVersion = 3;
 constexpr size_t kTrailerSize = 2 * sizeof(uint32_t);
 
 struct ClusterRecordVersion1 {
@@ -35,6 +35,23 @@ struct SiteControlStateVersion1 {
   std::optional<CopyProgressVersion1> copy;
 };
 
+struct ClusterRecordVersion2 {
+  ClusterRecordVersion1 version_1_fields;
+  std::vector<RecordId> lineage;
+  std::vector<RecordId> superseded_ids;
+  std::vector<ReplacedStandby> replaced_standbys;
+  bool is_standby_provisional = false;
+  std::vector<LossStart> unreported_losses;
+};
+
+struct SiteControlStateVersion2 {
+  std::optional<ClusterRecordVersion2> newest_record;
+  std::vector<uint64_t> epoch_ids;
+  uint64_t verified_term = 0;
+  uint64_t exported_epoch_id = 0;
+  std::optional<CopyProgress> copy;
+};
+
 ClusterRecord migrate_value(const ClusterRecordVersion1& record) {
   return {record.configuration, record.is_initialized, record.is_detached, record.promotion, record.history};
 }
@@ -50,9 +67,24 @@ SiteControlState migrate_value(const SiteControlStateVersion1& state) {
           state.copy ? std::optional(migrate_value(*state.copy)) : std::nullopt};
 }
 
+ClusterRecord migrate_value(const ClusterRecordVersion2& stored) {
+  ClusterRecord record = migrate_value(stored.version_1_fields);
+  record.lineage = stored.lineage;
+  record.superseded_ids = stored.superseded_ids;
+  record.replaced_standbys = stored.replaced_standbys;
+  record.is_standby_provisional = stored.is_standby_provisional;
+  record.unreported_losses = stored.unreported_losses;
+  return record;
+}
+
+SiteControlState migrate_value(const SiteControlStateVersion2& state) {
+  return {state.newest_record ? std::optional(migrate_value(*state.newest_record)) : std::nullopt,
+          state.epoch_ids, state.verified_term, state.exported_epoch_id, state.copy};
+}
+
 WriteLease migrate_value(const WriteLease& lease) { return lease; }
 
-template <typename T, typename Version1>
+template <typename T, typename Version1, typename Version2>
 Result<T> decode_control_value(ByteSpan sealed) {
   if (sealed.size() < kTrailerSize ||
       compute_crc32c(sealed.substr(0, sealed.size() - sizeof(uint32_t))) !=
@@ -62,9 +94,9 @@ Result<T> decode_control_value(ByteSpan sealed) {
   const ByteSpan body = sealed.substr(0, sealed.size() - kTrailerSize);
   const auto format_version = load_unaligned<uint32_t>(sealed.data() + body.size());
   if (format_version == kControlFormatVersion) return decode_value<T>(body);
-  if (format_version == 1) {
-    return decode_value<Version1>(body).map([](const Version1& value) { return migrate_value(value); });
-  }
+  const auto migrate_decoded_value = [](const auto& value) { return migrate_value(value); };
+  if (format_version == 2) return decode_value<Version2>(body).map(migrate_decoded_value);
+  if (format_version == 1) return decode_value<Version1>(body).map(migrate_decoded_value);
   return make_error(ErrorCode::kCorruption, "control value has format_version={}; expected 1 to {}",
                     format_version, kControlFormatVersion);
 }
@@ -122,7 +154,8 @@ bool is_record_valid(const ClusterRecord& record) {
 }
 
 Result<ClusterRecord> decode_cluster_record(ByteSpan sealed) {
-  Result<ClusterRecord> record = decode_control_value<ClusterRecord, ClusterRecordVersion1>(sealed);
+  Result<ClusterRecord> record =
+      decode_control_value<ClusterRecord, ClusterRecordVersion1, ClusterRecordVersion2>(sealed);
   if (record && !is_record_valid(*record)) {
     return make_error(ErrorCode::kCorruption, "inconsistent configuration record: version={}",
                       record->configuration.version);
@@ -131,11 +164,11 @@ Result<ClusterRecord> decode_cluster_record(ByteSpan sealed) {
 }
 
 Result<SiteControlState> decode_site_control_state(ByteSpan sealed) {
-  return decode_control_value<SiteControlState, SiteControlStateVersion1>(sealed);
+  return decode_control_value<SiteControlState, SiteControlStateVersion1, SiteControlStateVersion2>(sealed);
 }
 
 Result<WriteLease> decode_write_lease(ByteSpan sealed) {
-  return decode_control_value<WriteLease, WriteLease>(sealed);
+  return decode_control_value<WriteLease, WriteLease, WriteLease>(sealed);
 }
 
 void advance_version(const ClusterRecord& previous, ClusterRecord& next) {
@@ -146,10 +179,23 @@ void advance_version(const ClusterRecord& previous, ClusterRecord& next) {
       after.requires_standby() != before.requires_standby()) {
     after.protection_term = after.version;
   }
+  if (after.protection_term != before.protection_term) next.previous_protection_term = before.protection_term;
   update_replaced_standbys(before, next);
   if (next.lineage.empty()) next.lineage.push_back(previous.get_id());
   if (next.lineage.size() >= kMaxLineageLength) next.lineage.erase(next.lineage.begin());
   next.lineage.push_back({after.version, compute_crc32c(encode_value(next))});
+}
+
+void record_protection_change(const ClusterRecord& previous, ClusterRecord& next, WallTime time) {
+  const ClusterConfiguration& before = previous.configuration;
+  const ClusterConfiguration& after = next.configuration;
+  if (after.protection_mode == before.protection_mode && after.synchronous_site == before.synchronous_site &&
+      after.is_degraded == before.is_degraded) {
+    return;
+  }
+  std::vector<ProtectionChange>& changes = next.protection_changes;
+  if (changes.size() >= kMaxProtectionChangeCount) changes.erase(changes.begin());
+  changes.push_back({time, after.epoch, after.protection_mode, after.synchronous_site, after.is_degraded});
 }
 
 ClusterRecord cancel_role_change(ClusterRecord record) {

@@ -65,6 +65,17 @@ struct ReplacedStandby {
   uint64_t end_term = 0;  // The first protection term in which commits did not wait for it.
 };
 
+// The protection that holds from `time` on.
+struct ProtectionChange {
+  WallTime time{};
+  Epoch epoch;
+  ProtectionMode mode = ProtectionMode::kMaximumProtection;
+  std::string synchronous_site;
+  bool is_degraded = false;
+};
+
+inline constexpr size_t kMaxProtectionChangeCount = 100;
+
 // record_order.h orders records. Only stored records are passed between processes.
 struct ClusterRecord {
   ClusterConfiguration configuration;
@@ -80,9 +91,14 @@ struct ClusterRecord {
   std::vector<RecordId> lineage;
   std::vector<RecordId> superseded_ids;  // Of the newest forks that this history has ended.
   std::vector<ReplacedStandby> replaced_standbys;
-  // A failover chose the synchronous standby, which has not caught up since. The primary may choose again.
+  // The synchronous standby was chosen automatically and has not caught up since, so it may be replaced.
   bool is_standby_provisional = false;
   std::vector<LossStart> unreported_losses;  // Of the forks that the pending promotion has superseded.
+  uint64_t previous_protection_term = 0;
+  // The primary that a failover replaced. It becomes the synchronous standby once it is stable. Empty after
+  // that, and after the operator has chosen a standby.
+  std::string preferred_standby;
+  std::vector<ProtectionChange> protection_changes;  // The newest ones, for `redoguard history` only.
 
   [[nodiscard]] RecordId get_id() const {
     return lineage.empty() ? RecordId{configuration.version} : lineage.back();
@@ -131,6 +147,12 @@ struct CopyProgress {
   Scn deletion_scn;  // Of the source, after the copy.
 };
 
+// A primary has begun to copy frames from its synchronous standby, and has finished once it holds `target`.
+struct TailCopy {
+  ScnVector start;  // Where the site could be cut before the copy.
+  ScnVector target;
+};
+
 // The content of SiteRecord::control_state.
 struct SiteControlState {
   std::optional<ClusterRecord> newest_record;  // Possibly of an epoch that the site has not adopted.
@@ -138,6 +160,10 @@ struct SiteControlState {
   uint64_t verified_term = 0;                  // The last protection term whose barrier the site passed.
   uint64_t exported_epoch_id = 0;              // What the site must drop to follow this epoch was exported.
   std::optional<CopyProgress> copy;
+  std::optional<TailCopy> tail_copy;
+  // The file on the storage host with the transactions that the site last dropped, if it exported them
+  // itself.
+  std::string export_file;
 };
 
 inline constexpr const char* kRecordKey = "record";
@@ -161,6 +187,8 @@ template <typename T>
 // Gives `next`, a changed copy of `previous`, a version above both of theirs, its protection term, its
 // replaced standbys and its lineage.
 void advance_version(const ClusterRecord& previous, ClusterRecord& next);
+// Adds a ProtectionChange to `next` if its protection differs from that of `previous`.
+void record_protection_change(const ClusterRecord& previous, ClusterRecord& next, WallTime time);
 [[nodiscard]] ClusterRecord cancel_role_change(ClusterRecord record);
 // Reduces `cut` to what `limit` also keeps.
 void clamp_cut(EpochCut& cut, const EpochCut& limit);

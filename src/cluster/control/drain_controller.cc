@@ -13,10 +13,10 @@ constexpr Duration kMaxSampleGap = 1s;
 // A large transaction takes long on a healthy disk, so bytes beyond an ordinary append get extra time.
 constexpr uint64_t kOrdinaryAppendSize = 8 * kMebibyte;
 constexpr Duration kDurationPerMebibyte = 50ms;
-// The absence doubles while the slowness recurs within kMaxAbsence of rejoining.
-constexpr Duration kMinAbsence = 2s;
-constexpr Duration kMaxAbsence = 16s;
-constexpr Duration kPermanentAbsence = 24h * 365;
+// The delay before rejoining doubles while the slowness recurs within kMaxRejoinDelay of rejoining.
+constexpr Duration kMinRejoinDelay = 2s;
+constexpr Duration kMaxRejoinDelay = 16s;
+constexpr Duration kUnlimitedRejoinDelay = 24h * 365;
 
 }  // namespace
 
@@ -29,14 +29,14 @@ DrainController::DrainController(EventLoop& loop, const InstanceIdentity& identi
       member_(member),
       on_change_(std::move(on_change)),
       clients_(loop),
-      alarm_(loop) {
+      timer_(loop) {
   tasks_.start_task(run_monitor_loop());
 }
 
 void DrainController::leave_site(std::function<void()> callback) {
   if (has_left_) return callback();
   leave_callbacks_.push_back(std::move(callback));
-  alarm_.notify_waiter();
+  timer_.notify_waiter();
 }
 
 Future<Result<WriterStatus>> DrainController::request_writer_status(InstanceId instance) {
@@ -47,10 +47,10 @@ Future<Result<WriterStatus>> DrainController::request_writer_status(InstanceId i
 Task<> DrainController::run_monitor_loop() {
   std::optional<TimePoint> first_slow_time;
   TimePoint last_slow_time;
-  Duration absence{};
+  Duration rejoin_delay{};
   TimePoint rejoin_time;
   while (leave_callbacks_.empty()) {
-    co_await alarm_.wait_for(settings_.slow_append_threshold / 4);
+    co_await timer_.wait_for(settings_.slow_append_threshold / 4);
     const bool is_slow = co_await is_own_writer_slow();
     const TimePoint now = loop_.get_time();
     if (now - last_slow_time > kMaxSampleGap) first_slow_time.reset();
@@ -66,16 +66,17 @@ Task<> DrainController::run_monitor_loop() {
       continue;
     }
 
-    absence =
-        now - rejoin_time < kMaxAbsence ? std::clamp(2 * absence, kMinAbsence, kMaxAbsence) : kMinAbsence;
+    rejoin_delay = now - rejoin_time < kMaxRejoinDelay
+                       ? std::clamp(2 * rejoin_delay, kMinRejoinDelay, kMaxRejoinDelay)
+                       : kMinRejoinDelay;
     spdlog::warn("leaving the site for {} ms because only this instance's redo writes exceed {} ms",
-                 absence / 1ms, settings_.slow_append_threshold / 1ms);
-    co_await drain_instance(absence);
-    rejoin_time = loop_.get_time() + absence;
+                 rejoin_delay / 1ms, settings_.slow_append_threshold / 1ms);
+    co_await drain_instance(rejoin_delay);
+    rejoin_time = loop_.get_time() + rejoin_delay;
     first_slow_time.reset();
     is_draining_ = false;
   }
-  co_await drain_instance(kPermanentAbsence);
+  co_await drain_instance(kUnlimitedRejoinDelay);
   has_left_ = true;
   for (const auto& callback : std::exchange(leave_callbacks_, {})) callback();
 }
@@ -105,17 +106,17 @@ Task<bool> DrainController::are_peer_writers_fast() {
   co_return !requests.empty();
 }
 
-Task<> DrainController::drain_instance(Duration absence) {
+Task<> DrainController::drain_instance(Duration rejoin_delay) {
   is_draining_ = true;
   on_change_();
   const TimePoint deadline = loop_.get_time() + settings_.drain_timeout;
   while (loop_.get_time() < deadline) {
     const Result<WriterStatus> writer = co_await request_writer_status(identity_.instance);
     if (writer ? writer->is_idle : writer.error().code != ErrorCode::kTimeout) break;
-    co_await alarm_.wait_for(settings_.retry_interval / 4);
+    co_await timer_.wait_for(settings_.retry_interval / 4);
   }
   const Future<bool> departure;
-  member_.leave_site(loop_.get_time() + absence, [departure] { departure.set_value(true); });
+  member_.leave_site(loop_.get_time() + rejoin_delay, [departure] { departure.set_value(true); });
   co_await departure;
 }
 

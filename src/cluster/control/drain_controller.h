@@ -21,7 +21,7 @@ class DrainController {
   Task<> run_monitor_loop();
   Task<bool> is_own_writer_slow();
   Task<bool> are_peer_writers_fast();
-  Task<> drain_instance(Duration absence);
+  Task<> drain_instance(Duration rejoin_delay);
   Future<Result<WriterStatus>> request_writer_status(InstanceId instance);
 
   EventLoop& loop_;
@@ -33,7 +33,7 @@ class DrainController {
   bool has_left_ = false;
   std::vector<std::function<void()>> leave_callbacks_;
   RpcPool clients_;
-  Alarm alarm_;
+  InterruptibleTimer timer_;
   TaskScope tasks_;
 };
 

@@ -1,7 +1,9 @@
 #include "cluster/control/epoch_history.h"
 
+#include "cluster/control/early_shipping_rules.h"
 #include "cluster/control/standby_selection.h"
 #include "common/base/mutation.h"
+#include "common/protocol/stream_positions.h"
 
 namespace redoguard {
 namespace {
@@ -50,19 +52,30 @@ uint64_t select_start_scn(const ClusterRecord& record, const std::vector<SiteTop
 // the next epoch keeps the watermark below the end of an epoch that the site holds completely.
 Scn find_complete_scn(const SiteStatus& target) {
   Scn scn = target.get_watermark();
-  const auto has_reached = [](const StreamPosition& tail, const StreamPosition& end) {
-    return tail.offset >= end.offset;
-  };
   const std::vector<StreamPosition> tails = target.get_tails();
   for (const EpochCut& cut : target.get_configuration().cuts) {
-    if (std::ranges::equal(tails, cut.ends, has_reached)) scn = std::max(scn, cut.get_last_scn());
+    if (has_reached_offsets(tails, cut.ends)) scn = std::max(scn, cut.get_last_scn());
   }
   return scn;
 }
 
-LossStart get_loss_start(const EpochCut& cut) {
-  return {cut.kept.get_minimum(cut.ends.size()), std::ranges::min(cut.ends, {}, &StreamPosition::time).time};
+// What `target` holds of the ended epochs in which commits waited for it: as their primary, or as the
+// synchronous standby of a primary that has restarted. It may have the last copy of those commits, and they
+// can lie above its watermark. Any vector is a consistent cut, because dependency vectors are transitive.
+ScnVector find_acknowledged_vector(const ClusterRecord& record, const SiteStatus& target) {
+  const ClusterConfiguration& configuration = record.configuration;
+  const std::string& site = record.promotion->target;
+  const bool was_synchronous = configuration.restart_protected_scn && configuration.synchronous_site == site;
+  ScnVector acknowledged;
+  for (EpochCut cut : configuration.cuts) {
+    if (!was_synchronous && record.get_epoch(cut.epoch).promotion.target != site) continue;
+    clamp_cut(cut, {{}, target.get_tails(), target.get_durable_vector()});
+    acknowledged.merge_from(cut.kept);
+  }
+  return acknowledged;
 }
+
+LossStart get_loss_start(const EpochCut& cut) { return {get_kept_scn(cut), get_oldest_time(cut.ends)}; }
 
 // For an epoch of a forked site, of which only the cut is known.
 EpochRecord make_forked_epoch(const ClusterConfiguration& own, Epoch epoch) {
@@ -96,6 +109,14 @@ void abandon_epochs(ClusterRecord& record, const SiteStatus& target, const Epoch
   record.history = std::move(history);
 }
 
+// Whether `record` has superseded a record of the epoch of `own`, under which the site may have acknowledged
+// commits.
+bool has_superseded_fork(const ClusterRecord& record, const ClusterConfiguration& own) {
+  return std::ranges::any_of(record.superseded_ids, [&](RecordId id) {
+    return id.version / kEpochScnGap == own.version / kEpochScnGap;
+  });
+}
+
 }  // namespace
 
 Epoch find_last_common_epoch(const ClusterRecord& record, const SiteStatus& status) {
@@ -123,10 +144,13 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   Promotion& promotion = epoch.promotion;
   promotion.storage_start_id = target.storage.view.storage_start_id;
 
-  EpochCut cut{{}, target.get_tails(), target.get_durable_vector()};
+  EpochCut cut{{}, target.get_tails(), get_consistent_vector(record, promotion.target, statuses)};
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
     epoch.complete_scn = find_complete_scn(target);
     cut.kept = ScnVector::make_uniform(epoch.complete_scn, configuration.stream_count);
+    const ScnVector acknowledged = find_acknowledged_vector(record, target);
+    promotion.keeps_durable_vector |= !acknowledged.is_covered_by(cut.kept);
+    cut.kept.merge_from(acknowledged);
   }
   if (promotion.abandons_epochs) {
     const Epoch common_epoch = find_last_common_epoch(record, target);
@@ -161,9 +185,11 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   if (record.promotion->reason == PromotionReason::kSwitchover) {
     configuration.synchronous_site = record.configuration.primary_site;
     next.is_standby_provisional = false;
+    next.preferred_standby.clear();
   } else if (configuration.primary_site != record.configuration.primary_site) {
     configuration.synchronous_site = select_synchronous_site(next, sites, statuses);
     next.is_standby_provisional = true;
+    next.preferred_standby = record.configuration.primary_site;
     // Waiting for a site that cannot protect commits would only add the downgrade timeout to the takeover.
     configuration.is_degraded = configuration.protection_mode == ProtectionMode::kMaximumAvailability &&
                                 !check_standby_candidate(next, configuration.synchronous_site, statuses);
@@ -205,14 +231,13 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   FollowPlan plan{has_diverged ? *own_cut : *cut};
   if (cut != nullptr) clamp_cut(plan.limit, *cut);
   // Its applier would need the cuts of dropped epochs to tell which records are void.
-  if (std::min(status.storage.checkpoint.scn, plan.limit.kept.get_minimum(own.stream_count)) <
+  if (std::min(status.storage.checkpoint.scn, get_kept_scn(plan.limit)) <
       record.configuration.get_history_start_scn()) {
     return make_history_refusal(record, site);
   }
   // Storage cannot truncate a stream to an SCN below its checkpoint, even if the cut keeps every record.
   plan.needs_rewind = status.storage.checkpoint.page_scn_limit >
-                      std::min(plan.limit.kept.get_minimum(own.stream_count),
-                               std::ranges::min(plan.limit.ends, {}, &StreamPosition::scn).scn);
+                      std::min(get_kept_scn(plan.limit), get_lowest_scn(plan.limit.ends));
   if (has_diverged) {
     plan.restarts_applier = plan.needs_export = true;
     return plan;
@@ -231,19 +256,46 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   const bool drops_records = !status.get_durable_vector().is_covered_by(plan.limit.kept);
   // A standby applies only what the synchronous standby holds, so a lossless cut drops none of that.
   plan.restarts_applier = drops_records && (!is_lossless || own.primary_site == site);
-  // No client has heard of what a lossless cut drops, so commits do not wait for an operator to export it.
-  const bool is_needed_as_standby =
-      record.configuration.synchronous_site == site &&
-      record.configuration.protection_mode != ProtectionMode::kMaximumPerformance;
   plan.needs_export =
-      plan.restarts_applier &&
-      (!is_lossless || (first_missed.reason != PromotionReason::kSwitchover && !is_needed_as_standby));
+      plan.restarts_applier && (!is_lossless || first_missed.reason != PromotionReason::kSwitchover);
+  plan.is_export_automatic =
+      plan.needs_export && is_lossless && !plan.needs_rewind && !has_superseded_fork(record, own);
   return plan;
 }
 
 bool can_follow_unaided(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
   const Result<FollowPlan> plan = plan_following(record, site, status);
   return plan && !plan->needs_export && !plan->needs_rewind;
+}
+
+bool can_rejoin_automatically(const ClusterRecord& record, const std::string& site,
+                              const SiteStatus& status) {
+  if (status.is_empty() || status.is_in_epoch_of(record)) return false;
+  const Result<FollowPlan> plan = plan_following(record, site, status);
+  return plan && plan->is_export_automatic;
+}
+
+bool is_automatic_export_due(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
+  return status.control.exported_epoch_id != record.get_epoch_id() &&
+         can_rejoin_automatically(record, site, status);
+}
+
+std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record, const std::string& site,
+                                               const SiteStatus& status) {
+  std::vector<EpochCut> cuts;
+  if (status.is_empty() || !status.is_in_epoch_of(record)) return cuts;
+  for (auto cut = record.configuration.cuts.rbegin(); cut != record.configuration.cuts.rend(); ++cut) {
+    const Promotion& promotion = record.get_epoch({cut->epoch.value + 1}).promotion;
+    if (promotion.target != site) break;
+    bool has_void_redo = false;
+    for (StreamIndex stream = 0; stream < cut->ends.size(); ++stream) {
+      const StreamPosition& end = cut->ends[stream];
+      has_void_redo |=
+          end.scn > get_kept_scn(*cut) && status.storage.streams[stream].start.offset < end.offset;
+    }
+    if (has_void_redo && !promotion.is_lossless) cuts.push_back(*cut);
+  }
+  return cuts;
 }
 
 }  // namespace redoguard

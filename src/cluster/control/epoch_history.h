@@ -18,17 +18,29 @@ void trim_history(ClusterRecord& record, const SiteStatus& target, size_t max_ep
 
 // What a site of an earlier epoch or another history must do before it adopts the current epoch.
 struct FollowPlan {
-  EpochCut limit;                 // The redo that the site shares with the current history.
-  bool needs_export = false;      // It drops transactions that a client may have been told about.
-  bool needs_rewind = false;      // Its data files may hold changes of dropped transactions.
+  EpochCut limit;             // The redo that the site shares with the current history.
+  bool needs_export = false;  // It drops transactions that were acknowledged, or that it made as the primary.
+  bool needs_rewind = false;  // Its data files may hold changes of dropped transactions.
   bool restarts_applier = false;  // Its applier may have applied dropped transactions.
+  // It needs only the export, and none of those transactions was acknowledged, so it needs no operator.
+  bool is_export_automatic = false;
 };
 
 [[nodiscard]] Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string& site,
                                                 const SiteStatus& status);
 
-// Whether the site needs neither `rejoin` nor `seed`.
+// Whether the site needs no export, rewind or seed.
 [[nodiscard]] bool can_follow_unaided(const ClusterRecord& record, const std::string& site,
                                       const SiteStatus& status);
+// Whether the site needs an export, and may make it without the operator.
+[[nodiscard]] bool can_rejoin_automatically(const ClusterRecord& record, const std::string& site,
+                                            const SiteStatus& status);
+// Whether it has not made that export yet.
+[[nodiscard]] bool is_automatic_export_due(const ClusterRecord& record, const std::string& site,
+                                           const SiteStatus& status);
+// If `site` is the primary: the cuts of its forced promotions that may void redo which it still retains.
+[[nodiscard]] std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record,
+                                                             const std::string& site,
+                                                             const SiteStatus& status);
 
 }  // namespace redoguard

@@ -20,7 +20,7 @@ LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, cons
       holder_id_(loop.generate_random()),
       poll_timer_(loop.create_timer([this] { poll_if_outdated(); })),
       clients_(loop),
-      alarm_(loop) {
+      timer_(loop) {
   tasks_.start_task(run_lease_loop());
 }
 
@@ -55,7 +55,7 @@ void LeaseHolder::update_role() {
   const uint64_t version = record ? record->configuration.version : 0;
 
   const std::tuple role(is_lease_needed(), member_.is_coordinator(), version);
-  if (std::exchange(role_, role) != role) alarm_.notify_waiter();
+  if (std::exchange(role_, role) != role) timer_.notify_waiter();
 }
 
 void LeaseHolder::expect_revision(uint64_t revision) {
@@ -68,7 +68,7 @@ void LeaseHolder::poll_if_outdated() {
   const Duration delay = request_time_ + settings_.store_poll_interval - loop_.get_time();
   if (delay > Duration::zero()) return poll_timer_->start_after(delay);
   if (std::exchange(expected_revision_, 0) > observer_.get_snapshot().get_newest_revision()) {
-    alarm_.notify_waiter();
+    timer_.notify_waiter();
   }
 }
 
@@ -111,7 +111,7 @@ Duration LeaseHolder::get_renewal_interval() const {
 }
 
 Task<> LeaseHolder::run_lease_loop() {
-  co_await alarm_.wait_for(Duration::zero());
+  co_await timer_.wait_for(Duration::zero());
   while (true) {
     request_time_ = loop_.get_time();
     const WriteLease own_lease = get_own_lease().lease;
@@ -130,7 +130,7 @@ Task<> LeaseHolder::run_lease_loop() {
       interval = get_poll_interval();
       if (!outcome) interval = std::max(interval, settings_.retry_interval);
     }
-    co_await alarm_.wait_for(std::max(request_time_ + interval - loop_.get_time(), Duration::zero()));
+    co_await timer_.wait_for(std::max(request_time_ + interval - loop_.get_time(), Duration::zero()));
   }
 }
 

@@ -51,7 +51,7 @@ class LeaseHolder {
   uint64_t expected_revision_ = 0;
   std::unique_ptr<Timer> poll_timer_;
   RpcPool clients_;
-  Alarm alarm_;
+  InterruptibleTimer timer_;
   TaskScope tasks_;
 };
 

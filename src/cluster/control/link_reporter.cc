@@ -15,7 +15,7 @@ LinkReporter::LinkReporter(EventLoop& loop, const InstanceIdentity& identity, co
       member_(member),
       observer_(observer),
       store_(store),
-      alarm_(loop) {
+      timer_(loop) {
   server.handle_request<GetLinkReport>(
       [this, &server](GetLinkReport, auto responder) { server.send_response(responder, make_report()); });
   tasks_.start_task(probe_store_members());
@@ -37,7 +37,7 @@ LinkReport LinkReporter::make_report() const {
 
 Task<> LinkReporter::probe_store_members() {
   while (true) {
-    co_await alarm_.wait_for(kProbeInterval);
+    co_await timer_.wait_for(kProbeInterval);
     const std::optional<ClusterRecord>& record = observer_.get_newest_record();
     if (!member_.is_coordinator() || !record || record->configuration.synchronous_site != identity_.site) {
       store_members_.clear();

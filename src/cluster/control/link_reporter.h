@@ -44,7 +44,7 @@ class LinkReporter {
   const ClusterObserver& observer_;
   ConfigurationStore& store_;
   std::vector<StoreMemberStatus> store_members_;
-  Alarm alarm_;
+  InterruptibleTimer timer_;
   TaskScope tasks_;
 };
 

@@ -10,18 +10,28 @@ namespace redoguard {
 
 Task<StepResult> PrimarySupervisor::execute_step(const RoleInputs& inputs) {
   if (!inputs.get_own_status().is_verified()) co_return co_await open_site(inputs);
+  return_monitor_.observe_step(inputs);
   std::optional<ClusterRecord> next = plan_record_maintenance(inputs);
 
   const ClusterConfiguration& configuration = inputs.record.configuration;
   if (!next && !inputs.record.promotion &&
       configuration.protection_mode == ProtectionMode::kMaximumAvailability) {
     const bool is_due = co_await is_degradation_change_due(inputs);
-    if (is_due) {
+    // Storage that has stalled renews no membership. It may be why the standby lacks redo, and a degradation
+    // would rule out the failover.
+    const bool is_storage_responsive = context_.member.get_membership_deadline() - context_.loop.get_time() >
+                                       context_.settings.membership_renewal_interval;
+    if (is_due && (is_storage_responsive || configuration.is_degraded)) {
       spdlog::warn("maximum availability {} waiting for site {}",
                    configuration.is_degraded ? "resumes" : "stops", configuration.synchronous_site);
       next = inputs.record;
       next->configuration.is_degraded = !configuration.is_degraded;
     }
+  }
+  // A change of the term was drained for and never stored. A new version rules it out, and ends the drain.
+  if (!next && inputs.get_own_status().storage.is_early_shipping_drained && !inputs.record.promotion &&
+      configuration.switchover_target.empty() && context_.is_serving(inputs)) {
+    next = inputs.record;
   }
   if (!next) co_return context_.get_idle_delay();
   auto task = context_.commit_record(inputs, std::move(*next));
@@ -91,17 +101,18 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_record_maintenance(const Ro
 std::optional<ClusterRecord> PrimarySupervisor::plan_standby_change(const RoleInputs& inputs) const {
   const ClusterRecord& record = inputs.record;
   const ClusterConfiguration& configuration = record.configuration;
-  std::optional<ClusterRecord> next;
-  if (!record.is_standby_provisional ||
+  std::optional<ClusterRecord> next = return_monitor_.plan_return(inputs);
+  if (next || !record.is_standby_provisional ||
       configuration.protection_mode == ProtectionMode::kMaximumPerformance) {
     return next;
   }
   const SiteStatus* standby = find_site_status(inputs.statuses, configuration.synchronous_site);
   if (standby != nullptr &&
       standby->storage.view.verification.protection_term == configuration.protection_term) {
-    next = record;
-    next->is_standby_provisional = false;
-  } else if (const auto site = find_better_standby(record, context_.identity.sites, inputs.statuses)) {
+    return confirm_synchronous_standby(record);
+  }
+  if (standby != nullptr && return_monitor_.is_barrier_expected()) return next;
+  if (const auto site = find_better_standby(record, context_.identity.sites, inputs.statuses)) {
     spdlog::warn("site {} replaces site {}, which has not caught up, as the synchronous standby", *site,
                  configuration.synchronous_site);
     next = record;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/early_shipping_rules.h"
+#include "cluster/control/tail_copier.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -14,6 +16,11 @@ constexpr uint64_t kNoHolderId = 0;
 
 bool is_undecided(const Result<>& outcome) {
   return !outcome && outcome.error().code == ErrorCode::kUnavailable;
+}
+
+bool can_take_over(const RoleInputs& inputs) {
+  return check_eligibility(inputs.record, inputs.site, inputs.statuses) ||
+         check_returning_standby(inputs.record, inputs.site, inputs.statuses);
 }
 
 }  // namespace
@@ -191,7 +198,7 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   }
   const TimePoint now = context_.loop.get_time();
   if (!context_.settings.is_automatic_failover_enabled || inputs.record.is_detached ||
-      !check_eligibility(inputs.record, inputs.site, inputs.statuses)) {
+      !can_take_over(inputs)) {
     eligible_time_.reset();
     co_return context_.get_idle_delay();
   }
@@ -217,6 +224,11 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   auto task = context_.commit_record(
       inputs, plan_lossless_promotion(inputs, PromotionReason::kAutomaticFailover), true);
   co_return co_await task;
+}
+
+bool PromotionDriver::has_recent_poll(const std::string& site) const {
+  return context_.observer.get_peers().at(site).poll_start_time >=
+         context_.loop.get_time() - context_.settings.write_lease_duration * 3 / 4;
 }
 
 // No write lease is held. Safety needs nothing more; the rest avoids needless failovers.
@@ -248,8 +260,7 @@ bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eli
   const std::string& primary_site = inputs.record.configuration.primary_site;
   const SiteStatus* primary = find_site_status(inputs.statuses, primary_site);
   const bool is_primary_running =
-      primary != nullptr && primary->is_open_primary_of(inputs.record) &&
-      observer.get_peers().at(primary_site).poll_start_time >= now - lease_duration * 3 / 4 &&
+      primary != nullptr && primary->is_open_primary_of(inputs.record) && has_recent_poll(primary_site) &&
       std::ranges::any_of(primary->storage.view.members, [&](const Assignment& member) {
         const size_t index = member.instance.value - 1;
         return index < snapshot.leases.size() && !is_just_released(snapshot.leases[index]);
@@ -287,6 +298,8 @@ Task<Result<Scn>> PromotionDriver::fetch_final_scn(const RoleInputs& inputs) {
   const Result<SiteStatus> after =
       co_await context_.clients.fetch_site_status(configuration.primary_site, timeout);
   if (!after || after->storage.view.membership_id != before->storage.view.membership_id) co_return busy;
+  // The target may hold frames that the primary has not flushed, and would reveal them with a single copy.
+  if (after->get_watermark() < final_scn) co_return busy;
   co_return std::max(final_scn, after->get_durable_vector().get_maximum());
 }
 
@@ -304,6 +317,19 @@ Task<StepResult> PromotionDriver::continue_switchover(const RoleInputs& inputs) 
   }
   auto task = context_.commit_record(inputs, plan_lossless_promotion(inputs, PromotionReason::kSwitchover));
   co_return co_await task;
+}
+
+Task<StepResult> PromotionDriver::copy_tails(const RoleInputs& inputs, const SiteStatus& source) {
+  const Result<> outcome = co_await copy_standby_tails(context_, inputs, source);
+  if (outcome) co_return Duration::zero();
+  const std::string failure =
+      fmt::format("cannot copy the redo that only site {} holds: {}",
+                  inputs.record.configuration.synchronous_site, outcome.error().message);
+  if (inputs.record.is_restart_pending())
+    co_return add_promotion_advice(inputs, {ErrorCode::kUnavailable, failure});
+  spdlog::warn("{}", failure);
+  uncopied_promotion_id_ = inputs.record.promotion->id;
+  co_return Duration::zero();
 }
 
 Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
@@ -332,6 +358,23 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     // The disk may be old, and another site may have been promoted since the operator's statement.
     validity = add_promotion_advice(
         inputs, {ErrorCode::kConflict, fmt::format("the storage of site {} restarted", inputs.site)});
+  } else if (record.promotion->reason == PromotionReason::kAutomaticFailover &&
+             !has_passed_barrier(record.configuration, inputs.site, status)) {
+    RoleInputs standby_inputs = inputs;
+    standby_inputs.statuses.erase(record.configuration.primary_site);
+    statuses = co_await fence_other_sites(standby_inputs);
+    if (!statuses) co_return tl::unexpected(statuses.error());
+    validity = check_returning_standby(record, inputs.site, *statuses);
+    if (validity) {
+      const std::string source_site = find_previous_standby(record);
+      auto task = copy_missing_frames(context_, status, source_site, statuses->at(source_site));
+      const Result<bool> has_copied = co_await task;
+      if (has_copied.value_or(false)) {
+        spdlog::info("copied redo that only the previous standby held: site={}", source_site);
+        co_return Duration::zero();
+      }
+      validity = get_outcome(has_copied);
+    }
   } else if (!record.promotion->abandons_epochs || !is_deposed(record, inputs.site, *statuses)) {
     validity = check_promotable(record, inputs.site, *statuses);
   }
@@ -343,11 +386,19 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     auto task = context_.commit_record(inputs, cancel_role_change(record));
     co_return co_await task;
   }
+  if (inputs.site == record.configuration.primary_site && uncopied_promotion_id_ != record.promotion->id) {
+    if (const SiteStatus* source = find_tail_copy_source(record, *statuses))
+      co_return co_await copy_tails(inputs, *source);
+  }
   if (record.is_detached && !record.is_restart_pending()) {
     // A running site that missed this promotion would later count as evidence that there was none.
     statuses = co_await fence_other_sites(inputs);
     if (!statuses) co_return tl::unexpected(statuses.error());
   }
+  // The leases of a silent site can end before its poll times out, and commits would then wait for that site.
+  if (const std::string& primary = record.configuration.primary_site;
+      primary != inputs.site && statuses->contains(primary) && !has_recent_poll(primary))
+    statuses->erase(primary);
   ClusterRecord next = begin_epoch(record, context_.identity.sites, *statuses);
   trim_history(next, status, context_.settings.max_epoch_count);
   next.history.back().fenced_time = fenced_time_;

@@ -29,18 +29,22 @@ class PromotionDriver {
                                                            const Error& error) const;
   // Has no writes unless a pending restart waits for leases that have all expired.
   [[nodiscard]] StoreTransaction plan_expired_lease_release(const ClusterRecord& record) const;
+  [[nodiscard]] bool has_recent_poll(const std::string& site) const;
   [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
   [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
   // Stores the record on the reachable other sites. Returns their statuses, with final tails, and this
   // site's.
   Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
   Task<Result<Scn>> fetch_final_scn(const RoleInputs& inputs);
+  // A restart needs the copy. A forced promotion continues without it if it fails.
+  Task<StepResult> copy_tails(const RoleInputs& inputs, const SiteStatus& source);
 
   RoleContext& context_;
   RecordConfirmer confirmer_{context_};
   std::optional<TimePoint> eligible_time_;
   TimePoint first_request_time_;  // Of the current series of failover requests, which a command repeats.
   std::optional<TimePoint> last_request_time_;
+  std::optional<uint64_t> uncopied_promotion_id_;
   uint64_t fenced_promotion_id_ = 0;
   WallTime fenced_time_{};
 };

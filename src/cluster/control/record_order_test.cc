@@ -175,6 +175,27 @@ Bytes seal_value(Bytes body, uint32_t format_version) {
   return body + encode_value(compute_crc32c(body));
 }
 
+TEST_F(RecordOrderTest, ValuesOfFormatVersion2AreMigrated) {
+  const auto encode_version_2_record = [](const ClusterRecord& record) {
+    return encode_version_1_record(record) + encode_value(record.lineage) +
+           encode_value(record.superseded_ids) + encode_value(record.replaced_standbys) +
+           encode_value(record.is_standby_provisional) + encode_value(record.unreported_losses);
+  };
+  promote_site("b");
+  record_.superseded_ids = {{3, 4}};
+  record_.replaced_standbys = {{"a", 5}};
+  record_.unreported_losses = {{Scn{6}}};
+  const Bytes body = encode_version_2_record(record_);
+  EXPECT_EQ(encode_version_2_record(decode_cluster_record(seal_value(body, 2)).value()), body);
+  const Bytes state_body = encode_value(true) + body + encode_value(record_.get_epoch_ids()) +
+                           encode_value(uint64_t{7}) + encode_value(uint64_t{8}) +
+                           encode_value(std::optional(CopyProgress{.deletion_scn = {9}}));
+  const SiteControlState state = decode_site_control_state(seal_value(state_body, 2)).value();
+  EXPECT_EQ(encode_version_2_record(*state.newest_record), body);
+  EXPECT_EQ(state.exported_epoch_id, 8);
+  EXPECT_EQ(state.copy->deletion_scn, Scn{9});
+}
+
 TEST_F(RecordOrderTest, ValuesOfFormatVersion1AreMigratedAndKeepTheirOrder) {
   promote_site("b");
   const Bytes body = encode_version_1_record(record_);
@@ -189,8 +210,8 @@ TEST_F(RecordOrderTest, ValuesOfFormatVersion1AreMigratedAndKeepTheirOrder) {
   EXPECT_EQ(state.verified_term, 3);
   EXPECT_EQ(state.exported_epoch_id, 4);
   EXPECT_TRUE(decode_write_lease(seal_value(encode_value(WriteLease{1, 2, true}), 1))->is_released);
-  EXPECT_THAT(get_refusal(decode_cluster_record(seal_value(body, 3))),
-              testing::HasSubstr("format_version=3"));
+  EXPECT_THAT(get_refusal(decode_cluster_record(seal_value(body, 4))),
+              testing::HasSubstr("format_version=4"));
 
   record_ = decode_cluster_record(seal_value(body, 1)).value();
   EXPECT_EQ(compare_records(record_, *state.newest_record), RecordOrder::kSame);

@@ -26,18 +26,18 @@ Task<Result<SiteStatus>> RpcPool::update_site_record(std::string site, const Sit
   co_return decode_site_status(std::move(storage));
 }
 
-Alarm::Alarm(EventLoop& loop)
+InterruptibleTimer::InterruptibleTimer(EventLoop& loop)
     : timer_(loop.create_timer([this] {
         is_notified_ = false;
         std::exchange(waiter_, {})->set_value(true);
       })) {}
 
-Future<bool> Alarm::wait_for(Duration delay) {
+Future<bool> InterruptibleTimer::wait_for(Duration delay) {
   timer_->start_after(is_notified_ ? Duration::zero() : delay);
   return waiter_.emplace();
 }
 
-void Alarm::notify_waiter() {
+void InterruptibleTimer::notify_waiter() {
   if (!std::exchange(is_notified_, true) && waiter_) timer_->start_after(Duration::zero());
 }
 

@@ -47,9 +47,9 @@ class RpcPool {
 };
 
 // An interruptible sleep for one task.
-class Alarm {
+class InterruptibleTimer {
  public:
-  explicit Alarm(EventLoop& loop);
+  explicit InterruptibleTimer(EventLoop& loop);
 
   // Ends after `delay`, or early if notify_waiter was called since the previous wait ended.
   Future<bool> wait_for(Duration delay);

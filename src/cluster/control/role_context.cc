@@ -1,6 +1,8 @@
 #include "cluster/control/role_context.h"
 
 #include "cluster/control/messages.h"
+#include "common/base/mutation.h"
+#include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard {
 
@@ -17,7 +19,12 @@ bool RoleContext::is_serving(const RoleInputs& inputs) const {
 
 Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRecord next,
                                             bool requires_unchanged_leases) {
+  record_protection_change(inputs.record, next, loop.get_wall_time());
   advance_version(inputs.record, next);
+  if (next.configuration.protection_term != inputs.record.configuration.protection_term) {
+    const Result<> drain = co_await drain_early_shipping(inputs);
+    if (!drain) co_return get_step_result(drain);
+  }
   auto task = inputs.record.is_detached || next.is_detached
                   ? store_detached_record(inputs, next)
                   : store_record(inputs, next, requires_unchanged_leases);
@@ -33,6 +40,20 @@ Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRec
     }
   }
   co_return Duration::zero();
+}
+
+// In the next term, frames that only the present standby holds would make the primary's intact disk look old.
+Task<Result<>> RoleContext::drain_early_shipping(const RoleInputs& inputs) {
+  const SiteStatus& status = inputs.get_own_status();
+  const ClusterConfiguration& configuration = inputs.record.configuration;
+  if (!status.is_open_primary_of(inputs.record) || is_mutation_enabled(Mutation::kChangeTermWithoutDrain))
+    co_return Result<>();
+  const DrainEarlyShipping request{status.storage.view.storage_start_id, configuration.epoch,
+                                   configuration.version};
+  const auto response = co_await clients.send_storage_request(inputs.site, request, settings.storage_timeout);
+  if (response) co_return Result<>();
+  co_return make_error(ErrorCode::kUnavailable, "site {} has not flushed the redo that it shipped: {}",
+                       inputs.site, response.error().message);
 }
 
 Task<Result<>> RoleContext::store_record(const RoleInputs& inputs, const ClusterRecord& next,

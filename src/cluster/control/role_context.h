@@ -45,6 +45,7 @@ struct RoleContext {
                                       const ClusterConfiguration& configuration, SiteControlState control);
 
  private:
+  Task<Result<>> drain_early_shipping(const RoleInputs& inputs);
   Task<Result<>> store_record(const RoleInputs& inputs, const ClusterRecord& next,
                               bool requires_unchanged_leases);
   Task<Result<>> store_detached_record(const RoleInputs& inputs, const ClusterRecord& next);

@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/control/early_shipping_rules.h"
+#include "common/base/mutation.h"
+
 namespace redoguard {
 namespace {
 
@@ -30,15 +33,8 @@ std::optional<StreamIndex> find_missing_stream(const SiteStatus& status,
   return std::nullopt;
 }
 
-// The site protected commits in the current term, although its storage may have restarted since.
-bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
-                        const SiteStatus& status) {
-  return configuration.synchronous_site == site && configuration.requires_standby() &&
-         (status.storage.view.verification.protection_term == configuration.protection_term ||
-          status.control.verified_term == configuration.protection_term);
-}
-
 // Fails if a reachable site holds redo of the current epoch, or has applied a commit, that `site` lacks.
+// Frames that a primary may have shipped early do not count; it copies them.
 Result<> check_disk_current(const ClusterRecord& record, const std::string& site,
                             const SiteStatuses& statuses) {
   const ClusterConfiguration& configuration = record.configuration;
@@ -53,7 +49,14 @@ Result<> check_disk_current(const ClusterRecord& record, const std::string& site
     if (!status.is_in_epoch_of(record)) continue;
     // An unfinished seed or rewind may still have the redo of another history.
     if (status.is_empty()) continue;
-    if (const auto stream = find_missing_stream(candidate, status.get_tails())) {
+    std::vector<StreamPosition> tails = status.get_tails();
+    if (site == configuration.primary_site && may_hold_unflushed_frames(record, other, status, candidate) &&
+        !is_mutation_enabled(Mutation::kStandbyAheadIsEligible)) {
+      for (StreamIndex stream = 0; stream < tails.size(); ++stream)
+        tails[stream] = std::ranges::min(tails[stream], candidate.storage.streams[stream].tail, {},
+                                         &StreamPosition::offset);
+    }
+    if (const auto stream = find_missing_stream(candidate, tails)) {
       return make_refusal("site {} has an old disk: site {} holds more of thread {}", site, other,
                           *stream + 1);
     }
@@ -193,6 +196,47 @@ Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
       site);
 }
 
+std::string find_previous_standby(const ClusterRecord& record) {
+  const ClusterConfiguration& configuration = record.configuration;
+  if (!configuration.requires_standby() || configuration.synchronous_site != record.preferred_standby ||
+      record.replaced_standbys.empty()) {
+    return {};
+  }
+  const ReplacedStandby& standby = record.replaced_standbys.back();
+  if (standby.end_term != configuration.protection_term || standby.site == configuration.synchronous_site)
+    return {};
+  return standby.site;
+}
+
+bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
+                        const SiteStatus& status) {
+  return configuration.synchronous_site == site && configuration.requires_standby() &&
+         (status.storage.view.verification.protection_term == configuration.protection_term ||
+          status.control.verified_term == configuration.protection_term);
+}
+
+// Verification is kept in memory, so neither disk has been replaced since the previous term. That term's
+// commits and all earlier ones are therefore on the previous standby, and those of the current term needed
+// `site`.
+Result<> check_returning_standby(const ClusterRecord& record, const std::string& site,
+                                 const SiteStatuses& statuses) {
+  const std::string previous_site = find_previous_standby(record);
+  if (previous_site.empty() || site != record.configuration.synchronous_site ||
+      has_passed_barrier(record.configuration, site, statuses.at(site))) {
+    return make_refusal("site {} is not returning as the synchronous standby", site);
+  }
+  for (const std::string& standby : {site, previous_site}) {
+    if (Result<> health = check_new_synchronous_standby(record, standby, statuses); !health) return health;
+    if (statuses.at(standby).storage.view.verification.protection_term < record.previous_protection_term) {
+      return make_refusal("site {} has not caught up with the primary", standby);
+    }
+  }
+  if (has_redo_gap(statuses.at(previous_site), statuses.at(site))) {
+    return make_refusal("site {} has recycled redo that site {} needs", previous_site, site);
+  }
+  return {};
+}
+
 Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses) {
   return check_disk_current(record, record.configuration.primary_site, statuses);
 }
@@ -328,8 +372,10 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
     return make_refusal("the primary, site {}, is not open; use `redoguard failover`",
                         record.configuration.primary_site);
   }
-  if (!target.is_verified()) return make_refusal("site {} has not caught up with the primary", site);
   if (Result<> health = check_undamaged(site, target); !health) return health;
+  // The command retries, because every standby is unverified for a moment after a role change.
+  if (!target.is_verified())
+    return make_error(ErrorCode::kUnavailable, "site {} has not caught up with the primary", site);
   return check_transport_lag(site, get_transport_lag(*primary, target));
 }
 
@@ -373,6 +419,7 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
     }
     configuration.synchronous_site = synchronous_site;
     next.is_standby_provisional = false;
+    next.preferred_standby.clear();
   }
   configuration.protection_mode = mode;
   if (mode != ProtectionMode::kMaximumAvailability) configuration.is_degraded = false;

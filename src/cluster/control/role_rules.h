@@ -37,6 +37,16 @@ struct RecordConfirmations {
 // Whether `site` is promotable and known to hold every acknowledged commit.
 [[nodiscard]] Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
                                          const SiteStatuses& statuses);
+// The site protected commits in the current term, although its storage may have restarted since.
+[[nodiscard]] bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
+                                      const SiteStatus& status);
+// The standby that the old primary has replaced, until the record confirms that return; otherwise empty. It
+// is closed during a promotion.
+[[nodiscard]] std::string find_previous_standby(const ClusterRecord& record);
+// Replaces check_eligibility for that old primary until it has passed its barrier. If this succeeds while
+// both sites are closed, `site` holds every commit once it has copied the tails of the previous standby.
+[[nodiscard]] Result<> check_returning_standby(const ClusterRecord& record, const std::string& site,
+                                               const SiteStatuses& statuses);
 // Fails if some site holds redo that the primary's disk must once have had. `statuses` includes the primary.
 [[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
 // Whether a primary whose storage restarted may open.

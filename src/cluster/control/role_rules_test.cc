@@ -89,6 +89,19 @@ TEST_F(RoleRulesTest, ForcedPromotionKeepsAnEarlierEpochThatTheTargetHoldsComple
   EXPECT_TRUE(get_follow_plan("b").needs_rewind);
 }
 
+TEST_F(RoleRulesTest, ForcedPromotionKeepsWhatTheStandbyOfARestartedPrimaryHolds) {
+  set_tails("a", 20, 20);
+  set_tails("b", 12, 15);
+  record_.promotion = Promotion{1, "a", PromotionReason::kRestart, true, true};
+  store_record(begin_epoch(record_, sites_, statuses_));
+  adopt_record("b");
+  restart_storage("b");
+  statuses_["b"].control.verified_term = 0;
+  promote_site("b", {true});
+  EXPECT_EQ(record_.configuration.cuts.front().kept, statuses_["b"].get_durable_vector());
+  EXPECT_THAT(record_.history.back().describe_loss(), HasSubstr("may be lost"));
+}
+
 TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsEveryMissingSiteDeclaredOff) {
   const auto get_outcome = [&](std::vector<std::string> sites_off) {
     return get_refusal(plan_failover(record_, "c", statuses_, {true, std::move(sites_off)}, false));
@@ -344,6 +357,10 @@ TEST(SiteRecordSizeTest, HoldsAFullHistoryWithTheLongestSiteNames) {
   const size_t epoch_count = AgentSettings().max_epoch_count + 1;
   ClusterRecord record{.promotion = epoch.promotion, .history = std::vector(epoch_count, epoch)};
   record.configuration.cuts.assign(epoch_count - 1, {.ends = std::vector<StreamPosition>(kMaxStreamCount)});
+  record.configuration.synchronous_site = site;
+  for (size_t count = 0; count <= kMaxProtectionChangeCount; ++count)
+    record_protection_change({}, record, {});
+  EXPECT_EQ(record.protection_changes.size(), kMaxProtectionChangeCount);
   const SiteRecord site_record{
       .configuration = record.configuration,
       .control_state = encode_control_value(SiteControlState{record, record.get_epoch_ids()})};
@@ -363,6 +380,9 @@ TEST_F(RoleRulesTest, SwitchoverWaitsForALaggingTarget) {
   set_tails("a", 10, 2010);
   EXPECT_THAT(get_refusal(check_switchover(record_, "c", statuses_)), HasSubstr("2000 ms behind"));
   EXPECT_EQ(check_switchover(record_, "c", statuses_).error().code, ErrorCode::kUnavailable);
+  statuses_["b"].storage.view.verification = {};
+  EXPECT_THAT(get_refusal(check_switchover(record_, "b", statuses_)), HasSubstr("has not caught up"));
+  EXPECT_EQ(check_switchover(record_, "b", statuses_).error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(RoleRulesTest, NewSynchronousStandbyMustBeAbleToStoreRedo) {

@@ -10,9 +10,13 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxQueuedRequestCount = 16;
+// Up to this lag, the retention limit does not apply to what a site has yet to receive. It exceeds the lag at
+// which `status` reports readiness by more than a takeover.
+constexpr Duration kMaxTransitLag = 5s;
 
 SiteRole get_expected_role(const ClusterRecord& record, const std::string& site) {
-  if (record.is_restart_pending() || (record.promotion && record.promotion->target == site)) {
+  if (record.is_restart_pending() ||
+      (record.promotion && (record.promotion->target == site || find_previous_standby(record) == site))) {
     return SiteRole::kClosed;
   }
   return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
@@ -33,7 +37,7 @@ std::string select_leader_site(const ClusterObserver& observer, const ClusterCon
   std::pair<Duration, std::string> best{Duration::max(), {}};
   for (const auto& [site, peer] : observer.get_peers()) {
     const Duration cost =
-        site == configuration.synchronous_site ? peer.round_trip : 2 * peer.round_trip + 5ms;
+        site == configuration.synchronous_site ? peer.round_trip : add_distance_margin(peer.round_trip);
     if (peer.is_reachable) best = std::min(best, {cost, site});
   }
   return best.second;
@@ -46,7 +50,7 @@ SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store
       store_(store),
       promotion_driver_(context),
       primary_supervisor_(context),
-      alarm_(context.loop) {
+      timer_(context.loop) {
   handle_operator_request<StartFailover>(server, [this](const RoleInputs& inputs, const auto& request) {
     return promotion_driver_.start_manual_failover(inputs, request.options);
   });
@@ -82,7 +86,7 @@ void SiteCoordinator::handle_operator_request(RpcServer& server, Action action) 
 Task<> SiteCoordinator::run_coordinator_loop() {
   Duration delay{};
   while (true) {
-    co_await alarm_.wait_for(delay);
+    co_await timer_.wait_for(delay);
     if (!context_.member.is_coordinator() && requests_.empty()) {
       failure_.clear();
       delay = 1h;
@@ -234,6 +238,12 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
     co_return co_await task;
   }
   if (!plan) co_return tl::unexpected(plan.error());
+  if (is_blocked && plan->is_export_automatic) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "site {} rejoins once it has exported the unacknowledged transactions that epoch {} dropped",
+        inputs.site, record.configuration.epoch);
+  }
   if (is_blocked) {
     co_return make_error(ErrorCode::kConflict,
                          "site {0} holds transactions that epoch {1} dropped; run `redoguard rejoin {0}`",
@@ -253,8 +263,9 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   const SiteRole role = get_expected_role(record, inputs.site);
   spdlog::info("adopting epoch {} as {}", record.configuration.epoch,
                role == SiteRole::kPrimary ? "the primary" : "a standby");
-  auto task =
-      context_.update_site_record(inputs, role, record.configuration, {.epoch_ids = record.get_epoch_ids()});
+  SiteControlState control{.epoch_ids = record.get_epoch_ids()};
+  if (record.configuration.primary_site != inputs.site) control.export_file = status.control.export_file;
+  auto task = context_.update_site_record(inputs, role, record.configuration, std::move(control));
   co_return co_await task;
 }
 
@@ -309,12 +320,20 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   // Any site can become the primary, so each keeps what every other one may still need. A site of unknown
   // state or of an earlier epoch holds back all redo, up to storage's retention limit.
   ReleaseRedo request{std::vector(record.configuration.stream_count, RedoOffset{UINT64_MAX}), kMaxScn};
+  request.received_offsets = request.offsets;
   for (const auto& [site, peer] : context_.observer.get_peers()) {
     const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
     request.has_seeding_peer |= is_known && peer.is_reachable && peer.last_status->control.copy;
     request.checkpoint_scn =
         std::min(request.checkpoint_scn, is_known ? peer.last_status->storage.checkpoint.scn : Scn{});
+    const bool keeps_up = peer.is_reachable && peer.last_status && !peer.last_status->is_empty() &&
+                          !peer.last_status->is_foreign_to(record) &&
+                          get_transport_lag(inputs.get_own_status(), *peer.last_status) <= kMaxTransitLag;
     for (StreamIndex stream = 0; stream < request.offsets.size(); ++stream) {
+      if (keeps_up) {
+        request.received_offsets[stream] =
+            std::min(request.received_offsets[stream], peer.last_status->storage.streams[stream].tail.offset);
+      }
       request.offsets[stream] =
           std::min(request.offsets[stream],
                    is_known ? peer.last_status->storage.checkpoint.starts[stream].offset : RedoOffset{});

@@ -14,7 +14,7 @@ class SiteCoordinator {
   SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server);
 
   // Must be called after the view, the newest record or the store's snapshot has changed.
-  void schedule_step() { alarm_.notify_waiter(); }
+  void schedule_step() { timer_.notify_waiter(); }
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:
@@ -47,7 +47,7 @@ class SiteCoordinator {
   TimePoint maintenance_time_;
   FencingToken polled_applier_token_;
   ApplierStatus applier_status_;  // Of that applier.
-  Alarm alarm_;
+  InterruptibleTimer timer_;
   TaskScope tasks_;
 };
 

@@ -28,7 +28,7 @@ void SiteMember::handle_tick() {
   storage_detector_.count_silence(loop_.get_time());
   if (storage_detector_.has_failed()) report_storage_failure("it does not answer");
   // An instance that sends but does not receive would otherwise stay a member, although it can do no work.
-  if (storage_detector_.get_silence() > failure_timing::kMembershipLeaseDuration) return probe_storage();
+  if (storage_detector_.get_silence() > failure_timing::kRenewalSilenceLimit) return probe_storage();
   if (is_member()) return renew_membership();
   if (loop_.get_time() < rejoin_time_) return probe_storage();
   if (!is_joining_) join_site();

@@ -49,10 +49,10 @@ Result<> check_standby_candidate(const ClusterRecord& record, const std::string&
   if (primary != nullptr && has_redo_gap(*primary, status)) {
     return make_error(ErrorCode::kConflict, "the primary has recycled redo that site {} needs", site);
   }
-  if (status.is_in_epoch_of(record)) return {};
-  ClusterRecord next = record;
-  next.configuration.synchronous_site = site;
-  if (can_follow_unaided(next, site, status)) return {};
+  if (status.is_in_epoch_of(record) || can_follow_unaided(record, site, status) ||
+      can_rejoin_automatically(record, site, status)) {
+    return {};
+  }
   return make_error(ErrorCode::kConflict, "site {0} is deposed; run `redoguard rejoin {0}`", site);
 }
 
@@ -80,6 +80,37 @@ std::optional<std::string> find_better_standby(const ClusterRecord& record,
     return std::nullopt;
   }
   return site;
+}
+
+Duration add_distance_margin(Duration round_trip) { return 2 * round_trip + 5ms; }
+
+bool is_standby_return_pending(const ClusterRecord& record) {
+  return !record.preferred_standby.empty() &&
+         record.preferred_standby != record.configuration.synchronous_site &&
+         record.configuration.protection_mode != ProtectionMode::kMaximumPerformance;
+}
+
+std::optional<ClusterRecord> plan_standby_return(const ClusterRecord& record, const SiteStatuses& statuses) {
+  if (!is_standby_return_pending(record) ||
+      !check_standby_candidate(record, record.preferred_standby, statuses)) {
+    return std::nullopt;
+  }
+  ClusterRecord next = record;
+  const SiteStatus* standby = find_site_status(statuses, record.configuration.synchronous_site);
+  if (standby != nullptr &&
+      statuses.at(record.preferred_standby).round_trip > add_distance_margin(standby->round_trip)) {
+    next.preferred_standby.clear();
+  } else {
+    next.configuration.synchronous_site = record.preferred_standby;
+    next.is_standby_provisional = true;
+  }
+  return next;
+}
+
+ClusterRecord confirm_synchronous_standby(ClusterRecord record) {
+  record.is_standby_provisional = false;
+  if (record.preferred_standby == record.configuration.synchronous_site) record.preferred_standby.clear();
+  return record;
 }
 
 }  // namespace redoguard

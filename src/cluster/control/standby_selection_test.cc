@@ -19,12 +19,12 @@ TEST_F(StandbySelectionTest, PrefersTheNearestCurrentSite) {
   EXPECT_EQ(select_synchronous_site(record_, sites, statuses_), "c");
 }
 
-TEST_F(StandbySelectionTest, OldPrimaryFollowsUnaidedIfNoOtherSiteIsReachable) {
+TEST_F(StandbySelectionTest, OldPrimaryIsSelectedIfNoOtherSiteIsReachable) {
   statuses_.erase("c");
   set_tails("a", 14, 14);
   promote_site("b");
   EXPECT_EQ(record_.configuration.synchronous_site, "a");
-  EXPECT_TRUE(can_follow_unaided(record_, "a", statuses_["a"]));
+  EXPECT_TRUE(is_automatic_export_due(record_, "a", statuses_["a"]));
   EXPECT_TRUE(get_follow_plan("a").restarts_applier);
 }
 
@@ -34,6 +34,7 @@ TEST_F(StandbySelectionTest, SiteWithAcknowledgedCommitsBeyondTheCutIsNoCandidat
   for (const char* site : {"a", "b"}) {
     EXPECT_FALSE(check_standby_candidate(record_, site, statuses_));
     EXPECT_TRUE(get_follow_plan(site).needs_export);
+    EXPECT_FALSE(can_rejoin_automatically(record_, site, statuses_[site]));
   }
 }
 
@@ -47,6 +48,32 @@ TEST_F(StandbySelectionTest, ReturningSiteIsBetterThanAnUnreachableOne) {
   EXPECT_EQ(find_better_standby(record_, sites_, statuses_), "a");
   EXPECT_FALSE(plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c")
                    ->is_standby_provisional);
+}
+
+TEST_F(StandbySelectionTest, OldPrimaryNeedsTheOperatorAfterAForkOfItsEpochOrForARewind) {
+  set_tails("a", 14, 14);
+  ClusterRecord fork = record_;
+  advance_version(record_, fork);
+  promote_site("b");
+  SiteStatus status = statuses_["a"];
+  EXPECT_TRUE(can_rejoin_automatically(record_, "a", status));
+  status.storage.checkpoint.page_scn_limit = {12};
+  EXPECT_FALSE(can_rejoin_automatically(record_, "a", status));
+  supersede_fork(record_, fork);
+  EXPECT_FALSE(can_rejoin_automatically(record_, "a", statuses_["a"]));
+}
+
+TEST_F(StandbySelectionTest, OldPrimaryIsPreferredUntilItIsConfirmedOrTheOperatorNamesAStandby) {
+  promote_site("b");
+  record_ = confirm_synchronous_standby(record_);
+  for (const std::string site : {"", "c"}) {
+    const auto next = plan_protection_change(record_, sites_, ProtectionMode::kMaximumAvailability, site);
+    EXPECT_EQ(is_standby_return_pending(*next), site.empty());
+  }
+  const ClusterRecord next = plan_standby_return(record_, statuses_).value();
+  EXPECT_EQ(next.configuration.synchronous_site, "a");
+  EXPECT_TRUE(next.is_standby_provisional);
+  EXPECT_EQ(confirm_synchronous_standby(next).preferred_standby, "");
 }
 
 }  // namespace

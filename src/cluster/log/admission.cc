@@ -23,7 +23,8 @@ Admission decide_admission(const LogContext& context, const StreamSet& streams, 
     return {.block_reason = "this instance has no valid lease",
             .is_outage = lease_overrun > settings.outage_timeout};
   if (context.links.has_silent_peer()) return {"another instance of the primary does not answer"};
-  if (!context.is_open) return {"the instances are reconfiguring"};
+  if (!context.is_open || now < context.predecessor_lease_deadline)
+    return {"the instances are reconfiguring"};
   if (!context.get_configuration().switchover_target.empty()) return {"a switchover is in progress"};
   const CreditAccount& account = streams.get_own_stream().get_lowest_credit_account();
   if (account.get_remaining_size() == 0) {

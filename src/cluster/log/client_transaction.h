@@ -21,7 +21,9 @@ struct ClientTransaction : TransactionNode {
 
   State state{};
   bool needs_coordinator = false;
+  bool needs_acceptance = false;  // It was found to run on another instance.
   uint64_t number = 0;
+  TimePoint arrival_time;
   TimePoint deadline;
   CommitRequest request;
   CommitCallback callback;

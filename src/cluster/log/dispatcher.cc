@@ -11,10 +11,12 @@ constexpr uint64_t kMaxFrameValuesSize = 2 * kMebibyte;  // Unless one block is 
 
 }  // namespace
 
-Dispatcher::Dispatcher(LogContext& context, const RouteTable& routes, const WriterControl& control,
-                       WriterProxy& writer, ReplyGate& replies, std::function<void()> on_progress)
+Dispatcher::Dispatcher(LogContext& context, const RouteTable& routes, ContentionDetector& contention,
+                       const WriterControl& control, WriterProxy& writer, ReplyGate& replies,
+                       std::function<void()> on_progress)
     : context_(context),
       routes_(routes),
+      contention_(contention),
       control_(control),
       writer_(writer),
       replies_(replies),
@@ -33,6 +35,7 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
       request.values.empty() ? State::kAwaitingDispatch : State::kAwaitingFrame);
   transaction.needs_coordinator = request.placement.has_reservations;
   transaction.number = ++last_number_;
+  transaction.arrival_time = now;
   transaction.deadline =
       now + context_.settings.get_commit_timeout(request.program.size() + request.values.size());
   transaction.request = std::move(request);
@@ -80,12 +83,25 @@ void Dispatcher::dispatch_programs(const LogStream& own_stream) {
     transactions_.set_state(*transaction,
                             needs_protection ? State::kAwaitingProtection : State::kAwaitingDispatch);
   }
+  release_unaccepted_programs(own_stream.get_appender());
   const Scn protected_scn = context_.protection.get_protected_vector()[context_.own_stream];
   while (ClientTransaction* transaction = find_covered(State::kAwaitingProtection, protected_scn))
     transactions_.set_state(*transaction, State::kAwaitingDispatch);
   while (ClientTransaction* transaction = transactions_.find_first(State::kAwaitingDispatch))
-    send_program(*transaction, instances);
+    send_program(*transaction, instances, accepted_scn);
   forwarded_programs_.send_batches();
+}
+
+// A record of the own writer follows the values in the same stream, so it need not wait for their acceptance.
+void Dispatcher::release_unaccepted_programs(const StreamAppender& appender) {
+  // Values that storage may refuse for lack of space must leave their transactions refusable.
+  if (!appender.get_failure().empty() || control_.is_disk_full ||
+      appender.get_appended_tail().offset.value - appender.get_accepted_offset().value > kMaxFrameValuesSize)
+    return;
+  auto& queue = transactions_.get_queue(State::kAwaitingAcceptance);
+  auto next = queue.end();
+  while (next != queue.begin() && !std::prev(next)->needs_acceptance) --next;
+  while (next != queue.end()) transactions_.set_state(*next++, State::kAwaitingDispatch);
 }
 
 // The first row whose tree has a route. A rare program may start with a table that no sample has shown.
@@ -97,8 +113,8 @@ RoutingKey Dispatcher::get_routing_key(const ClientTransaction& transaction) con
           is_batch_size(transaction.request.program.size())};
 }
 
-void Dispatcher::send_program(ClientTransaction& transaction,
-                              std::span<const InstanceId> available_instances) {
+void Dispatcher::send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,
+                              Scn accepted_scn) {
   const CommitRequest& request = transaction.request;
   const TaskHeader header{.id = {context_.identity.instance, transaction.number},
                           .routing_key = get_routing_key(transaction),
@@ -107,8 +123,16 @@ void Dispatcher::send_program(ClientTransaction& transaction,
                           .kind = get_task_kind(request.placement),
                           .is_background = request.placement.is_background,
                           .size = static_cast<uint32_t>(request.program.size())};
-  const InstanceId executor =
-      select_executor(routes_, header.routing_key, header.id.origin, available_instances);
+  const bool has_route = find_route(routes_, header.routing_key.position) != nullptr;
+  // The header's key stays unchanged, so that the planner sees what the missing route would cost.
+  RoutingKey key = header.routing_key;
+  key.needs_coordinator |= !has_route && contention_.is_contended() && request.program.size() < kMinBatchSize;
+  const InstanceId executor = select_executor(routes_, key, header.id.origin, available_instances);
+  if (executor != header.id.origin && transaction.values && transaction.values->scn > accepted_scn) {
+    transaction.needs_acceptance = true;
+    return transactions_.set_state(transaction, State::kAwaitingAcceptance);
+  }
+  contention_.record_program(has_route);
   transaction.executor = context_.links.get_member(executor);
   transaction.executor_offset = context_.peers.get_durable_offset(get_own_stream(executor));
   transactions_.set_state(transaction, State::kExecuting);
@@ -150,13 +174,15 @@ void Dispatcher::finish_transaction(ClientTransaction& transaction, const Result
   if (!ReplyGate::reveals_data(result.outcome)) return fail_transaction(transaction, result.outcome, output);
   const Duration timeout =
       context_.settings.get_commit_timeout(result.record_size + transaction.request.values.size());
-  replies_.hold_reply(result.dependencies, now + timeout, std::move(transaction.callback),
-                      {result.outcome, result.scn, Bytes(output)});
+  replies_.hold_reply(
+      result.dependencies, now, timeout, std::move(transaction.callback),
+      {result.outcome, result.scn, Bytes(output), {std::max(now - transaction.arrival_time, 0ns)}});
   erase_transaction(transaction);
 }
 
 void Dispatcher::fail_transaction(ClientTransaction& transaction, CommitOutcome outcome, ByteSpan reason) {
-  replies_.send_failure(transaction.callback, outcome, reason);
+  replies_.send_failure(transaction.callback, outcome, reason,
+                        {context_.loop.get_time() - transaction.arrival_time});
   erase_transaction(transaction);
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/log/outcome_recovery.h"
 #include "cluster/log/reply_gate.h"
 #include "cluster/log/writer_proxy.h"
+#include "cluster/placement/contention_detector.h"
 
 namespace redoguard {
 
@@ -12,8 +13,9 @@ namespace redoguard {
 // executor, and passes the result to the ReplyGate.
 class Dispatcher {
  public:
-  Dispatcher(LogContext& context, const RouteTable& routes, const WriterControl& control, WriterProxy& writer,
-             ReplyGate& replies, std::function<void()> on_progress);
+  Dispatcher(LogContext& context, const RouteTable& routes, ContentionDetector& contention,
+             const WriterControl& control, WriterProxy& writer, ReplyGate& replies,
+             std::function<void()> on_progress);
 
   void add_request(CommitRequest request, CommitCallback callback, TimePoint now);
   // The value blocks that the next frame should hold. Only the first one may exceed `credit_size`.
@@ -45,7 +47,10 @@ class Dispatcher {
 
   [[nodiscard]] RoutingKey get_routing_key(const ClientTransaction& transaction) const;
   [[nodiscard]] ClientTransaction* find_transaction(const TransactionId& id);
-  void send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances);
+  void release_unaccepted_programs(const StreamAppender& appender);
+  // A program for another instance waits instead if its values are above `accepted_scn`.
+  void send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,
+                    Scn accepted_scn);
   void process_receipt(const Receipt& receipt);
   void finish_transaction(ClientTransaction& transaction, const ResultHeader& result, ByteSpan output,
                           TimePoint now);
@@ -55,6 +60,7 @@ class Dispatcher {
 
   LogContext& context_;
   const RouteTable& routes_;
+  ContentionDetector& contention_;
   const WriterControl& control_;
   WriterProxy& writer_;
   ReplyGate& replies_;

@@ -52,6 +52,8 @@ void Log::apply_state(const InstanceState& state) {
   const bool is_standby =
       view && view->record.role == SiteRole::kStandby && view->verification.protection_term != 0;
   if (is_standby) is_standby_ = true;
+  if (is_standby && view->record.configuration.synchronous_site == identity_.site)
+    spare_connections_.open_connections(identity_);
   if (view) read_gate_.update_configuration(view->record.configuration);
   if (primary_) {
     primary_->update_state(state_);
@@ -71,8 +73,9 @@ void Log::start_primary_role() {
                                                        state_.view->record.configuration.get_start_scn(),
                                                        signal_, writer_.get_signal());
   primary_ = std::make_unique<PrimaryLog>(
-      PrimaryLog::Dependencies{loop_, planner_loop_, identity_, settings_, shipping_settings_, submissions_,
-                               short_reads_, signal_, read_gate_, statistics_, channel},
+      PrimaryLog::Dependencies{loop_, planner_loop_, identity_, settings_, shipping_settings_,
+                               spare_connections_, submissions_, short_reads_, signal_, read_gate_,
+                               statistics_, channel},
       state_);
   read_gate_.set_clock({channel, &channel->get_clock()});
   writer_.attach_channel(channel);

@@ -4,6 +4,7 @@
 #include "cluster/log/submission_queue.h"
 #include "cluster/log/wakeup_signal.h"
 #include "cluster/shipping/settings.h"
+#include "cluster/shipping/spare_connections.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -52,6 +53,7 @@ class Log {
   ShippingSettings shipping_settings_;
   WriterEndpoint& writer_;
   RpcServer server_;
+  SpareConnections spare_connections_{loop_};
   WakeupSignal signal_;
   SubmissionQueue submissions_;
   SubmissionQueue short_reads_;

@@ -22,6 +22,9 @@ struct LogContext {
   const TimePoint start_time = loop.get_time();
   bool is_open = false;     // Every member is ready in the current membership.
   bool is_leaving = false;  // This incarnation has lost messages, and answers no client any more.
+  // Until then, an evicted writer of the own stream may report that the stream has no newer record. Set when
+  // this incarnation first opens.
+  std::optional<TimePoint> predecessor_lease_deadline;
 
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {
     return state.view->record.configuration;

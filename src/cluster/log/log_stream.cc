@@ -1,5 +1,8 @@
 #include "cluster/log/log_stream.h"
 
+#include "common/base/mutation.h"
+#include "common/redo/record_compression.h"
+
 namespace redoguard {
 
 LogStream::LogStream(LogContext& context, StreamIndex stream, FencingToken token,
@@ -13,10 +16,14 @@ LogStream::LogStream(LogContext& context, StreamIndex stream, FencingToken token
                    on_open();
                  },
                  [this, on_durable = std::move(callbacks.on_durable)](const FrameBatch& batch) {
-                   recent_frames_->add_batch(batch);
+                   recent_frames_->set_durable_tail(batch.end.offset);
                    on_durable(batch);
                  },
-                 std::move(callbacks.on_accepted), std::move(callbacks.on_durable_vector)}) {}
+                 [this, on_accepted = std::move(callbacks.on_accepted)](const FramesAccepted& accepted) {
+                   recent_frames_->release_early(accepted.end.offset, accepted.early_shipping_term);
+                   on_accepted(accepted);
+                 },
+                 std::move(callbacks.on_durable_vector)}) {}
 
 RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks,
                                    bool has_request_values) {
@@ -30,7 +37,9 @@ RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const By
   size_t size = frame.size();
   for (const ByteSpan block : value_blocks) size += block.size();
   context_.loop.announce_bulk_work(size);
-  const FrameHeader header{.database_id = context_.get_configuration().database_id,
+  const uint64_t records_size = frame.size() - sizeof(FrameHeader);
+  const FrameHeader header{.format_version = compress_records(frame),
+                           .database_id = context_.get_configuration().database_id,
                            .epoch = context_.get_configuration().epoch,
                            .last_scn = last_scn,
                            .time = leased_time_ != WallTime{} ? leased_time_ : start.time,
@@ -38,9 +47,13 @@ RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const By
   const StreamPosition end = seal_frame(frame, header, start, value_blocks);
   const auto sealed_header = load_unaligned<FrameHeader>(frame.data());
   for (CreditAccount* account : {&primary_account_, &standby_account_})
-    account->charge_frame(last_scn, sealed_header.records_size);
+    account->charge_frame(last_scn, records_size);
   if (has_request_values) values_size_ += frame.size() - sealed_header.records_size;
-  appender_.append_frames(SharedBytes(std::move(frame)), end);
+  SharedBytes sealed(std::move(frame));
+  recent_frames_->add_batch({start.offset, end, sealed});
+  if (is_mutation_enabled(Mutation::kShipBeforeAccepted))
+    recent_frames_->release_early(end.offset, context_.protection.get_term());
+  appender_.append_frames(std::move(sealed), end);
   return sealed_header.get_values_offset();
 }
 
@@ -73,8 +86,10 @@ bool LogStream::is_late() const {
   if (oldest == nullptr) return false;
   if (appender_.get_appended_tail().offset.value - oldest->offset.value > context_.settings.late_stream_size)
     return true;
-  const auto later = std::ranges::lower_bound(
-      sealed_frames_, oldest->time + context_.settings.late_stream_margin, {}, &SealedFrame::time);
+  // Jitter grows with the latency, so another stream must also be protected in half of this one's time.
+  const Duration margin =
+      std::max(context_.settings.late_stream_margin, (context_.loop.get_time() - oldest->time) / 2);
+  const auto later = std::ranges::lower_bound(sealed_frames_, oldest->time + margin, {}, &SealedFrame::time);
   return later != sealed_frames_.end() && later->scn <= protected_vector.get_maximum();
 }
 

@@ -31,15 +31,16 @@ PrimaryLog::PrimaryLog(Dependencies dependencies, const InstanceState& state)
       context_{dependencies_.loop,       dependencies_.identity,
                dependencies_.settings,   dependencies_.channel->get_clock(),
                dependencies_.statistics, state},
-      streams_(context_, dependencies_.shipping_settings, [this] { schedule_batch(); }),
+      streams_(context_, dependencies_.spare_connections, dependencies_.shipping_settings,
+               [this] { schedule_batch(); }),
       routes_(context_, dependencies_.planner_loop),
       replies_(context_.statistics),
       writer_(context_, *dependencies_.channel,
               [this](const ResultHeader& result, ByteSpan output) {
                 dispatcher_.process_result(result, output, batch_time_);
               }),
-      dispatcher_(context_, routes_.get_routes(), writer_control_, writer_, replies_,
-                  [this] { schedule_batch(); }),
+      dispatcher_(context_, routes_.get_routes(), routes_.get_contention_detector(), writer_control_, writer_,
+                  replies_, [this] { schedule_batch(); }),
       last_tick_time_(context_.start_time),
       batch_timer_(context_.loop.create_timer([this] { process_batch(); })),
       round_timer_(context_.loop.create_timer([this] { schedule_batch(); })),
@@ -87,6 +88,8 @@ void PrimaryLog::open_if_ready() {
   }
   if (!context_.peers.are_all_ready()) return;
   context_.is_open = true;
+  if (!context_.predecessor_lease_deadline)
+    context_.predecessor_lease_deadline = context_.state.evicted_lease_deadline;
   writer_control_.membership_scn = context_.clock.get_scn();
   context_.peers.announce_scn(writer_control_.membership_scn);
   schedule_batch();
@@ -126,12 +129,12 @@ void PrimaryLog::process_batch() {
                                                  context_.protection.get_apply_credit());
   Admission admission = decide_admission(context_, streams_, batch_time_);
   update_control(admission);
-  const Duration interval =
-      std::clamp(streams_.get_own_stream().get_appender().get_oldest_pending_age() / kFramesPerAppendLatency,
-                 context_.settings.round_interval, context_.settings.gossip_interval);
   // Two rounds may follow each other at once, so the values and the record of a single commit never wait.
-  while (batch_time_ >= next_round_time_ && run_round(admission)) {
-    next_round_time_ = std::max(next_round_time_ + interval, batch_time_);
+  while (batch_time_ >= next_round_time_) {
+    const Scn previous_record_scn = last_record_scn_;
+    if (!run_round(admission)) break;
+    next_round_time_ =
+        std::max(next_round_time_ + get_round_interval(last_record_scn_ != previous_record_scn), batch_time_);
     admission = decide_admission(context_, streams_, batch_time_);
   }
   process_short_reads();
@@ -151,6 +154,14 @@ void PrimaryLog::process_batch() {
     return;
   round_timer_deadline_ = deadline;
   round_timer_->start_after(std::max<Duration>(deadline - context_.loop.get_time(), 0s));
+}
+
+Duration PrimaryLog::get_round_interval(bool has_records) const {
+  const LogSettings& settings = context_.settings;
+  // An executor's rounds delay the commits of all origins, so each of its frames saves more latency.
+  return std::clamp(
+      streams_.get_own_stream().get_appender().get_oldest_pending_age() / kFramesPerAppendLatency,
+      settings.round_interval / (has_records ? 2 : 1), settings.gossip_interval);
 }
 
 bool PrimaryLog::run_round(const Admission& admission) {
@@ -208,7 +219,9 @@ void PrimaryLog::process_short_reads() {
 }
 
 void PrimaryLog::process_report(const WriterReport& report) {
-  context_.statistics.page_transfer_count += report.page_transfer_count - writer_report_.page_transfer_count;
+  const uint64_t transfer_count = report.page_transfer_count - writer_report_.page_transfer_count;
+  context_.statistics.page_transfer_count += transfer_count;
+  routes_.get_contention_detector().record_transfers(transfer_count);
   context_.statistics.cached_page_count = report.cached_page_count;
   writer_report_ = report;
 }
@@ -223,10 +236,13 @@ void PrimaryLog::append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteS
     REDOGUARD_CHECK(stream.get_appender().get_appended_tail().scn < first_scn && batch.last_scn <= last_scn,
                     "first_scn={} last_scn={}", first_scn, last_scn);
     last_record_scn_ = batch.last_scn;
+    // No result announces the SCN of a part, and the next parts wait until all streams have passed it.
+    if (batch.results.empty()) context_.peers.announce_scn(batch.last_scn);
     records_size_ += batch.frame.size() - sizeof(FrameHeader);
     context_.statistics.redo_size += batch.frame.size() - sizeof(FrameHeader);
     const size_t receipt_count =
         encode_receipts(batch.results, outputs, context_.identity.instance, receipts_);
+    if (receipt_count > 0) streams_.record_forwarded_commits();
     if (receipt_count + request_count > 0) value_blocks.emplace_back(receipts_);
   }
   if (has_records || request_count > 0) {
@@ -253,6 +269,7 @@ void PrimaryLog::update_control(const Admission& admission) {
 
 void PrimaryLog::update_writer(const Admission& admission) {
   update_control(admission);
+  writer_.set_accepted_offset(streams_.get_own_stream().get_appender().get_accepted_offset());
   writer_.send_input(writer_control_, streams_.get_apply_progress().published_scn,
                      records_size_ + admission.credit.records_size);
 }
@@ -265,7 +282,8 @@ void PrimaryLog::release_replies() {
   const ScnVector& protected_vector = context_.protection.get_protected_vector();
   // A published SCN needs no confirmation: every stream's writer has already sealed a frame at or above it.
   dependencies_.read_gate.update_limits(protected_vector, window);
-  if (window.contains(context_.loop.get_time())) replies_.release_replies(protected_vector);
+  const TimePoint now = context_.loop.get_time();
+  if (window.contains(now)) replies_.release_replies(protected_vector, now);
 }
 
 void PrimaryLog::process_tick() {
@@ -286,6 +304,7 @@ void PrimaryLog::process_tick() {
   if (context_.is_leaving || context_.links.has_lost_messages() || writer_report_.has_lost_messages)
     leave_site();
   streams_.maintain_links();
+  routes_.update_contention(now);
   routes_.deliver_samples(now);
   const Admission admission = decide_admission(context_, streams_, now);
   if (!admission.is_pacing) unpaced_time_ = now;
@@ -301,7 +320,7 @@ void PrimaryLog::expire_transactions(const Admission& admission) {
                                              : admission.block_reason};
   writer_.expire_results(expiry);
   dispatcher_.expire_requests(expiry);
-  replies_.expire_replies(expiry);
+  replies_.expire_replies(expiry, context_.loop.get_time());
 }
 
 // Checkpoints and the deletion of values need the clock to advance. It stays within kEpochScnGap of the
@@ -340,7 +359,7 @@ void PrimaryLog::end_requests(CommitOutcome refusal, const std::string& reason) 
   const Expiry expiry{TimePoint::max(), refusal, reason};
   writer_.expire_results(expiry);
   dispatcher_.end_all_requests(expiry);
-  replies_.expire_replies(expiry);
+  replies_.expire_replies(expiry, context_.loop.get_time());
 }
 
 WriterStatus PrimaryLog::get_status() const {

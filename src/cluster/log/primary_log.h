@@ -18,6 +18,7 @@ class PrimaryLog {
     const InstanceIdentity& identity;
     const LogSettings& settings;
     const ShippingSettings& shipping_settings;
+    SpareConnections& spare_connections;
     SubmissionQueue& submissions;
     SubmissionQueue& short_reads;
     WakeupSignal& signal;  // Of the submissions and of the writer's output.
@@ -56,6 +57,7 @@ class PrimaryLog {
   void change_membership();
   void open_if_ready();
   void process_batch();
+  [[nodiscard]] Duration get_round_interval(bool has_records) const;
   // Takes the new requests and records, and seals them. Returns false if there were none.
   bool run_round(const Admission& admission);
   size_t take_requests(SubmissionQueue& queue);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/shipping/messages.h"
+#include "common/base/mutation.h"
 #include "common/protocol/cluster.h"
 #include "common/protocol/failure_timing.h"
 #include "common/runtime/failure_detector.h"
@@ -14,7 +15,8 @@ class ProtectionTracker {
   // reads.
   explicit ProtectionTracker(const ClusterConfiguration& configuration)
       : stream_count_(configuration.stream_count),
-        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), stream_count_)) {}
+        protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), stream_count_)),
+        primary_durable_(protected_) {}
 
   void adopt_configuration(const ClusterConfiguration& configuration, Scn clock, TimePoint now) {
     if (std::exchange(term_, configuration.protection_term) == configuration.protection_term) return;
@@ -26,7 +28,8 @@ class ProtectionTracker {
     // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
     // streams.
     for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
-    process_primary_vector({});
+    standby_durable_ = {};
+    advance_protected_vector();
   }
 
   void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement,
@@ -36,15 +39,16 @@ class ProtectionTracker {
     has_acknowledgement_ = true;
     apply_credit_ = acknowledgement.credit;
     for (StreamIndex stream = 0; stream < acknowledgement.streams.size(); ++stream) {
-      protected_[stream] = std::max(protected_[stream], acknowledgement.streams[stream].durable_scn);
+      standby_durable_[stream] = acknowledgement.streams[stream].durable_scn;
     }
+    advance_protected_vector();
+    if (is_mutation_enabled(Mutation::kReplyWithoutPrimaryFlush)) protected_.merge_from(standby_durable_);
   }
 
-  // The durable vector of the primary's storage. It matters only without a standby, because a standby gets
-  // only frames that are durable on the primary.
+  // The durable vector of the primary's storage. With early shipping, the standby can be ahead of it.
   void process_primary_vector(const ScnVector& durable) {
     primary_durable_.merge_from(durable);
-    if (!requires_standby_) protected_.merge_from(primary_durable_);
+    advance_protected_vector();
   }
 
   void count_standby_silence(TimePoint now) { standby_detector_.count_silence(now); }
@@ -58,14 +62,24 @@ class ProtectionTracker {
   }
   [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
   [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(stream_count_); }
+  [[nodiscard]] Scn get_primary_watermark() const { return primary_durable_.get_minimum(stream_count_); }
   [[nodiscard]] uint64_t get_term() const { return term_; }
   // Of the synchronous standby; unlimited if there is none.
   [[nodiscard]] const ApplyCredit& get_apply_credit() const { return apply_credit_; }
 
  private:
+  void advance_protected_vector() {
+    for (StreamIndex stream = 0; stream < stream_count_; ++stream) {
+      const Scn scn =
+          std::min(primary_durable_[stream], requires_standby_ ? standby_durable_[stream] : kMaxScn);
+      protected_[stream] = std::max(protected_[stream], scn);
+    }
+  }
+
   StreamIndex stream_count_;
   ScnVector protected_;
   ScnVector primary_durable_;
+  ScnVector standby_durable_;  // From the last acknowledgement in this term.
   uint64_t term_ = 0;
   bool requires_standby_ = true;
   std::string synchronous_site_;

@@ -24,10 +24,27 @@ class ProtectionTrackerTest : public testing::Test {
 };
 
 TEST_F(ProtectionTrackerTest, ALateStreamDelaysOnlyItsDependents) {
+  tracker_.process_primary_vector({{{{80}, {81}}}});
   acknowledge_redo("b", 1, 80, 9);
   EXPECT_TRUE(is_protected(80, 9));
   EXPECT_FALSE(is_protected(80, 17));
   EXPECT_EQ(tracker_.get_protected_scn(), Scn{9});
+}
+
+TEST_F(ProtectionTrackerTest, EachStreamNeedsBothSites) {
+  acknowledge_redo("b", 1, 80, 9);
+  EXPECT_FALSE(is_protected(8, 0));
+  tracker_.process_primary_vector({{{{8}, {81}}}});
+  EXPECT_EQ(tracker_.get_protected_vector(), (ScnVector{{{{8}, {9}}}}));
+}
+
+TEST_F(ProtectionTrackerTest, AcknowledgementsOfAReplacedStandbyDoNotCountAfterALateFlush) {
+  acknowledge_redo("b", 1, 80, 81);
+  configuration_.synchronous_site = "c";
+  configuration_.protection_term = 2;
+  tracker_.adopt_configuration(configuration_, {8}, {});
+  tracker_.process_primary_vector({{{{80}, {81}}}});
+  EXPECT_FALSE(is_protected(80, 0));
 }
 
 TEST_F(ProtectionTrackerTest, IgnoresOtherSitesOtherTermsAndLocalDurability) {
@@ -39,6 +56,7 @@ TEST_F(ProtectionTrackerTest, IgnoresOtherSitesOtherTermsAndLocalDurability) {
 }
 
 TEST_F(ProtectionTrackerTest, ANewTermKeepsOnlyWhatItsBarrierCovers) {
+  tracker_.process_primary_vector({{{{80}, {161}}}});
   acknowledge_redo("b", 1, 80, 161);
   configuration_.synchronous_site = "c";
   configuration_.protection_term = 2;

@@ -9,7 +9,7 @@ constexpr uint64_t kReadSize = 4 * kMebibyte;
 constexpr Duration kReadTimeout = 10s;
 
 ByteSpan get_receipt_bytes(const Frame& frame) {
-  if (frame.records.empty() || frame.values.empty()) return {};
+  if (frame.stored_records.empty() || frame.values.empty()) return {};
   REDOGUARD_CHECK(frame.values.size() >= sizeof(uint32_t), "offset={}", frame.header.offset);
   const size_t end = frame.values.size() - sizeof(uint32_t);
   const auto size = load_unaligned<uint32_t>(frame.values.data() + end);

@@ -17,25 +17,30 @@ class ReplyGate {
     return outcome == CommitOutcome::kCommitted || outcome == CommitOutcome::kRolledBack;
   }
 
-  void send_failure(const CommitCallback& callback, CommitOutcome outcome, ByteSpan reason) {
+  void send_failure(const CommitCallback& callback, CommitOutcome outcome, ByteSpan reason,
+                    RequestTimes times = {}) {
     REDOGUARD_CHECK(!reveals_data(outcome));
     ++(outcome == CommitOutcome::kUnknown ? statistics_.unknown_outcome_count : statistics_.refused_count);
-    callback({outcome, {}, Bytes(reason)});
+    callback({outcome, {}, Bytes(reason), times});
   }
 
-  void hold_reply(const ScnVector& dependencies, TimePoint deadline, CommitCallback callback,
+  void hold_reply(const ScnVector& dependencies, TimePoint now, Duration timeout, CommitCallback callback,
                   CommitResult result) {
-    replies_.add_reply(dependencies, deadline, {std::move(callback), std::move(result)});
+    replies_.add_reply(dependencies, now + timeout, {std::move(callback), std::move(result), now});
   }
 
   // Requires that the leases of the instance hold.
-  void release_replies(const ScnVector& protected_vector) {
-    replies_.release_covered(protected_vector, [](Reply& reply) { reply.callback(std::move(reply.result)); });
+  void release_replies(const ScnVector& protected_vector, TimePoint now) {
+    replies_.release_covered(protected_vector, [now](Reply& reply) {
+      reply.result.times.protection = now - reply.hold_time;
+      reply.callback(std::move(reply.result));
+    });
   }
 
-  void expire_replies(const Expiry& expiry) {
+  void expire_replies(const Expiry& expiry, TimePoint now) {
     replies_.release_expired(expiry.time, [&](const Reply& reply) {
-      send_failure(reply.callback, expiry.get_outcome(reply.result.scn), expiry.reason);
+      send_failure(reply.callback, expiry.get_outcome(reply.result.scn), expiry.reason,
+                   {reply.result.times.execution, now - reply.hold_time});
     });
   }
 
@@ -45,6 +50,7 @@ class ReplyGate {
   struct Reply {
     CommitCallback callback;
     CommitResult result;
+    TimePoint hold_time;
   };
 
   WriterStatus& statistics_;

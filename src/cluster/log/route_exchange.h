@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/log/log_context.h"
+#include "cluster/placement/contention_detector.h"
 #include "cluster/placement/route_planner.h"
 
 namespace redoguard {
@@ -15,10 +16,13 @@ class RouteExchange {
   void adopt_routes(AnnounceRoutes announcement);
   // Also informs a member that has just joined.
   void broadcast_routes();
-  // Call it every tick.
+  // Call both every tick.
+  void update_contention(TimePoint now) { contention_count_ += contention_.update_state(now) ? 1 : 0; }
   void deliver_samples(TimePoint now);
   [[nodiscard]] const RouteTable& get_routes() const { return current_.routes; }
-  [[nodiscard]] uint64_t get_version() const { return current_.version; }
+  [[nodiscard]] ContentionDetector& get_contention_detector() { return contention_; }
+  // Increases when the programs that wait for pages should be dispatched again.
+  [[nodiscard]] uint64_t get_version() const { return current_.version + contention_count_; }
 
  private:
   void start_planning(const PeerGroup::InstanceList& instances);
@@ -30,6 +34,8 @@ class RouteExchange {
   // The planner's tasks hold it weakly, so a plan that outlasts this object is dropped.
   std::shared_ptr<RouteExchange*> self_ = std::make_shared<RouteExchange*>(this);
   AnnounceRoutes current_;
+  ContentionDetector contention_;
+  uint64_t contention_count_ = 0;
   std::vector<AccessSample> samples_;
   TimePoint next_delivery_time_;
   bool is_planning_ = false;

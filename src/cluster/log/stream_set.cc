@@ -4,13 +4,13 @@
 
 namespace redoguard {
 
-StreamSet::StreamSet(LogContext& context, const ShippingSettings& shipping_settings,
+StreamSet::StreamSet(LogContext& context, SpareConnections& spares, const ShippingSettings& shipping_settings,
                      std::function<void()> on_progress)
     : context_(context), shipping_settings_(shipping_settings), on_progress_(std::move(on_progress)) {
   for (const SiteTopology& site : context.identity.sites) {
     if (site.name == context.identity.site) continue;
-    shippers_.push_back(std::make_unique<Shipper>(context.loop, context.identity, site, shipping_settings,
-                                                  static_cast<ShipperHost&>(*this)));
+    shippers_.push_back(std::make_unique<Shipper>(context.loop, spares, context.identity, site,
+                                                  shipping_settings, static_cast<ShipperHost&>(*this)));
   }
 }
 
@@ -41,12 +41,16 @@ void StreamSet::add_stream(StreamIndex stream, FencingToken token) {
     on_progress_();
   };
   callbacks.on_durable = [this, stream](const FrameBatch& batch) { process_durable_frames(stream, batch); };
+  callbacks.on_accepted = [this, stream](const FramesAccepted&) {
+    for (const auto& shipper : shippers_) shipper->ship_stream(stream);
+    if (stream == context_.own_stream) on_progress_();
+  };
   if (stream == context_.own_stream) {
-    callbacks.on_accepted = on_progress_;
     callbacks.on_durable_vector = [this](const DurableVector& durable) {
       if (durable.epoch != context_.get_configuration().epoch) return;
+      const ScnVector previous = context_.protection.get_protected_vector();
       context_.protection.process_primary_vector(durable.scns);
-      if (!context_.get_configuration().requires_standby()) on_progress_();
+      if (context_.protection.get_protected_vector() != previous) on_progress_();
     };
   }
   streams_[stream] = std::make_unique<LogStream>(context_, stream, token, std::move(callbacks));
@@ -89,11 +93,16 @@ TimePoint StreamSet::append_heartbeats(Scn sealable_scn, TimePoint now) {
 
 void StreamSet::maintain_links() {
   for (const auto& shipper : shippers_) shipper->maintain_link();
-  // The applier writes no page before it learns that the page is protected.
-  if (context_.protection.get_protected_scn() > offered_protected_scn_) offer_frames(context_.own_stream, {});
+  // The applier writes no page before it learns that the page is protected. It reports only to those whose
+  // offer it has accepted, and the first one may have arrived before it had its role.
+  if (context_.protection.get_protected_scn() > offered_protected_scn_ ||
+      feed_->get_progress().applier_token != feed_->get_applier_token())
+    offer_frames(context_.own_stream, {});
   const ShipperState state = get_shipper_state(context_.identity.site);
-  if (state.clock <= get_own_stream().get_appender().get_durable_tail().scn)
-    feed_->offer_leased_time(context_.get_configuration().stream_count, state.clock, state.leased_time);
+  for (const auto& [index, stream] : streams_) {
+    if (state.clock <= stream->get_appender().get_durable_tail().scn)
+      feed_->offer_leased_time(index, state.clock, state.leased_time);
+  }
 }
 
 bool StreamSet::are_all_open() const {
@@ -103,8 +112,21 @@ bool StreamSet::are_all_open() const {
 
 RedoCredit StreamSet::get_credit() const {
   const Shipper* shipper = find_synchronous_shipper();
-  return get_own_stream().get_credit(std::min(
-      context_.settings.max_unflushed_size, shipper != nullptr ? shipper->get_backlog_limit() : UINT64_MAX));
+  const LogStream& stream = get_own_stream();
+  if (shipper == nullptr) return stream.get_credit(context_.settings.max_unflushed_size);
+  RedoCredit credit =
+      stream.get_credit(std::min(context_.settings.max_unflushed_size, shipper->get_backlog_limit()));
+  // Values that queue for an executor's link would delay the commits of all other origins too.
+  if (context_.loop.get_time() < executor_end_time_) {
+    credit.values_size =
+        std::min(credit.values_size, stream.get_credit(shipper->get_saturating_size()).values_size);
+  }
+  return credit;
+}
+
+void StreamSet::record_forwarded_commits() {
+  constexpr Duration kExecutorLifetime = 1s;
+  executor_end_time_ = context_.loop.get_time() + kExecutorLifetime;
 }
 
 const Shipper* StreamSet::find_synchronous_shipper() const {
@@ -117,22 +139,25 @@ const Shipper* StreamSet::find_synchronous_shipper() const {
 ShipperState StreamSet::get_shipper_state(const std::string& site) const {
   const ProtectionTracker& protection = context_.protection;
   // In this order, because the process may pause between the readings.
-  const WallTime wall_time = context_.loop.get_wall_time();
+  const WallTime leased_time = context_.peers.update_leased_time(context_.state.write_lease_deadline);
   const Scn clock = context_.clock.get_scn();
   const TimePoint now = context_.loop.get_time();
   // The others do not wait for the lease of an instance that leaves.
   const bool is_member = !context_.is_leaving && now < context_.state.membership_deadline;
   const bool holds_write_lease = now < context_.state.write_lease_deadline;
-  const bool may_apply_all =
+  const bool is_synchronous =
       protection.is_synchronous(site) || is_mutation_enabled(Mutation::kIgnoreAsynchronousApplyLimit);
+  // A read on a standby reveals commits too, so they must be on both disks.
+  const Scn synchronous_limit =
+      is_mutation_enabled(Mutation::kApplyWithoutPrimaryFlush) ? clock : protection.get_primary_watermark();
   return {.database_id = context_.get_configuration().database_id,
           .epoch = context_.get_configuration().epoch,
           .protection_term = is_member ? protection.get_term() : 0,
           .clock = clock,
-          .apply_limit = may_apply_all ? clock : protection.get_protected_scn(),
+          .apply_limit = is_synchronous ? synchronous_limit : protection.get_protected_scn(),
           .holds_write_lease = holds_write_lease,
-          // Only the clock of an open member has passed every acknowledged commit.
-          .leased_time = context_.is_open && is_member && holds_write_lease ? wall_time : WallTime{}};
+          // The stream of a former member may have a writer that adds records.
+          .leased_time = context_.is_open && is_member ? leased_time : WallTime{}};
 }
 
 void StreamSet::process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) {

@@ -8,13 +8,13 @@
 
 namespace redoguard {
 
-// The streams that one primary instance writes, and the delivery of their durable frames to the standbys and
+// The streams that one primary instance writes, and the delivery of their frames to the standbys and
 // to the site's applier.
 class StreamSet final : private ShipperHost {
  public:
   // `on_progress` runs when a stream opens, when frames become accepted, durable or protected, and when the
   // applier reports.
-  StreamSet(LogContext& context, const ShippingSettings& shipping_settings,
+  StreamSet(LogContext& context, SpareConnections& spares, const ShippingSettings& shipping_settings,
             std::function<void()> on_progress);
 
   // Adopts the stream writers and the applier of the current view.
@@ -29,6 +29,8 @@ class StreamSet final : private ShipperHost {
   [[nodiscard]] bool are_all_open() const;
   // Of the own stream.
   [[nodiscard]] RedoCredit get_credit() const;
+  // Call it when the own stream gets records of other origins.
+  void record_forwarded_commits();
   [[nodiscard]] LogStream& get_own_stream() const { return *streams_.at(context_.own_stream); }
   [[nodiscard]] const ApplyProgress& get_apply_progress() const { return feed_->get_progress(); }
   [[nodiscard]] std::span<const std::unique_ptr<Shipper>> get_shippers() const { return shippers_; }
@@ -50,6 +52,7 @@ class StreamSet final : private ShipperHost {
   std::vector<std::unique_ptr<Shipper>> shippers_;
   std::optional<ApplierFeed> feed_;
   Scn offered_protected_scn_;
+  TimePoint executor_end_time_;
 };
 
 }  // namespace redoguard

@@ -18,6 +18,8 @@ void WriterChannel::send_input(WriterInput& input) {
   std::unique_lock lock(input_mutex_);
   const bool has_changed =
       !input.tasks.empty() || !input.cancellations.empty() || input.control != input_.control;
+  input_.accepted_offset = input.accepted_offset;
+  input_.protected_scn = input.protected_scn;
   input_.published_scn = input.published_scn;
   input_.max_records_size = input.max_records_size;
   if (!has_changed) return;
@@ -33,6 +35,8 @@ void WriterChannel::take_input(WriterInput& input) {
   input.cancellations.clear();
   const std::lock_guard lock(input_mutex_);
   input.control = input_.control;
+  input.accepted_offset = input_.accepted_offset;
+  input.protected_scn = input_.protected_scn;
   input.published_scn = input_.published_scn;
   input.max_records_size = input_.max_records_size;
   input.tasks.swap(input_.tasks);

@@ -36,7 +36,9 @@ struct WriterControl {
 
 struct WriterInput {
   WriterControl control;
-  // A change of these two does not wake the writer.
+  // A change of these four does not wake the writer.
+  RedoOffset accepted_offset;     // Of the own stream.
+  Scn protected_scn;              // Of the writer's stream.
   Scn published_scn;              // Of the applier.
   uint64_t max_records_size = 0;  // Programs start only while the sum over all records is below it.
   std::vector<ProgramTask> tasks;

@@ -13,6 +13,7 @@ void WriterProxy::add_task(const TaskHeader& header, SharedBytes program) {
 void WriterProxy::send_input(const WriterControl& control, Scn published_scn, uint64_t max_records_size) {
   input_.max_records_size = max_records_size;
   input_.control = control;
+  input_.protected_scn = context_.protection.get_protected_vector()[context_.own_stream];
   input_.published_scn = published_scn;
   channel_.send_input(input_);
 }

@@ -26,6 +26,7 @@ class WriterProxy {
 
   void add_task(const TaskHeader& header, SharedBytes program);
   void cancel_task(const TransactionId& id) { input_.cancellations.push_back(id); }
+  void set_accepted_offset(RedoOffset offset) { input_.accepted_offset = offset; }
   // Sends the above to the writer.
   void send_input(const WriterControl& control, Scn published_scn, uint64_t max_records_size);
 

@@ -1,5 +1,7 @@
 #include "cluster/operator/dropped_redo.h"
 
+#include "common/redo/record_compression.h"
+
 namespace redoguard {
 namespace {
 
@@ -56,7 +58,9 @@ Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std:
         const Frame frame = take_frame(frames);
         if (is_common(limit, stream, frame.header.get_end_position()))
           start = frame.header.get_end_position();
-        const Result<> validity = add_changed_pages(frame.records, common_scn, dropped.page_ids);
+        const Result<SharedBytes> records = extract_records(frame, range->frames);
+        if (!records) co_return tl::unexpected(records.error());
+        const Result<> validity = add_changed_pages(records->get_span(), common_scn, dropped.page_ids);
         if (!validity) co_return tl::unexpected(validity.error());
       }
     }

@@ -115,6 +115,10 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
     if (!state.statuses.contains(site.name)) {
       co_return make_error(ErrorCode::kUnavailable, "the storage of site {} is unreachable", site.name);
     }
+    if (state.statuses.at(site.name).control.copy) {
+      co_return make_error(ErrorCode::kConflict,
+                           "site {} holds an unfinished restore; run `redoguard restore` again", site.name);
+    }
   }
   ConfigurationStore& store = context_.collector.get_store();
   const auto read = start_store_transaction(store, {{}, {}, {kRecordKey}}, context_.settings.status_timeout);
@@ -143,7 +147,7 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
     store.prefer_leader_site(synchronous_site, [leader_transfer] { leader_transfer.set_value(true); });
     co_await leader_transfer;
     // Storage that keeps running opens the first epoch without a comparison.
-    record->history.front().promotion.storage_start_id =
+    record->history.back().promotion.storage_start_id =
         state.statuses.at(record->configuration.primary_site).storage.view.storage_start_id;
     record->is_initialized = true;
     ++record->configuration.version;
@@ -157,9 +161,9 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
 }
 
 template <typename Request>
-Task<Result<typename Request::Response>> OperatorClient::ask_coordinator(const std::string& site,
-                                                                         const SiteStatus& status,
-                                                                         const Request& request) {
+Task<Result<typename Request::Response>> OperatorClient::send_to_coordinator(const std::string& site,
+                                                                             const SiteStatus& status,
+                                                                             const Request& request) {
   const std::vector<Assignment>& members = status.storage.view.members;
   if (members.empty())
     co_return make_error(ErrorCode::kUnavailable, "no instance of site {} is running", site);
@@ -190,10 +194,10 @@ Task<Result<ClusterRecord>> OperatorClient::request_promotion(const std::string&
     Error error{ErrorCode::kUnavailable, fmt::format("site {} does not hold the write lease yet", site)};
     if (status->is_open_primary_of(record) && !is_pending) {
       const GetAgentStatus status_request;
-      const Result<AgentStatus> agent = co_await ask_coordinator(site, *status, status_request);
+      const Result<AgentStatus> agent = co_await send_to_coordinator(site, *status, status_request);
       if (agent && agent->holds_write_lease) co_return record;
     }
-    const Result<EmptyResponse> response = co_await ask_coordinator(site, *status, request);
+    const Result<EmptyResponse> response = co_await send_to_coordinator(site, *status, request);
     if (!response) error = response.error();
     const Result<> retry = co_await context_.wait_before_retry(error);
     if (!retry) co_return tl::unexpected(retry.error());
@@ -337,6 +341,8 @@ Task<OperatorClient::Outcome> OperatorClient::run_switchover(std::string site) {
     co_return fmt::format("site {} would become the primary and site {} its synchronous standby", site,
                           state->record->configuration.primary_site);
   }
+  const Result<> opening = co_await context_.wait_for_opening_record();
+  if (!opening) co_return tl::unexpected(opening.error());
   const StartSwitchover request;
   const Result<ClusterRecord> record = co_await request_promotion(site, request);
   if (!record) co_return tl::unexpected(record.error());
@@ -347,6 +353,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_switchover(std::string site) {
 Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMode mode,
                                                                     std::string synchronous_site) {
   const ChangeProtection request{mode, synchronous_site};
+  if (!synchronous_site.empty()) co_await context_.wait_for_epoch_adoption(synchronous_site);
   const Result<ClusterState> state = co_await context_.fetch_state();
   if (!state) co_return tl::unexpected(state.error());
   const std::string primary = state->record->configuration.primary_site;
@@ -374,12 +381,12 @@ Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMo
         co_await context_.clients.fetch_site_status(primary, context_.settings.status_timeout);
     Error error{ErrorCode::kUnavailable, fmt::format("site {} has not adopted the change", primary)};
     if (status && is_requested && status->get_configuration().protection_mode == mode &&
-        status->get_configuration().synchronous_site == next->configuration.synchronous_site) {
+        (synchronous_site.empty() || status->get_configuration().synchronous_site == synchronous_site)) {
       const std::string standby = co_await describe_synchronous_standby(*status->control.newest_record);
       co_return fmt::format("the protection mode is {}; {}", get_protection_mode_name(mode), standby);
     }
     if (status && !is_requested) {
-      const Result<EmptyResponse> response = co_await ask_coordinator(primary, *status, request);
+      const Result<EmptyResponse> response = co_await send_to_coordinator(primary, *status, request);
       is_requested = response.has_value();
       if (!response) error = response.error();
     }

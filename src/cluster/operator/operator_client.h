@@ -47,8 +47,9 @@ class OperatorClient {
   Task<Result<ClusterRecord>> request_promotion(const std::string& site, const Request& request);
   // Sends `request` to the coordinator that `status` names.
   template <typename Request>
-  Task<Result<typename Request::Response>> ask_coordinator(const std::string& site, const SiteStatus& status,
-                                                           const Request& request);
+  Task<Result<typename Request::Response>> send_to_coordinator(const std::string& site,
+                                                               const SiteStatus& status,
+                                                               const Request& request);
   Task<std::string> describe_synchronous_standby(const ClusterRecord& record);
 
   OperatorContext context_;

@@ -19,7 +19,7 @@ OperatorContext::OperatorContext(EventLoop& event_loop, std::vector<SiteTopology
       settings(operator_settings),
       collector(loop, sites, create_store, settings.status_timeout),
       clients(loop),
-      alarm_(loop) {}
+      timer_(loop) {}
 
 Task<Result<>> OperatorContext::wait_before_retry(const Error& error) {
   if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
@@ -29,7 +29,29 @@ Task<Result<>> OperatorContext::wait_before_retry(const Error& error) {
     co_return make_error(ErrorCode::kTimeout, "not finished within {} ms: {}", settings.timeout / 1ms,
                          error.message);
   }
-  co_await alarm_.wait_for(settings.poll_interval);
+  co_await timer_.wait_for(settings.poll_interval);
+  co_return Result<>();
+}
+
+Task<> OperatorContext::wait_for_epoch_adoption(const std::string& site) {
+  const TimePoint deadline = std::min(deadline_, loop.get_time() + settings.epoch_adoption_timeout);
+  while (loop.get_time() < deadline) {
+    const Result<ClusterState> state = co_await fetch_state();
+    if (!state || !state->statuses.contains(site)) break;
+    const SiteStatus& status = state->statuses.at(site);
+    if (status.is_empty() || status.is_in_epoch_of(*state->record)) break;
+    co_await timer_.wait_for(settings.poll_interval);
+  }
+}
+
+Task<Result<>> OperatorContext::wait_for_opening_record() {
+  const TimePoint deadline = std::min(deadline_, loop.get_time() + settings.opening_record_timeout);
+  while (loop.get_time() < deadline) {
+    const Result<ClusterState> state = co_await fetch_state();
+    if (!state) co_return tl::unexpected(state.error());
+    if (state->record->history.back().opened_time) break;
+    co_await timer_.wait_for(settings.poll_interval);
+  }
   co_return Result<>();
 }
 
@@ -76,7 +98,8 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
                                                                  includes_record(newest_record, record));
     const ClusterRecord& current_record = includes_record(newest_record, record) ? newest_record : record;
     if (status->control.exported_epoch_id != record.get_epoch_id() && !has_followed &&
-        is_deposed(current_record, site, statuses)) {
+        is_deposed(current_record, site, statuses) &&
+        !can_rejoin_automatically(current_record, site, *status)) {
       co_return make_error(ErrorCode::kConflict, "site {0} is deposed; run `redoguard rejoin {0}`", site);
     }
     if (has_followed &&

@@ -10,6 +10,10 @@ struct OperatorSettings {
   Duration status_timeout = 800ms;
   Duration request_timeout = 20s;
   Duration poll_interval = 20ms;
+  // A switchover first waits this long for a new primary to record its opening in the history.
+  Duration opening_record_timeout{};
+  // A change of the synchronous standby first waits this long for that site to adopt the current epoch.
+  Duration epoch_adoption_timeout{};
   uint32_t copy_batch_page_count = 512;
   uint32_t copy_batch_count = 8;             // Batches in flight.
   uint32_t copy_progress_page_count = 8192;  // A seed stores its progress after this many pages.
@@ -33,6 +37,10 @@ class OperatorContext {
   // Waits until the lag of `site` permits a role change. The timeout restarts whenever the lag is lower than
   // before.
   Task<Result<>> wait_for_backlog(const std::string& site, const std::string& primary_site);
+  // Waits up to `opening_record_timeout`. Fails like fetch_state.
+  Task<Result<>> wait_for_opening_record();
+  // Waits up to `epoch_adoption_timeout`, because a role command can return before `site` has followed.
+  Task<> wait_for_epoch_adoption(const std::string& site);
   [[nodiscard]] Duration get_request_timeout() const;
 
   EventLoop& loop;
@@ -43,7 +51,7 @@ class OperatorContext {
 
  private:
   TimePoint deadline_;
-  Alarm alarm_;
+  InterruptibleTimer timer_;
 };
 
 }  // namespace redoguard

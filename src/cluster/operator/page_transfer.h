@@ -4,23 +4,28 @@
 
 namespace redoguard {
 
-// Copies pages between the storage services of two sites.
 struct PageTransfer {
   std::string source_site;
-  std::string target_site;
   DatabaseId database_id;
-  FencingToken target_token;
   bool skips_unused_pages = false;  // The target has no pages yet.
+  Scn unchanged_scn;                // See ReadPages.
 };
+
+// Stores valid pages.
+using PageSink = std::function<Future<Result<EmptyResponse>>(PageImages)>;
+
+// Writes to the storage of `site`, whose role is kEmpty.
+[[nodiscard]] PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token);
 
 // Returns the next pages of `site` before `limit` that are not holes, at most copy_progress_page_count, and
 // advances `next_page_id` past them.
 Task<Result<std::vector<PageId>>> list_stored_pages(OperatorContext& context, const std::string& site,
                                                     PageId& next_page_id, PageId limit);
+// Passes the pages to `sink` in the order of `page_ids`.
 Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& transfer,
-                              const std::vector<PageId>& page_ids);
-// Reads the pages from the target, and fails with kUnavailable if its disk has lost the write of one.
-Task<Result<>> check_transferred_pages(OperatorContext& context, const PageTransfer& transfer,
-                                       const std::vector<PageId>& page_ids);
+                              const std::vector<PageId>& page_ids, const PageSink& sink);
+// Reads the pages from `site`, and fails with kUnavailable if its disk has lost the write of one.
+Task<Result<>> check_transferred_pages(OperatorContext& context, const std::string& site,
+                                       DatabaseId database_id, const std::vector<PageId>& page_ids);
 
 }  // namespace redoguard

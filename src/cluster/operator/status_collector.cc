@@ -1,5 +1,7 @@
 #include "cluster/operator/status_collector.h"
 
+#include "cluster/operator/backup_status.h"
+#include "cluster/operator/rejoin_messages.h"
 #include "common/protocol/probe_messages.h"
 
 namespace redoguard {
@@ -13,15 +15,15 @@ void StatusCollector::collect_status(std::function<void(ClusterStatus)> callback
 }
 
 Task<ClusterState> StatusCollector::fetch_state() {
-  return fetch_timed_state(std::make_shared<AnswersPointer::element_type>());
+  return fetch_timed_state(std::make_shared<ResponsesPointer::element_type>());
 }
 
-Task<ClusterState> StatusCollector::fetch_timed_state(AnswersPointer answers) {
+Task<ClusterState> StatusCollector::fetch_timed_state(ResponsesPointer responses) {
   const auto store_request = start_store_transaction(*store_, {{}, {}, {kRecordKey}}, timeout_);
   std::vector<Future<Result<SiteStatus>>> site_requests(sites_.size());
   for (size_t index = 0; index < sites_.size(); ++index) {
-    const auto on_response = [this, answers, index, future = site_requests[index]](auto storage) {
-      (*answers)[sites_[index].name].storage_time = loop_.get_wall_time();
+    const auto on_response = [this, responses, index, future = site_requests[index]](auto storage) {
+      (*responses)[sites_[index].name].storage_time = loop_.get_wall_time();
       future.set_value(decode_site_status(std::move(storage)));
     };
     clients_.get_client({sites_[index].name, {}, Service::kStorage})
@@ -70,24 +72,35 @@ void StatusCollector::request_descriptions(const SiteTopology& site, std::vector
   }
 }
 
+void StatusCollector::request_rejoin_status(const SiteTopology& site, Future<bool> completion,
+                                            SiteResponses* responses) {
+  const auto on_result = [responses,
+                          completion = std::move(completion)](const Result<RejoinStatus>& response) {
+    if (response) responses->rejoin_failure = response->failure;
+    completion.set_value(true);
+  };
+  clients_.get_client({site.name, {}, Service::kProcess})
+      .send_request(GetRejoinStatus{}, timeout_, on_result);
+}
+
 // Apply keeps changes in memory for a long time, so its lag does not show that the data files hang.
 void StatusCollector::probe_data_files(const SiteTopology& site, Future<bool> completion,
-                                       InstanceAnswers* answers) {
-  const auto on_result = [answers,
+                                       SiteResponses* responses) {
+  const auto on_result = [responses,
                           completion = std::move(completion)](const Result<EmptyResponse>& response) {
-    answers->has_page_read_failed = !response;
+    responses->has_page_read_failed = !response;
     completion.set_value(true);
   };
   clients_.get_client({site.name, {}, Service::kStorage}).send_request(ProbeDataFiles{}, timeout_, on_result);
 }
 
 Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {
-  const auto answers = std::make_shared<AnswersPointer::element_type>();
+  const auto responses = std::make_shared<ResponsesPointer::element_type>();
   const auto processes = std::make_shared<ProcessDescriptions>();
   const auto member_probe = start_member_probe(*store_, timeout_);
   std::vector<Future<bool>> completions;
   for (const SiteTopology& site : sites_) {
-    InstanceAnswers* own = &(*answers)[site.name];
+    SiteResponses* own = &(*responses)[site.name];
     request_from_instances<GetAgentStatus>(site, Service::kAgent, completions, [own](auto id, auto status) {
       own->agents[id] = std::move(status);
     });
@@ -106,13 +119,15 @@ Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callba
                                                own->applier_time = loop_.get_wall_time();
                                              });
     request_descriptions(site, completions, processes);
+    request_rejoin_status(site, completions.emplace_back(), own);
     probe_data_files(site, completions.emplace_back(), own);
   }
-  ClusterState state = co_await fetch_timed_state(answers);
+  ClusterState state = co_await fetch_timed_state(responses);
   for (const Future<bool>& completion : completions) co_await completion;
   state.store_members = co_await member_probe;
-  ClusterStatus status = summarize_cluster(sites_, std::move(state), *answers);
+  ClusterStatus status = summarize_cluster(sites_, std::move(state), *responses);
   status.processes = std::move(*processes);
+  status.backups = summarize_backups(status.state, loop_.get_wall_time());
   callback(std::move(status));
 }
 

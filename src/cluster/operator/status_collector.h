@@ -44,6 +44,12 @@ struct SiteReport {
   std::vector<StreamReport> streams;
 };
 
+struct BackupReport {
+  BackupClaim claim;  // The newest on any reachable site.
+  Duration lag{};
+  std::string gap;  // Describes a gap that is certain to arise, or that was detected in the last 24 hours.
+};
+
 struct ClusterStatus {
   ClusterState state;
   // The configured mode's name while it is met; otherwise blocked, degraded or unavailable. Empty if unknown.
@@ -53,10 +59,11 @@ struct ClusterStatus {
   std::vector<SiteReport> sites;              // In the order of the topology.
   std::optional<bool> is_failover_automatic;  // The setting of the synchronous standby's coordinator.
   ProcessDescriptions processes;
+  std::vector<BackupReport> backups;
 };
 
 // What the instances of one site answered.
-struct InstanceAnswers {
+struct SiteResponses {
   std::map<InstanceId, AgentStatus> agents;
   std::map<InstanceId, WriterStatus> writers;
   std::map<InstanceId, ReceiverStatus> receivers;
@@ -65,6 +72,7 @@ struct InstanceAnswers {
   WallTime applier_time{};
   std::map<InstanceId, LinkReport> links;
   bool has_page_read_failed = false;  // Storage has not read a page of the data files within the timeout.
+  std::string rejoin_failure;         // See RejoinStatus.
 
   [[nodiscard]] const LinkReport* find_coordinator() const;
   // Whether a writer's link to the standby `site` satisfies `predicate`.
@@ -72,10 +80,10 @@ struct InstanceAnswers {
                               const std::function<bool(const StandbyLinkStatus&)>& predicate) const;
 };
 
-using ClusterAnswers = std::map<std::string, InstanceAnswers>;  // Has every configured site.
+using ClusterResponses = std::map<std::string, SiteResponses>;  // Has every configured site.
 
 [[nodiscard]] ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterState state,
-                                              const ClusterAnswers& answers);
+                                              const ClusterResponses& responses);
 // Requires a member that is not a current voter.
 [[nodiscard]] std::string describe_store_member(const StoreMemberStatus& member);
 // One sentence for the program version and for each setting in which `processes` differ.
@@ -94,13 +102,14 @@ class StatusCollector {
   [[nodiscard]] ConfigurationStore& get_store() { return *store_; }
 
  private:
-  using AnswersPointer = std::shared_ptr<ClusterAnswers>;
+  using ResponsesPointer = std::shared_ptr<ClusterResponses>;
 
-  Task<ClusterState> fetch_timed_state(AnswersPointer answers);
+  Task<ClusterState> fetch_timed_state(ResponsesPointer responses);
   Task<> run_collection(std::function<void(ClusterStatus)> callback);
   void request_descriptions(const SiteTopology& site, std::vector<Future<bool>>& completions,
                             const std::shared_ptr<ProcessDescriptions>& processes);
-  void probe_data_files(const SiteTopology& site, Future<bool> completion, InstanceAnswers* answers);
+  void request_rejoin_status(const SiteTopology& site, Future<bool> completion, SiteResponses* responses);
+  void probe_data_files(const SiteTopology& site, Future<bool> completion, SiteResponses* responses);
   template <typename Request>
   void request_from_instances(const SiteTopology& site, Service service,
                               std::vector<Future<bool>>& completions,

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "common/protocol/failure_timing.h"
+#include "common/protocol/stream_positions.h"
 
 namespace redoguard {
 namespace {
@@ -13,14 +14,10 @@ constexpr Duration kMaxTakeoverLag = 1s;
 // A coordinator polls the store several times per second.
 constexpr Duration kMaxStoreDowntime = 1500ms;
 
-WallTime get_oldest_tail_time(const SiteStatus& status) {
-  return std::ranges::min(status.get_tails(), {}, &StreamPosition::time).time;
-}
-
 // The storage of `site` has not answered. It is down only if the other sites cannot reach it either.
-void add_unreachable_site(Readiness& readiness, const std::string& site, const ClusterAnswers& answers) {
+void add_unreachable_site(Readiness& readiness, const std::string& site, const ClusterResponses& responses) {
   bool is_confirmed = false;
-  for (const auto& [source_site, source] : answers) {
+  for (const auto& [source_site, source] : responses) {
     const LinkReport* coordinator = source.find_coordinator();
     if (source_site == site || coordinator == nullptr) continue;
     is_confirmed = !coordinator->reaches_site(site);
@@ -32,26 +29,26 @@ void add_unreachable_site(Readiness& readiness, const std::string& site, const C
 
 // What both the new primary and its standby need.
 void assess_apply(Readiness& readiness, const ClusterStatus& cluster, const SiteReport& site,
-                  const ClusterAnswers& all_answers) {
-  const auto primary = all_answers.find(cluster.state.record->configuration.primary_site);
+                  const ClusterResponses& all_responses) {
+  const auto primary = all_responses.find(cluster.state.record->configuration.primary_site);
   const auto is_stalled = [](const StandbyLinkStatus& link) {
     return link.apply_stall_time >= failure_timing::kDowngradeTimeout;
   };
-  if (primary != all_answers.end() && primary->second.has_link(site.name, is_stalled)) {
+  if (primary != all_responses.end() && primary->second.has_link(site.name, is_stalled)) {
     readiness.add_failure(fmt::format("apply on site {} has stalled", site.name));
   }
-  const InstanceAnswers& answers = all_answers.at(site.name);
+  const SiteResponses& responses = all_responses.at(site.name);
   const SiteView& view = cluster.state.statuses.at(site.name).storage.view;
   const auto has_fault = [&](const Assignment& member) {
-    return answers.agents.contains(member.instance) &&
-           !answers.agents.at(member.instance).instance_fault.empty();
+    return responses.agents.contains(member.instance) &&
+           !responses.agents.at(member.instance).instance_fault.empty();
   };
   if (std::ranges::all_of(view.members, has_fault)) {
     readiness.add_failure(fmt::format("every instance of site {} has stalled", site.name));
   }
-  if (const Result<> progress = check_apply_progress(cluster, site, answers); !progress) {
+  if (const Result<> progress = check_apply_progress(cluster, site, responses); !progress) {
     readiness.add_failure(progress.error().message);
-  } else if (!answers.agents.contains(view.applier.instance)) {
+  } else if (!responses.agents.contains(view.applier.instance)) {
     readiness.add_uncertainty(
         fmt::format("instance {}.{}, which applies redo, does not answer", site.name, view.applier.instance));
   } else if (!site.published_scn) {
@@ -113,20 +110,20 @@ void assess_record_evidence(Readiness& readiness, const ClusterState& state, con
 
 // The conditions by which the new primary selects its standby.
 Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteReport& candidate,
-                                   const ClusterAnswers& answers) {
+                                   const ClusterResponses& responses) {
   const ClusterState& state = cluster.state;
   const std::string& target = state.record->configuration.synchronous_site;
   const SiteStatus& target_status = state.statuses.at(target);
   const SiteStatus* status = find_site_status(state.statuses, candidate.name);
   Readiness readiness;
   for (const Assignment& member : target_status.storage.view.members) {
-    const auto& links = answers.at(target).links;
+    const auto& links = responses.at(target).links;
     const auto link = links.find(member.instance);
     if (link == links.end() || link->second.reaches_site(candidate.name)) continue;
     readiness.add_failure(fmt::format("{}.{} cannot reach site {}", target, member.instance, candidate.name));
   }
   if (status == nullptr) {
-    add_unreachable_site(readiness, candidate.name, answers);
+    add_unreachable_site(readiness, candidate.name, responses);
   } else if (const Result<> usable = check_standby_candidate(*state.record, candidate.name, state.statuses);
              !usable) {
     // The repair command after the semicolon belongs only among the candidate's own reasons.
@@ -140,7 +137,8 @@ Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteRepor
 }
 
 // Under maximum protection the new primary acknowledges nothing without a synchronous standby of its own.
-void assess_next_standby(Readiness& readiness, const ClusterStatus& cluster, const ClusterAnswers& answers) {
+void assess_next_standby(Readiness& readiness, const ClusterStatus& cluster,
+                         const ClusterResponses& responses) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
   if (configuration.protection_mode != ProtectionMode::kMaximumProtection) return;
   std::vector<std::string> reasons;
@@ -148,10 +146,10 @@ void assess_next_standby(Readiness& readiness, const ClusterStatus& cluster, con
   bool has_candidate = false;
   for (const SiteReport& site : cluster.sites) {
     if (site.name == configuration.primary_site || site.name == configuration.synchronous_site) continue;
-    const Readiness candidate = assess_standby_candidate(cluster, site, answers);
+    const Readiness candidate = assess_standby_candidate(cluster, site, responses);
     if (candidate.is_ready == true) {
       // The selection ignores apply, so it may choose any of these candidates.
-      assess_apply(readiness, cluster, site, answers);
+      assess_apply(readiness, cluster, site, responses);
       has_candidate = true;
       continue;
     }
@@ -179,57 +177,57 @@ void Readiness::add_uncertainty(std::string reason) {
 }
 
 Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site,
-                           const ClusterAnswers& answers) {
+                           const ClusterResponses& responses) {
   const ClusterState& state = cluster.state;
   const ClusterConfiguration& configuration = state.record->configuration;
   Readiness readiness;
   if (!state.statuses.contains(site) && site == configuration.synchronous_site &&
       configuration.requires_standby()) {
-    add_unreachable_site(readiness, site, answers);
+    add_unreachable_site(readiness, site, responses);
     return readiness;
   }
   if (const Result<> eligibility = check_eligibility(*state.record, site, state.statuses); !eligibility) {
     readiness.add_failure(eligibility.error().message);
     return readiness;
   }
-  const LinkReport* coordinator = answers.at(site).find_coordinator();
+  const LinkReport* coordinator = responses.at(site).find_coordinator();
   if (coordinator == nullptr) {
     readiness.add_uncertainty(fmt::format("the instance that would promote site {} does not answer", site));
   }
   if (state.statuses.at(site).storage.view.is_disk_full) {
     readiness.add_failure(fmt::format("the disk of site {} is full", site));
   }
-  for (const auto& [instance, agent] : answers.at(site).agents) {
+  for (const auto& [instance, agent] : responses.at(site).agents) {
     if (!agent.failure.empty()) readiness.add_failure(agent.failure);
   }
-  assess_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name), answers);
-  assess_next_standby(readiness, cluster, answers);
+  assess_apply(readiness, cluster, *std::ranges::find(cluster.sites, site, &SiteReport::name), responses);
+  assess_next_standby(readiness, cluster, responses);
   assess_store(readiness, state, coordinator);
   if (coordinator != nullptr) assess_record_evidence(readiness, state, *coordinator);
   return readiness;
 }
 
 Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& site,
-                              const InstanceAnswers& answers) {
+                              const SiteResponses& responses) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
   const SiteStatus* status = find_site_status(cluster.state.statuses, site.name);
-  if (status != nullptr && answers.has_page_read_failed) {
+  if (status != nullptr && responses.has_page_read_failed) {
     return make_error(ErrorCode::kUnavailable,
                       "apply on site {} cannot read pages: the data files do not answer", site.name);
   }
   if (status == nullptr || !site.apply_lag || status->get_role() == SiteRole::kClosed) return {};
-  WallTime applicable_time = get_oldest_tail_time(*status);
+  WallTime applicable_time = get_oldest_time(status->get_tails());
   // A standby applies only redo that the synchronous standby holds.
   if (configuration.requires_standby() && status->get_role() == SiteRole::kStandby) {
     const SiteStatus* synchronous = find_site_status(cluster.state.statuses, configuration.synchronous_site);
     applicable_time = synchronous == nullptr || synchronous->is_empty()
                           ? WallTime{}
-                          : std::min(applicable_time, get_oldest_tail_time(*synchronous));
+                          : std::min(applicable_time, get_oldest_time(synchronous->get_tails()));
   }
   // Both times are of the primary's clock. Redo that arrived after the applier had answered is no backlog.
-  const ApplierStatus& applier = answers.appliers.at(status->storage.view.applier.instance);
+  const ApplierStatus& applier = responses.appliers.at(status->storage.view.applier.instance);
   const Duration lag = applicable_time - applier.progress.published_time -
-                       std::max<Duration>(answers.storage_time - answers.applier_time, 0ns);
+                       std::max<Duration>(responses.storage_time - responses.applier_time, 0ns);
   if (lag <= kMaxTakeoverLag) return {};
   return make_error(ErrorCode::kUnavailable, "apply on site {} is {} ms behind the redo on its disk",
                     site.name, lag / 1ms);

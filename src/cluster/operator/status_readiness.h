@@ -19,11 +19,11 @@ struct Readiness {
 
 // Requires a record, and the reports of all sites in `cluster` except for their readiness.
 [[nodiscard]] Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site,
-                                         const ClusterAnswers& answers);
+                                         const ClusterResponses& responses);
 
 // Fails if the data files of `site` hang, or if its applier has answered and is far behind the redo that it
 // may apply.
 [[nodiscard]] Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& site,
-                                            const InstanceAnswers& answers);
+                                            const SiteResponses& responses);
 
 }  // namespace redoguard

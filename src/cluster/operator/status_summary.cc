@@ -32,39 +32,40 @@ void add_reason(SiteReport& report, const std::string& reason) {
   }
 }
 
-void describe_redo(SiteReport& report, const SiteStatus& status, const InstanceAnswers& answers) {
+void describe_redo(SiteReport& report, const SiteStatus& status, const SiteResponses& responses) {
   const SiteView& view = status.storage.view;
   report.watermark_scn = status.get_watermark();
   report.limiting_stream = status.get_limiting_stream();
   if (status.get_role() == SiteRole::kStandby && view.applier.instance != InstanceId{}) {
     report.receiver = view.applier.instance;
   }
-  const auto receiver = answers.receivers.find(view.applier.instance);
-  if (receiver != answers.receivers.end()) add_reason(report, receiver->second.failure);
-  const auto applier = answers.appliers.find(view.applier.instance);
+  const auto receiver = responses.receivers.find(view.applier.instance);
+  if (receiver != responses.receivers.end()) add_reason(report, receiver->second.failure);
+  const auto applier = responses.appliers.find(view.applier.instance);
   report.streams.resize(status.storage.streams.size());
   for (StreamIndex stream = 0; stream < report.streams.size(); ++stream) {
     const StreamPosition& tail = status.storage.streams[stream].tail;
     InstanceId shipper;
     // An idle stream is current for longer than the time of its last frame shows.
     WallTime time = tail.time;
-    if (applier != answers.appliers.end()) time = std::max(time, applier->second.progress.published_time);
+    if (applier != responses.appliers.end()) time = std::max(time, applier->second.progress.published_time);
     if (status.get_role() == SiteRole::kPrimary && stream < view.stream_writers.size()) {
       shipper = view.stream_writers[stream].instance;
-    } else if (receiver != answers.receivers.end() && stream < receiver->second.streams.size()) {
+    } else if (receiver != responses.receivers.end() && stream < receiver->second.streams.size()) {
       shipper = receiver->second.streams[stream].shipper;
       time = std::max(time, receiver->second.streams[stream].leased_time);
     }
     report.streams[stream] = {shipper == InstanceId{} ? std::nullopt : std::optional(shipper), tail.scn,
-                              get_age(time, answers.storage_time)};
+                              get_age(time, responses.storage_time)};
   }
-  if (applier == answers.appliers.end()) return;
+  if (applier == responses.appliers.end()) return;
 
-  report.apply_lag = get_age(applier->second.progress.published_time, answers.applier_time);
+  report.apply_lag = get_age(applier->second.progress.published_time, responses.applier_time);
   if (report.apply_lag) report.published_scn = applier->second.progress.published_scn;
 }
 
-SiteReport describe_site(const ClusterState& state, const std::string& site, const ClusterAnswers& answers) {
+SiteReport describe_site(const ClusterState& state, const std::string& site,
+                         const ClusterResponses& responses) {
   const SiteStatus* status = find_site_status(state.statuses, site);
   SiteReport report{site, status == nullptr ? "unreachable" : "empty"};
   if (!state.record) {
@@ -94,24 +95,26 @@ SiteReport describe_site(const ClusterState& state, const std::string& site, con
   if (std::ranges::count(list_forked_sites(record, state.statuses), site) != 0) {
     add_reason(report, describe_fork(record, site, *status));
   }
-  for (const auto& [instance, agent] : answers.at(site).agents) {
+  for (const auto& [instance, agent] : responses.at(site).agents) {
     add_reason(report, agent.failure);
     if (agent.instance_fault.empty()) continue;
     add_reason(report, fmt::format("instance {}.{}: {}", site, instance, agent.instance_fault));
   }
-  describe_redo(report, *status, answers.at(site));
+  if (!status->is_in_epoch_of(record) || site == record.configuration.primary_site)
+    add_reason(report, responses.at(site).rejoin_failure);
+  describe_redo(report, *status, responses.at(site));
 
   const std::string& primary_site = record.configuration.primary_site;
   const SiteStatus* primary = find_site_status(state.statuses, primary_site);
   if (primary == nullptr || status->get_role() != SiteRole::kStandby || !status->is_in_epoch_of(record))
     return report;
-  const InstanceAnswers& primary_answers = answers.at(primary_site);
-  if (has_redo_gap(*primary, *status) && primary_answers.has_link(site, &StandbyLinkStatus::needs_seed)) {
+  const SiteResponses& primary_responses = responses.at(primary_site);
+  if (has_redo_gap(*primary, *status) && primary_responses.has_link(site, &StandbyLinkStatus::needs_seed)) {
     report.needs_seed = true;
     add_reason(
         report,
         fmt::format("the primary has recycled redo that site {0} needs; run `redoguard seed {0}`", site));
-  } else if (primary_answers.has_link(site, &StandbyLinkStatus::has_other_history)) {
+  } else if (primary_responses.has_link(site, &StandbyLinkStatus::has_other_history)) {
     report.needs_seed = true;
     add_reason(report, fmt::format("the redo of site {0} differs from the primary's; run "
                                    "`redoguard seed {0} --discard-data`",
@@ -128,12 +131,12 @@ void refuse_commits(ClusterStatus& cluster, std::string refusal) {
 
 // No instance with a write lease has answered, and neither has the primary's storage. Commits are known to
 // have stopped only if the standby that they wait for receives nothing.
-void describe_unreachable_primary(ClusterStatus& cluster, const ClusterAnswers& answers) {
+void describe_unreachable_primary(ClusterStatus& cluster, const ClusterResponses& responses) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
   cluster.refusal = fmt::format("site {} is unreachable from this machine", configuration.primary_site);
   const auto standby = std::ranges::find(cluster.sites, configuration.synchronous_site, &SiteReport::name);
   if (!configuration.requires_standby() || standby == cluster.sites.end()) return;
-  const LinkReport* coordinator = answers.at(standby->name).find_coordinator();
+  const LinkReport* coordinator = responses.at(standby->name).find_coordinator();
   const auto is_silent = [](const StreamReport& stream) { return stream.transport_lag > kMaxLinkSilence; };
   // Without the store, the record may be outdated and the primary may have another standby.
   if (cluster.state.has_store_majority && coordinator != nullptr &&
@@ -144,7 +147,7 @@ void describe_unreachable_primary(ClusterStatus& cluster, const ClusterAnswers& 
   }
 }
 
-void describe_leased_primary(ClusterStatus& cluster, const InstanceAnswers& instances, std::string refusal) {
+void describe_leased_primary(ClusterStatus& cluster, const SiteResponses& instances, std::string refusal) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
   const bool is_protected = instances.has_link(configuration.synchronous_site, [](const auto& link) {
     return link.is_protecting && link.silence < kMaxLinkSilence;
@@ -162,8 +165,23 @@ void describe_leased_primary(ClusterStatus& cluster, const InstanceAnswers& inst
   cluster.refusal = std::move(refusal);
 }
 
+// The primary takes an exhausted apply credit for pacing at first. It cannot see that no further credit will
+// come, and the remaining credit may end at any moment.
+void describe_stalled_standby(ClusterStatus& cluster, const ClusterResponses& responses) {
+  const ClusterConfiguration& configuration = cluster.state.record->configuration;
+  const std::string& site = configuration.synchronous_site;
+  const SiteStatus* standby = find_site_status(cluster.state.statuses, site);
+  if (cluster.accepts_commits != true || !configuration.requires_standby() || standby == nullptr) return;
+  const auto& agents = responses.at(site).agents;
+  const auto applier = agents.find(standby->storage.view.applier.instance);
+  if (applier == agents.end() || applier->second.instance_fault.empty()) return;
+  cluster.accepts_commits.reset();
+  cluster.refusal = fmt::format("commits need instance {}.{}, but {}", site, applier->first,
+                                applier->second.instance_fault);
+}
+
 // Prefers a writer that admits commits.
-const WriterStatus* find_leased_writer(const InstanceAnswers& instances) {
+const WriterStatus* find_leased_writer(const SiteResponses& instances) {
   const WriterStatus* found = nullptr;
   for (const auto& [instance, writer] : instances.writers) {
     const auto agent = instances.agents.find(instance);
@@ -173,15 +191,16 @@ const WriterStatus* find_leased_writer(const InstanceAnswers& instances) {
   return found;
 }
 
-void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const ClusterAnswers& answers) {
+void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const ClusterResponses& responses) {
   const ClusterRecord& record = *cluster.state.record;
   const SiteStatus* primary = find_site_status(cluster.state.statuses, site.name);
   if (record.promotion || (primary != nullptr && !primary->is_open_primary_of(record))) {
     return refuse_commits(cluster, fmt::format("site {} is not open", site.name));
   }
-  const InstanceAnswers& instances = answers.at(site.name);
+  const SiteResponses& instances = responses.at(site.name);
   if (const WriterStatus* writer = find_leased_writer(instances)) {
     describe_leased_primary(cluster, instances, writer->refusal);
+    describe_stalled_standby(cluster, responses);
     for (const auto& [instance, other] : instances.writers) {
       if (other.refusal.empty() || other.refusal == writer->refusal) continue;
       add_reason(*std::ranges::find(cluster.sites, site.name, &SiteReport::name),
@@ -192,7 +211,7 @@ void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const Cl
   for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
     const auto agent = instances.agents.find(instance);
     if (agent != instances.agents.end() && !agent->second.holds_write_lease) continue;
-    if (primary == nullptr) return describe_unreachable_primary(cluster, answers);
+    if (primary == nullptr) return describe_unreachable_primary(cluster, responses);
     if (std::ranges::count(primary->storage.view.members, instance, &Assignment::instance) != 0) {
       cluster.refusal = fmt::format("the writer of {}.{} does not answer", site.name, instance);
       return;
@@ -201,13 +220,13 @@ void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const Cl
   refuse_commits(cluster, fmt::format("no instance of site {} holds the write lease", site.name));
 }
 
-void describe_readiness(ClusterStatus& cluster, SiteReport& report, const ClusterAnswers& answers) {
-  Readiness readiness = assess_readiness(cluster, report.name, answers);
+void describe_readiness(ClusterStatus& cluster, SiteReport& report, const ClusterResponses& responses) {
+  Readiness readiness = assess_readiness(cluster, report.name, responses);
   report.is_failover_ready = readiness.is_ready;
   for (const std::string& problem : std::exchange(report.reasons, std::move(readiness.reasons))) {
     add_reason(report, problem);
   }
-  const InstanceAnswers& instances = answers.at(report.name);
+  const SiteResponses& instances = responses.at(report.name);
   if (const Result<> progress = check_apply_progress(cluster, report, instances); !progress) {
     add_reason(report, progress.error().message);
   }
@@ -219,15 +238,15 @@ void describe_readiness(ClusterStatus& cluster, SiteReport& report, const Cluste
 
 }  // namespace
 
-bool InstanceAnswers::has_link(const std::string& site,
-                               const std::function<bool(const StandbyLinkStatus&)>& predicate) const {
+bool SiteResponses::has_link(const std::string& site,
+                             const std::function<bool(const StandbyLinkStatus&)>& predicate) const {
   return std::ranges::any_of(writers, [&](const auto& entry) {
     return std::ranges::any_of(entry.second.links,
                                [&](const auto& link) { return link.site == site && predicate(link); });
   });
 }
 
-const LinkReport* InstanceAnswers::find_coordinator() const {
+const LinkReport* SiteResponses::find_coordinator() const {
   const auto entry = std::ranges::find_if(links, [](const auto& link) { return link.second.is_coordinator; });
   return entry == links.end() ? nullptr : &entry->second;
 }
@@ -238,15 +257,15 @@ std::string describe_store_member(const StoreMemberStatus& member) {
 }
 
 ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterState state,
-                                const ClusterAnswers& answers) {
+                                const ClusterResponses& responses) {
   for (auto& [site, status] : state.statuses) {
-    const auto& appliers = answers.at(site).appliers;
+    const auto& appliers = responses.at(site).appliers;
     const auto applier = appliers.find(status.storage.view.applier.instance);
     if (applier != appliers.end()) status.add_apply_failure(applier->second);
   }
   ClusterStatus cluster{std::move(state)};
   for (const SiteTopology& site : sites) {
-    cluster.sites.push_back(describe_site(cluster.state, site.name, answers));
+    cluster.sites.push_back(describe_site(cluster.state, site.name, responses));
   }
   if (!cluster.state.record) {
     cluster.refusal = "no configuration record is reachable from this machine";
@@ -254,11 +273,19 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
       refuse_commits(cluster, "there is no configuration record");
     return cluster;
   }
-  for (SiteReport& report : cluster.sites) describe_readiness(cluster, report, answers);
+  for (SiteReport& report : cluster.sites) describe_readiness(cluster, report, responses);
+  const uint32_t stream_count = cluster.state.record->configuration.stream_count;
+  for (size_t index = 0; index < sites.size(); ++index) {
+    for (uint32_t number = stream_count + 1; number <= sites[index].instance_count; ++number) {
+      add_reason(cluster.sites[index],
+                 fmt::format("instance {}.{} cannot serve: the database was created with thread_count={}",
+                             sites[index].name, number, stream_count));
+    }
+  }
   const std::string& primary_site = cluster.state.record->configuration.primary_site;
   if (const auto primary = std::ranges::find(sites, primary_site, &SiteTopology::name);
       primary != sites.end()) {
-    describe_commits(cluster, *primary, answers);
+    describe_commits(cluster, *primary, responses);
   } else {
     cluster.refusal = fmt::format("site {} is not in the configuration file", primary_site);
   }

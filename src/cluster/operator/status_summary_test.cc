@@ -23,6 +23,15 @@ TEST_F(RoleRulesTest, StatusCallsOnlyASiteDeposedThatCannotFollowUnaided) {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
+TEST_F(RoleRulesTest, StatusNamesAnInstanceBeyondTheThreadCount) {
+  std::vector<SiteTopology> sites = sites_;
+  const uint32_t number = sites.back().instance_count = record_.configuration.stream_count + 1;
+  const ClusterStatus status =
+      summarize_cluster(sites, {.record = record_, .statuses = statuses_}, {{"a", {}}, {"b", {}}, {"c", {}}});
+  EXPECT_THAT(status.sites.back().reasons,
+              testing::Contains(HasSubstr(fmt::format("c.{} cannot serve", number))));
+}
+
 // A healthy cluster with one running instance per site.
 class StatusSummaryTest : public RoleRulesTest {
  protected:
@@ -31,32 +40,32 @@ class StatusSummaryTest : public RoleRulesTest {
 
   StatusSummaryTest() {
     for (const SiteTopology& site : sites_) {
-      InstanceAnswers& answers = answers_[site.name];
-      answers.storage_time = answers.applier_time = make_position(kCurrentScn).time;
-      answers.agents[kInstance].holds_write_lease = site.name == "a";
-      answers.links[kInstance].is_coordinator = true;
+      SiteResponses& responses = responses_[site.name];
+      responses.storage_time = responses.applier_time = make_position(kCurrentScn).time;
+      responses.agents[kInstance].holds_write_lease = site.name == "a";
+      responses.links[kInstance].is_coordinator = true;
       statuses_[site.name].storage.view.applier.instance = kInstance;
       set_tails(site.name, kCurrentScn, kCurrentScn);
       set_published_scn(site.name, kCurrentScn);
       members_.push_back({site.name, true, true});
     }
-    answers_["a"].writers[kInstance].links = {{.site = "b", .is_protecting = true}};
+    responses_["a"].writers[kInstance].links = {{.site = "b", .is_protecting = true}};
   }
 
   void set_published_scn(const std::string& site, uint64_t scn) {
-    answers_[site].appliers[kInstance].progress = {.published_scn = {scn},
-                                                   .published_time = make_position(scn).time};
+    responses_[site].appliers[kInstance].progress = {.published_scn = {scn},
+                                                     .published_time = make_position(scn).time};
   }
   void hide_site(const std::string& site) {
     statuses_.erase(site);
-    answers_[site] = {};
+    responses_[site] = {};
   }
-  LinkReport& get_links(const std::string& site) { return answers_[site].links[kInstance]; }
+  LinkReport& get_links(const std::string& site) { return responses_[site].links[kInstance]; }
   ClusterStatus get_status() {
     return summarize_cluster(
         sites_,
         {.record = record_, .has_store_majority = true, .statuses = statuses_, .store_members = members_},
-        answers_);
+        responses_);
   }
   // Of site b.
   std::string get_readiness() {
@@ -69,7 +78,7 @@ class StatusSummaryTest : public RoleRulesTest {
                 testing::AllOf(testing::StartsWith("not ready"), HasSubstr(expected_reason)));
   }
 
-  ClusterAnswers answers_;
+  ClusterResponses responses_;
   std::vector<StoreMemberStatus> members_;
 };
 
@@ -122,7 +131,7 @@ TEST_F(StatusSummaryTest, ReadinessNeedsApplyOnBothStandbys) {
   for (const std::string site : {"b", "c"}) {
     set_published_scn(site, kCurrentScn - 3000);
     expect_not_ready("apply on site " + site + " is 3000 ms behind");
-    answers_[site].appliers.clear();
+    responses_[site].appliers.clear();
     expect_not_ready("the applier of site " + site);
     set_published_scn(site, kCurrentScn - 500);
     EXPECT_EQ(get_readiness(), "ready");
@@ -138,8 +147,8 @@ TEST_F(StatusSummaryTest, SiteIsDownOnlyIfOtherSitesCannotReachIt) {
   for (const std::string site : {"c", "b"}) {
     hide_site(site);
     EXPECT_THAT(get_readiness(), testing::StartsWith("unknown"));
-    for (auto& [source_site, answers] : answers_) {
-      for (auto& [instance, links] : answers.links) links.unreachable_sites.push_back(site);
+    for (auto& [source_site, responses] : responses_) {
+      for (auto& [instance, links] : responses.links) links.unreachable_sites.push_back(site);
     }
     expect_not_ready("site " + site);
   }
@@ -150,57 +159,57 @@ TEST_F(StatusSummaryTest, CommitsAreUnknownIfNoSiteAnswers) {
   EXPECT_EQ(get_status().accepts_commits, std::nullopt);
   EXPECT_EQ(get_status().actual_protection, "");
   EXPECT_THAT(get_readiness(), testing::StartsWith("unknown"));
-  EXPECT_EQ(summarize_cluster(sites_, {}, answers_).accepts_commits, std::nullopt);
+  EXPECT_EQ(summarize_cluster(sites_, {}, responses_).accepts_commits, std::nullopt);
 }
 
 TEST_F(StatusSummaryTest, UnreachablePrimaryRefusesCommitsOnlyIfItsStandbyReceivesNothing) {
   hide_site("a");
   get_links("b").unreachable_sites = {"a"};
   EXPECT_EQ(get_status().accepts_commits, std::nullopt);
-  answers_["b"].storage_time += 2s;
+  responses_["b"].storage_time += 2s;
   EXPECT_EQ(get_status().accepts_commits, false);
   record_.configuration.protection_mode = ProtectionMode::kMaximumPerformance;
   EXPECT_EQ(get_status().accepts_commits, std::nullopt);
 }
 
 TEST_F(StatusSummaryTest, CommitsAreUnknownIfAPrimaryMemberDoesNotAnswer) {
-  answers_["a"].agents[kInstance].holds_write_lease = false;
+  responses_["a"].agents[kInstance].holds_write_lease = false;
   EXPECT_EQ(get_status().accepts_commits, false);
-  answers_["a"] = {};
+  responses_["a"] = {};
   EXPECT_EQ(get_status().accepts_commits, std::nullopt);
   statuses_["a"].storage.view.members.clear();
   EXPECT_EQ(get_status().accepts_commits, false);
 }
 
 TEST_F(StatusSummaryTest, SilentSynchronousStandbyMeansNoCommits) {
-  answers_["a"].writers[kInstance].links[0].silence = 2s;
+  responses_["a"].writers[kInstance].links[0].silence = 2s;
   EXPECT_EQ(get_status().accepts_commits, false);
   EXPECT_EQ(get_status().actual_protection, "blocked");
 }
 
 TEST_F(StatusSummaryTest, NamesAWriterThatAloneRefusesCommits) {
-  answers_["a"].writers[{2}].refusal = "storage is slow";
+  responses_["a"].writers[{2}].refusal = "storage is slow";
   EXPECT_EQ(get_status().accepts_commits, true);
   EXPECT_THAT(get_status().sites[0].reasons, testing::Contains("a.2 refuses commits: storage is slow"));
 }
 
 TEST_F(StatusSummaryTest, BlockedCoordinatorIsNotReady) {
-  answers_["b"].agents[kInstance].failure = "the history has forked";
+  responses_["b"].agents[kInstance].failure = "the history has forked";
   expect_not_ready("the history has forked");
 }
 
 TEST_F(StatusSummaryTest, NamesStalledApplyAndInstanceFaults) {
-  answers_["a"].writers[kInstance].links[0].apply_stall_time = 5s;
+  responses_["a"].writers[kInstance].links[0].apply_stall_time = 5s;
   expect_not_ready("apply on site b has stalled");
-  answers_["a"].agents[{2}].instance_fault = "the writer loop is stalled";
+  responses_["a"].agents[{2}].instance_fault = "the writer loop is stalled";
   EXPECT_THAT(get_status().sites[0].reasons, testing::Contains("instance a.2: the writer loop is stalled"));
 }
 
 TEST_F(StatusSummaryTest, HangingDataFilesAreNotReady) {
   for (const std::string site : {"b", "c"}) {
-    answers_[site].has_page_read_failed = true;
+    responses_[site].has_page_read_failed = true;
     expect_not_ready("apply on site " + site + " cannot read pages");
-    answers_[site].has_page_read_failed = false;
+    responses_[site].has_page_read_failed = false;
   }
 }
 

@@ -28,10 +28,12 @@ struct RoutingKey {
   bool is_batch = false;           // See is_batch_size.
 };
 
+inline constexpr uint64_t kMinBatchSize = 8 * kKibibyte;
+
 // Whether a program of `program_size` bytes uses so many pages that it must not compete for them with other
 // instances until its table has a route. A larger one is too rare and too expensive to forward on a guess.
 [[nodiscard]] constexpr bool is_batch_size(uint64_t program_size) {
-  return program_size >= 8 * kKibibyte && program_size <= 4 * kMebibyte;
+  return program_size >= kMinBatchSize && program_size <= 4 * kMebibyte;
 }
 
 // The first of `instances` without a route, so that batches do not delay unrelated work; otherwise the first.

@@ -37,15 +37,14 @@ class ApplierFeed {
     if (!delay_timer_->is_scheduled()) delay_timer_->start_after(kMaxDelay);
   }
 
-  // No commit above `scn` had been acknowledged at `time`.
-  void offer_leased_time(StreamIndex stream_count, Scn scn, WallTime time) {
-    if (time == WallTime{} || std::chrono::abs(time - leased_time_) < kLeasedTimeInterval ||
+  // See OfferLeasedTime.
+  void offer_leased_time(StreamIndex stream, Scn scn, WallTime time) {
+    if (time == WallTime{} || std::chrono::abs(time - leased_times_[stream]) < kLeasedTimeInterval ||
         client_.get_queued_size() > kMaxQueuedSize) {
       return;
     }
-    leased_time_ = time;
-    for (StreamIndex stream = 0; stream < stream_count; ++stream)
-      client_.send_notification(OfferLeasedTime{applier_token_, epoch_, stream, scn, time});
+    leased_times_[stream] = time;
+    client_.send_notification(OfferLeasedTime{applier_token_, epoch_, stream, scn, time});
   }
 
   [[nodiscard]] FencingToken get_applier_token() const { return applier_token_; }
@@ -67,7 +66,7 @@ class ApplierFeed {
   FencingToken applier_token_;
   Epoch epoch_;
   ApplyProgress progress_;
-  WallTime leased_time_{};
+  std::array<WallTime, kMaxStreamCount> leased_times_{};
   std::vector<OfferFrames> delayed_offers_;
   size_t delayed_size_ = 0;
   std::unique_ptr<Timer> delay_timer_;

@@ -47,7 +47,8 @@ struct ShipperState {
   Scn clock;                     // At least every SCN that the writer issued or revealed before this term.
   Scn apply_limit;               // The standby must not apply beyond it.
   bool holds_write_lease = false;
-  // No site had acknowledged a commit above `clock` by this time. 0 if the writer cannot vouch for that.
+  // At this time the site held the write lease, and the writer's streams had no record above `clock`. 0 if
+  // the writer cannot vouch for that.
   WallTime leased_time{};
 };
 
@@ -68,7 +69,7 @@ struct RedoChunk {
   StreamIndex stream = 0;
   RedoOffset offset;
   bool requests_receipt = false;  // The shipper's window waits for the next acknowledgement.
-  SharedBytes bytes;              // Durable on the primary. They may begin and end inside a frame.
+  SharedBytes bytes;              // Accepted by the primary's storage. They may begin and end inside a frame.
 };
 
 struct AcknowledgedStream {
@@ -88,6 +89,8 @@ struct Acknowledgement {
   FencingToken receiver_token;
   // The term whose barrier the standby has passed; 0 while it cannot store or apply redo.
   uint64_t protecting_term = 0;
+  // The term in which the standby takes frames that are not durable on the primary; 0 if it does not.
+  uint64_t early_shipping_term = 0;
   ApplyCredit credit;
   Duration apply_stall_time{};  // How long the applier has had redo to apply without publishing any.
   bool is_synchronous = false;

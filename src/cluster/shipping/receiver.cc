@@ -95,17 +95,16 @@ void Receiver::process_report(const ShipperReport& report) {
   for (const StreamIndex stream : report.streams) {
     if (stream >= configuration.stream_count) return;
     role_->barrier->record_state(stream, report.state);
+    // Otherwise frames are on their way, and carry times of their own.
+    if (ReceivedStreamStatus& received = role_->ingest->streams[stream];
+        received.durable.scn >= report.state.clock) {
+      received.leased_time = std::max(received.leased_time, report.state.leased_time);
+      role_->feed->offer_leased_time(stream, report.state.clock, report.state.leased_time);
+    }
     if (report.state.apply_limit <= role_->apply_limit) continue;
     role_->apply_limit = report.state.apply_limit;
     role_->feed->offer_frames(stream, role_->apply_limit, {});
   }
-  for (ReceivedStreamStatus& stream : role_->ingest->streams) {
-    if (stream.durable.scn >= report.state.clock)
-      stream.leased_time = std::max(stream.leased_time, report.state.leased_time);
-  }
-  // Otherwise frames are on their way, and carry times of their own.
-  if (get_watermark() >= report.state.clock)
-    role_->feed->offer_leased_time(configuration.stream_count, report.state.clock, report.state.leased_time);
   check_barrier();
 }
 
@@ -148,6 +147,17 @@ void Receiver::check_apply_progress() {
   role_->apply_detector.count_silence(loop_.get_time());
 }
 
+// Without the barrier on this disk, a restarted primary would take such frames as proof that its own is old.
+uint64_t Receiver::get_early_shipping_term() const {
+  const ClusterConfiguration& configuration = state_.view->record.configuration;
+  const bool is_required =
+      configuration.requires_standby() &&
+      (configuration.synchronous_site == identity_.site || is_mutation_enabled(Mutation::kShipEarlyToAll));
+  const bool has_stored_barrier = state_.stored_barrier_term == configuration.protection_term ||
+                                  is_mutation_enabled(Mutation::kShipEarlyBeforeBarrier);
+  return is_required && has_stored_barrier ? configuration.protection_term : 0;
+}
+
 Acknowledgement Receiver::make_acknowledgement() const {
   const SiteView& view = *state_.view;
   const ApplyProgress& progress = role_->feed->get_progress();
@@ -156,6 +166,7 @@ Acknowledgement Receiver::make_acknowledgement() const {
           .epoch = view.record.configuration.epoch,
           .receiver_token = role_->token,
           .protecting_term = can_protect ? view.verification.protection_term : 0,
+          .early_shipping_term = get_early_shipping_term(),
           .credit = progress.credit,
           .apply_stall_time = role_->apply_detector.get_silence(),
           .is_synchronous = view.record.configuration.synchronous_site == identity_.site,

@@ -62,6 +62,7 @@ class Receiver {
   void check_barrier();
   void check_applier();
   void check_apply_progress();
+  [[nodiscard]] uint64_t get_early_shipping_term() const;
   [[nodiscard]] Acknowledgement make_acknowledgement() const;
   void renew_ingest();
   void renew_ingest_if_urgent();

@@ -85,7 +85,7 @@ Result<IngestStatus> RedoIngest::renew_session(const RenewIngest& request, PeerI
   if (now >= session.deadline || request.acknowledgement.has_urgent_change(session.acknowledgement))
     schedule_acknowledgements();
   session.acknowledgement = request.acknowledgement;
-  session.deadline = now + failure_timing::kMembershipLeaseDuration;
+  session.deadline = now + failure_timing::kRenewalSilenceLimit;
   IngestStatus status;
   for (const IngestedStream& stream : session.streams) {
     if (status.failure.empty()) status.failure = stream.get_failure();
@@ -123,10 +123,10 @@ void RedoIngest::forward_report(const ShipperReport& report) {
 void RedoIngest::process_durable_frames(Session& session, StreamIndex stream, const FrameBatch& batch) {
   // No commit waits for an asynchronous standby, so its next keepalive is soon enough.
   if (session.acknowledgement.is_synchronous) schedule_acknowledgements();
-  const bool has_room = server_.get_queued_size(session.receiver) < kMaxReceiverQueueSize;
-  server_.send_notification(session.receiver,
-                            FramesStored{stream, batch.end, session.streams[stream].get_shipper(),
-                                         has_room ? remove_frame_values(batch.frames) : SharedBytes{}});
+  const bool has_queue_space = server_.get_queued_size(session.receiver) < kMaxReceiverQueueSize;
+  server_.send_notification(
+      session.receiver, FramesStored{stream, batch.end, session.streams[stream].get_shipper(),
+                                     has_queue_space ? remove_frame_values(batch.frames) : SharedBytes{}});
 }
 
 void RedoIngest::schedule_acknowledgements(std::optional<uint64_t> route_id) {

@@ -10,17 +10,18 @@ constexpr Duration kRelayReconnectDelay = 500ms;
 
 }  // namespace
 
-Route::Route(EventLoop& loop, std::string site, Address address, const ShippingSettings& settings,
-             Callbacks callbacks)
+Route::Route(EventLoop& loop, SpareConnections& spares, std::string site, Address address,
+             const ShippingSettings& settings, Callbacks callbacks)
     : loop_(loop),
+      spares_(spares),
       site_(std::move(site)),
       address_(std::move(address)),
       settings_(settings),
       callbacks_(std::move(callbacks)),
       route_id_(loop.generate_random()) {}
 
-void Route::open_connection(std::optional<RpcClient>& client) {
-  client.emplace(loop_, address_);
+void Route::open_connection(std::unique_ptr<RpcClient>& client) {
+  client = spares_.take_client(address_);
   if (address_.service == Service::kRelay) client->send_notification(OpenRelay{site_});
 }
 
@@ -55,7 +56,7 @@ void Route::send_report(const ShipperReport& report) {
 }
 
 void Route::open_data_connections() {
-  for (std::optional<RpcClient>& client : data_) {
+  for (std::unique_ptr<RpcClient>& client : data_) {
     if (client) continue;
     open_connection(client);
     client->handle_close([this] {
@@ -67,7 +68,7 @@ void Route::open_data_connections() {
 }
 
 void Route::close_data_connections() {
-  for (std::optional<RpcClient>& client : data_) client.reset();
+  for (std::unique_ptr<RpcClient>& client : data_) client.reset();
 }
 
 void Route::send_chunk(RedoChunk chunk) {

@@ -2,6 +2,7 @@
 
 #include "cluster/shipping/messages.h"
 #include "cluster/shipping/settings.h"
+#include "cluster/shipping/spare_connections.h"
 
 namespace redoguard {
 
@@ -9,6 +10,9 @@ namespace redoguard {
 // report waits behind it. Only a close loses messages.
 class Route {
  public:
+  // One TCP connection is limited by its window, and uses only one of several parallel paths.
+  static constexpr size_t kDataConnectionCount = 2;
+
   struct Callbacks {
     std::function<void(TimePoint send_time)> on_probe_reply;
     std::function<void(const Acknowledgement&)> on_acknowledgement;
@@ -16,8 +20,8 @@ class Route {
   };
 
   // `address` is the ingest of `site`, or a relay.
-  Route(EventLoop& loop, std::string site, Address address, const ShippingSettings& settings,
-        Callbacks callbacks);
+  Route(EventLoop& loop, SpareConnections& spares, std::string site, Address address,
+        const ShippingSettings& settings, Callbacks callbacks);
 
   // Also opens the control connection, and replaces a silent one.
   void send_probe(bool requests_acknowledgements);
@@ -32,23 +36,21 @@ class Route {
   [[nodiscard]] bool is_established() const { return is_established_; }
 
  private:
-  // One TCP connection is limited by its window, and uses only one of several parallel paths.
-  static constexpr size_t kDataConnectionCount = 2;
-
-  void open_connection(std::optional<RpcClient>& client);
+  void open_connection(std::unique_ptr<RpcClient>& client);
   void open_control_connection();
 
   EventLoop& loop_;
+  SpareConnections& spares_;
   std::string site_;
   Address address_;
   const ShippingSettings& settings_;
   Callbacks callbacks_;
   uint64_t route_id_;
-  std::optional<RpcClient> control_;
+  std::unique_ptr<RpcClient> control_;
   bool is_established_ = false;
   std::optional<TimePoint> silence_start_time_;
   TimePoint next_connect_time_;
-  std::array<std::optional<RpcClient>, kDataConnectionCount> data_;
+  std::array<std::unique_ptr<RpcClient>, kDataConnectionCount> data_;
   uint64_t sent_size_ = 0;
 };
 

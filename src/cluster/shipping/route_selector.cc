@@ -1,6 +1,7 @@
 #include "cluster/shipping/route_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace redoguard {
 namespace {
@@ -13,6 +14,9 @@ constexpr int kSmoothingDivisor = 8;
 // SendWindow keeps the queue of a congested link well below this.
 constexpr Duration kMaxQueueTime = 150ms;
 constexpr Duration kMaxJitterDuration = 100ms;
+// A change of the route sends redo again on new connections, so the margin stays well above the jitter.
+constexpr int kJitterMarginFactor = 4;
+constexpr Duration kJitterLifetime = 10min;
 
 }  // namespace
 
@@ -44,16 +48,28 @@ void RouteSelector::record_reply(TimePoint now, RouteIndex route, TimePoint send
   state.smoothed_round_trip = std::min(state.smoothed_round_trip, 2 * round_trip);
   state.round_trip = round_trip;
   if (state.pending_time && send_time >= *state.pending_time) state.pending_time.reset();
+  if (route == kDirectRoute && direct_overtake_time_)
+    record_jitter(now, now - *std::exchange(direct_overtake_time_, std::nullopt));
 
   const std::optional<TimePoint> pending_time = routes_.at(current_).pending_time;
   if (!pending_time) return clear_leads();
   if (route == current_ || send_time < *pending_time) return;
   if (!state.lead) {
-    state.lead = Lead{now, now + margin};
+    const Duration jitter_margin = std::min(kJitterMarginFactor * max_jitter_, kMaxJitterDuration);
+    state.lead = Lead{now, now + std::max(margin, jitter_margin)};
+    if (current_ == kDirectRoute && routes_.at(kDirectRoute).round_trip)
+      direct_overtake_time_ = direct_overtake_time_.value_or(now);
   } else if (send_time >= state.lead->start_time && ++state.lead->reply_count >= kMinLeadReplyCount &&
              now >= state.lead->deadline) {
     select_route(now, route);
   }
+}
+
+void RouteSelector::record_jitter(TimePoint now, Duration jitter) {
+  if (jitter > kMaxJitterDuration || (jitter < max_jitter_ && now - max_jitter_time_ < kJitterLifetime))
+    return;
+  max_jitter_ = std::max(jitter, max_jitter_ / 2);
+  max_jitter_time_ = now;
 }
 
 void RouteSelector::record_delivery(TimePoint now) {

@@ -22,7 +22,8 @@ class RouteSelector {
   void reset_route(RouteIndex route) { routes_[route] = {}; }
   // Returns the routes that the caller must probe now. Call it every few milliseconds.
   [[nodiscard]] std::vector<RouteIndex> take_due_probes(TimePoint now, bool has_unacknowledged_frames);
-  // Selects `route` once it has been ahead of the current one for `margin`.
+  // Selects `route` once it has been ahead of the current one for `margin`, or for longer on a network
+  // with jitter.
   void record_reply(TimePoint now, RouteIndex route, TimePoint send_time, Duration margin);
   // The current route has delivered redo, so its probes may only be waiting behind more redo.
   void record_delivery(TimePoint now);
@@ -55,6 +56,7 @@ class RouteSelector {
   };
 
   [[nodiscard]] Duration get_expected_round_trip(TimePoint now) const;
+  void record_jitter(TimePoint now, Duration jitter);
   void select_route(TimePoint now, RouteIndex route);
   void clear_leads();
 
@@ -63,6 +65,10 @@ class RouteSelector {
   RouteIndex current_ = kDirectRoute;
   TimePoint direct_healthy_time_;  // When kDirectRoute was last not late.
   TimePoint direct_late_time_;     // When it had last been late for longer than jitter lasts.
+  // When another route first answered before the pending probe of kDirectRoute.
+  std::optional<TimePoint> direct_overtake_time_;
+  Duration max_jitter_{};  // The longest recent time from there to that probe's reply.
+  TimePoint max_jitter_time_;
 };
 
 }  // namespace redoguard

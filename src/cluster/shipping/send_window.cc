@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "cluster/shipping/backlog_limit.h"
+
 namespace redoguard {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr Duration kPeriodDuration = 100ms;
 uint64_t compute_window_size(double bytes_per_second, Duration round_trip) {
   return kMinWindowSize + static_cast<uint64_t>(bytes_per_second * (round_trip / 1.0s));
 }
+
+Duration add_queue_time(Duration round_trip) { return round_trip + std::max(kMinQueueTime, round_trip / 4); }
 
 }  // namespace
 
@@ -61,16 +65,15 @@ void SendWindow::drain_if_congested() {
   if (const auto rate = std::exchange(congested_rate_, std::nullopt)) drain_ = Drain{*rate};
 }
 
-Duration SendWindow::get_target_round_trip() const {
-  return base_round_trip_ + std::max(kMinQueueTime, base_round_trip_ / 4);
-}
+Duration SendWindow::get_target_round_trip() const { return add_queue_time(base_round_trip_); }
 
 void SendWindow::add_sample(TimePoint now, const SentChunk& chunk) {
   const Duration round_trip = std::max<Duration>(now - chunk.time, 1us);
   const double rate = static_cast<double>(chunk.in_flight_size) / (round_trip / 1.0s);
   const Duration target = get_target_round_trip();
-  // Without a queue, the window at least doubles in each round trip.
-  const bool has_queue = round_trip > base_round_trip_ + base_round_trip_ / 8;
+  // Without a queue, the window at least doubles in each round trip. Until the first drain, a moderate delay
+  // is taken for TCP's slow start.
+  const bool has_queue = round_trip > base_round_trip_ + base_round_trip_ / (drain_time_ ? 8 : 1);
   const Duration window_time =
       std::clamp(target, has_queue ? 0ns : 2 * round_trip, kMaxGrowthFactor * round_trip);
   size_ = std::max(size_, compute_window_size(rate, window_time));
@@ -80,9 +83,14 @@ void SendWindow::add_sample(TimePoint now, const SentChunk& chunk) {
   if (!period_) period_ = Period{now};
   period_->min_round_trip = std::min(period_->min_round_trip, round_trip);
   period_->max_rate = std::max(period_->max_rate, rate);
+  period_->may_be_limited |= chunk.in_flight_size >= std::min(size_ / 2, BacklogLimit::kMinSize * 3 / 4);
   if (chunk.time < period_->start_time + kPeriodDuration) return;
   const Period period = *std::exchange(period_, std::nullopt);
-  if (period.min_round_trip <= target) return;
+  if (period.min_round_trip <= target) return first_delayed_round_trip_.reset();
+  if (!first_delayed_round_trip_) first_delayed_round_trip_ = period.min_round_trip;
+  // The queue of a sender that nothing limits keeps growing. A constant delay is therefore not its
+  // queue, and a drain would only delay its commits by three more round trips.
+  if (!period.may_be_limited && period.min_round_trip <= add_queue_time(*first_delayed_round_trip_)) return;
   congested_rate_ = period.max_rate;
   if (drain_time_ && now - *drain_time_ < 2 * kDrainInterval) {
     size_ = compute_window_size(period.max_rate, target);

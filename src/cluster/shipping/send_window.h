@@ -29,6 +29,7 @@ class SendWindow {
   // link call this together, once per kDrainInterval. It leaves a congested link idle for three round trips.
   void drain_if_congested();
 
+  [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] uint64_t get_in_flight_size() const { return in_flight_size_; }
 
  private:
@@ -41,7 +42,8 @@ class SendWindow {
   struct Period {
     TimePoint start_time;
     Duration min_round_trip = Duration::max();
-    double max_rate = 0;  // All rates are in bytes per second.
+    double max_rate = 0;          // All rates are in bytes per second.
+    bool may_be_limited = false;  // By the window or by the backlog limit.
   };
   // Once no byte is in flight, single chunks measure the round trip.
   struct Drain {
@@ -61,6 +63,7 @@ class SendWindow {
   std::optional<Drain> drain_;
   std::optional<double> congested_rate_;  // Of the last period with a queue in this kDrainInterval.
   std::optional<Period> period_;
+  std::optional<Duration> first_delayed_round_trip_;  // Of the consecutive periods above the target.
 };
 
 }  // namespace redoguard

@@ -5,14 +5,14 @@
 
 namespace redoguard {
 
-Shipper::Shipper(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
-                 const ShippingSettings& settings, ShipperHost& host)
+Shipper::Shipper(EventLoop& loop, SpareConnections& spares, const InstanceIdentity& identity,
+                 const SiteTopology& standby, const ShippingSettings& settings, ShipperHost& host)
     : loop_(loop),
       own_site_(identity.site),
       site_(standby.name),
       settings_(settings),
       host_(host),
-      link_(loop, identity, standby, settings,
+      link_(loop, spares, identity, standby, settings,
             {std::bind_front(&Shipper::process_acknowledgement, this), [this] { rewind_cursors(); },
              [this] { needs_rewind_ = true; }}),
       acknowledgement_time_(loop.get_time()) {}
@@ -31,7 +31,7 @@ void Shipper::remove_stream(StreamIndex stream) {
 void Shipper::ship_stream(StreamIndex stream) {
   const Cursor& cursor = cursors_.at(stream);
   if (acknowledgement_.is_synchronous ||
-      cursor.reader->get_tail().value >= cursor.sent_offset.value + settings_.lazy_send_size) {
+      get_shipping_limit(cursor).value >= cursor.sent_offset.value + settings_.lazy_send_size) {
     send_chunks();
   }
 }
@@ -44,13 +44,16 @@ void Shipper::send_chunks() {
     if (next == cursors_.end()) next = cursors_.begin();
     idle_count = send_chunk(next->first, next->second) ? 0 : idle_count + 1;
   }
-  is_send_blocked_ = std::ranges::any_of(
-      cursors_, [](const auto& entry) { return entry.second.sent_offset < entry.second.reader->get_tail(); });
+  is_send_blocked_ = std::ranges::any_of(cursors_, [this](const auto& entry) {
+    return entry.second.sent_offset < get_shipping_limit(entry.second);
+  });
+  constexpr Duration kSaturationLifetime = 1s;
+  if (is_send_blocked_) saturation_end_time_ = loop_.get_time() + kSaturationLifetime;
 }
 
 bool Shipper::send_chunk(StreamIndex stream, Cursor& cursor) {
   const uint64_t chunk_size = window_.get_chunk_size();
-  if (chunk_size == 0 || !cursor.acknowledged || cursor.sent_offset >= cursor.reader->get_tail())
+  if (chunk_size == 0 || !cursor.acknowledged || cursor.sent_offset >= get_shipping_limit(cursor))
     return false;
   constexpr size_t kMinWindowCount = 4;
   const uint64_t window_size =
@@ -111,7 +114,8 @@ bool Shipper::has_other_history(const Acknowledgement& acknowledgement) const {
   return std::ranges::any_of(acknowledgement.streams, &AcknowledgedStream::has_other_history) ||
          std::ranges::any_of(cursors_, [&](const auto& entry) {
            return entry.first >= acknowledgement.streams.size() ||
-                  acknowledgement.streams[entry.first].received_offset > entry.second.reader->get_tail();
+                  acknowledgement.streams[entry.first].received_offset >
+                      entry.second.reader->get_recent_frames().get_released_end();
          });
 }
 
@@ -175,10 +179,15 @@ void Shipper::rewind_cursors() {
 uint64_t Shipper::get_backlog_size() const {
   uint64_t size = 0;
   for (const auto& [stream, cursor] : cursors_) {
-    if (cursor.acknowledged)
-      size += cursor.reader->get_tail().value - cursor.acknowledged->durable_offset.value;
+    const RedoOffset limit = get_shipping_limit(cursor);
+    if (cursor.acknowledged) size += limit.value - std::min(limit, cursor.acknowledged->durable_offset).value;
   }
   return size;
+}
+
+uint64_t Shipper::get_saturating_size() const {
+  if (loop_.get_time() >= saturation_end_time_) return UINT64_MAX;
+  return std::max(BacklogLimit::kMinSize, window_.get_size() * 3 / 2);
 }
 
 uint64_t Shipper::get_in_flight_size() const {

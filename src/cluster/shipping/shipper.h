@@ -22,20 +22,22 @@ class ShipperHost {
 // Ships the streams that one primary instance writes to one standby, from wherever they end there.
 class Shipper {
  public:
-  Shipper(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
-          const ShippingSettings& settings, ShipperHost& host);
+  Shipper(EventLoop& loop, SpareConnections& spares, const InstanceIdentity& identity,
+          const SiteTopology& standby, const ShippingSettings& settings, ShipperHost& host);
 
   // `frames` must stay valid until remove_stream.
   void add_stream(StreamIndex stream, const RecentFrames& frames);
   void remove_stream(StreamIndex stream);
-  // Call it when the tail of `stream` has advanced.
+  // Call it when frames of `stream` have become durable or were released early.
   void ship_stream(StreamIndex stream);
   // Call it every few milliseconds.
   void maintain_link();
 
-  // The durable redo that the standby lacks, and how much that should be at most if commits wait for it.
+  // The released redo that the standby lacks, and how much that should be at most if commits wait for it.
   [[nodiscard]] uint64_t get_backlog_size() const;
   [[nodiscard]] uint64_t get_backlog_limit() const { return backlog_limit_.get_size(); }
+  // The backlog that just keeps the link busy; UINT64_MAX unless redo has recently waited for the link.
+  [[nodiscard]] uint64_t get_saturating_size() const;
   // The offset before which this standby needs no frame of `stream` from memory.
   [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
   [[nodiscard]] const std::string& get_site() const { return site_; }
@@ -49,6 +51,9 @@ class Shipper {
     RedoOffset sent_offset;
   };
 
+  [[nodiscard]] RedoOffset get_shipping_limit(const Cursor& cursor) const {
+    return cursor.reader->get_recent_frames().get_shipping_limit(acknowledgement_.early_shipping_term);
+  }
   [[nodiscard]] bool has_other_history(const Acknowledgement& acknowledgement) const;
   void process_acknowledgement(const Acknowledgement& acknowledgement);
   void advance_cursors();
@@ -73,6 +78,7 @@ class Shipper {
   TimePoint acknowledgement_time_;
   TimePoint send_time_;
   TimePoint report_time_;
+  TimePoint saturation_end_time_;
   ShipperState reported_state_;
   bool is_send_blocked_ = false;  // The last send_chunks left bytes behind.
   bool needs_rewind_ = false;     // The next acknowledgement shows that the route works, and where to resume.

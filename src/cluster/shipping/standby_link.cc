@@ -13,9 +13,10 @@ constexpr int kDataTimeoutRoundTripCount = 5;
 
 }  // namespace
 
-StandbyLink::StandbyLink(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
-                         const ShippingSettings& settings, Callbacks callbacks)
+StandbyLink::StandbyLink(EventLoop& loop, SpareConnections& spares, const InstanceIdentity& identity,
+                         const SiteTopology& standby, const ShippingSettings& settings, Callbacks callbacks)
     : loop_(loop),
+      spares_(spares),
       instance_(identity.instance),
       site_(standby.name),
       settings_(settings),
@@ -25,6 +26,8 @@ StandbyLink::StandbyLink(EventLoop& loop, const InstanceIdentity& identity, cons
       delivery_time_(loop.get_time()),
       data_detector_(kDataTimeout, failure_timing::kStandbySilenceLimit, delivery_time_) {
   create_route(kDirectRoute, {site_, {}, Service::kIngest});
+  // After a promotion, the first commit waits until the standby has caught up.
+  get_current_route().open_data_connections();
   if (!settings.is_assistance_enabled) return;
   const auto own_site = std::ranges::find(identity.sites, identity.site, &SiteTopology::name);
   for (uint32_t peer = 1; peer <= own_site->instance_count; ++peer) {
@@ -39,7 +42,7 @@ void StandbyLink::create_route(RouteIndex index, const Address& address) {
                                if (index == current_) callbacks_.on_data_close();
                              }};
   routes_.erase(index);
-  routes_.try_emplace(index, loop_, site_, address, settings_, std::move(callbacks));
+  routes_.try_emplace(index, loop_, spares_, site_, address, settings_, std::move(callbacks));
   selector_.reset_route(index);
 }
 

@@ -17,8 +17,8 @@ class StandbyLink {
     std::function<void()> on_data_close;
   };
 
-  StandbyLink(EventLoop& loop, const InstanceIdentity& identity, const SiteTopology& standby,
-              const ShippingSettings& settings, Callbacks callbacks);
+  StandbyLink(EventLoop& loop, SpareConnections& spares, const InstanceIdentity& identity,
+              const SiteTopology& standby, const ShippingSettings& settings, Callbacks callbacks);
 
   // Probes the routes and replaces silent connections. Call it every few milliseconds.
   void maintain_routes(bool has_unacknowledged_frames);
@@ -48,6 +48,7 @@ class StandbyLink {
   void adopt_selected_route();
 
   EventLoop& loop_;
+  SpareConnections& spares_;
   InstanceId instance_;
   std::string site_;
   const ShippingSettings& settings_;

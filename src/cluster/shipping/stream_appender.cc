@@ -37,8 +37,8 @@ Duration StreamAppender::get_oldest_pending_age() const {
 void StreamAppender::open_stream() {
   storage_.emplace(loop_, storage_address_);
   storage_->handle_notification<FramesAccepted>([this](const FramesAccepted& accepted) {
-    accepted_scn_ = accepted.end.scn;
-    callbacks_.on_accepted();
+    accepted_end_ = accepted.end;
+    callbacks_.on_accepted(accepted);
   });
   storage_->handle_notification<DurableVector>(callbacks_.on_durable_vector);
   const OpenStream request{stream_, token_, callbacks_.on_durable_vector != nullptr};

@@ -20,7 +20,7 @@ class StreamAppender {
     std::function<void()> on_open;  // Once, when the tail is known.
     std::function<void(const FrameBatch&)> on_durable;
     // These two are optional.
-    std::function<void()> on_accepted;
+    std::function<void(const FramesAccepted&)> on_accepted;
     std::function<void(const DurableVector&)> on_durable_vector;
   };
 
@@ -34,7 +34,10 @@ class StreamAppender {
   [[nodiscard]] FencingToken get_token() const { return token_; }
   [[nodiscard]] const StreamPosition& get_durable_tail() const { return durable_tail_; }
   // Only the death of the storage process can lose the frames up to the first one with this SCN.
-  [[nodiscard]] Scn get_accepted_scn() const { return std::max(accepted_scn_, durable_tail_.scn); }
+  [[nodiscard]] Scn get_accepted_scn() const { return std::max(accepted_end_.scn, durable_tail_.scn); }
+  [[nodiscard]] RedoOffset get_accepted_offset() const {
+    return std::max(accepted_end_.offset, durable_tail_.offset);
+  }
   [[nodiscard]] const StreamPosition& get_appended_tail() const {
     return pending_.empty() ? durable_tail_ : pending_.back().batch.end;
   }
@@ -66,7 +69,7 @@ class StreamAppender {
   std::unique_ptr<Timer> reopen_timer_;
   bool is_open_ = false;
   bool is_connected_ = false;
-  Scn accepted_scn_;
+  StreamPosition accepted_end_;
   StreamPosition durable_tail_;
   std::deque<PendingAppend> pending_;
   std::string failure_;

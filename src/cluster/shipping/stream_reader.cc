@@ -33,13 +33,14 @@ SharedBytes StreamReader::find_bytes(RedoOffset offset, RedoOffset frame_boundar
     read_frames(read_end_ <= offset ? std::max(read_end_, frame_boundary) : frame_boundary);
     return {};
   }
-  if (read_end_.value - offset.value < kReadAheadCount * read_size_ && read_end_ < get_tail() &&
+  const RedoOffset tail = recent_frames_.get_durable_tail();
+  if (read_end_.value - offset.value < kReadAheadCount * read_size_ && read_end_ < tail &&
       recent_frames_.find_frames(read_end_).empty()) {
     read_frames(read_end_);
   }
   // Storage can be ahead of the tail that the writer has seen.
   return ranges_.front().frames.get_slice(offset.value - ranges_.front().offset.value,
-                                          get_tail().value - offset.value);
+                                          tail.value - offset.value);
 }
 
 void StreamReader::read_frames(RedoOffset offset) {

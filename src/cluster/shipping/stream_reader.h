@@ -12,10 +12,10 @@ class StreamReader {
   StreamReader(EventLoop& loop, const std::string& site, StreamIndex stream,
                const RecentFrames& recent_frames, uint64_t read_size, std::function<void()> on_read);
 
-  // Returns some bytes from `offset` on, or nothing until they have been read. `offset` is before the tail,
-  // and `frame_boundary` is at or before `offset`.
+  // Returns some bytes from `offset` on, or nothing until they have been read. `offset` is before the
+  // shipping limit, and `frame_boundary` is at or before `offset`.
   [[nodiscard]] SharedBytes find_bytes(RedoOffset offset, RedoOffset frame_boundary);
-  [[nodiscard]] RedoOffset get_tail() const { return recent_frames_.get_tail(); }
+  [[nodiscard]] const RecentFrames& get_recent_frames() const { return recent_frames_; }
   // Whether storage no longer has the bytes that were requested last.
   [[nodiscard]] bool is_recycled() const { return is_recycled_; }
 

@@ -90,7 +90,8 @@ class PrimaryInstance final : public ShipperHost {
         stream_(instance.value - 1),
         storage_(storage),
         relay_(process_.create_loop("receiver")),
-        shipper_(loop_, {{{"a", kInstanceCount}, {"b", 1}}, "a", instance}, {"b", 1}, settings, *this),
+        shipper_(loop_, spares_, {{{"a", kInstanceCount}, {"b", 1}}, "a", instance}, {"b", 1}, settings,
+                 *this),
         ticker_(loop_, 5ms, [this] { shipper_.maintain_link(); }) {
     shipper_.add_stream(stream_, recent_frames_);
   }
@@ -105,6 +106,7 @@ class PrimaryInstance final : public ShipperHost {
       storage_.append_frames(stream_, frame);
       write_times_[end.offset] = loop_.get_time();
       recent_frames_.add_batch({start.offset, end, frame});
+      recent_frames_.set_durable_tail(end.offset);
       shipper_.ship_stream(stream_);
       recent_frames_.trim_batches(shipper_.get_needed_offset(stream_), 2 * kMebibyte);
     });
@@ -132,6 +134,7 @@ class PrimaryInstance final : public ShipperHost {
   MemoryStorage& storage_;
   Relay relay_;
   RecentFrames recent_frames_{{}};
+  SpareConnections spares_{loop_};
   Shipper shipper_;
   PeriodicTask ticker_;
   std::map<RedoOffset, TimePoint> write_times_;  // By the end of the frame.

@@ -18,6 +18,9 @@ constexpr int kChecksPerTimeout = 8;
 constexpr Duration kRegistrationInterval = 100ms;
 // Values get this fraction of `cache_size`, and pages the rest.
 constexpr uint64_t kValueCacheDivisor = 8;
+// While a value fetch is in flight, further ones are collected for this time. Otherwise each lookup would
+// wake this loop and the one thread of storage that serves all instances.
+constexpr Duration kValueBatchDelay = 250us;
 
 std::optional<Assignment> find_membership(const std::optional<SiteView>& view, InstanceId instance) {
   if (!view) return std::nullopt;
@@ -37,6 +40,7 @@ class SnapshotReader::Implementation {
         value_cache_(settings.cache_size / kValueCacheDivisor),
         fetcher_(loop_, settings_, cache_),
         value_fetcher_(loop_, identity_.site, settings_, value_cache_),
+        value_timer_(loop_.create_timer([this] { start_value_fetches(); })),
         subscribe_timer_(loop_.create_timer([this] { open_subscription(); })),
         waiter_timer_(loop_.create_timer([this] { check_waiters(); })),
         registration_timer_(loop_.create_timer([this] { check_registrations(); })),
@@ -89,7 +93,6 @@ class SnapshotReader::Implementation {
 
   void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                     ValueFetcher::Callback callback) {
-    record_activity();
     std::vector<SharedBytes> values;
     for (const ValueReference& reference : references) {
       std::optional<SharedBytes> value = value_cache_.find_value(reference);
@@ -99,11 +102,13 @@ class SnapshotReader::Implementation {
     // Checked last, as in find_cached_page.
     if (values.size() == references.size() && snapshot.epoch >= first_valid_epoch_.load())
       return callback(std::move(values));
+    {
+      const std::lock_guard lock(value_fetch_mutex_);
+      value_fetches_.push_back({std::move(references), snapshot, std::move(callback)});
+      if (value_fetches_.size() > 1) return;
+    }
     loop_.post_task(
-        [this, references = std::move(references), snapshot, callback = std::move(callback)]() mutable {
-          if (snapshot.epoch < first_valid_epoch_.load()) return callback(tl::unexpected(make_reset_error()));
-          value_fetcher_.fetch_values(std::move(references), snapshot.scn, std::move(callback));
-        });
+        [this] { value_timer_->start_after(value_fetcher_.awaits_response() ? kValueBatchDelay : 0s); });
   }
 
   std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) {
@@ -119,9 +124,27 @@ class SnapshotReader::Implementation {
 
     friend bool operator==(const Subscription&, const Subscription&) = default;
   };
+  struct ValueFetch {
+    std::vector<ValueReference> references;
+    CommitPoint snapshot;
+    ValueFetcher::Callback callback;
+  };
 
   static Error make_reset_error() {
     return {ErrorCode::kSnapshotTooOld, "the snapshot belongs to a history that the site has abandoned"};
+  }
+
+  void start_value_fetches() {
+    std::unique_lock lock(value_fetch_mutex_);
+    std::vector<ValueFetch> fetches = std::exchange(value_fetches_, {});
+    lock.unlock();
+    for (auto& [references, snapshot, callback] : fetches) {
+      if (snapshot.epoch < first_valid_epoch_.load()) {
+        callback(tl::unexpected(make_reset_error()));
+      } else {
+        value_fetcher_.fetch_values(std::move(references), snapshot.scn, std::move(callback));
+      }
+    }
   }
 
   void record_activity() {
@@ -330,6 +353,8 @@ class SnapshotReader::Implementation {
   // Shared with the sessions' threads.
   VersionCache cache_;
   ValueCache value_cache_;
+  std::mutex value_fetch_mutex_;
+  std::vector<ValueFetch> value_fetches_;
   CommitPointRegister register_;
   std::atomic<bool> has_activity_ = false;     // Since the last check_activity.
   std::atomic<bool> has_recent_wait_ = false;  // The same.
@@ -356,6 +381,7 @@ class SnapshotReader::Implementation {
   bool has_waiters_ = false;
   std::vector<Scn> snapshot_scns_;
   int idle_check_count_ = 0;
+  std::unique_ptr<Timer> value_timer_;
   std::unique_ptr<Timer> subscribe_timer_;
   std::unique_ptr<Timer> waiter_timer_;
   std::unique_ptr<Timer> registration_timer_;

@@ -119,6 +119,79 @@ TEST_F(LongSnapshotTest, KeepsVersionsThroughPromotionUntilTheSnapshotIsReleased
   EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), kPageCount);
 }
 
+TEST_F(LongSnapshotTest, SurvivesHandoffsUnderLoad) {
+  open_snapshot(kGibibyte);
+  site->scheduler.run_for(ApplierSettings().long_snapshot_age);
+  for (int handoff_count = 1; handoff_count <= 12; ++handoff_count) {
+    for (int round = 0; round < 10 * handoff_count; ++round) {
+      site->commit_random_records(1, kPageCount, 3);
+      site->scheduler.run_for(2ms);
+    }
+    site->assign_applier({3 - site->view.applier.instance.value});
+    site->commit_and_wait({0});
+    ASSERT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0) << "handoff_count=" << handoff_count;
+  }
+}
+
+// The merge of a buffered change replaces a version and writes the page at once.
+TEST_F(LongSnapshotTest, SurvivesAHandoffRightAfterTheWriteOfAColdPage) {
+  open_snapshot(kGibibyte);
+  site->scheduler.run_for(ApplierSettings().long_snapshot_age);
+  for (uint64_t page_id = 0; page_id < kPageCount; ++page_id) site->commit_pages(0, {page_id});
+  site->append_heartbeats();
+  ASSERT_TRUE(site->scheduler.run_until(
+      [&] {
+        return std::ranges::all_of(site->storage.pages,
+                                   [&](const auto& entry) { return entry.second.header.scn > snapshot.scn; });
+      },
+      TestSite::kTimeout));
+  site->assign_applier({2});
+  site->commit_and_wait({0});
+  EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0);
+}
+
+TEST_F(LongSnapshotTest, SuccessorRemovesVersionsThatNoReaderRegisters) {
+  open_snapshot(kGibibyte);
+  overwrite_history();
+  site->environment.get_network().cut_link(kReaderHost, kFirstApplierHost);
+  registration.reset();
+  site->scheduler.run_for(1s);
+  site->assign_applier({2});
+  site->commit_and_wait({0});
+  EXPECT_FALSE(site->storage.version_files.empty());
+  site->scheduler.run_for(11s);
+  EXPECT_TRUE(site->storage.version_files.empty());
+}
+
+TEST_F(LongSnapshotTest, SuccessorIgnoresVersionsOfAnEarlierEpoch) {
+  open_snapshot(kGibibyte);
+  overwrite_history();
+  site->change_epoch(SiteRole::kStandby, site->storage.tails);
+  site->assign_applier({2});
+  site->commit_and_wait({0});
+  EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), kPageCount);
+}
+
+// Few pages and a long period make the handoff log combine changes.
+TEST(SnapshotReaderTest, SuccessorServesOnlyExactVersionsFromItsRecovery) {
+  for (const uint64_t page_count : {2, 40}) {
+    ApplierSettings settings = TestSite::make_small_settings();
+    settings.checkpoint_redo_size = 4 * kMebibyte;
+    settings.checkpoint_interval = 60s;
+    ReaderSite site(SiteRole::kStandby, 1, {}, settings);
+    for (uint64_t page_id = 0; page_id < page_count; ++page_id) site.commit_and_wait({page_id});
+    ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
+    const Scn first_scn = site.last_scn;
+    for (uint64_t index = 0; index < 2000; ++index) site.commit_and_wait({index % page_count});
+    site.assign_applier({2});
+    site.commit_and_wait({0});
+    size_t served_count = 0;
+    for (Scn scn = first_scn; scn < site.storage.handoff_scn; scn.value += 7)
+      served_count += page_count - site.compare_pages(page_count, scn);
+    EXPECT_GT(served_count, 0) << "page_count=" << page_count;
+  }
+}
+
 TEST_F(LongSnapshotTest, FullStoreAbandonsOnlyTheOldestSnapshot) {
   open_snapshot(kPageCount * kPageSize * 3 / 2);
   overwrite_history();

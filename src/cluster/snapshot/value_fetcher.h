@@ -16,6 +16,7 @@ class ValueFetcher {
 
   // `references` must not be empty.
   void fetch_values(std::vector<ValueReference> references, Scn snapshot_scn, Callback callback);
+  [[nodiscard]] bool awaits_response() const { return !sent_parts_.empty(); }
   // The newest epoch whose cuts the reader has compared with its commit point.
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
   // No response to an earlier fetch reaches the cache after this call.

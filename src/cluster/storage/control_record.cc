@@ -81,7 +81,7 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
         std::ranges::any_of(record->boundaries, &std::vector<StreamPosition>::empty)) {
       disk_.terminate_process("malformed control record");
     }
-    if (is_version_1) co_await write_record(*record);
+    if (envelope->header.format_version != kFormatVersion) co_await write_record(*record);
     co_return std::move(*record);
   }
   for (const DiskFile& file : files) {

@@ -52,14 +52,16 @@ class ControlFile {
         file_(disk, "control", settings.max_control_record_size, kFormatVersion) {}
 
   // `files` lists the directory. Returns the record of an empty site if the directory is new, and ends the
-  // process if the record is damaged or lost. Stores a record of version 1 in the current version.
+  // process if the record is damaged or lost. Stores a record of an older version in the current one.
   Task<ControlRecord> load_record(const std::vector<DiskFile>& files);
   // Writes both copies durably. Removes boundaries from `record` if it does not fit otherwise.
   Task<> write_record(ControlRecord& record);
   [[nodiscard]] uint64_t get_max_site_record_size() const { return file_.get_max_body_size() / 2; }
 
  private:
-  static constexpr uint32_t kFormatVersion = 2;
+  // Version 3 has the fields of version 2. It stops older programs, which would erase compressed frames as
+  // torn.
+  static constexpr uint32_t kFormatVersion = 3;
 
   DiskClient& disk_;
   const StorageSettings& settings_;

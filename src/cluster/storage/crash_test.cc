@@ -183,7 +183,8 @@ class CrashWorkload {
     for (ByteSpan actual_frames = *frames; !actual_frames.empty();) {
       const Frame actual = take_frame(actual_frames);
       const Frame expected = take_frame(expected_frames);
-      ASSERT_TRUE(actual.header.checksum == expected.header.checksum && actual.records == expected.records);
+      ASSERT_TRUE(actual.header.checksum == expected.header.checksum &&
+                  actual.stored_records == expected.stored_records);
     }
 
     for (uint64_t index = 0; index < kPageCount; ++index) {

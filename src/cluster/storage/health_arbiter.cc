@@ -41,9 +41,14 @@ Result<> HealthArbiter::check_health(InstanceId instance) const {
 }
 
 std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint now) {
+  count_applier_stall(now);
   std::optional<Eviction> eviction;
   if (const std::optional<InstanceId> stalled = find_stalled_member()) {
     eviction = {*stalled, "one of its loops has stalled"};
+    if (*stalled == view_.applier.instance) {
+      ++applier_eviction_count_;
+      applier_detector_.record_progress(now);
+    }
   } else if (const std::optional<InstanceId> disconnected = find_disconnected_member(now)) {
     link_detector_.count_silence(now);
     if (!link_detector_.has_failed()) return std::nullopt;
@@ -56,18 +61,31 @@ std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint 
   return eviction;
 }
 
+void HealthArbiter::count_applier_stall(TimePoint now) {
+  if (now - applier_stall_time_ > failure_timing::kApplierStallWindow) applier_eviction_count_ = 0;
+  if (view_.applier.instance == InstanceId{} || !get_health(view_.applier.instance).has_stalled_loop)
+    return applier_detector_.record_progress(now);
+  applier_stall_time_ = now;
+  applier_detector_.count_silence(now);
+}
+
 std::optional<InstanceId> HealthArbiter::find_stalled_member() const {
   const auto has_stalled = [this](const Assignment& member) {
     return get_health(member.instance).has_stalled_loop;
   };
   // Without another member to take over, an eviction only adds a reconfiguration to the stall.
   if (std::ranges::all_of(view_.members, has_stalled)) return std::nullopt;
-  const auto member = std::ranges::find_if(view_.members, has_stalled);
+  // Each successor starts with a cold cache, so moving the role again would only repeat the stall.
+  const bool keeps_applier =
+      applier_eviction_count_ >= failure_timing::kMaxApplierEvictionCount && !applier_detector_.has_failed();
+  const auto member = std::ranges::find_if(view_.members, [&](const Assignment& candidate) {
+    return has_stalled(candidate) && !(keeps_applier && candidate.instance == view_.applier.instance);
+  });
   return member == view_.members.end() ? std::nullopt : std::optional(member->instance);
 }
 
 // Prefers the member with the most failed links, so that the majority stays. Among equals it keeps the
-// applier, and then the lowest identifier, which is the coordinator and the forwarding target.
+// applier, and then the lowest identifier, which is the coordinator.
 std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now) const {
   if (view_.record.role != SiteRole::kPrimary) return std::nullopt;
   std::optional<std::tuple<int64_t, bool, InstanceId>> worst;

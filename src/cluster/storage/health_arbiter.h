@@ -39,6 +39,7 @@ class HealthArbiter {
   };
 
   [[nodiscard]] Result<> check_health(InstanceId instance) const;
+  void count_applier_stall(TimePoint now);
   [[nodiscard]] std::optional<InstanceId> find_stalled_member() const;
   [[nodiscard]] std::optional<InstanceId> find_disconnected_member(TimePoint now) const;
   [[nodiscard]] bool has_link_failed(InstanceId first, InstanceId second) const;
@@ -52,6 +53,11 @@ class HealthArbiter {
   // Makes progress while all members reach each other.
   FailureDetector link_detector_{
       failure_timing::kLinkReportDelay, 2 * failure_timing::kMembershipCheckInterval, {}};
+  // Makes progress while the applier has no stalled loop.
+  FailureDetector applier_detector_{
+      failure_timing::kRepeatedStallTimeout, 2 * failure_timing::kMembershipCheckInterval, {}};
+  TimePoint applier_stall_time_;    // When an applier last had one.
+  int applier_eviction_count_ = 0;  // Since the last kApplierStallWindow without one.
 };
 
 }  // namespace redoguard::storage

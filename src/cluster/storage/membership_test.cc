@@ -75,9 +75,17 @@ TEST_F(MembershipTest, RejoiningFencesEarlierIncarnationAndReportsItsLease) {
   site.scheduler.run_for(1s);
   const MembershipResponse first = *site.join_site(1);
   EXPECT_EQ(first.evicted_lease_remaining, 0ms);
-  EXPECT_GT(site.join_site(1)->evicted_lease_remaining, 290ms);
+  EXPECT_GT(site.join_site(1)->evicted_lease_remaining, first.lease_duration - 10ms);
   EXPECT_EQ(get_error_code(site.send_request(RenewMembership{first.incarnation})), ErrorCode::kFenced);
   EXPECT_EQ(get_error_code(site.join_site(9)), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(MembershipTest, WaitOnAFastClockOutlastsAnEvictedLeaseOnASlowClock) {
+  site.scheduler.run_for(1s);
+  const Duration request_time = site.scheduler.get_time();
+  const auto lease_end_time = request_time + site.join_site(1)->lease_duration / (1 - 0.083);
+  const auto wait_time = site.join_site(1)->evicted_lease_remaining / (1 + 0.083);
+  EXPECT_GE(site.scheduler.get_time() + wait_time, lease_end_time);
 }
 
 TEST_F(MembershipTest, LeavingReleasesLease) {

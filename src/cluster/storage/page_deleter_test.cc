@@ -87,6 +87,14 @@ TEST(PageDeletionTest, KeepsAConcurrentWriteAndLeavesNoDamageAfterACrashAtAnySte
   EXPECT_EQ(deleted_count, 17);
 }
 
+TEST(PageDeletionTest, DeletedPageIsNoLostWriteAfterDamageToAnyLogBlock) {
+  StandbyWithPages standby;
+  ASSERT_TRUE(standby.write_checkpoint(standby.append_frames(5)));
+  standby.release_pages();
+  standby.site.scheduler.run_for(500ms);
+  standby.damage_each_scn_log_block([&] { EXPECT_EQ(standby.check_pages(), 17); });
+}
+
 TEST(PageDeletionTest, ListsAPageWhoseOnlyWriteWasLost) {
   StandbyWithPages standby;
   standby.site.disk.lose_next_write("data-");

@@ -19,7 +19,7 @@ class LostWriteTest : public StandbyTest {
   }
   // Fills both log files twice, so that earlier writes remain only in the table.
   void overwrite_log(uint8_t version) {
-    const size_t write_count = 4 * site.settings.page_scn_log_size / sizeof(PageVersion);
+    const size_t write_count = 2 * site.settings.page_scn_log_size / sizeof(PageVersion);
     std::vector<PageId> page_ids;
     while (page_ids.size() < write_count) page_ids.push_back({1000 + page_ids.size()});
     write_pages(page_ids, version);
@@ -132,6 +132,16 @@ TEST_F(LostWriteTest, RewoundPageIsNoDamage) {
   EXPECT_TRUE(is_valid({1}));
 }
 
+TEST_F(LostWriteTest, RewoundPageIsNoDamageAfterDamageToAnyLogBlock) {
+  write_pages({{1}}, 9);
+  advance_checkpoint(9);
+  WritePages rewind = make_page_write({{1}}, 4, true);
+  rewind.token = FencingToken{site.set_role(SiteRole::kEmpty)->view.record.revision};
+  ASSERT_TRUE(site.send_request(rewind));
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+  damage_each_scn_log_block([&] { EXPECT_TRUE(is_valid({1})); });
+}
+
 TEST_F(LostWriteTest, SeedDiscardsEarlierScns) {
   write_pages({{1}}, 9);
   overwrite_log(9);
@@ -155,7 +165,7 @@ TEST_F(LostWriteTest, DamagedIndexReportsNoPage) {
   EXPECT_TRUE(is_valid({1}));
 }
 
-TEST_F(LostWriteTest, CostsOneLogWritePerCheckpoint) {
+TEST_F(LostWriteTest, CostsOneLogRecordPerCheckpoint) {
   std::vector<std::string> written_files;
   site.on_disk_request = [&](const DiskRequest& request) {
     if (request.file_name.starts_with("page-scn")) written_files.push_back(request.file_name);
@@ -163,7 +173,7 @@ TEST_F(LostWriteTest, CostsOneLogWritePerCheckpoint) {
   for (uint8_t version = 1; version <= 20; ++version) write_pages({{version}}, version);
   advance_checkpoint(20);
   advance_checkpoint(21);
-  EXPECT_THAT(written_files, testing::ElementsAre("page-scn-log-1"));
+  EXPECT_THAT(written_files, testing::ElementsAre("page-scn-log-1", "page-scn-log-1"));
 }
 
 }  // namespace

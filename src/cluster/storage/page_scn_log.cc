@@ -12,33 +12,39 @@ struct LogRecord {
   std::vector<PageVersion> versions;
 };
 
+// An entry lowers the SCN of a page that is deleted or rewound. Without a second copy, damage to that entry
+// would restore the earlier one, and the page would count as a lost write.
+constexpr uint64_t kCopyCount = 2;
+
 std::string get_file_name(uint64_t generation) { return fmt::format("page-scn-log-{}", generation % 2); }
 
-}  // namespace
-
-uint64_t PageScnLog::get_record_size(size_t version_count) {
+uint64_t get_copy_size(size_t version_count) {
   return round_up(
       sizeof(EnvelopeHeader) + sizeof(Scn) + sizeof(uint32_t) + version_count * sizeof(PageVersion),
       kDiskBlockSize);
 }
 
+}  // namespace
+
+uint64_t PageScnLog::get_record_size(size_t version_count) {
+  return kCopyCount * get_copy_size(version_count);
+}
+
 Task<PageScnLog::File> PageScnLog::read_file(std::string name) {
-  const bool is_allocated = co_await disk_.allocate_file(name, file_size_);
-  if (!is_allocated) disk_.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
-  // A killed process leaves writes that are readable but not durable.
-  co_await disk_.sync_file(name);
-  const SharedBytes bytes = co_await disk_.read_range(name, 0, file_size_);
+  const SharedBytes bytes = co_await read_preallocated_file(disk_, std::move(name), file_size_);
   File file;
-  while (true) {
-    const Result<Envelope> envelope = parse_envelope(bytes.get_span().substr(file.end_offset));
-    if (!envelope || (file.generation != 0 && envelope->header.sequence != file.generation)) co_return file;
+  for (uint64_t offset = 0; offset < file_size_;
+       offset = std::max(offset + kDiskBlockSize, file.end_offset)) {
+    const Result<Envelope> envelope = parse_envelope(bytes.get_span().substr(offset));
+    if (!envelope || envelope->header.sequence < file.generation) continue;
     const Result<LogRecord> record = decode_value<LogRecord>(envelope->body);
-    if (!record) co_return file;
-    file.generation = envelope->header.sequence;
-    file.end_offset += get_record_size(record->versions.size());
+    if (!record) continue;
+    if (envelope->header.sequence > file.generation) file = {.generation = envelope->header.sequence};
+    file.end_offset = offset + get_copy_size(record->versions.size());
     file.versions.insert(file.versions.end(), record->versions.begin(), record->versions.end());
     max_scn_ = std::max(max_scn_, record->max_scn);
   }
+  co_return file;
 }
 
 Task<PageScnLog::Content> PageScnLog::open_files() {
@@ -65,14 +71,18 @@ Task<> PageScnLog::append_record(DatabaseId database_id, std::vector<PageVersion
   for (const PageVersion& version : versions) max_scn_ = std::max(max_scn_, version.scn);
   const SharedBytes record = disk_.gather_bytes(
       seal_envelope(database_id, generation_, encode_value(LogRecord{max_scn_, std::move(versions)})));
-  REDOGUARD_CHECK(record.size() <= get_free_size(), "record_size={} free_size={}", record.size(),
+  REDOGUARD_CHECK(kCopyCount * record.size() <= get_free_size(), "record_size={} free_size={}", record.size(),
                   get_free_size());
   const std::string name = get_file_name(generation_);
-  const uint64_t offset = std::exchange(end_offset_, end_offset_ + record.size());
-  co_await disk_.write_durably(name, offset, record);
+  const uint64_t start_offset = std::exchange(end_offset_, end_offset_ + kCopyCount * record.size());
+  // Separate requests, so that a lost write does not remove both copies.
+  for (uint64_t copy_index = 0; copy_index < kCopyCount; ++copy_index) {
+    const uint64_t offset = start_offset + copy_index * record.size();
+    co_await disk_.write_durably(name, offset, record);
+  }
 }
 
-// An empty record fits a sector. A longer one could tear and leave a valid prefix of the old records.
+// One record of the new generation invalidates all older records of the file.
 Task<> PageScnLog::switch_files(DatabaseId database_id) {
   ++generation_;
   end_offset_ = 0;

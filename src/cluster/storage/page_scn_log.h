@@ -8,14 +8,14 @@ namespace redoguard::storage {
 class PageScnLog {
  public:
   struct Content {
-    std::vector<PageVersion> previous_file;  // Both in the order of their writes.
+    std::vector<PageVersion> previous_file;  // Both in the order of their writes, with duplicates.
     std::vector<PageVersion> current_file;
   };
 
   PageScnLog(DiskClient& disk, const StorageSettings& settings)
       : disk_(disk), file_size_(settings.page_scn_log_size) {}
 
-  // Creates absent files. A torn or damaged record ends its file.
+  // Creates absent files. Each record is stored twice, and a torn or damaged copy is skipped.
   Task<Content> open_files();
   // Leaves an empty log.
   Task<> replace_files();

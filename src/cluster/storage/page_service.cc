@@ -1,6 +1,27 @@
 #include "cluster/storage/page_service.h"
 
 namespace redoguard::storage {
+namespace {
+
+PageImages omit_unchanged_pages(const PageImages& images, DatabaseId database_id, Scn unchanged_scn) {
+  PageImages result;
+  Bytes pages;
+  for (size_t index = 0; index < images.page_ids.size(); ++index) {
+    const PageId page_id = images.page_ids[index];
+    const ByteSpan page = images.pages.get_span().substr(index * kPageSize, kPageSize);
+    if (load_unaligned<PageHeader>(page.data()).scn <= unchanged_scn &&
+        validate_page(page, database_id, page_id)) {
+      append_page_range(result.unchanged_pages, {page_id, {page_id.value + 1}});
+    } else {
+      result.page_ids.push_back(page_id);
+      pages.append(page);
+    }
+  }
+  result.pages = SharedBytes(std::move(pages));
+  return result;
+}
+
+}  // namespace
 
 PageService::PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings)
     : main_loop_(main_loop),
@@ -30,6 +51,24 @@ Future<bool> PageService::recover_pages(uint64_t data_file_size, DatabaseId data
   return run_on_page_loop([=, this] { return store_.recover_pages(data_file_size, database_id); });
 }
 
+void PageService::enable_format_search(Scn recovery_end_scn,
+                                       std::function<Task<PageBatch>(std::vector<PageId>)> search_formats) {
+  search_formats_ = std::move(search_formats);
+  const auto start_search = [this](const std::vector<PageId>& page_ids) {
+    Future<PageBatch> result;
+    main_loop_.post_task([=, this] { main_loop_tasks_.start_task(run_format_search(page_ids, result)); });
+    return result;
+  };
+  page_loop_.post_task(
+      [=, this] { store_.get_invalid_pages().enable_format_search(recovery_end_scn, start_search); });
+}
+
+Task<> PageService::run_format_search(std::vector<PageId> page_ids, Future<PageBatch> result) {
+  Task<PageBatch> search = search_formats_(std::move(page_ids));
+  PageBatch pages = co_await search;
+  page_loop_.post_task([result, pages = std::move(pages)] { result.set_value(pages); });
+}
+
 Future<bool> PageService::wait_for_writes() {
   return run_on_page_loop([this] { return store_.wait_for_writes(); });
 }
@@ -57,6 +96,7 @@ Future<bool> PageService::discard_pages() {
 
 void PageService::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
   page_loop_.post_task([=, this] {
+    database_id_ = database_id;
     store_.set_writer(token, database_id);
     version_files_.set_token(token);
   });
@@ -70,12 +110,21 @@ void PageService::route_request(RequestRouter& router, Handler& handler) {
 }
 
 void PageService::route_requests(RequestRouter& router) {
-  route_request<ReadPages>(router, store_);
+  router.route_request<ReadPages>(page_loop_, [this](ReadPages request, ResultCallback<PageImages> respond) {
+    const Scn scn = request.unchanged_scn;
+    store_.serve_request(std::move(request),
+                         [this, scn, respond = std::move(respond)](Result<PageImages> images) {
+                           if (images && scn != Scn{})
+                             images = omit_unchanged_pages(*images, database_id_, scn);
+                           respond(std::move(images));
+                         });
+  });
   route_request<WritePages>(router, store_);
   route_request<ListStoredPages>(router, store_);
   route_request<ProbeDataFiles>(router, store_);
   route_request<OpenHandoffLog>(router, store_);
   route_request<ReadHandoffChanges>(router, store_);
+  route_request<OpenVersions>(router, version_files_);
   route_request<WriteVersions>(router, version_files_);
   route_request<ReadVersions>(router, version_files_);
   route_request<RemoveVersions>(router, version_files_);

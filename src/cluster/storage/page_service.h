@@ -13,6 +13,9 @@ class PageService {
   PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings);
 
   Future<bool> recover_pages(uint64_t data_file_size, DatabaseId database_id);
+  // See InvalidPages. `search_formats` runs on the main loop.
+  void enable_format_search(Scn recovery_end_scn,
+                            std::function<Task<PageBatch>(std::vector<PageId>)> search_formats);
   void route_requests(RequestRouter& router);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
   void set_checkpoint_scn(Scn scn);
@@ -31,14 +34,18 @@ class PageService {
   void route_request(RequestRouter& router, Handler& handler);
   Future<bool> run_on_page_loop(std::function<Task<>()> create_task);
   Task<> report_completion(Task<> task, Future<bool> completion);
+  Task<> run_format_search(std::vector<PageId> page_ids, Future<PageBatch> result);
 
   EventLoop& main_loop_;
   EventLoop& page_loop_;
   PageStatus status_;
   Scn requested_deletion_scn_;
+  std::function<Task<PageBatch>(std::vector<PageId>)> search_formats_;
+  TaskScope main_loop_tasks_;
 
   // Used on the page loop.
   PageStore store_;
+  DatabaseId database_id_;
   PageDeleter deleter_;
   VersionFiles version_files_;
   TaskScope tasks_;

@@ -43,6 +43,7 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
       files_(disk, settings),
       scn_index_(disk, settings),
       handoff_log_(settings.max_handoff_log_size),
+      invalid_pages_(disk.get_loop(), [this] { report_status(); }),
       write_finished_(disk.get_loop()) {}
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
@@ -54,9 +55,16 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id)
 }
 
 void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
-  if (token_ != token) ++writer_sequence_;
-  if (std::exchange(token_, token) != token) handoff_log_.close_log();
+  if (std::exchange(token_, token) != token) {
+    ++writer_sequence_;
+    handoff_log_.close_log();
+  }
   database_id_ = database_id;
+}
+
+void PageStore::set_checkpoint_scn(Scn scn) {
+  scn_index_.set_checkpoint_scn(scn);
+  invalid_pages_.set_checkpoint_scn(scn);
 }
 
 Task<> PageStore::wait_for_writes() {
@@ -70,7 +78,7 @@ Task<> PageStore::discard_pages() {
   for (PendingRead& read : reads_) read.overlaps_discard = true;
   unfinished_batch_.clear();
   copied_page_ids_.clear();
-  damage_.reset();
+  invalid_pages_.remove_all_pages();
   handoff_log_.discard_unless_open();
   co_await files_.remove_files();
   co_await scn_index_.discard_index();
@@ -79,7 +87,7 @@ Task<> PageStore::discard_pages() {
 }
 
 void PageStore::report_status() {
-  PageStatus status{files_.get_page_limit(), damage_ ? damage_->second : ""};
+  PageStatus status{files_.get_page_limit(), invalid_pages_.describe_damage()};
   if (!unfinished_batch_.empty()) {
     status.page_limit = std::max(status.page_limit, PageId{unfinished_batch_.rbegin()->first.value + 1});
   }
@@ -131,11 +139,10 @@ void PageStore::invalidate_outdated_pages(const std::vector<PageId>& page_ids,
       continue;
     }
     pages[index * kPageSize] ^= 1;
-    if (damage_) continue;
-    damage_.emplace(page_id, fmt::format("{}: page_id={} page_scn={} expected_scn={}", kLostPageWriteDamage,
-                                         page_id, page_scn, expected_scns[index].minimum));
-    spdlog::warn("{}", damage_->second);
-    report_status();
+    invalid_pages_.add_page(page_id,
+                            fmt::format("{}: page_id={} page_scn={} expected_scn={}", kLostPageWriteDamage,
+                                        page_id, page_scn, expected_scns[index].minimum),
+                            false);
   }
 }
 
@@ -161,14 +168,19 @@ Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callbac
   StoredPages stored = co_await read_stored_pages(request.page_ids);
   Bytes& pages = stored.pages;
   invalidate_outdated_pages(request.page_ids, stored.expected_scns, pages);
-  for (size_t index = 0; index < request.page_ids.size() && !damage_; ++index) {
+  std::vector<size_t> invalid_indexes;
+  for (size_t index = 0; index < request.page_ids.size(); ++index) {
     const PageId page_id = request.page_ids[index];
     const Result<> validity =
         validate_page(ByteSpan(pages).substr(index * kPageSize, kPageSize), database_id_, page_id);
     if (validity) continue;
-    spdlog::warn("{}", validity.error().message);
-    damage_.emplace(page_id, validity.error().message);
-    report_status();
+    invalid_pages_.add_page(page_id, validity.error().message, true);
+    // An applier that received a valid version would skip the format, and never rewrite the page.
+    if (!request.token) invalid_indexes.push_back(index);
+  }
+  for (const size_t index : invalid_indexes) {
+    const SharedBytes version = co_await invalid_pages_.find_formatted_version(request.page_ids[index]);
+    pages.replace(index * kPageSize, version.size(), version.get_span());
   }
   if (request.omits_unused_pages) remove_unused_pages(request.page_ids, pages);
   callback(PageImages{SharedBytes(std::move(pages)), std::move(request.page_ids)});
@@ -375,8 +387,8 @@ Task<bool> PageStore::finish_batch() {
     for (const auto& [page_id, page] : unfinished_batch_) {
       if (!is_batch_restored_ && !is_zero_page(page.get_span()))
         scn_index_.record_write({page_id, get_page_scn(page.get_span())});
+      invalid_pages_.remove_page(page_id);
     }
-    if (damage_ && unfinished_batch_.contains(damage_->first)) damage_.reset();
     unfinished_batch_.clear();
   }
   report_status();

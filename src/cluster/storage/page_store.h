@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "cluster/storage/page_files.h"
+#include "cluster/storage/invalid_pages.h"
 #include "cluster/storage/page_handoff_log.h"
 #include "cluster/storage/page_scn_index.h"
 #include "common/protocol/probe_messages.h"
@@ -29,8 +29,8 @@ class PageStore {
   Task<> recover_pages(uint64_t data_file_size, DatabaseId database_id);
   // Writes need `token`; none is accepted if it is empty.
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
-  // See PageScnIndex.
-  void set_checkpoint_scn(Scn scn) { scn_index_.set_checkpoint_scn(scn); }
+  // See PageScnIndex and InvalidPages.
+  void set_checkpoint_scn(Scn scn);
   // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart.
   Task<> flush_page_scns() { return scn_index_.flush_log(database_id_); }
   // Returns when the writes that were accepted before the call have ended.
@@ -43,6 +43,7 @@ class PageStore {
   // Changes with the token.
   [[nodiscard]] uint64_t get_writer_sequence() const { return writer_sequence_; }
   [[nodiscard]] const PageFiles& get_files() const { return files_; }
+  [[nodiscard]] InvalidPages& get_invalid_pages() { return invalid_pages_; }
 
   void serve_request(ListStoredPages request, ResultCallback<PageRanges> callback);
   void serve_request(ProbeDataFiles request, ResultCallback<EmptyResponse> callback);
@@ -114,7 +115,7 @@ class PageStore {
   std::list<PendingRead> reads_;
 
   PageStatus reported_status_;
-  std::optional<std::pair<PageId, std::string>> damage_;  // Until that page is written again.
+  InvalidPages invalid_pages_;
   Condition write_finished_;
   TaskScope tasks_;
 };

@@ -41,17 +41,20 @@ std::string RecordFile::get_file_name(uint64_t sequence) const {
   return fmt::format("{}-{}", name_, sequence % 2);
 }
 
+Task<SharedBytes> read_preallocated_file(DiskClient& disk, std::string name, uint64_t size) {
+  const bool is_allocated = co_await disk.allocate_file(name, size);
+  if (!is_allocated) disk.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
+  // A killed process leaves writes that are readable but not durable.
+  co_await disk.sync_file(name);
+  co_return co_await disk.read_range(name, 0, size);
+}
+
 Task<std::optional<Envelope>> RecordFile::load_record() {
   std::optional<Envelope> newest;
   bool is_second_copy_damaged = false;
   for (uint64_t copy = 0; copy < 2; ++copy) {
     const std::string name = get_file_name(copy);
-    const bool is_allocated = co_await disk_.allocate_file(name, file_size_);
-    if (!is_allocated) disk_.terminate_process(fmt::format("disk full: cannot allocate file={}", name));
-    // A killed process may have left a copy that is readable but not durable. It must survive a power loss
-    // while the other copy is overwritten.
-    co_await disk_.sync_file(name);
-    const SharedBytes bytes = co_await disk_.read_range(name, 0, file_size_);
+    const SharedBytes bytes = co_await read_preallocated_file(disk_, name, file_size_);
     Result<Envelope> envelope = parse_envelope(bytes.get_span(), format_version_);
     if (envelope) {
       if (!newest || envelope->header.sequence > newest->header.sequence) newest = std::move(*envelope);

@@ -4,7 +4,7 @@
 
 namespace redoguard::storage {
 
-// Precedes the control record, the tail record and the double-write file.
+// Precedes each record of a RecordFile or the page SCN log, and the double-write file.
 struct EnvelopeHeader {
   uint32_t checksum;  // CRC32C of the rest of the header and the body.
   uint32_t format_version;
@@ -25,6 +25,9 @@ struct Envelope {
 // kNotFound if the header is all zero, kCorruption if it is torn or damaged, and kInvalidArgument for a
 // format version above `max_format_version`.
 [[nodiscard]] Result<Envelope> parse_envelope(ByteSpan bytes, uint32_t max_format_version = 1);
+
+// Allocates the file if it is absent, and flushes it first, so that the result survives a power loss.
+Task<SharedBytes> read_preallocated_file(DiskClient& disk, std::string name, uint64_t size);
 
 // A record in the files NAME-0 and NAME-1. They are written alternately, so a crash tears at most one.
 // Calls must not overlap.

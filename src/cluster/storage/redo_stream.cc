@@ -62,16 +62,17 @@ Task<> RedoStream::recover_tail(StreamPosition known_tail) {
 
 Result<> RedoStream::check_token(FencingToken token) const {
   const std::vector<Assignment>& writers = context_.view.stream_writers;
-  if (context_.are_appends_suspended || stream_ >= writers.size() || token == FencingToken{} ||
-      writers[stream_].token != token) {
+  FencingToken expected_token = stream_ < writers.size() ? writers[stream_].token : FencingToken{};
+  if (context_.view.record.role == SiteRole::kEmpty) expected_token = {context_.view.record.revision};
+  if (context_.are_appends_suspended || token == FencingToken{} || token != expected_token) {
     return make_error(ErrorCode::kFenced, "the token is not that of the thread's writer: thread={}",
                       stream_ + 1);
   }
   return {};
 }
 
-bool RedoStream::is_writer(FencingToken token, PeerId peer) const {
-  return peer == writer_peer_ && token == writer_token_ && check_token(token).has_value();
+bool RedoStream::is_writer(FencingToken token, std::optional<PeerId> peer) const {
+  return !peer || (peer == writer_peer_ && token == writer_token_ && check_token(token).has_value());
 }
 
 void RedoStream::open_stream(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback) {
@@ -110,7 +111,16 @@ void RedoStream::append_frames(AppendFrames request, PeerId peer, AppendCallback
   requests_.enqueue_task(run_append(std::move(request), peer, is_overloaded, std::move(callbacks)));
 }
 
-Task<> RedoStream::run_append(AppendFrames request, PeerId peer, bool is_overloaded,
+Future<Result<StreamPosition>> RedoStream::append_copied_frames(SharedBytes frames) {
+  Future<Result<StreamPosition>> tail;
+  queued_size_ += frames.size();
+  requests_.enqueue_task(
+      run_append({stream_, {}, std::move(frames)}, std::nullopt, false,
+                 {{}, [tail](Result<StreamPosition> end) { tail.set_value(std::move(end)); }}));
+  return tail;
+}
+
+Task<> RedoStream::run_append(AppendFrames request, std::optional<PeerId> peer, bool is_overloaded,
                               AppendCallbacks callbacks) {
   Result<StreamPosition> end = accepted_end_;
   if (is_overloaded) {
@@ -154,6 +164,7 @@ Task<> RedoStream::run_append(AppendFrames request, PeerId peer, bool is_overloa
 }
 
 void RedoStream::accept_frames(ByteSpan frames, const StreamPosition& end) {
+  recent_values_.append_frames(accepted_end_.offset, frames);
   accepted_end_ = end;
   frame_index_.add_frames(frames);
   while (!frames.empty()) {

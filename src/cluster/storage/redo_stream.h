@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/storage/frame_index.h"
+#include "cluster/storage/recent_values.h"
 
 namespace redoguard::storage {
 
@@ -29,11 +30,15 @@ class RedoStream {
   // Changes whenever durable frames may have been erased.
   [[nodiscard]] uint64_t get_truncation_count() const { return truncation_count_; }
   [[nodiscard]] const FrameIndex& get_frame_index() const { return frame_index_; }
+  // Thread-safe.
+  [[nodiscard]] RecentValues& get_recent_values() { return recent_values_; }
   // No applier reads before `offset` any more.
   void trim_frame_index(RedoOffset offset) { frame_index_.remove_frames_before(offset); }
 
   void open_stream(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
   void append_frames(AppendFrames request, PeerId peer, AppendCallbacks callbacks);
+  // Needs no token. Requires that the stream has no writer.
+  Future<Result<StreamPosition>> append_copied_frames(SharedBytes frames);
   // The size of the accepted frames that wait for write_accepted_frames.
   [[nodiscard]] uint64_t get_unscheduled_size() const {
     return accepted_end_.offset.value - scheduled_end_.value;
@@ -56,9 +61,11 @@ class RedoStream {
   };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
-  [[nodiscard]] bool is_writer(FencingToken token, PeerId peer) const;
+  // An empty `peer` is storage itself.
+  [[nodiscard]] bool is_writer(FencingToken token, std::optional<PeerId> peer) const;
   Task<> run_open(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
-  Task<> run_append(AppendFrames request, PeerId peer, bool is_overloaded, AppendCallbacks callbacks);
+  Task<> run_append(AppendFrames request, std::optional<PeerId> peer, bool is_overloaded,
+                    AppendCallbacks callbacks);
   void accept_frames(ByteSpan frames, const StreamPosition& end);
   Task<> run_barrier(Future<bool> completion);
   Task<> prepare_segments();
@@ -73,6 +80,7 @@ class RedoStream {
   std::vector<StreamPosition> boundaries_{StreamPosition{}};
   uint64_t truncation_count_ = 0;
   FrameIndex frame_index_;
+  RecentValues recent_values_{context_.settings.recent_values_size};
   RedoOffset values_end_;  // No accepted frame has values past it.
 
   // tail_ <= written_end_ <= the ends of writes_ <= scheduled_end_ <= accepted_end_ <= prepared_end_

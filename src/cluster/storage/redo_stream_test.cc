@@ -1,4 +1,5 @@
 #include "cluster/storage/test_fixture.h"
+#include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard::storage {
 namespace {
@@ -252,6 +253,17 @@ TEST_F(RedoTest, RecyclesUnreleasedRedoAboveRetentionLimit) {
   EXPECT_EQ(site.get_status().streams[0].start.offset.value, 6 * site.settings.segment_size);
 }
 
+TEST_F(RedoTest, RetentionLimitSparesRedoThatIsInTransit) {
+  const uint64_t segment_size = site.settings.segment_size;
+  site.settings.max_retained_redo_size = 2 * segment_size;
+  restart_and_open();
+  ASSERT_TRUE(
+      site.send_request(ReleaseRedo{.offsets = {{}, {}}, .received_offsets = {{3 * segment_size}, {}}}));
+  ASSERT_TRUE(write_checkpoint(append_frames(80)));
+  site.scheduler.run_for(200ms);
+  EXPECT_EQ(site.get_status().streams[0].start.offset.value, 3 * segment_size);
+}
+
 TEST_F(RedoTest, RecyclesUnreleasedRedoBeforeDiskIsFull) {
   site.disk.set_capacity(site.disk.get_used_size() + 4 * kMebibyte);
   // Each round writes 64 KiB of redo and one new page, and no other site releases anything.
@@ -398,6 +410,31 @@ TEST_F(RedoTest, ReportsAcceptanceBeforeDurabilityAndKeepsAcceptedFramesOfFenced
   EXPECT_EQ(site.wait_for_response(adoption).value(), tails[0]);
   site.scheduler.run_for(20ms);
   EXPECT_EQ(durable->scns[0], tails[0].scn);
+}
+
+TEST_F(RedoTest, CopiedFramesAreAcceptedOnlyBetweenClosingAndTruncation) {
+  Bytes frame;
+  append_test_frame(frame, 0, tails[0], 100);
+  const auto make_request = [&] {
+    const SiteView current = site.get_status().view;
+    return ExtendStream{current.storage_start_id, current.record.revision, 0, SharedBytes(frame)};
+  };
+  const ExtendStream outdated_request = make_request();
+  EXPECT_EQ(get_error_code(site.send_request(outdated_request)), ErrorCode::kConflict);
+  ASSERT_TRUE(site.set_role(SiteRole::kClosed));
+  EXPECT_EQ(get_error_code(site.send_request(outdated_request)), ErrorCode::kConflict);
+  const StreamPosition tail = site.send_request(make_request()).value();
+  EXPECT_EQ(tail, tails[0]);
+  EXPECT_EQ(get_error_code(site.send_request(make_request())), ErrorCode::kCorruption);
+
+  frame.clear();
+  append_test_frame(frame, 0, tails[0], 100);
+  const ExtendStream late_request = make_request();
+  ASSERT_TRUE(site.send_request(TruncateStreams{late_request.record_revision, {tail, tails[1]}}));
+  EXPECT_EQ(get_error_code(site.send_request(late_request)), ErrorCode::kConflict);
+  ASSERT_TRUE(site.restart_storage());
+  EXPECT_EQ(get_error_code(site.send_request(late_request)), ErrorCode::kConflict);
+  EXPECT_EQ(site.get_status().streams[0].tail, tail);
 }
 
 TEST_F(RedoTest, AsynchronousStandbyWritesSmallAppendsTogether) {

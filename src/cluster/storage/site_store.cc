@@ -1,5 +1,6 @@
 #include "cluster/storage/site_store.h"
 
+#include "cluster/storage/format_search.h"
 #include "cluster/storage/segment_migration.h"
 #include "common/base/mutation.h"
 
@@ -76,6 +77,10 @@ Task<> SiteStore::recover_site() {
     co_await replace_missing_segments(stream);
   }
   co_await page_recovery;
+  const Scn recovery_end_scn = checkpoint.page_scn_limit;
+  pages_.enable_format_search(recovery_end_scn, [this, recovery_end_scn](std::vector<PageId> page_ids) {
+    return find_formatted_pages(control_, readers_, recovery_end_scn, std::move(page_ids));
+  });
   co_await finish_erasure();
   co_await reclaim_space();
   update_page_writer();
@@ -193,7 +198,8 @@ Task<Result<StorageStatus>> SiteStore::execute_request(UpdateSiteRecord request)
   const bool changes_page_writer =
       record.site.role == SiteRole::kEmpty || control_.site.role == SiteRole::kEmpty;
   // The appends end before the view changes, so whoever sees the new role or epoch also sees final tails.
-  if (record.site.role != control_.site.role ||
+  // An empty site's appends use the revision as their token, so each update fences them.
+  if (changes_page_writer || record.site.role != control_.site.role ||
       record.site.configuration.epoch != control_.site.configuration.epoch) {
     redo_context_.are_appends_suspended = true;
     co_await wait_for_appends();
@@ -232,6 +238,7 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateStreams request) 
   Result<> validity = control_.check_revision(request.record_revision, true);
   if (validity) validity = control_.check_positions(request.ends);
   if (!validity) co_return tl::unexpected(validity.error());
+  truncation_revision_ = request.record_revision;
   ControlRecord record = control_;
   record.checkpoint = control_.get_checkpoint();
   for (StreamIndex stream = 0; stream < request.ends.size(); ++stream) {
@@ -250,6 +257,22 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateStreams request) 
   if (!record.erasure) co_return EmptyResponse{};
   co_await run_erasure(record);
   co_return EmptyResponse{};
+}
+
+Task<Result<StreamPosition>> SiteStore::execute_request(ExtendStream request) {
+  const Result<RedoStream*> stream = find_stream(request.stream);
+  if (!stream) co_return tl::unexpected(stream.error());
+  if (request.storage_start_id != membership_.get_view().storage_start_id ||
+      control_.site.role != SiteRole::kClosed || request.record_revision != control_.site.revision ||
+      request.record_revision == truncation_revision_) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the site is open, or has restarted, changed or been truncated: expected_revision={} revision={}",
+        request.record_revision, control_.site.revision);
+  }
+  const Future<Result<StreamPosition>> tail = (*stream)->append_copied_frames(std::move(request.frames));
+  co_await (*stream)->wait_for_appends();
+  co_return co_await tail;
 }
 
 Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {

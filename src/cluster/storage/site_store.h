@@ -7,6 +7,7 @@
 #include "cluster/storage/redo_retention.h"
 #include "cluster/storage/tail_recorder.h"
 #include "cluster/storage/value_retention.h"
+#include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard::storage {
 
@@ -21,6 +22,7 @@ class SiteStore {
   Task<> recover_site();
   Task<Result<StorageStatus>> execute_request(UpdateSiteRecord request);
   Task<Result<EmptyResponse>> execute_request(TruncateStreams request);
+  Task<Result<StreamPosition>> execute_request(ExtendStream request);
   Task<Result<EmptyResponse>> execute_request(ResetStreams request);
   Task<Result<EmptyResponse>> execute_request(WriteCheckpoint request);
   Task<Result<Checkpoint>> execute_request(ReadCheckpoint request);
@@ -33,6 +35,7 @@ class SiteStore {
   Task<> reclaim_space();
 
   Result<EmptyResponse> release_redo(ReleaseRedo request);
+  void set_backup_claims(const std::vector<BackupClaim>& claims) { retention_.set_backup_claims(claims); }
   // Passes the current token to the page loop.
   void update_page_writer();
   [[nodiscard]] Result<RedoStream*> find_stream(StreamIndex stream);
@@ -63,7 +66,8 @@ class SiteStore {
   PageService& pages_;
   Membership& membership_;
   ControlFile control_file_;
-  ControlRecord control_;  // Durable.
+  std::optional<uint64_t> truncation_revision_;  // Of the last TruncateStreams.
+  ControlRecord control_;                        // Durable.
   SegmentStore segments_;
   RedoContext redo_context_;
   std::deque<RedoStream> streams_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/storage/backup_claims.h"
+#include "cluster/storage/early_shipping_gate.h"
 #include "cluster/storage/stream_read_service.h"
 #include "common/protocol/loop_monitor.h"
 
@@ -22,8 +24,12 @@ class StorageServer {
         membership_(
             loop_, settings_,
             [this](PeerId peer, const ViewChanged& view) { server_->send_notification(peer, view); },
-            [this] { store_.update_page_writer(); }),
+            [this] {
+              store_.update_page_writer();
+              early_shipping_.handle_view_change();
+            }),
         store_(disk_, page_loop_, pages_, membership_, settings_, [this] { schedule_durable_vector(); }),
+        backup_claims_(disk_, membership_.get_view().record.configuration),
         stream_reads_(store_, page_disk_, control_queue_),
         durable_vector_timer_(loop_.create_timer([this] { send_durable_vector(); })),
         loop_monitor_(loop_, runtime.get_monitored_loops(), [] {}),
@@ -38,6 +44,7 @@ class StorageServer {
 
   Task<> start_serving() {
     co_await store_.recover_site();
+    co_await backup_claims_.load_claims();
     server_.emplace(loop_, Service::kStorage);
     router_.emplace(loop_, page_loop_, *server_);
     pages_.route_requests(*router_);
@@ -46,14 +53,17 @@ class StorageServer {
     register_redo_handlers();
     register_control_handler<UpdateSiteRecord>();
     register_control_handler<TruncateStreams>();
+    register_control_handler<ExtendStream>();
     register_control_handler<ResetStreams>();
     register_control_handler<ReadCheckpoint>();
     register_control_handler<WriteCheckpoint>();
     register_control_handler<ReleaseValues>();
     register_control_handler<WriteSegment>();
+    register_control_handler<StoreBackupClaim>(backup_claims_);
+    register_control_handler<RemoveBackupClaim>(backup_claims_);
     server_->handle_request<GetStorageStatus>([this](GetStorageStatus, auto responder) {
       StorageStatus status = store_.get_status();
-      stream_reads_.add_status(status);
+      complete_response(status);
       server_->send_response(responder, status);
     });
     router_->start_page_server();
@@ -86,7 +96,7 @@ class StorageServer {
                              }));
     });
     server_->handle_close([this](PeerId peer) {
-      std::erase_if(withheld_answers_, [&](const auto& answer) { return answer.first == peer; });
+      std::erase_if(withheld_responses_, [&](const auto& answer) { return answer.first == peer; });
       durable_vector_peers_.erase(peer);
       membership_.evict_peer(peer);
     });
@@ -106,11 +116,17 @@ class StorageServer {
           AppendCallbacks callbacks{{}, respond};
           if (request.reports_acceptance) {
             callbacks.on_acceptance = [this, peer, index = request.stream](const StreamPosition& end) {
-              server_->send_notification(peer, FramesAccepted{index, end});
+              server_->send_notification(
+                  peer, FramesAccepted{index, end, early_shipping_.release_frames(index, end.offset)});
             };
           }
           stream.append_frames(std::move(request), peer, std::move(callbacks));
         });
+    server_->handle_request<DrainEarlyShipping>([this](DrainEarlyShipping request, auto responder) {
+      early_shipping_.start_drain(request, [this, responder](const Result<EmptyResponse>& response) {
+        server_->send_response(responder, response);
+      });
+    });
     server_->handle_request<ReleaseRedo>([this](ReleaseRedo request, auto responder) {
       server_->send_response(responder, store_.release_redo(std::move(request)));
     });
@@ -144,20 +160,30 @@ class StorageServer {
 
   template <typename Request>
   void register_control_handler() {
-    using Response = typename Request::Response;
-    router_->route_request<Request>(loop_, [this](Request request, const ResultCallback<Response>& respond) {
-      if (control_queue_.get_task_count() >= kMaxQueuedRequestCount) {
-        return respond(make_error(ErrorCode::kUnavailable, "control queue is full"));
-      }
-      control_queue_.enqueue_task(forward_result<Response>(store_.execute_request(std::move(request)),
-                                                           [this, respond](Result<Response> response) {
-                                                             if (response) complete_response(*response);
-                                                             respond(std::move(response));
-                                                           }));
-    });
+    register_control_handler<Request>(store_);
   }
 
-  void complete_response(StorageStatus& status) const { stream_reads_.add_status(status); }
+  template <typename Request>
+  void register_control_handler(auto& handler) {
+    using Response = typename Request::Response;
+    router_->route_request<Request>(
+        loop_, [this, &handler](Request request, const ResultCallback<Response>& respond) {
+          if (control_queue_.get_task_count() >= kMaxQueuedRequestCount) {
+            return respond(make_error(ErrorCode::kUnavailable, "control queue is full"));
+          }
+          control_queue_.enqueue_task(forward_result<Response>(handler.execute_request(std::move(request)),
+                                                               [this, respond](Result<Response> response) {
+                                                                 if (response) complete_response(*response);
+                                                                 respond(std::move(response));
+                                                               }));
+        });
+  }
+
+  void complete_response(StorageStatus& status) const {
+    stream_reads_.add_status(status);
+    status.backup_claims = backup_claims_.get_claims();
+    status.is_early_shipping_drained = early_shipping_.is_drained();
+  }
   void complete_response(auto& /*response*/) const {}
 
   // A busy disk keeps completing writes, however long the probe waits in its queue.
@@ -170,10 +196,10 @@ class StorageServer {
   }
 
   void answer_unless_disk_hangs(PeerId peer, std::function<void()> answer) {
-    if (withheld_answers_.empty() && !is_disk_hung()) return answer();
-    if (withheld_answers_.empty()) spdlog::warn("no disk write completes; leases are not renewed");
-    if (withheld_answers_.size() < kMaxQueuedRequestCount)
-      withheld_answers_.emplace_back(peer, std::move(answer));
+    if (withheld_responses_.empty() && !is_disk_hung()) return answer();
+    if (withheld_responses_.empty()) spdlog::warn("no disk write completes; leases are not renewed");
+    if (withheld_responses_.size() < kMaxQueuedRequestCount)
+      withheld_responses_.emplace_back(peer, std::move(answer));
   }
 
   void run_periodic_checks() {
@@ -182,7 +208,7 @@ class StorageServer {
                                     : settings_.maintenance_interval);
     const bool is_hung = is_disk_hung();
     if (!is_hung) {
-      for (const auto& [peer, answer] : std::exchange(withheld_answers_, {})) answer();
+      for (const auto& [peer, answer] : std::exchange(withheld_responses_, {})) answer();
     }
     store_.get_tail_recorder().refresh_tails(settings_.maintenance_interval);
 
@@ -194,6 +220,8 @@ class StorageServer {
   }
 
   Task<> reclaim_space() {
+    backup_claims_.remove_expired_claims();
+    store_.set_backup_claims(backup_claims_.get_claims());
     co_await store_.reclaim_space();
     is_reclaim_queued_ = false;
   }
@@ -207,6 +235,8 @@ class StorageServer {
   PageService pages_;
   Membership membership_;
   SiteStore store_;
+  BackupClaims backup_claims_;
+  EarlyShippingGate early_shipping_{membership_.get_view(), store_};
   SerialQueue control_queue_;
   StreamReadService stream_reads_;
   std::optional<RpcServer> server_;
@@ -216,7 +246,7 @@ class StorageServer {
   LoopMonitor loop_monitor_;
   std::unique_ptr<Timer> timer_;
   TimePoint last_maintenance_time_;
-  std::vector<std::pair<PeerId, std::function<void()>>> withheld_answers_;
+  std::vector<std::pair<PeerId, std::function<void()>>> withheld_responses_;
   bool is_reclaim_queued_ = false;
 };
 

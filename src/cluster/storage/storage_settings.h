@@ -57,6 +57,8 @@ struct StorageSettings {
   Duration lazy_flush_delay = 5ms;
   // Memory per stream for the headers of the frames after the checkpoint, at 72 bytes per frame.
   uint64_t max_frame_index_size = 32 * kMebibyte;
+  // Memory per stream for its newest bytes, once clients read the values in them.
+  uint64_t recent_values_size = 32 * kMebibyte;
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
   // The writes of a batch are spread over this time, unless there is a backlog.
@@ -67,12 +69,12 @@ struct StorageSettings {
   // Urgent writes may have four times the size.
   uint64_t max_page_write_size = 512 * kKibibyte;
   uint32_t max_page_write_count = 32;
-  // Each of the two files that log the SCNs of written pages, at 16 bytes per write. Their entries are in
+  // Each of the two files that log the SCNs of written pages, at 32 bytes per write. Their entries are in
   // memory too.
-  uint64_t page_scn_log_size = 16 * kMebibyte;
+  uint64_t page_scn_log_size = 32 * kMebibyte;
   // Memory for the SCNs of earlier writes, at 8 bytes per page.
   uint64_t page_scn_cache_size = 64 * kMebibyte;
-  // Memory for the applier's handoff log; beyond it the oldest segments are dropped.
+  // Memory for the applier's handoff log; a log that exceeds it is discarded.
   uint64_t max_handoff_log_size = 512 * kMebibyte;
   // Per stream and for pages: requests that arrive while this much is queued fail with kUnavailable.
   uint64_t max_queued_write_size = 512 * kMebibyte;
@@ -95,8 +97,9 @@ struct StorageSettings {
     settings.max_redo_write_count = 4;
     settings.spare_lifetime = 2s;
     settings.max_frame_index_size = 2 * kKibibyte;
+    settings.recent_values_size = 32 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;
-    settings.page_scn_log_size = 16 * kKibibyte;
+    settings.page_scn_log_size = 32 * kKibibyte;
     settings.page_scn_cache_size = 8 * kKibibyte;
     settings.page_write_quantum_size = 32 * kKibibyte;
     return settings;

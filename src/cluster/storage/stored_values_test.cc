@@ -159,6 +159,18 @@ TEST_F(StoredValuesTest, IgnoresOtherSitesWhenTheDiskIsNearlyFullAndReturnsTheSp
   EXPECT_EQ(get_container_size(), 3 * site.settings.segment_size);
 }
 
+TEST_F(StoredValuesTest, IgnoresASiteWithARedoGapOnlyWhileNoSeedIsUnfinished) {
+  site.settings.max_retained_redo_size = 0;
+  restart_and_open();
+  for (int index = 0; index < 8; ++index) ASSERT_TRUE(write_checkpoint(append_values(4, kValueSize)));
+  for (const bool has_seeding_peer : {true, false}) {
+    ASSERT_TRUE(site.send_request(ReleaseRedo{std::vector<RedoOffset>(2), {}, has_seeding_peer}));
+    ASSERT_TRUE(release_values(tails[0].scn));
+    site.scheduler.run_for(200ms);
+    EXPECT_EQ(site.get_status().deletion_scn == Scn{}, has_seeding_peer);
+  }
+}
+
 TEST_F(StoredValuesTest, RefusesAndForgetsReleasesOfAnotherHistory) {
   fill_segments(4);
   EXPECT_EQ(get_error_code(release_values({16}, {{0, {10}, {20}}, {0, {5}, {8}}})),

@@ -157,6 +157,12 @@ Task<Result<StreamBytes>> StreamReadService::execute_request(ReadValues request)
   char* destination = buffer.get();
   for (VerifiedRead& read : reads)
     read.destination = std::exchange(destination, destination + read.reference.size);
+  // A request without bytes verifies the disk.
+  std::erase_if(reads, [&](const VerifiedRead& read) {
+    const StreamRange range = read.get_range();
+    return !request.omits_bytes && map_.is_stored(range) &&
+           store_.get_stream(range.stream).get_recent_values().copy_value(read);
+  });
 
   const BlockSource source = make_local_source(page_disk_, map_);
   const std::vector<VerifiedRead> failed_reads = co_await execute_reads(source, std::move(reads));

@@ -27,11 +27,12 @@ std::vector<std::span<const uint32_t>> find_runs(std::span<const uint32_t> slots
 
 VersionFiles::VersionFiles(DiskClient& disk, const StorageSettings& settings)
     : disk_(disk), settings_(settings), space_timer_(disk.get_loop().create_timer([this] {
-        if (!file_sizes_.empty()) changes_.enqueue_task(check_free_space());
+        if (!files_.empty()) changes_.enqueue_task(check_free_space());
       })) {}
 
 void VersionFiles::set_token(std::optional<FencingToken> token) {
-  if (std::exchange(token_, token) != token) changes_.enqueue_task(remove_all_files());
+  if (std::exchange(token_, token) == token) return;
+  if (!std::exchange(is_open_, false) || !token) changes_.enqueue_task(remove_all_files());
 }
 
 Result<> VersionFiles::validate_request(FencingToken token, size_t slot_count) const {
@@ -40,12 +41,21 @@ Result<> VersionFiles::validate_request(FencingToken token, size_t slot_count) c
   return make_error(ErrorCode::kLimitExceeded, "slot_count={} exceeds {}", slot_count, kMaxSlotCount);
 }
 
+void VersionFiles::serve_request(const OpenVersions& request, ResultCallback<VersionList> callback) {
+  if (const Result<> validity = validate_request(request.token, 0); !validity)
+    return callback(tl::unexpected(validity.error()));
+  is_open_ = true;
+  changes_.enqueue_task(forward_result(open_versions(request), std::move(callback)));
+}
+
 void VersionFiles::serve_request(WriteVersions request, ResultCallback<EmptyResponse> callback) {
   if (const Result<> validity = validate_request(request.token, request.slots.size()); !validity)
     return callback(tl::unexpected(validity.error()));
-  if (request.slots.empty() || request.pages.size() != request.slots.size() * kPageSize) {
-    return callback(make_error(ErrorCode::kInvalidArgument, "payload_size={} is invalid for slot_count={}",
-                               request.pages.size(), request.slots.size()));
+  if (request.slots.empty() || request.ranges.size() != request.slots.size() ||
+      request.pages.size() != request.slots.size() * kPageSize) {
+    return callback(make_error(ErrorCode::kInvalidArgument,
+                               "payload_size={} or range_count={} is invalid for slot_count={}",
+                               request.pages.size(), request.ranges.size(), request.slots.size()));
   }
   changes_.enqueue_task(forward_result(write_versions(std::move(request)), std::move(callback)));
 }
@@ -64,15 +74,27 @@ void VersionFiles::serve_request(const RemoveVersions& request,
   }));
 }
 
+Task<Result<VersionList>> VersionFiles::open_versions(OpenVersions request) {
+  while (!files_.empty() && files_.rbegin()->first >= request.file_count) {
+    const uint32_t file_index = files_.rbegin()->first;
+    co_await remove_file(file_index);
+  }
+  Bytes ranges;
+  if (const auto file = files_.find(request.file_index); file != files_.end()) {
+    for (const VersionRange& range : file->second.ranges) ranges += get_object_bytes(range);
+  }
+  co_return VersionList{SharedBytes(std::move(ranges))};
+}
+
 Task<Result<EmptyResponse>> VersionFiles::write_versions(WriteVersions request) {
   co_await check_free_space();
   bool has_space = has_spare_space_;
   const std::string name = get_file_name(request.file_index);
-  const uint64_t file_size =
-      round_up((std::ranges::max(request.slots) + uint64_t{1}) * kPageSize, settings_.data_file_growth_size);
-  if (has_space && file_sizes_[request.file_index] < file_size) {
+  const uint64_t slot_count = std::ranges::max(request.slots) + uint64_t{1};
+  const uint64_t file_size = round_up(slot_count * kPageSize, settings_.data_file_growth_size);
+  if (has_space && files_[request.file_index].size < file_size) {
     has_space = co_await disk_.resize_file(name, file_size);
-    if (has_space) file_sizes_[request.file_index] = file_size;
+    if (has_space) files_[request.file_index].size = file_size;
   }
   const std::vector<std::span<const uint32_t>> runs = find_runs(request.slots);
   ByteSpan pages = request.pages.get_span();
@@ -83,6 +105,10 @@ Task<Result<EmptyResponse>> VersionFiles::write_versions(WriteVersions request) 
     has_space = co_await disk_.write_range(name, runs[index].front() * kPageSize, run_pages);
   }
   if (!has_space) co_return make_error(ErrorCode::kDiskFull, "no space for old page versions");
+  std::vector<VersionRange>& ranges = files_[request.file_index].ranges;
+  ranges.resize(std::max(ranges.size(), slot_count));
+  for (size_t index = 0; index < request.slots.size(); ++index)
+    ranges[request.slots[index]] = request.ranges[index];
   co_return EmptyResponse{};
 }
 
@@ -105,11 +131,11 @@ Task<Result<VersionImages>> VersionFiles::read_versions(ReadVersions request) {
 
 Task<> VersionFiles::remove_file(uint32_t file_index) {
   const std::string name = get_file_name(file_index);
-  if (file_sizes_.erase(file_index) != 0) co_await disk_.remove_file(name);
+  if (files_.erase(file_index) != 0) co_await disk_.remove_file(name);
 }
 
 Task<> VersionFiles::remove_all_files() {
-  file_sizes_.clear();
+  files_.clear();
   const std::vector<DiskFile> files = co_await disk_.list_files();
   for (const DiskFile& file : files) {
     if (file.name.starts_with(kFilePrefix)) co_await disk_.remove_file(file.name);

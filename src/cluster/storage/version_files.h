@@ -11,14 +11,22 @@ class VersionFiles {
  public:
   VersionFiles(DiskClient& disk, const StorageSettings& settings);
 
-  // Requests need `token`. A new one removes all files, also those of an earlier process.
+  // Requests need `token`. A new one inherits the files only from a token that has opened them, so none
+  // survive a seed, a rejoin or a restart of this process.
   void set_token(std::optional<FencingToken> token);
+  void serve_request(const OpenVersions& request, ResultCallback<VersionList> callback);
   void serve_request(WriteVersions request, ResultCallback<EmptyResponse> callback);
   void serve_request(ReadVersions request, ResultCallback<VersionImages> callback);
   void serve_request(const RemoveVersions& request, const ResultCallback<EmptyResponse>& callback);
 
  private:
+  struct File {
+    uint64_t size = 0;
+    std::vector<VersionRange> ranges;  // By slot.
+  };
+
   [[nodiscard]] Result<> validate_request(FencingToken token, size_t slot_count) const;
+  Task<Result<VersionList>> open_versions(OpenVersions request);
   Task<Result<EmptyResponse>> write_versions(WriteVersions request);
   Task<Result<VersionImages>> read_versions(ReadVersions request);
   Task<> remove_file(uint32_t file_index);
@@ -29,7 +37,8 @@ class VersionFiles {
   DiskClient& disk_;
   const StorageSettings& settings_;
   std::optional<FencingToken> token_;
-  absl::btree_map<uint32_t, uint64_t> file_sizes_;  // By file index.
+  bool is_open_ = false;                   // `token_` has sent OpenVersions.
+  absl::btree_map<uint32_t, File> files_;  // By file index.
   bool has_spare_space_ = true;
   std::unique_ptr<Timer> space_timer_;
   SerialQueue changes_;

@@ -4,6 +4,8 @@
 namespace redoguard::storage {
 namespace {
 
+constexpr VersionRange kRange{{7}, {8}, {9}};
+
 class VersionFilesTest : public StandbyTest {
  protected:
   // Each character of `contents` fills one page.
@@ -13,7 +15,9 @@ class VersionFilesTest : public StandbyTest {
     return pages;
   }
   Result<EmptyResponse> write_versions(const std::vector<uint32_t>& slots, std::string_view contents) {
-    return site.send_request(WriteVersions{view.applier.token, 1, slots, SharedBytes(make_pages(contents))});
+    const std::vector ranges(slots.size(), kRange);
+    return site.send_request(
+        WriteVersions{view.applier.token, 1, slots, ranges, SharedBytes(make_pages(contents))});
   }
   Bytes read_versions(const std::vector<uint32_t>& slots) {
     return Bytes(site.send_request(ReadVersions{view.applier.token, 1, slots}).value().pages.get_span());
@@ -26,6 +30,20 @@ TEST_F(VersionFilesTest, ReturnsSlotsUntilTheFileIsRemoved) {
   ASSERT_TRUE(site.send_request(RemoveVersions{view.applier.token, 1}));
   ASSERT_TRUE(write_versions({1}, "d"));
   EXPECT_EQ(read_versions({0, 1, 40}), make_pages("0d0"));
+}
+
+TEST_F(VersionFilesTest, SuccessorInheritsTheFilesOfItsWorkers) {
+  ASSERT_TRUE(site.send_request(OpenVersions{view.applier.token, 1, 2}));
+  ASSERT_TRUE(write_versions({1}, "a"));
+  ASSERT_TRUE(site.join_site(2));
+  site.close_connection(1);
+  view = site.get_status().view;
+  ASSERT_EQ(view.applier.instance, InstanceId{2});
+  EXPECT_EQ(site.send_request(OpenVersions{view.applier.token, 1, 2}).value().ranges.get_span(),
+            Bytes(sizeof(VersionRange), '\0').append(get_object_bytes(kRange)));
+  EXPECT_EQ(read_versions({1}), make_pages("a"));
+  ASSERT_TRUE(site.send_request(OpenVersions{view.applier.token, 0, 1}));
+  EXPECT_EQ(read_versions({1}), make_pages("0"));
 }
 
 TEST_F(VersionFilesTest, RestartRemovesTheFiles) {

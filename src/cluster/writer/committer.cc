@@ -50,6 +50,13 @@ void Committer::commit_internal_run(WriterRun& run) {
   commit_run(run, channel_.issue_scn(), record_size);
 }
 
+void Committer::commit_part(absl::FunctionRef<void(Scn, Bytes&)> append_record) {
+  const size_t frame_size = batch_.frame.size();
+  batch_.last_scn = channel_.issue_scn();
+  append_record(batch_.last_scn, batch_.frame);
+  records_size_ += batch_.frame.size() - frame_size;
+}
+
 void Committer::commit_run(WriterRun& run, Scn scn, uint64_t record_size) {
   run.commit_changes(scn, batch_.frame);
   for (const PageId page_id : run.get_changed_hints()) ownership_.publish_hint(page_id);

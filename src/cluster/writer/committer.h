@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "cluster/log/writer_channel.h"
 #include "cluster/writer/access_sampler.h"
 #include "cluster/writer/page_acquirer.h"
@@ -32,6 +34,8 @@ class Committer {
   }
   // For a complete run that has no client.
   void commit_internal_run(WriterRun& run);
+  // Issues the SCN of a part, which `append_record` appends to the frame.
+  void commit_part(absl::FunctionRef<void(Scn, Bytes& frame)> append_record);
   // The log cannot seal a frame beyond the first unpublished record, so call it soon.
   void publish_results() {
     channel_.publish_batch(batch_);

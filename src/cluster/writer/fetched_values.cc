@@ -1,13 +1,11 @@
 #include "cluster/writer/fetched_values.h"
 
 #include "common/base/check.h"
-#include "common/protocol/value_messages.h"
 
 namespace redoguard {
 namespace {
 
 constexpr uint64_t kRequestSize = kMebibyte;
-constexpr Duration kRequestTimeout = 60s;
 
 }  // namespace
 
@@ -24,15 +22,14 @@ void FetchedValues::request_value(const ValueReference& reference) {
   size_ += reference.size;
 }
 
-void FetchedValues::send_requests(RpcClient& storage, const std::function<void()>& on_idle) {
+void FetchedValues::send_requests(ValueStorage& storage, const std::function<void()>& on_idle) {
   for (auto next = unsent_references_.begin(); next != unsent_references_.end();) {
     ReadValues request;
     for (uint64_t size = 0; next != unsent_references_.end() && size < kRequestSize; size += next++->size)
       request.references.push_back(*next);
     ++pending_request_count_;
-    storage.send_request(
-        request, kRequestTimeout,
-        [weak_cache = weak_from_this(), request, on_idle](const Result<StreamBytes>& response) {
+    storage.read_values(
+        request, [weak_cache = weak_from_this(), request, on_idle](const Result<StreamBytes>& response) {
           const auto cache = weak_cache.lock();
           if (!cache) return;
           cache->process_response(request.references,

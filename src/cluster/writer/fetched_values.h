@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/writer/transaction.h"
-#include "common/runtime/rpc.h"
+#include "cluster/writer/value_storage.h"
 
 namespace redoguard {
 
@@ -16,7 +16,7 @@ class FetchedValues : public std::enable_shared_from_this<FetchedValues> {
   // The next send_requests asks for the value, unless it is here or on its way.
   void request_value(const ValueReference& reference);
   // `on_idle` runs when no request is pending any more, unless the cache is destroyed first.
-  void send_requests(RpcClient& storage, const std::function<void()>& on_idle);
+  void send_requests(ValueStorage& storage, const std::function<void()>& on_idle);
   // Drops the values that were last found before the previous call.
   void release_old_values();
 

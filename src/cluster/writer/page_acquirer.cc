@@ -7,6 +7,8 @@ namespace {
 constexpr uint32_t kAccumulatingRunCount = 3;
 // Pages that arrived long before they can be pinned would be evicted again.
 constexpr size_t kMaxReadAheadPageCount = 1024;
+// Afterwards a transaction keeps its pins, so that it ends even if every transfer is slow.
+constexpr uint8_t kMaxPinReleaseCount = 3;
 
 void request_first_pages(PageOwnership& ownership, std::span<const PageId> page_ids) {
   for (const PageId page_id : page_ids.first(std::min(page_ids.size(), kMaxReadAheadPageCount)))
@@ -36,7 +38,9 @@ bool PageAcquirer::pin_pages(WriterTransaction& transaction) {
         std::span<const PageId>(transaction.needed_pages).subspan(transaction.pinned_count);
     if (ownership_.find_page(remaining.front()) == nullptr) request_first_pages(ownership_, remaining);
     WriterPage& page = ownership_.request_page(remaining.front());
-    if (!page.is_readable() || page.successor != InstanceId{}) {
+    // A locked page cannot leave before the sliced run ends, so another pin does not delay its successor.
+    if (!page.is_readable() || (page.successor != InstanceId{} && page.lock == PageLock::kNone)) {
+      transaction.is_wait_marked = false;
       transactions_.set_state(transaction, ExecutionState::kAwaitingPage, page.waiters);
       return false;
     }
@@ -65,6 +69,26 @@ void PageAcquirer::process_arrival(WriterPage& page) {
     // Ahead of new transactions, because its pins can hold up other instances.
     transactions_.set_state_with_priority(transaction, ExecutionState::kReady);
   }
+}
+
+void PageAcquirer::release_stalled_pins() {
+  transactions_.visit_transactions([this](WriterTransaction& transaction) {
+    if (transaction.state != ExecutionState::kAwaitingPage || transaction.is_sliced ||
+        !std::exchange(transaction.is_wait_marked, true) ||
+        transaction.pin_release_count == kMaxPinReleaseCount)
+      return;
+    const PageId awaited_id = transaction.needed_pages[transaction.pinned_count];
+    const auto pinned = std::span<const PageId>(transaction.needed_pages).first(transaction.pinned_count);
+    const auto has_successor = [this](PageId page_id) {
+      return ownership_.find_page(page_id)->successor != InstanceId{};
+    };
+    if (ownership_.find_page(awaited_id)->state != WriterPage::State::kRequested ||
+        std::ranges::none_of(pinned, has_successor))
+      return;
+    ++transaction.pin_release_count;
+    unpin_pages(transaction);
+    transaction.needed_pages = {awaited_id};
+  });
 }
 
 void PageAcquirer::revoke_pins(const WriterPage& page) {

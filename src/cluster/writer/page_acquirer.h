@@ -19,6 +19,9 @@ class PageAcquirer {
   void release_pages(WriterTransaction& transaction);
   // Pins `page` for its waiters, and makes them ready.
   void process_arrival(WriterPage& page);
+  // A transaction that has waited for another instance's page since the previous call may be waiting for a
+  // sliced run there. If others need its pinned pages, it releases them and waits for that page alone.
+  void release_stalled_pins();
   // Makes the waiting transactions that pin `page` start pinning again.
   void revoke_pins(const WriterPage& page);
 

@@ -12,6 +12,8 @@ constexpr size_t kMaxLoadPageCount = 256;
 constexpr Duration kLoadTimeout = 60s;
 constexpr Duration kLoadRetryDelay = 10ms;
 constexpr size_t kEvictionStepCount = 1024;
+// The end of a large transaction unpins all its pages at once. Evicting them in one call would stall commits.
+constexpr size_t kMaxEvictionVisitCount = 4096;
 constexpr double kMaxFormattedCacheFraction = 1.0 / 16;
 constexpr size_t kFillingPageCount = 16;
 
@@ -278,8 +280,10 @@ bool PageOwnership::discard_content(WriterPage& page) const {
 }
 
 void PageOwnership::evict_pages() {
-  for (size_t skip_count = 0;
-       formatted_queue_.size() + eviction_queue_.size() > capacity_ && skip_count < kEvictionStepCount;) {
+  for (size_t skip_count = 0, visit_count = 0;
+       formatted_queue_.size() + eviction_queue_.size() > capacity_ && skip_count < kEvictionStepCount &&
+       visit_count < kMaxEvictionVisitCount;
+       ++visit_count) {
     std::deque<WriterPage*>& queue =
         formatted_queue_.size() > kMaxFormattedCacheFraction * capacity_ ? formatted_queue_ : eviction_queue_;
     WriterPage* page = queue.front();

@@ -6,6 +6,7 @@ namespace {
 // After this many batches of short runs, the loop runs one slice and serves its connections.
 constexpr size_t kMaxConsecutiveBatchCount = 4;
 constexpr size_t kMinSampledWaitPageCount = 16;
+constexpr Duration kStalledPinInterval = 15ms;
 
 WriterInput take_first_input(WriterChannel& channel) {
   WriterInput input;
@@ -64,10 +65,14 @@ void PrimaryWriter::process_batch() {
 void PrimaryWriter::apply_input() {
   const WriterControl& control = input_.control;
   context_.batch_time = context_.loop.get_time();
+  context_.protected_scn = input_.protected_scn;
+  context_.published_scn = input_.published_scn;
+  context_.max_records_size = input_.max_records_size;
   if (control.view != view_) change_membership();
   if (std::exchange(routes_version_, control.routes_version) != control.routes_version)
     return_waiting_programs();
   context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
+  context_.value_storage.set_accepted_offset(input_.accepted_offset);
   for (ProgramTask& task : input_.tasks) {
     WriterTransaction& transaction = context_.transactions.add_transaction(ExecutionState::kReady);
     transaction.deadline =
@@ -170,6 +175,10 @@ void PrimaryWriter::process_tick() {
   const TimePoint now = context_.loop.get_time();
   context_.links.maintain_links(now);
   publish_report();
+  if (now >= next_pin_check_time_) {
+    next_pin_check_time_ = now + kStalledPinInterval;
+    context_.acquirer.release_stalled_pins();
+  }
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + context_.log_settings.gossip_interval;
     reservations_.expire_reserved_pages(now);

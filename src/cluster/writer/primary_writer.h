@@ -56,6 +56,7 @@ class PrimaryWriter {
   std::shared_ptr<const SiteView> view_;
   uint64_t routes_version_ = 0;
   TimePoint next_expiry_time_;
+  TimePoint next_pin_check_time_;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> tick_timer_;
 };

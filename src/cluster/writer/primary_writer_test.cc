@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/redo/frame.h"
+#include "common/redo/record_parts.h"
 #include "query/sql/test_database.h"
 #include "query/tree/annotation.h"
 #include "testing/simulated_environment/environment.h"
@@ -62,6 +63,7 @@ struct TestWriter {
       std::make_shared<WriterChannel>(get_own_stream(identity.instance), Scn{}, log_signal, signal);
   WriterInput input{.max_records_size = UINT64_MAX};
   Scn appended_scn;
+  RecordAssembler assembler;
   std::optional<PrimaryWriter> writer;
 };
 
@@ -127,10 +129,11 @@ class PrimaryWriterTest : public testing::Test {
     environment_.get_scheduler().run_until([&] { return ++call_count > 1; }, 1s);
     for (TestWriter& writer : writers_) {
       for (RecordBatch& batch : writer.channel->take_output(false).batches) {
-        apply_batch(batch);
+        apply_batch(batch, writer.assembler);
         writer.appended_scn = std::max(writer.appended_scn, batch.last_scn);
       }
       if (accepts_redo_) writer.input.control.accepted_scn = writer.appended_scn;
+      if (protects_redo_) writer.input.protected_scn = writer.appended_scn;
     }
     for (TestWriter& writer : writers_) {
       writer.input.published_scn = writer.channel->get_clock().get_scn();
@@ -138,7 +141,7 @@ class PrimaryWriterTest : public testing::Test {
     }
   }
 
-  void apply_batch(const RecordBatch& batch) {
+  void apply_batch(const RecordBatch& batch, RecordAssembler& assembler) {
     visit_parts(batch.results, SharedBytes(batch.outputs),
                 [this](const ResultHeader& result, const SharedBytes& output) {
                   submissions_[result.id.number].result = result;
@@ -147,12 +150,24 @@ class PrimaryWriterTest : public testing::Test {
                 });
     ByteSpan records = ByteSpan(batch.frame).substr(sizeof(FrameHeader));
     ASSERT_TRUE(validate_records(records));
-    while (!records.empty()) apply_record(take_record(records));
+    while (!records.empty()) {
+      const char* start = records.data();
+      const Record record = take_record(records);
+      apply_record(record);
+      if (std::optional<ByteSpan> transaction = assembler.add_record({start, record.header.size}))
+        export_transaction(take_record(*transaction));
+    }
+  }
+
+  void export_transaction(const Record& record) {
+    const Result<std::vector<RowChange>> row_changes = decode_row_changes(record);
+    ASSERT_TRUE(row_changes) << row_changes.error().message;
+    exported_values_.clear();
+    for (const RowChange& change : *row_changes) exported_values_.push_back(change.value.value_or(""));
   }
 
   void apply_record(const Record& record) {
-    const Result<std::vector<RowChange>> row_changes = decode_row_changes(record);
-    ASSERT_TRUE(row_changes) << row_changes.error().message;
+    max_record_size_ = std::max<uint64_t>(max_record_size_, record.header.size);
     for (ByteSpan changes = record.changes; !changes.empty();) {
       const PageChange change = take_page_change(changes);
       ASSERT_EQ(apply_page_change(stored_pages_[change.header.page_id], change, record.header.scn),
@@ -165,6 +180,11 @@ class PrimaryWriterTest : public testing::Test {
       ASSERT_LT(event_count, 1'000'000);
       run_event();
     }
+  }
+
+  void run_for(Duration duration) {
+    environment_.get_scheduler().run_for(duration);
+    run_event();
   }
 
   static std::string make_insert(char table, uint32_t first_key, uint32_t row_count) {
@@ -240,7 +260,10 @@ class PrimaryWriterTest : public testing::Test {
 
   std::mt19937 random_;
   Environment environment_{1};
-  WriterSettings settings_{.max_unsliced_work_count = 300, .slice_work_count = 64};
+  WriterSettings settings_{.max_unsliced_work_count = 300,
+                           .slice_work_count = 64,
+                           .max_undivided_size = 64 * kKibibyte,
+                           .record_part_size = 16 * kKibibyte};
   LogSettings log_settings_{.commit_timeout = 1h};
   SiteView view_;
   std::deque<TestWriter> writers_;
@@ -249,6 +272,9 @@ class PrimaryWriterTest : public testing::Test {
   std::deque<Submission> submissions_;
   size_t pending_count_ = 0;
   bool accepts_redo_ = true;
+  bool protects_redo_ = true;
+  uint64_t max_record_size_ = 0;
+  std::vector<Bytes> exported_values_;  // Of the last transaction.
 };
 
 class RandomProgramTest : public PrimaryWriterTest, public testing::WithParamInterface<uint32_t> {};
@@ -293,22 +319,20 @@ TEST_F(PrimaryWriterTest, SlicedRunsThatLockPagesInOppositeOrdersBothCommit) {
   expect_serial_results();
 }
 
-TEST_F(PrimaryWriterTest, SplitUnderAnotherParentDoesNotWaitForASlicedInsert) {
+TEST_F(PrimaryWriterTest, SplitUnderTheSameParentDoesNotWaitForSlicedSplitsAndMerges) {
   start_writers(2);
-  // The tree gets three levels, and its first and last leaves different parents.
-  for (uint32_t first_key = 0; first_key < 40'000; first_key += 5000)
-    run_query(make_insert('t', 100'000 + first_key, 5000));
-  // The first leaf's parent now has room for further separators.
+  // The root is the parent of all leaves.
+  run_query(make_insert('t', 100'000, 2000));
   run_query(make_insert('t', 0, 100));
   // After its splits, the sliced run waits for the leaf of u until that page's redo is accepted.
   accepts_redo_ = false;
   submit_query(make_insert('u', 0, 1), 1);
   finish_queries();
-  const TransactionId sliced_id = submit_query(make_insert('t', 200'000, 1000) + "SELECT * FROM u");
+  const TransactionId sliced_id = submit_query(
+      make_insert('t', 200'000, 1000) + "DELETE FROM t WHERE a BETWEEN 101000 AND 101500; SELECT * FROM u");
   environment_.get_scheduler().run_for(100ms);
   submit_query(make_insert('t', 100, 80));
-  environment_.get_scheduler().run_for(100ms);
-  run_event();
+  run_for(100ms);
   EXPECT_FALSE(submissions_[sliced_id.number].result);
   const std::optional<ResultHeader> result = submissions_.back().result;
   ASSERT_TRUE(result);
@@ -319,6 +343,106 @@ TEST_F(PrimaryWriterTest, SplitUnderAnotherParentDoesNotWaitForASlicedInsert) {
   finish_queries();
   expect_pages_to_match_redo();
   expect_serial_results();
+}
+
+TEST_F(PrimaryWriterTest, LargeInsertMakesSmallRecordsAndExportsAllRows) {
+  constexpr uint32_t kRowCount = 20'000;
+  start_writers(1);
+  run_query(make_insert('t', 100'000, 200));
+  // The second round reuses the pages that the first has freed.
+  for (int round = 0; round < 2; ++round) {
+    max_record_size_ = 0;
+    run_query(make_insert('t', 0, kRowCount));
+    EXPECT_LT(max_record_size_, 128 * kKibibyte);
+    ASSERT_EQ(exported_values_.size(), kRowCount);
+    for (uint32_t key = 0; key < kRowCount; ++key)
+      ASSERT_TRUE(exported_values_[key].ends_with(fmt::format("{:0100}", key))) << key;
+    run_query("DELETE FROM t WHERE a < 100000");
+  }
+  expect_pages_to_match_redo();
+  expect_serial_results();
+}
+
+TEST_F(PrimaryWriterTest, InsertsOnBothSidesOfABulkInsertDoNotWaitForIt) {
+  start_writers(2);
+  run_query(make_insert('t', 0, 500) + make_insert('t', 100'000, 5));
+  protects_redo_ = false;
+  submit_query(make_insert('t', 10'000, 3000));
+  run_for(100ms);
+  submit_query(make_insert('t', 500, 70));
+  submit_query(make_insert('t', 100'005, 70));
+  run_for(100ms);
+  EXPECT_EQ(pending_count_, 1);
+  protects_redo_ = true;
+  finish_queries();
+  EXPECT_EQ(run_query("SELECT count(*) FROM t").output, "3645\n");
+  expect_pages_to_match_redo();
+  expect_serial_results();
+}
+
+TEST_F(PrimaryWriterTest, TransactionThatWaitsForARemoteSlicedRunReleasesItsOtherPages) {
+  const std::string read_query = "SELECT count(*) FROM t; SELECT count(*) FROM u";
+  start_writers(2);
+  submit_query(read_query, 1);
+  finish_queries();
+  protects_redo_ = false;
+  submit_query(make_insert('u', 0, 3000));
+  run_for(100ms);
+  const TransactionId read_id = submit_query(read_query, 1);
+  run_for(100ms);
+  submit_query(make_insert('t', 0, 1));
+  run_for(100ms);
+  EXPECT_TRUE(submissions_.back().result);
+  EXPECT_EQ(pending_count_, 2);
+  protects_redo_ = true;
+  finish_queries();
+  EXPECT_EQ(submissions_[read_id.number].output, "1\n3000\n");
+  expect_pages_to_match_redo();
+}
+
+TEST_F(PrimaryWriterTest, PartsOfACancelledInsertStayInvisibleThroughOutdatedHints) {
+  start_writers(2);
+  run_query(make_insert('t', 0, 3000));
+  submit_query("SELECT count(*) FROM t WHERE a = 0", 1);
+  finish_queries();
+  std::map<PageId, Page> old_pages = stored_pages_;
+  // In this order, the same keys return to the same pages.
+  for (int key = 2950; key >= 500; key -= 50) run_query(fmt::format("DELETE FROM t WHERE a >= {}", key));
+  protects_redo_ = false;
+  const Scn start_scn = writers_[0].appended_scn;
+  const TransactionId cancelled_id = submit_query(make_insert('t', 500, 2500));
+  run_for(100ms);
+  EXPECT_GT(writers_[0].appended_scn, start_scn);
+  cancel_query(cancelled_id);
+  finish_queries();
+  ASSERT_EQ(submissions_[cancelled_id.number].result->outcome, CommitOutcome::kCancelled);
+
+  size_t hint_count = 0;
+  for (const auto& [page_id, old_page] : old_pages) {
+    WriterPage* page = writers_[1].writer->get_context().ownership.find_page(page_id);
+    if (page == nullptr || !page->is_hint || page->state != WriterPage::State::kNotOwned) continue;
+    page->content = std::make_shared<Page>(old_page);
+    ++hint_count;
+  }
+  ASSERT_GT(hint_count, 0);
+  submit_query("SELECT count(*) FROM t WHERE a = 700", 1);
+  finish_queries();
+  EXPECT_EQ(submissions_.back().output, "0\n");
+  protects_redo_ = true;
+  run_query(make_insert('t', 600, 2000));
+  expect_pages_to_match_redo();
+  expect_serial_results();
+}
+
+// Otherwise a commit on such a leaf is acknowledged, and lost when a failover voids the final record.
+TEST_F(PrimaryWriterTest, LeafOfAPartDependsOnTheFinalRecord) {
+  start_writers(1);
+  run_query(make_insert('t', 0, 3000));
+  run_query(make_insert('t', 3000, 3000));
+  const Scn final_scn = submissions_.back().result->scn;
+  run_query("SELECT count(*) FROM t WHERE a = 4500");
+  EXPECT_EQ(submissions_.back().output, "1\n");
+  EXPECT_GE(submissions_.back().result->dependencies.get_maximum(), final_scn);
 }
 
 TEST_F(PrimaryWriterTest, NewRoutesReturnAProgramThatWaitsForAPage) {

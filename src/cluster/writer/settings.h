@@ -14,6 +14,10 @@ struct WriterSettings {
   uint64_t max_unsliced_size = kMebibyte;
   size_t max_unsliced_work_count = 8192;
   size_t slice_work_count = 512;
+  // A sliced run with more than `max_undivided_size` bytes of new pages and annotation writes them ahead of
+  // its record, in parts of about `record_part_size`.
+  uint64_t max_undivided_size = 2 * kMebibyte;
+  uint64_t record_part_size = 256 * kKibibyte;
   // The pages, page copies, values and annotation that one sliced run holds.
   uint64_t max_run_memory_size = 3 * kGibibyte;
 };

@@ -33,6 +33,11 @@ class ShortRun final : public WriterRun {
   const Page* format_page(PageId page_id) override;
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override;
   void append_annotation(ByteSpan bytes) override { annotation_.append(bytes); }
+  // Only for the page of the last write, so that it costs no lookup.
+  [[nodiscard]] bool is_new_page(PageId page_id) const override {
+    return last_written_ != nullptr && last_written_->writes.is_format() &&
+           last_written_->page->page_id == page_id;
+  }
   void prefetch_pages(std::span<const PageId> page_ids) override { ownership_.prefetch_entries(page_ids); }
   std::optional<ByteSpan> read_value(const ValueReference& reference) override;
   void prefetch_values(std::span<const ValueReference> references) override;

@@ -1,6 +1,7 @@
 #include "cluster/writer/sliced_run.h"
 
 #include "cluster/log/receipts.h"
+#include "common/redo/record_parts.h"
 
 namespace redoguard {
 namespace {
@@ -11,9 +12,11 @@ constexpr size_t kMinRequestCount = 4;
 constexpr size_t kLockedPagesPerRequest = 16;
 // Later runs wait for every page, so that the transaction ends even if its pages keep changing.
 constexpr uint32_t kMaxCollectingRunCount = 6;
-constexpr size_t kAnnotationPartSize = 64 * kKibibyte;
+constexpr size_t kAnnotationChunkSize = 64 * kKibibyte;
 constexpr size_t kLockSize = 384;  // The entries of one page in the run, in the cache and in the directory.
 constexpr uint64_t kMaxUnreleasedSize = 4 * kMebibyte;
+// Neither protection nor credit wakes the writer.
+constexpr Duration kPacerPollInterval = 500us;
 
 }  // namespace
 
@@ -62,8 +65,11 @@ void SlicedRun::fail_run(CommitOutcome outcome, std::string reason) {
 void SlicedRun::run_program() {
   outcome_ = writer_.executor.execute_program(transaction_.task.program.get_span(), std::nullopt,
                                               get_context(), output_);
-  if (outcome_.should_commit && !is_incomplete()) run_deferred_actions();
-  if (!outcome_.should_commit || is_incomplete() || failure_) return;
+  if (!outcome_.should_commit || is_incomplete()) return;
+  // In this order, because the deferred actions lock pages that other transactions need.
+  write_parts();
+  run_deferred_actions();
+  if (is_incomplete() || failure_) return;
   build_record();
   // A reader may have started to load a page that has no content. Its arrival would overwrite the new one.
   while (std::ranges::any_of(used_pages_,
@@ -80,6 +86,78 @@ void SlicedRun::run_deferred_actions() try {
   failure_ = {CommitOutcome::kDamaged, {}, error.what()};
 }
 
+void SlicedRun::write_parts() {
+  const uint64_t unused_count = std::ranges::count_if(locked_pages_, &LockedPage::is_unused);
+  if (unused_count * kPageSize + annotation_size_ <= writer_.settings.max_undivided_size) return;
+  const uint64_t part_size = writer_.settings.record_part_size;
+  const std::unique_ptr<Timer> poll_timer = loop_.create_timer(writer_.schedule_batch);
+  std::vector<LockedPage*> pages;
+  Bytes annotation;
+  for (auto next = locked_pages_.begin(); next != locked_pages_.end() || !annotation_chunks_.empty();) {
+    wait_for_pacer(*poll_timer);
+    uint64_t changes_size = 0;
+    for (pages.clear(); next != locked_pages_.end() && changes_size < part_size; ++next) {
+      // The arrival of a page that a reader is loading would overwrite the new content.
+      if (!next->is_unused || next->page->state != WriterPage::State::kOwned) continue;
+      changes_size += next->writes.prepare_change();
+      pages.push_back(&*next);
+    }
+    for (annotation.clear(); !annotation_chunks_.empty() && changes_size + annotation.size() < part_size;
+         annotation_chunks_.pop_front()) {
+      annotation += annotation_chunks_.front();
+    }
+    annotation_size_ -= annotation.size();
+    if (changes_size + annotation.size() > 0) commit_part(pages, changes_size, annotation);
+    count_work(writer_.settings.slice_work_count);
+  }
+}
+
+void SlicedRun::wait_for_pacer(Timer& poll_timer) {
+  while (true) {
+    const uint64_t used_size = std::min(writer_.committer.get_records_size(), writer_.max_records_size);
+    if (pacer_.may_append_part(
+            {writer_.protected_scn, writer_.published_scn, writer_.max_records_size - used_size},
+            writer_.batch_time))
+      return;
+    if (!poll_timer.is_scheduled()) poll_timer.start_after(kPacerPollInterval);
+    wait_for_event();
+  }
+}
+
+void SlicedRun::commit_part(std::span<LockedPage* const> pages, uint64_t changes_size, ByteSpan annotation) {
+  last_written_ = nullptr;
+  writer_.committer.commit_part([&](Scn scn, Bytes& frame) {
+    const ScnVector page_dependencies = add_own_dependency(scn);
+    const auto annotation_size = static_cast<uint32_t>(PartMarker::kSize + annotation.size());
+    const auto size = static_cast<uint32_t>(sizeof(RecordHeader) + changes_size + annotation_size);
+    frame.reserve(frame.size() + size);
+    frame.append(get_object_bytes(RecordHeader{size, annotation_size, scn, dependencies_}));
+    for (LockedPage* locked : pages) {
+      const Bytes withheld_bytes(locked->copy->body, locked->withheld_size);
+      std::fill_n(locked->copy->body, withheld_bytes.size(), '\0');
+      locked->writes.append_change(locked->page->page_id, *locked->copy, frame);
+      install_copy(*locked, scn, page_dependencies);
+      *locked = {.page = locked->page, .holds_content = true};
+      if (withheld_bytes.empty()) continue;
+      locked->copy = std::make_shared<Page>(*locked->page->content);
+      write_bytes(locked->page->page_id, 0, withheld_bytes);
+    }
+    first_part_scn_ = first_part_scn_.value_or(scn);
+    append_part_marker({PartMarker::Kind::kPart, *first_part_scn_}, frame);
+    frame.append(annotation);
+    pacer_.record_part(scn, writer_.batch_time);
+  });
+}
+
+void SlicedRun::install_copy(LockedPage& locked, Scn scn, const ScnVector& dependencies) {
+  REDOGUARD_CHECK(locked.copy->header.scn < scn, "page_id={} scn={}", locked.page->page_id, scn);
+  locked.copy->header.scn = scn;
+  // The old content is freed with the run, after the record has been published.
+  locked.page->content.swap(locked.copy);
+  locked.page->own_change_scn = scn;
+  locked.page->dependencies = dependencies;
+}
+
 void SlicedRun::build_record() {
   uint64_t changes_size = 0;
   for (LockedPage& locked : locked_pages_) {
@@ -88,6 +166,10 @@ void SlicedRun::build_record() {
     count_work(1);
   }
   if (changes_size == 0) return;
+  if (first_part_scn_) {
+    append_part_marker({PartMarker::Kind::kFinal, *first_part_scn_}, annotation_chunks_.emplace_front());
+    annotation_size_ += PartMarker::kSize;
+  }
   record_size_ = sizeof(RecordHeader) + changes_size + annotation_size_;
   if (record_size_ > kMaxRecordSize) return;
   frame_.reserve(sizeof(FrameHeader) + record_size_ + kMaxReceiptOutputSize + 2 * kFrameAlignment);
@@ -97,9 +179,9 @@ void SlicedRun::build_record() {
     locked.writes.append_change(locked.page->page_id, *locked.copy, frame_);
     count_work(kPageWorkCount);
   }
-  for (; !annotation_parts_.empty(); annotation_parts_.pop_front()) {
-    frame_.append(annotation_parts_.front());
-    count_work(annotation_parts_.front().size() / kPageSize * kPageWorkCount);
+  for (; !annotation_chunks_.empty(); annotation_chunks_.pop_front()) {
+    frame_.append(annotation_chunks_.front());
+    count_work(annotation_chunks_.front().size() / kPageSize * kPageWorkCount);
   }
 }
 
@@ -111,13 +193,7 @@ void SlicedRun::commit_changes(Scn scn, Bytes& frame) {
                                scn, dependencies_});
   frame = std::move(frame_);
   for (LockedPage& locked : locked_pages_) {
-    if (!locked.is_written) continue;
-    REDOGUARD_CHECK(locked.copy->header.scn < scn, "page_id={} scn={}", locked.page->page_id, scn);
-    locked.copy->header.scn = scn;
-    // The old content is freed with the run, after the record has been published.
-    locked.page->content.swap(locked.copy);
-    locked.page->own_change_scn = scn;
-    locked.page->dependencies = page_dependencies;
+    if (locked.is_written) install_copy(locked, scn, page_dependencies);
   }
   unlock_pages();
 }
@@ -160,7 +236,7 @@ WriterPage* SlicedRun::acquire_page(PageId page_id, bool needs_content) {
 
 bool SlicedRun::should_collect_missing_pages() const {
   return request_count_ > kMinRequestCount + locked_pages_.size() / kLockedPagesPerRequest &&
-         transaction_.run_count <= kMaxCollectingRunCount && !has_discarded_content_;
+         transaction_.run_count <= kMaxCollectingRunCount && !has_discarded_content_ && !first_part_scn_;
 }
 
 std::optional<PageId> SlicedRun::get_requested_page() const {
@@ -255,8 +331,12 @@ const Page* SlicedRun::open_page_for_write(PageId page_id) {
 }
 
 const Page* SlicedRun::format_page(PageId page_id) {
+  const auto unused_page = std::exchange(unused_page_, std::nullopt);
+  const bool is_first_use = find_locked_page(page_id) == nullptr;
   LockedPage* locked = lock_page(page_id, false);
   if (locked == nullptr) return nullptr;
+  locked->is_unused = is_first_use && unused_page && unused_page->first == page_id;
+  locked->withheld_size = unused_page ? unused_page->second : 0;
   provide_copy(*locked) = {};
   locked->writes.reset_ranges(true);
   locked->is_written = true;
@@ -310,10 +390,10 @@ void SlicedRun::prefetch_values(std::span<const ValueReference> references) {
 }
 
 void SlicedRun::append_annotation(ByteSpan bytes) {
-  if (annotation_parts_.empty() || annotation_parts_.back().size() + bytes.size() > kAnnotationPartSize) {
-    annotation_parts_.emplace_back().reserve(kAnnotationPartSize);
+  if (annotation_chunks_.empty() || annotation_chunks_.back().size() + bytes.size() > kAnnotationChunkSize) {
+    annotation_chunks_.emplace_back().reserve(kAnnotationChunkSize);
   }
-  annotation_parts_.back().append(bytes);
+  annotation_chunks_.back().append(bytes);
   annotation_size_ += bytes.size();
 }
 
@@ -337,6 +417,11 @@ bool SlicedRun::commit_separately(const Action& action) {
     if (is_complete) {
       writer_.committer.commit_internal_run(short_run_);
       dependencies_.merge_from(short_run_.get_dependencies());
+      // An outdated hint would make the run lock that page.
+      for (const PageId page_id : short_run_.get_changed_hints()) {
+        if (const auto hint = hints_.find(page_id); hint != hints_.end())
+          *hint->second = *writer_.ownership.find_page(page_id)->content;
+      }
     } else {
       short_run_.roll_back_changes();
       if (!short_run_.needs_locked_page()) page = acquire_page(short_run_.get_missing_pages().front(), true);

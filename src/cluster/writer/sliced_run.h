@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "cluster/writer/part_pacer.h"
 #include "cluster/writer/short_run.h"
 #include "cluster/writer/writer_context.h"
 #include "common/fiber/generator.h"
@@ -12,7 +13,8 @@
 namespace redoguard {
 
 // One run of a large program, in slices between which other transactions commit. It pins and locks each page
-// that it uses, and writes to private copies that commit_changes installs in one step.
+// that it uses, and writes to private copies that commit_changes installs in one step. Only pages to which
+// nothing refers before that step may be installed earlier, by the parts of record_parts.h.
 //
 // Destruction unwinds the program and touches no page.
 class SlicedRun final : public WriterRun {
@@ -49,6 +51,9 @@ class SlicedRun final : public WriterRun {
   void prefetch_values(std::span<const ValueReference> references) override;
   void append_annotation(ByteSpan bytes) override;
   [[nodiscard]] bool is_new_page(PageId page_id) const override;
+  void report_unused_page(PageId page_id, size_t withheld_size) override {
+    unused_page_ = {page_id, withheld_size};
+  }
   // Ends the slice if its work is done, and the run if it holds too much memory.
   void count_work(size_t unit_count) override;
   // A page that was only read keeps its lock, but may lose its content.
@@ -65,12 +70,19 @@ class SlicedRun final : public WriterRun {
     bool is_written = false;
     bool holds_content = false;  // The content of `page` counts in memory_size_.
     uint32_t release_count = 0;  // That of the run when it last used the page.
+    bool is_unused = false;      // These two are from report_unused_page.
+    uint16_t withheld_size = 0;
 
     [[nodiscard]] const Page* get_content() const { return copy ? copy.get() : page->content.get(); }
   };
 
   void run_program();
   void run_deferred_actions();
+  void write_parts();
+  // Commits the changes of `pages`, which have `changes_size` bytes, and `annotation`.
+  void commit_part(std::span<LockedPage* const> pages, uint64_t changes_size, ByteSpan annotation);
+  void wait_for_pacer(Timer& poll_timer);
+  static void install_copy(LockedPage& locked, Scn scn, const ScnVector& dependencies);
   void build_record();
   void wait_for_event();
   // Does not return: the run is destroyed without another slice.
@@ -110,8 +122,11 @@ class SlicedRun final : public WriterRun {
   bool has_discarded_content_ = false;
 
   std::deque<Action> deferred_actions_;
-  std::deque<Bytes> annotation_parts_;
+  std::deque<Bytes> annotation_chunks_;
   uint64_t annotation_size_ = 0;
+  std::optional<std::pair<PageId, size_t>> unused_page_;  // The arguments of the last report_unused_page.
+  PartPacer pacer_;
+  std::optional<Scn> first_part_scn_;
   uint64_t record_size_ = 0;
   Bytes frame_;          // The record, after room for the frame's header.
   Generator generator_;  // Last, so that the program is unwound first.

@@ -103,7 +103,7 @@ void SlicedRunner::yield_page(PageId page_id, RunPriority priority) {
   const WriterPage* page = context_.ownership.find_page(page_id);
   if (page == nullptr || page->successor == InstanceId{} || page->pin_count == 0) return;
   const auto pin_count = page->pin_count;
-  context_.acquirer.revoke_pins(*page);
+  if (page->lock == PageLock::kNone) context_.acquirer.revoke_pins(*page);
   if (page->pin_count != pin_count) context_.schedule_batch();
   if (page->pin_count == 0) return;
   REDOGUARD_CHECK(run_, "page_id={} pin_count={}", page_id, page->pin_count);

@@ -35,7 +35,9 @@ struct WriterTransaction : TransactionNode {
   bool is_sliced = false;         // Its further runs are in slices.
   bool was_unblocked = false;     // It precedes the next sliced run.
   bool uses_next_stream = false;  // Its next short run allocates from the stream after the own one.
-  uint32_t run_count = 0;         // Of its short runs, or of its sliced ones.
+  bool is_wait_marked = false;    // These two are for PageAcquirer::release_stalled_pins.
+  uint8_t pin_release_count = 0;
+  uint32_t run_count = 0;  // Of its short runs, or of its sliced ones.
   uint32_t value_wait_count = 0;
   ProgramTask task;
   TimePoint deadline;

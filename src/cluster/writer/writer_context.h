@@ -2,6 +2,7 @@
 
 #include "cluster/log/settings.h"
 #include "cluster/writer/committer.h"
+#include "cluster/writer/value_storage.h"
 
 namespace redoguard {
 
@@ -18,13 +19,17 @@ struct WriterContext {
   const PageOwnership::Callbacks page_callbacks;
 
   MemberLinks links{loop, identity, Service::kWriter, channel.get_clock()};
-  RpcClient value_storage{loop, {identity.site, {}, Service::kPageStorage}};
+  ValueStorage value_storage{loop, identity.site, get_own_stream(identity.instance), schedule_batch};
   PageOwnership ownership{loop, identity.site, settings, links, page_callbacks};
   TransactionTable<WriterTransaction> transactions;
   PageAcquirer acquirer{ownership, transactions};
   AccessSampler sampler{executor};
   Committer committer{channel, log_settings.reference_horizon, transactions, ownership, acquirer, sampler};
   TimePoint batch_time;
+  // From the last WriterInput.
+  Scn protected_scn;
+  Scn published_scn;
+  uint64_t max_records_size = 0;
 };
 
 }  // namespace redoguard

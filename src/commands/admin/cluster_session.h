@@ -25,13 +25,18 @@ class ClusterSession {
 
   // Calls `start(client, callback)` on the loop and returns the value that the callback receives.
   template <typename Value, typename Start>
-  Value wait_for_result(Start start) {
+  std::future<Value> start_call(Start start) {
     const auto promise = std::make_shared<std::promise<Value>>();
     std::future<Value> future = promise->get_future();
     loop_.post_task([this, promise, start] {
       start(client_, [promise](Value value) { promise->set_value(std::move(value)); });
     });
-    return future.get();
+    return future;
+  }
+
+  template <typename Value, typename Start>
+  Value wait_for_result(Start start) {
+    return start_call<Value>(std::move(start)).get();
   }
 
  private:

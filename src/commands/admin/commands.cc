@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include "commands/admin/cluster_session.h"
+#include "commands/admin/command_log.h"
 #include "commands/admin/process_description.h"
+#include "commands/admin/progress_bar.h"
 #include "commands/admin/reports.h"
 #include "commands/admin/transaction_export.h"
 #include "platform/config/command.h"
@@ -12,6 +14,8 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kWatchInterval = 1s;
+constexpr Duration kOpeningRecordTimeout = 2s;
+constexpr Duration kEpochAdoptionTimeout = 5s;
 
 struct RoleArguments {
   OperatorSettings settings;
@@ -26,11 +30,15 @@ using RoleAction = std::function<void(const Config&, OperatorClient&, OperatorCl
 
 CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::string& description,
                            const std::shared_ptr<RoleArguments>& arguments, RoleAction action) {
-  CLI::App& command = add_cluster_command(app, name, description, [arguments, action](const Config& config) {
+  const auto run_command = [arguments, action = std::move(action)](const Config& config) -> Result<> {
     return run_operator_procedure(config, arguments->settings, std::bind_front(action, std::cref(config)))
         .map([&](const std::string& summary) {
           fmt::print("{}{}\n", arguments->settings.is_dry_run ? "dry run: " : "", summary);
         });
+  };
+  CLI::App& command = add_cluster_command(app, name, description, [=, &app](const Config& config) {
+    if (arguments->settings.is_dry_run) return run_command(config);
+    return run_logged_command(config, *app.get_subcommand(name), [&] { return run_command(config); });
   });
   command.add_flag("--dry-run", arguments->settings.is_dry_run, "Check and describe, and change nothing");
   add_duration_option(command, "--timeout", arguments->settings.timeout,
@@ -51,19 +59,6 @@ CLI::Option* add_protection_option(CLI::App& command, const std::string& name,
       ->check(CLI::IsMember(modes));
 }
 
-// Redraws one line on a terminal; otherwise prints a line for every tenth of the copy.
-std::function<void(uint64_t, uint64_t)> make_progress_bar() {
-  return [printed_step = -1](uint64_t copied_size, uint64_t total_size) mutable {
-    constexpr int kBarWidth = 40;
-    const bool is_terminal = isatty(STDERR_FILENO) != 0;
-    const int percent = total_size == 0 ? 100 : static_cast<int>(copied_size * 100 / total_size);
-    if (std::exchange(printed_step, percent / 10) == percent / 10 && !is_terminal) return;
-    fmt::print(stderr, "[{:<{}}] {:3}% {} of {} MiB{}", std::string(percent * kBarWidth / 100, '#'),
-               kBarWidth, percent, copied_size / kMebibyte, total_size / kMebibyte,
-               is_terminal && percent < 100 ? '\r' : '\n');
-  };
-}
-
 void add_export_option(CLI::App& command, std::filesystem::path& file) {
   command
       .add_option(
@@ -76,9 +71,9 @@ void add_export_option(CLI::App& command, std::filesystem::path& file) {
 CopyOptions make_copy_options(const Config& config, const RoleArguments& arguments) {
   CopyOptions options{.discards_data = arguments.discards_data, .on_progress = make_progress_bar()};
   if (!arguments.skips_export) {
-    options.export_transactions =
-        std::bind_front(export_transactions, std::cref(config),
-                        ExportOptions{arguments.site, arguments.export_file, arguments.settings.is_dry_run});
+    const ExportOptions export_options{arguments.site, arguments.export_file, arguments.settings.is_dry_run};
+    options.export_transactions = std::bind_front(export_transactions, std::cref(config), export_options);
+    options.download_export = std::bind_front(download_export, std::cref(config), export_options);
   }
   return options;
 }
@@ -103,6 +98,7 @@ void add_failover_command(CLI::App& app) {
 
 void add_switchover_command(CLI::App& app) {
   const auto arguments = std::make_shared<RoleArguments>();
+  arguments->settings.opening_record_timeout = kOpeningRecordTimeout;
   CLI::App& command =
       add_role_command(app, "switchover", "Exchange the roles of the primary and a standby", arguments,
                        [arguments](const Config&, OperatorClient& client, auto callback) {
@@ -113,6 +109,7 @@ void add_switchover_command(CLI::App& app) {
 
 void add_protection_command(CLI::App& app) {
   const auto arguments = std::make_shared<RoleArguments>();
+  arguments->settings.epoch_adoption_timeout = kEpochAdoptionTimeout;
   CLI::App& command = add_role_command(
       app, "set-protection", "Change the protection mode or the synchronous standby", arguments,
       [arguments](const Config&, OperatorClient& client, auto callback) {

@@ -43,13 +43,15 @@ Json describe_site(const SiteReport& site, const SiteStatus* status) {
             {"threads", streams},
             {"instances", nullptr},
             {"retained_redo_bytes", nullptr},
-            {"free_disk_bytes", nullptr}};
+            {"free_disk_bytes", nullptr},
+            {"export_file", nullptr}};
   if (status == nullptr) return json;
   json["instances"] = Json::array();
   for (const Assignment& member : status->storage.view.members)
     json["instances"].push_back(member.instance.value);
   json["retained_redo_bytes"] = status->get_retained_redo_size();
   json["free_disk_bytes"] = status->storage.free_disk_size;
+  json["export_file"] = make_json(status->control.export_file);
   return json;
 }
 
@@ -106,6 +108,17 @@ std::string format_status_json(const ClusterStatus& status) {
             {"automatic_failover", make_json(status.is_failover_automatic)},
             {"versions", Json::object()},
             {"differences", list_differences(status.processes)}};
+  json["backups"] = Json::array();
+  for (const auto& [claim, lag, gap] : status.backups) {
+    json["backups"].push_back({{"directory", claim.directory},
+                               {"following", claim.is_followed},
+                               {"source", claim.source_site},
+                               {"archived_scn", claim.archived_scn.value},
+                               {"lag_ms", make_json(lag)},
+                               {"restorable", claim.is_restorable},
+                               {"gap", make_json(gap)},
+                               {"failure", make_json(claim.failure)}});
+  }
   for (const StoreMemberStatus& member : status.state.store_members) {
     json["etcd_members"][member.name] = {{"reachable", member.is_reachable},
                                          {"voting", member.is_current_voter}};
@@ -122,7 +135,17 @@ std::string format_history_json(const ClusterStatus& status) {
   for (size_t index = 0; status.state.record && index < status.state.record->history.size(); ++index) {
     epochs.push_back(describe_epoch(*status.state.record, index));
   }
-  return format_line({{"epochs", epochs}});
+  Json changes = Json::array();
+  if (status.state.record) {
+    for (const ProtectionChange& change : status.state.record->protection_changes) {
+      changes.push_back({{"time", make_json(change.time)},
+                         {"epoch", change.epoch.value},
+                         {"mode", get_protection_mode_name(change.mode)},
+                         {"synchronous_standby", make_json(change.synchronous_site)},
+                         {"is_degraded", change.is_degraded}});
+    }
+  }
+  return format_line({{"epochs", epochs}, {"protection_changes", changes}});
 }
 
 }  // namespace redoguard

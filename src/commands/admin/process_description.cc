@@ -38,11 +38,12 @@ ProcessDescription describe_process(const Config& config) {
   add_setting("client_tls", config.client_tls);
   add_setting("tls_on_loopback", config.tls_on_loopback);
   add_setting("log_level", config.log_level);
+  add_setting("slow_transaction_threshold", fmt::format("{}ms", config.slow_transaction_threshold / 1ms));
   return description;
 }
 
 ProcessDescriber::ProcessDescriber(Runtime& runtime, const Config& config)
-    : server_(runtime.create_loop("describer"), Service::kProcess) {
+    : loop_(runtime.create_loop("describer")), server_(loop_, Service::kProcess) {
   server_.handle_request<GetProcessDescription>(
       [this, description = describe_process(config)](GetProcessDescription, auto responder) {
         server_.send_response(responder, description);

@@ -13,7 +13,12 @@ class ProcessDescriber {
  public:
   ProcessDescriber(Runtime& runtime, const Config& config);
 
+  // For the other requests of Service::kProcess.
+  [[nodiscard]] RpcServer& get_server() { return server_; }
+  [[nodiscard]] EventLoop& get_loop() { return loop_; }
+
  private:
+  EventLoop& loop_;
   RpcServer server_;
 };
 

@@ -119,20 +119,37 @@ std::string format_site_notes(const SiteReport& site, const ClusterConfiguration
   return text;
 }
 
+std::string format_backup_lines(const ClusterStatus& status) {
+  std::string text;
+  for (const auto& [claim, lag, gap] : status.backups) {
+    text += fmt::format(
+        "Backup      {}: {} from site {}, archived up to SCN {}, lag {}{}{}{}\n", claim.directory,
+        claim.is_followed ? "following" : "single run", claim.source_site, claim.archived_scn,
+        format_figure(std::optional(lag)), claim.is_restorable ? "" : "; the base backup is unfinished",
+        gap.empty() ? "" : "; GAP: " + gap, claim.failure.empty() ? "" : "; FAILING: " + claim.failure);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_status_text(const ClusterStatus& status) {
   if (!status.state.record) return {};
   const ClusterConfiguration& configuration = status.state.record->configuration;
-  std::string text =
-      fmt::format("Primary     site {}, epoch {}, {}\nProtected   {}\nFailover    {}\nWould lose  {}\n\n",
-                  configuration.primary_site, configuration.epoch, describe_commits(status),
-                  describe_protection(status), describe_failover(status), describe_loss(status));
+  std::string text = fmt::format(
+      "Primary     site {}, epoch {}, {}\nProtected   {}\nFailover    {}\nWould lose  {}\n{}\n",
+      configuration.primary_site, configuration.epoch, describe_commits(status), describe_protection(status),
+      describe_failover(status), describe_loss(status), format_backup_lines(status));
   text += "SITE   ROLE          INSTANCES  RECEIVER     WATERMARK     PUBLISHED TRANSPORT LAG   APPLY LAG\n";
   std::string notes = format_store_notes(status.state);
   for (const SiteReport& site : status.sites) {
-    text += format_site_row(site, find_site_status(status.state.statuses, site.name));
+    const SiteStatus* site_status = find_site_status(status.state.statuses, site.name);
+    text += format_site_row(site, site_status);
     notes += format_site_notes(site, configuration);
+    if (site_status != nullptr && !site_status->control.export_file.empty()) {
+      notes += fmt::format("{}: exported unacknowledged transactions to {} on its storage host\n", site.name,
+                           site_status->control.export_file);
+    }
   }
   for (const std::string& difference : list_differences(status.processes)) notes += difference + "\n";
   return notes.empty() ? text : text + "\n" + notes;
@@ -168,6 +185,14 @@ std::string format_history_text(const ClusterStatus& status) {
                     format_step(epoch.fenced_time), format_step(epoch.cut_time), opening);
     if (!promotion.sites_off.empty())
       text += fmt::format("  off    {}\n", fmt::join(promotion.sites_off, ", "));
+  }
+  if (!status.state.record || status.state.record->protection_changes.empty()) return text;
+  text += "\nprotection changes\n";
+  for (const ProtectionChange& change : status.state.record->protection_changes) {
+    text += fmt::format("  {}  in epoch {}, {}{}, synchronous standby {}\n", format_wall_time(change.time),
+                        change.epoch, get_protection_mode_name(change.mode),
+                        change.is_degraded ? " (degraded)" : "",
+                        change.synchronous_site.empty() ? "none" : change.synchronous_site);
   }
   return text;
 }

@@ -2,7 +2,10 @@
 
 #include <unistd.h>
 
+#include "cluster/operator/rejoin_messages.h"
+#include "commands/tools/export_file.h"
 #include "commands/tools/redo_export.h"
+#include "commands/tools/redo_reader.h"
 
 namespace redoguard {
 namespace {
@@ -17,20 +20,68 @@ std::filesystem::path select_export_directory(const Config& config) {
   return config.credentials.directory;
 }
 
+std::filesystem::path select_export_file(const Config& config, const ExportOptions& options,
+                                         const std::string& default_name) {
+  return options.file.empty() ? select_export_directory(config) / default_name : options.file;
+}
+
+Result<std::string> describe_dry_run(const std::filesystem::path& file) {
+  return check_export_file(file).map(
+      [&] { return fmt::format("the export file would be {}", file.string()); });
+}
+
+// Returns the number of transactions.
+Result<uint64_t> copy_stored_export(BlockingClient& client, const std::string& site,
+                                    const std::string& file_name, const std::filesystem::path& file) {
+  ExportFile export_file(file);
+  if (const Result<> opened = export_file.open_file(); !opened) return tl::unexpected(opened.error());
+  uint64_t line_count = 0;
+  for (ReadExportFile request{file_name}; export_file.get_stream();) {
+    const Result<ExportChunk> chunk =
+        client.send_request({site, {}, Service::kProcess}, request, kToolRequestTimeout);
+    if (!chunk) return tl::unexpected(chunk.error());
+    if (chunk->content.empty()) break;
+    export_file.get_stream() << chunk->content;
+    line_count += std::ranges::count(chunk->content, '\n');
+    request.offset += chunk->content.size();
+  }
+  return export_file.publish_file().map([&] { return line_count; });
+}
+
 }  // namespace
 
-Result<std::string> export_transactions(const Config& config, const ExportOptions& options,
-                                        const std::optional<EpochCut>& limit, Epoch new_epoch) {
-  const std::filesystem::path file =
-      options.file.empty() ? select_export_directory(config) /
-                                 fmt::format("dropped-{}-epoch-{}.jsonl", options.site, new_epoch)
-                           : options.file;
-  if (options.is_dry_run) {
-    return check_export_file(file).map(
-        [&] { return fmt::format("the export file would be {}", file.string()); });
+std::string make_export_file_name(const std::string& site, Epoch new_epoch) {
+  return fmt::format("dropped-{}-epoch-{}.jsonl", site, new_epoch);
+}
+
+Result<std::string> download_export(const Config& config, const ExportOptions& options,
+                                    const std::filesystem::path& stored_file) {
+  const std::string file_name = stored_file.filename();
+  const std::filesystem::path file = select_export_file(config, options, file_name);
+  if (options.is_dry_run) return describe_dry_run(file);
+  const auto client = BlockingClient::create_client(config);
+  if (!client) return tl::unexpected(client.error());
+  const Result<uint64_t> transaction_count = copy_stored_export(**client, options.site, file_name, file);
+  if (transaction_count) {
+    return fmt::format("exported {} dropped transactions to {}", *transaction_count, file.string());
   }
-  const Result<DroppedTail> tail = BlockingClient::create_client(config).and_then(
-      [&](const auto& client) { return export_dropped_tail(*client, options.site, limit, file); });
+  if (transaction_count.error().code != ErrorCode::kNotFound)
+    return tl::unexpected(transaction_count.error());
+  return fmt::format("site {} exported its dropped transactions to {}, which has been removed since",
+                     options.site, stored_file.string());
+}
+
+Result<ExportReport> export_transactions(const Config& config, const ExportOptions& options,
+                                         const ExportRequest& request) {
+  const std::filesystem::path file =
+      select_export_file(config, options, make_export_file_name(options.site, request.new_epoch));
+  if (options.is_dry_run) {
+    return describe_dry_run(file).map([](const std::string& summary) { return ExportReport{summary}; });
+  }
+  const Result<DroppedTail> tail = BlockingClient::create_client(config).and_then([&](const auto& client) {
+    return export_dropped_tail(*client, options.site, request.record_revision, request.limit, file,
+                               request.is_limit_adopted);
+  });
   if (!tail) return tl::unexpected(tail.error());
 
   std::string summary = tail->describe_missing_redo();
@@ -42,7 +93,8 @@ Result<std::string> export_transactions(const Config& config, const ExportOption
   if (tail->transaction_count != 0) {
     summary += fmt::format(
         "exported {} {} to {}", tail->transaction_count,
-        limit ? "dropped transactions" : "transactions, of which the primary may have some,", file.string());
+        request.limit ? "dropped transactions" : "transactions, of which the primary may have some,",
+        file.string());
   } else {
     summary += fmt::format("site {} drops no {}transaction", options.site, summary.empty() ? "" : "other ");
   }
@@ -52,7 +104,7 @@ Result<std::string> export_transactions(const Config& config, const ExportOption
                       "{}\nto give up the damaged redo, run `redoguard seed {} --discard-data --no-export`",
                       summary, options.site);
   }
-  return summary;
+  return ExportReport{summary, tail->transaction_count == 0 ? std::string() : file.string()};
 }
 
 }  // namespace redoguard

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/operator/site_copier.h"
 #include "platform/config/config.h"
 
 namespace redoguard {
@@ -10,8 +11,13 @@ struct ExportOptions {
   bool is_dry_run = false;
 };
 
-// CopyOptions::export_transactions of the commands `rejoin` and `seed`.
-[[nodiscard]] Result<std::string> export_transactions(const Config& config, const ExportOptions& options,
-                                                      const std::optional<EpochCut>& limit, Epoch new_epoch);
+[[nodiscard]] std::string make_export_file_name(const std::string& site, Epoch new_epoch);
+
+// CopyOptions::export_transactions.
+[[nodiscard]] Result<ExportReport> export_transactions(const Config& config, const ExportOptions& options,
+                                                       const ExportRequest& request);
+// CopyOptions::download_export.
+[[nodiscard]] Result<std::string> download_export(const Config& config, const ExportOptions& options,
+                                                  const std::filesystem::path& stored_file);
 
 }  // namespace redoguard

@@ -23,7 +23,7 @@ constexpr Duration kPollInterval = 10ms;
 constexpr double kCoveredLatencySeconds = 0.04;
 // More threads cost more, because each wake-up finds less work. So past kUsualThreadCount, a thread is added
 // only when the others are saturated.
-constexpr double kRatePerThread = 30'000;
+constexpr double kRatePerThread = 15'000;
 constexpr double kMaxRatePerThread = 45'000;
 constexpr double kUsualThreadCount = 4;
 

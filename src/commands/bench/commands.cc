@@ -110,7 +110,7 @@ void add_load_options(CLI::App& command, BenchSettings& settings) {
       ->check(CLI::Range(0, 2000));
   command
       .add_option("--threads", settings.thread_count,
-                  "Load threads; default one for each of --cores, or rate/30000 and at most 4 up to 180000/s")
+                  "Load threads; default one for each of --cores, or rate/15000 and at most 4 up to 180000/s")
       ->check(CLI::Range(1, 64));
   command.add_option("--cores", settings.cores, "Cores that only the load threads use; they then poll")
       ->delimiter(',')

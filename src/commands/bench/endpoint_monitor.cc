@@ -10,6 +10,9 @@ constexpr Duration kProbeInterval = 10ms;
 constexpr Duration kReconnectDelay = 25ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kConnectTimeout = 5s;
+// Instances that become primary within this time belong to one promotion. Otherwise the last one would end
+// the requests that wait on the first.
+constexpr Duration kMaxPromotionSpread = 1s;
 constexpr uint32_t kConnectionsPerConnectThread = 125;
 // Independent of the core count, because connecting over a network mostly waits for round trips.
 constexpr uint32_t kMaxExtraConnectThreadCount = 8;
@@ -115,8 +118,11 @@ void EndpointMonitor::probe_endpoint(const std::stop_token& stop_token) {
     const QueryOutcome<bool> is_primary = query_is_primary(connection.get(), kProbeTimeout);
     if (!is_primary) return tl::unexpected(is_primary.error());
     state_.probe_answer_times[endpoint_index_] = Clock::now();
+    if (std::exchange(was_standby, !*is_primary) && *is_primary &&
+        Clock::now() > state_.promotion_time.load() + kMaxPromotionSpread) {
+      state_.promotion_time = Clock::now();
+    }
     role = *is_primary ? EndpointRole::kPrimary : EndpointRole::kStandby;
-    if (std::exchange(was_standby, !*is_primary) && *is_primary) state_.promotion_time = Clock::now();
     return *is_primary || !state_.settings.is_first_machine() ? QueryOutcome<>()
                                                               : sample_lag(connection.get());
   };

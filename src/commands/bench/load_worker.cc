@@ -16,6 +16,7 @@ constexpr Duration kRetryDelay = 50ms;
 // Replies are read between batches of new transactions, so that a backlog does not inflate their latency.
 constexpr int kMaxStartBatchSize = 64;
 constexpr size_t kRecentPaymentCount = 4096;
+constexpr double kMaxPreallocatedPaymentCount = 1 << 20;
 constexpr uint32_t kMaxAmount = 100'000;
 
 // Makes a number that is unique on this machine unique among all machines of the run.
@@ -51,7 +52,12 @@ LoadWorker::LoadWorker(RunState& state, uint32_t worker_index)
       random_(scramble_bits(settings_.seed + make_unique_number(settings_, worker_index))),
       account_selector_(settings_),
       schedule_(settings_, settings_.rate * (1 + settings_.lookup_ratio) / settings_.thread_count,
-                random_.generate_bits()) {}
+                random_.generate_bits()) {
+  // On a virtual machine the first use of memory can take milliseconds, which would count as latency.
+  const double expected_count =
+      settings_.rate / settings_.thread_count * ((settings_.warmup + settings_.duration) / 1.0s);
+  result_.payments.resize(static_cast<size_t>(std::min(expected_count, kMaxPreallocatedPaymentCount)));
+}
 
 LoadResult LoadWorker::run_load() {
   TimePoint maintenance_time;
@@ -84,6 +90,7 @@ LoadResult LoadWorker::run_load() {
     }
   }
   abandon_transactions();
+  result_.payments.resize(finished_payment_count_);
   progress_.is_finished = true;
   return std::move(result_);
 }
@@ -228,7 +235,8 @@ void LoadWorker::finish_payment(Transaction& transaction, Outcome outcome) {
   PaymentRecord& payment = transaction.payment;
   payment.outcome = outcome;
   --unfinished_count_;
-  result_.payments.push_back(payment);
+  if (finished_payment_count_ == result_.payments.size()) result_.payments.emplace_back();
+  result_.payments[finished_payment_count_++] = payment;
   result_.max_attempt_count = std::max(result_.max_attempt_count, transaction.attempt_count);
   if (!payment.is_committed()) {
     ++progress_.failed_count;

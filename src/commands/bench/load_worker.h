@@ -82,6 +82,7 @@ class LoadWorker {
   std::deque<DelayedRetry> delayed_retries_;
   std::deque<PaymentRecord> recent_payments_;  // The targets of lookups.
   LoadResult result_;
+  size_t finished_payment_count_ = 0;  // The further elements of result_.payments are preallocated.
   LoadProgress progress_;
 };
 

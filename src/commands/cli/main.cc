@@ -5,6 +5,8 @@
 #include <csignal>
 
 #include "commands/admin/commands.h"
+#include "commands/backup/archived_redo.h"
+#include "commands/backup/commands.h"
 #include "commands/bench/commands.h"
 #include "commands/dev/commands.h"
 #include "commands/server/commands.h"
@@ -41,7 +43,8 @@ int main(int argument_count, char** arguments) {
       ->type_name("FILE");
   register_server_commands(app);
   register_admin_commands(app);
-  register_tools_commands(app);
+  register_backup_commands(app);
+  register_tools_commands(app, backup::dump_archived_redo);
   register_bench_commands(app);
   register_dev_commands(app);
   try {

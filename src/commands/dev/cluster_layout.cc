@@ -50,7 +50,7 @@ std::string format_settings(const ClusterLayout& layout, const MachineSize& mach
   for (const auto& [key, value] : layout.settings) settings[key] = value;
   std::string text;
   for (const auto& [key, value] : settings) {
-    const char* quote = std::regex_match(value, std::regex(R"(true|false|-?[0-9]+|".*")")) ? "" : "\"";
+    const char* quote = std::regex_match(value, std::regex(R"(true|false|-?[0-9]+|".*"|\[.*\])")) ? "" : "\"";
     text += fmt::format("{} = {}{}{}\n", key, quote, value, quote);
   }
   return text;

@@ -49,7 +49,7 @@ TEST(ClusterLayoutTest, DedicatesCoresOnlyOnALargeMachine) {
   EXPECT_EQ(config.sites[0].instances[0].dedicated_cores, expected_cores);
   EXPECT_TRUE(config.sites[2].storage.dedicated_cores.empty());
   EXPECT_EQ(plan.client_cores, std::vector(cores.begin() + 21, cores.begin() + 25));
-  EXPECT_EQ(plan.shared_cores, std::vector(cores.begin() + 25, cores.end()));
+  EXPECT_EQ(plan.shared_cores, std::vector(cores.begin() + 25, cores.end() - 1));
   EXPECT_TRUE(plan_cores(cores, {8, 2}).entries.empty());
   EXPECT_TRUE(plan_cores({0, 1}, {1, 1}).shared_cores.empty());
 }

@@ -175,9 +175,27 @@ void register_target_command(CLI::App& dev, const std::string& name, const std::
       ->required();
 }
 
+// Replaces SITE.receiver in `rule` with that instance, and refuses a link that bypasses the proxy.
+Result<> resolve_link_ends(const DevCluster& cluster, LinkRule& rule) {
+  for (std::string* name : {&rule.from, &rule.to}) {
+    const auto processes = cluster.resolve_target(*name, false);
+    if (!processes) return tl::unexpected(processes.error());
+    if (name->ends_with(".receiver")) *name = processes->front()->name;
+  }
+  const auto get_site = [](const std::string& name) { return name.substr(0, name.find('.')); };
+  const auto layout = load_state_file<ClusterLayout>(cluster.get_directory().layout_file);
+  if (layout && !layout->proxies_local_links && get_site(rule.from) == get_site(rule.to)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} and {} are in one site; that link needs `dev up --proxy-local-links`", rule.from,
+                      rule.to);
+  }
+  return {};
+}
+
 void register_link_command(CLI::App& dev) {
   struct Options {
     LinkRule rule;
+    std::vector<std::string> destinations;
     Duration round_trip = -1ns;
     bool is_one_way = false;
     bool is_reset = false;
@@ -185,26 +203,20 @@ void register_link_command(CLI::App& dev) {
   auto options = std::make_shared<Options>();
   CLI::App& command = add_dev_command(
       dev, "link", "Delay, cap, cut or reset a link", [options](const DevCluster& cluster) -> Result<> {
-        LinkRule rule = options->rule;
-        for (std::string* name : {&rule.from, &rule.to}) {
-          const auto processes = cluster.resolve_target(*name, false);
-          if (!processes) return tl::unexpected(processes.error());
-          if (name->ends_with(".receiver")) *name = processes->front()->name;
+        std::vector<LinkRule> rules;
+        for (const std::string& destination : options->destinations) {
+          LinkRule rule = options->rule;
+          rule.to = destination;
+          if (Result<> result = resolve_link_ends(cluster, rule); !result) return result;
+          rule.has_delay = options->round_trip >= 0ns;
+          rule.condition.delay = options->round_trip / 2;
+          rules.push_back(rule);
+          if (!options->is_one_way) rules.push_back({rule.to, rule.from, rule.has_delay, rule.condition});
         }
-        const auto get_site = [](const std::string& name) { return name.substr(0, name.find('.')); };
-        const auto layout = load_state_file<ClusterLayout>(cluster.get_directory().layout_file);
-        if (layout && !layout->proxies_local_links && get_site(rule.from) == get_site(rule.to)) {
-          return make_error(ErrorCode::kInvalidArgument,
-                            "{} and {} are in one site; that link needs `dev up --proxy-local-links`",
-                            rule.from, rule.to);
-        }
-        rule.has_delay = options->round_trip >= 0ns;
-        rule.condition.delay = options->round_trip / 2;
-        if (options->is_one_way) return cluster.change_links({rule});
-        return cluster.change_links({rule, {rule.to, rule.from, rule.has_delay, rule.condition}});
+        return cluster.change_links(rules);
       });
   command.add_option("FROM", options->rule.from, "A site or a process")->required();
-  command.add_option("TO", options->rule.to, "A site or a process")->required();
+  command.add_option("TO", options->destinations, "Sites or processes; all links change at once")->required();
   command.add_flag("--one-way", options->is_one_way, "Change only the direction from FROM to TO");
   CLI::App& condition =
       *command.add_option_group("condition", "Replaces the link's previous condition")->require_option();

@@ -3,7 +3,10 @@
 namespace redoguard {
 namespace {
 
-constexpr uint32_t kMinSharedCoreCount = 7;
+constexpr uint32_t kMinSharedCoreCount = 6;
+// Linux gives the last core the interrupt of a disk with one queue. A kernel thread there completes each
+// write to new blocks, so a busy thread on that core would delay the redo of all sites by a scheduler tick.
+constexpr uint32_t kUnusedCoreCount = 1;
 constexpr uint32_t kClientCoreCount = 4;  // The load generator uses 3.5 cores at 120,000 payments/s.
 constexpr uint32_t kProxyThreadCount = 2;
 
@@ -43,10 +46,10 @@ CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& coun
   for (uint32_t index = 0; index < kProxyThreadCount; ++index) {
     dedicate_core({"proxy"}, fmt::format("proxy-{}", index));
   }
-  if (used_count + kClientCoreCount + kMinSharedCoreCount > cores.size()) return {};
+  if (used_count + kClientCoreCount + kMinSharedCoreCount + kUnusedCoreCount > cores.size()) return {};
   const auto first_shared_core = cores.begin() + used_count + kClientCoreCount;
   plan.client_cores.assign(cores.begin() + used_count, first_shared_core);
-  plan.shared_cores.assign(first_shared_core, cores.end());
+  plan.shared_cores.assign(first_shared_core, cores.end() - kUnusedCoreCount);
   return plan;
 }
 

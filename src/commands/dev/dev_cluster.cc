@@ -1,6 +1,5 @@
 #include "commands/dev/dev_cluster.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -12,7 +11,9 @@
 #include "commands/dev/core_plan.h"
 #include "commands/etcd_launcher/etcd_member.h"
 #include "commands/etcd_launcher/exit_record.h"
+#include "common/fiber/owned_descriptor.h"
 #include "common/protocol/storage_messages.h"
+#include "platform/config/volume.h"
 #include "platform/io/blocking_client.h"
 
 namespace redoguard {
@@ -102,6 +103,7 @@ DevCluster::DevCluster(ClusterDirectory directory, Config config)
     ClusterProcess& entry =
         add_process(site.name + ".storage", {"storage", "--site", site.name, "--config", file});
     entry.data_directory = site.storage.data_directory;
+    entry.database_record_file = make_volume_files(config_, site).get_database_record_file();
     entry.ports = {{"port", site.storage.port}};
     for (size_t index = 0; index < site.instances.size(); ++index) {
       const InstanceConfig& instance = site.instances[index];
@@ -196,6 +198,7 @@ Result<> DevCluster::destroy_processes(const ProcessList& processes) {
   return power_off_processes(processes).map([&] {
     for (const ClusterProcess* entry : processes) {
       if (!entry->data_directory.empty()) std::filesystem::remove_all(entry->data_directory);
+      if (!entry->database_record_file.empty()) std::filesystem::remove(entry->database_record_file);
     }
   });
 }
@@ -210,9 +213,8 @@ Result<> DevCluster::check_running(const ProcessList& processes) {
 }
 
 Result<> DevCluster::change_links(const std::vector<LinkRule>& rules) const {
-  const int lock = ::open(directory_.state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const absl::Cleanup release_lock = [lock] { ::close(lock); };
-  if (::flock(lock, LOCK_EX) != 0) {
+  const OwnedDescriptor lock(::open(directory_.state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (::flock(lock.get_number(), LOCK_EX) != 0) {
     return make_error(ErrorCode::kIoError, "cannot lock {}", directory_.state_directory.string());
   }
   auto table = load_state_file<LinkTable>(directory_.links_file);

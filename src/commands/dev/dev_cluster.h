@@ -17,6 +17,7 @@ struct ClusterProcess {
   std::filesystem::path data_directory;  // Empty if it has none.
   std::vector<std::pair<std::string, uint16_t>> ports;
   std::optional<EtcdMemberConfig> etcd_member;
+  std::filesystem::path database_record_file;  // Of a storage service; see VolumeFiles.
 };
 using ProcessList = std::vector<const ClusterProcess*>;
 

@@ -34,7 +34,7 @@ std::vector<ProxyRoute> list_routes(const DevCluster& cluster) {
   const Config& config = cluster.get_config();
   std::vector<ProxyRoute> routes;
   for (const RouteConfig& route : config.routes) {
-    // Storage opens no connection, so only the etcd launcher uses the route of a site.
+    // Storage and the etcd launcher share the route of their site, so both count as the etcd member.
     std::string source = route.from.find('.') == std::string::npos ? route.from + ".etcd" : route.from;
     const auto add_route = [&](const std::string& target, const std::string& host, uint16_t port) {
       routes.push_back({{route.host, port}, {host, port}, target, [source](const auto&) { return source; }});

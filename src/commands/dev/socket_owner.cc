@@ -1,12 +1,13 @@
 #include "commands/dev/socket_owner.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 
 #include <filesystem>
+
+#include "common/fiber/owned_descriptor.h"
 
 namespace redoguard {
 
@@ -28,10 +29,9 @@ std::optional<std::string> find_socket_name(const asio::ip::tcp::endpoint& clien
     nlmsghdr header;
     inet_diag_msg socket;
   } response{};
-  const int descriptor = ::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
-  const absl::Cleanup close_socket = [descriptor] { ::close(descriptor); };
-  if (::send(descriptor, &request, sizeof(request), 0) < 0 ||
-      ::recv(descriptor, &response, sizeof(response), 0) < 0 ||
+  const OwnedDescriptor descriptor(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (::send(descriptor.get_number(), &request, sizeof(request), 0) < 0 ||
+      ::recv(descriptor.get_number(), &response, sizeof(response), 0) < 0 ||
       response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
     return std::nullopt;
   }

@@ -102,13 +102,12 @@ void register_process_commands(CLI::App& app) {
       ->excludes(bootstrap, removal);
 }
 
-Result<> add_user(const Config& config, const std::string& name, bool is_read_only, bool reads_password) {
+Result<> add_user(const Config& config, const std::string& name, UserRole role, bool reads_password) {
   std::string password = reads_password ? "" : generate_password();
   if (reads_password) std::getline(std::cin, password);
   if (password.ends_with('\r')) password.pop_back();
   if (password.empty())
     return make_error(ErrorCode::kInvalidArgument, "the password on standard input is empty");
-  const UserRole role = is_read_only ? UserRole::kReadOnly : UserRole::kReadWrite;
   return store_user(config.credentials.users, name, role, password).map([&] {
     fmt::print("user: {}\n", name);
     if (!reads_password) fmt::print("password: {}\n", password);
@@ -118,7 +117,7 @@ Result<> add_user(const Config& config, const std::string& name, bool is_read_on
 void register_user_commands(CLI::App& app) {
   struct Options {
     std::string name;
-    bool is_read_only = false;
+    UserRole role = UserRole::kReadWrite;
     bool reads_password = false;
   };
   auto options = std::make_shared<Options>();
@@ -126,10 +125,15 @@ void register_user_commands(CLI::App& app) {
                         ->require_subcommand(1);
   CLI::App& add = add_cluster_command(
       user, "add", "Add a user, or replace its role and password", [options](const Config& config) {
-        return add_user(config, options->name, options->is_read_only, options->reads_password);
+        return add_user(config, options->name, options->role, options->reads_password);
       });
   add.add_option("NAME", options->name)->required();
-  add.add_flag("--read-only", options->is_read_only, "Refuse the user's writes");
+  CLI::Option* read_only = add.add_flag_callback(
+      "--read-only", [options] { options->role = UserRole::kReadOnly; }, "Refuse the user's writes");
+  add.add_flag_callback(
+         "--rows-only", [options] { options->role = UserRole::kRowsOnly; },
+         "Let the user write rows, but refuse schema changes and TRUNCATE")
+      ->excludes(read_only);
   add.add_flag("--password-stdin", options->reads_password,
                "Read the password from standard input instead of generating one");
   add_cluster_command(

@@ -15,6 +15,7 @@ StorageSettings make_storage_settings(const Config& config) {
   settings.min_retained_redo_size = std::min(settings.min_retained_redo_size, config.redo_retention / 4);
   settings.max_handoff_log_size = 2 * get_handoff_log_size(config);
   settings.page_scn_cache_size = config.cache_size / 16;
+  settings.recent_values_size = std::min(settings.recent_values_size, config.cache_size / 32);
   settings.max_spare_redo_size = std::min(settings.max_spare_redo_size, config.redo_retention);
   return settings;
 }
@@ -57,6 +58,7 @@ PgwireSettings make_pgwire_settings(const Config& config, const InstanceConfig& 
     settings.tls_key_file = config.credentials.key;
   }
   settings.session.origin = id.value;
+  settings.session.slow_transaction_threshold = config.slow_transaction_threshold;
   return settings;
 }
 

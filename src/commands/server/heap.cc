@@ -4,6 +4,9 @@
 #include <mimalloc.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+
+#include "common/base/bytes.h"
 #include "common/base/check.h"
 #include "common/base/prefault.h"
 

@@ -9,6 +9,7 @@
 #include "commands/server/component_settings.h"
 #include "commands/server/heap.h"
 #include "commands/server/http_server.h"
+#include "commands/server/session_directory.h"
 #include "commands/server/signal_waiter.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/io/io_runtime.h"
@@ -39,15 +40,18 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   Instance instance(**runtime, identity, make_instance_settings(config), *executor, create_store);
   const ValueCollector collector(**runtime, identity, {}, instance, [&] { return instance.get_view(); });
   InstanceMonitor monitor(**runtime, identity, create_store);
-  const ProcessDescriber describer(**runtime, config);
+  ProcessDescriber describer(**runtime, config);
+  SessionDirectory session_directory(describer, **config.find_site(process.site));
 
   PgwireSettings pgwire_settings = make_pgwire_settings(config, **instance_config, process.instance);
   pgwire_settings.session.fetch_replication_rows = [&monitor](auto callback) {
     monitor.collect_sample(
         [callback](const MonitorSample& sample) { callback(make_replication_rows(sample.cluster)); });
   };
+  pgwire_settings.session.site_sessions = &session_directory;
   const auto server = PgwireServer::start_server(std::move(pgwire_settings), instance);
   if (!server) return tl::unexpected(server.error());
+  session_directory.serve_sessions(**server);
   HttpServer http_server(instance, **server, collector, monitor);
   if (auto result = http_server.start_server({(*instance_config)->host, (*instance_config)->http_port});
       !result)

@@ -20,14 +20,23 @@ class MetricSet {
     } else if constexpr (requires { value.value; }) {
       add_sample(name, help, value.value, labels);
     } else {
-      prometheus::MetricFamily& family = families_[name];
-      family.name = "redoguard_" + name;
-      family.help = help;
-      family.type =
-          name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-      prometheus::ClientMetric& metric = family.metric.emplace_back();
-      metric.label = labels;
+      prometheus::ClientMetric& metric = add_metric(
+          name, help,
+          name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge, labels);
       metric.counter.value = metric.gauge.value = static_cast<double>(value);
+    }
+  }
+
+  void add_histogram(const std::string& name, const char* help, const LatencyDistribution& latencies,
+                     const Labels& labels = {}) {
+    auto& histogram = add_metric(name, help, prometheus::MetricType::Histogram, labels).histogram;
+    histogram.sample_sum = latencies.total_microseconds * 1us / 1.0s;
+    for (size_t index = 0; index < latencies.bucket_counts.size(); ++index) {
+      histogram.sample_count += latencies.bucket_counts[index];
+      // The serializer adds the bucket without a bound.
+      if (index < kLatencyBounds.size())
+        histogram.bucket.push_back(
+            {histogram.sample_count, std::chrono::duration<double>(kLatencyBounds[index]).count()});
     }
   }
 
@@ -39,6 +48,15 @@ class MetricSet {
   }
 
  private:
+  prometheus::ClientMetric& add_metric(const std::string& name, const char* help, prometheus::MetricType type,
+                                       const Labels& labels) {
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "redoguard_" + name;
+    family.help = help;
+    family.type = type;
+    return family.metric.emplace_back(prometheus::ClientMetric{.label = labels});
+  }
+
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
@@ -54,6 +72,17 @@ void add_session_metrics(MetricSet& metrics, const PgwireServer::Statistics& ses
                                        {"unknown", sessions.unknown_commit_count}}) {
     metrics.add_sample("transactions_total", "Commit requests of this instance's clients.", count,
                        {{"outcome", outcome}});
+  }
+  metrics.add_sample("slow_transactions_total", "Transactions that reached slow_transaction_threshold.",
+                     sessions.slow_transaction_count);
+  const CommitLatencies& latencies = sessions.latencies;
+  metrics.add_histogram("commit_duration_seconds", "Time from a commit request to its success.",
+                        latencies.total);
+  for (const auto& [stage, distribution] : {std::pair{"session", &latencies.session},
+                                            {"execution", &latencies.execution},
+                                            {"protection", &latencies.protection}}) {
+    metrics.add_histogram("commit_stage_duration_seconds", "The stages of commit_duration_seconds.",
+                          *distribution, {{"stage", stage}});
   }
 }
 
@@ -118,6 +147,18 @@ void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
   }
 }
 
+void add_backup_metrics(MetricSet& metrics, const BackupReport& backup) {
+  if (!backup.claim.is_followed) return;
+  // Two machines may use the same path.
+  const Labels labels = {{"directory", backup.claim.directory},
+                         {"id", fmt::format("{:016x}", backup.claim.backup_id)}};
+  metrics.add_sample("backup_lag_seconds", "Age of the newest archived redo.", backup.lag, labels);
+  metrics.add_sample("backup_restorable", "1 if a complete base backup precedes that redo.",
+                     backup.claim.is_restorable, labels);
+  metrics.add_sample("backup_gap", "1 if redo was recycled before it was archived, for 24 hours.",
+                     !backup.gap.empty(), labels);
+}
+
 void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
   metrics.add_sample("cluster_accepts_commits", "1 if the primary accepts commits.", cluster.accepts_commits);
   metrics.add_sample("cluster_etcd_majority", "1 if a majority of etcd answers.",
@@ -136,6 +177,7 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
   if (cluster.state.record)
     metrics.add_sample("cluster_epoch", "The current epoch.", cluster.state.record->configuration.epoch);
   for (const SiteReport& site : cluster.sites) add_site_metrics(metrics, site);
+  for (const BackupReport& backup : cluster.backups) add_backup_metrics(metrics, backup);
   for (const auto& [site, status] : cluster.state.statuses) {
     const StorageStatus& storage = status.storage;
     const Labels labels = {{"site", site}};

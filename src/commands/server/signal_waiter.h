@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <csignal>
 #include <initializer_list>
+#include <optional>
 
 namespace redoguard {
 
@@ -18,6 +20,13 @@ class SignalWaiter {
     int signal_number = 0;
     sigwait(&signals_, &signal_number);
     return signal_number;
+  }
+
+  // `timeout` is below one second. Returns nothing if no signal has arrived by then.
+  [[nodiscard]] std::optional<int> wait_for_signal(std::chrono::nanoseconds timeout) const {
+    const timespec duration{0, timeout.count()};
+    const int signal_number = sigtimedwait(&signals_, nullptr, &duration);
+    return signal_number > 0 ? std::optional(signal_number) : std::nullopt;
   }
 
  private:

@@ -17,13 +17,15 @@ struct VerifyOptions {
 
 struct DumpOptions {
   std::string site;
+  std::optional<std::string> backup_directory;
+  uint64_t series_number = 0;
   StreamIndex stream_number = 0;
   RedoSelection selection;
 };
 
 Result<std::string> find_primary_site(BlockingClient& client, const Config& config) {
   const std::optional<ClusterRecord> record =
-      find_current_record(get_site_statuses(client, config.get_topology()));
+      find_current_record(fetch_storage_statuses(client, config.get_topology()));
   if (record) return record->configuration.primary_site;
   return make_error(ErrorCode::kUnavailable, "no storage service of an initialized site is reachable");
 }
@@ -41,23 +43,29 @@ Result<> run_verify(const Config& config, const VerifyOptions& options) {
   });
 }
 
-Result<> run_dump(const Config& config, DumpOptions options) {
-  if (options.stream_number != 0) options.selection.stream = options.stream_number - 1;
+Result<> dump_site(const Config& config, const DumpOptions& options) {
   return BlockingClient::create_client(config).and_then([&](const std::unique_ptr<BlockingClient>& client) {
     const Result<std::string> site =
         options.site.empty() ? find_primary_site(*client, config)
                              : config.find_site(options.site).map([](auto* found) { return found->name; });
-    return site.and_then(
-        [&](const std::string& name) { return dump_redo(*client, name, options.selection, std::cout); });
+    return site.and_then([&](const std::string& name) { return open_site_redo(*client, name); })
+        .and_then([&](const RedoSource& source) { return dump_redo(source, options.selection, std::cout); });
   });
+}
+
+Result<> run_dump(const ConfigLoader& load_file, const BackupDumper& dump_backup, DumpOptions options) {
+  if (options.stream_number != 0) options.selection.stream = options.stream_number - 1;
+  if (options.backup_directory)
+    return dump_backup(*options.backup_directory, options.series_number, options.selection, std::cout);
+  return load_file().and_then([&](const Config& config) { return dump_site(config, options); });
 }
 
 }  // namespace
 
-void register_tools_commands(CLI::App& application) {
+void register_tools_commands(CLI::App& application, const BackupDumper& dump_backup) {
   const auto verify_options = std::make_shared<VerifyOptions>();
   CLI::App& verify = add_cluster_command(
-      application, "verify", "Compare every page of all sites, online",
+      application, "verify", "Compare the pages of all sites, and check values and indexes, online",
       [verify_options](const Config& config) { return run_verify(config, *verify_options); });
   verify.add_option("--sites", verify_options->sites, "Only these sites, separated by commas (default: all)")
       ->delimiter(',');
@@ -66,14 +74,25 @@ void register_tools_commands(CLI::App& application) {
 
   CLI::App& redo = *application.add_subcommand("redo", "Inspect redo")->require_subcommand(1);
   const auto options = std::make_shared<DumpOptions>();
-  CLI::App& dump =
-      add_cluster_command(redo, "dump", "Print the retained transactions as JSON Lines, in SCN order",
-                          [options](const Config& config) { return run_dump(config, *options); });
+  CLI::App& dump = add_command_with_config_loader(
+      redo, "dump", "Print the retained transactions as JSON Lines, in SCN order",
+      [options, dump_backup](const ConfigLoader& load_file) {
+        return run_dump(load_file, dump_backup, *options);
+      });
   RedoSelection& selection = options->selection;
   dump.add_option("--site", options->site, "The site to read (default: the primary)");
+  dump.add_option("--backup", options->backup_directory, "Read this backup directory instead of a site")
+      ->type_name("DIR")
+      ->excludes("--site");
+  dump.add_option("--series", options->series_number,
+                  "Read this series of `backup --list`, even an abandoned one")
+      ->check(CLI::PositiveNumber)
+      ->needs("--backup");
   dump.add_option("--thread", options->stream_number, "Only this thread (default: all, merged)")
       ->check(CLI::Range(StreamIndex{1}, kMaxStreamCount));
   dump.add_option("--from-scn", selection.first_scn.value, "The first SCN")->check(CLI::NonNegativeNumber);
+  add_time_option(dump, "--from-time", selection.first_time,
+                  "Start at the first transaction at or after this time");
   dump.add_option("--to-scn", selection.last_scn.value, "The last SCN")->check(CLI::NonNegativeNumber);
   dump.add_option("--limit", selection.max_transaction_count, "The maximum number of transactions")
       ->check(CLI::NonNegativeNumber);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cluster/control/epoch_history.h"
 #include "commands/tools/current_record.h"
 #include "commands/tools/page_selection.h"
 #include "commands/tools/value_verifier.h"
@@ -18,9 +19,20 @@ constexpr uint64_t kMaxChunkPageCount = 4096;
 constexpr uint64_t kMinChunkPageCount = 128;
 constexpr uint64_t kMaxReportedPageCount = 100;
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kEpochAdoptionTimeout = 5s;
 
 bool is_absent(const PageDigest& digest) {
   return digest.scn == Scn{} && !digest.is_damaged && !digest.is_replaced;
+}
+
+bool is_any_site_adopting_epoch(const std::vector<SiteStorageStatus>& statuses) {
+  const std::optional<ClusterRecord> record = find_current_record(statuses);
+  return record && std::ranges::any_of(statuses, [&](const SiteStorageStatus& entry) {
+           const auto& [site, storage] = entry;
+           const Result<SiteStatus> status = decode_site_status(storage);
+           return status && !status->is_empty() && !status->is_in_epoch_of(*record) &&
+                  can_follow_unaided(*record, site, *status);
+         });
 }
 
 class PageVerifier {
@@ -29,7 +41,13 @@ class PageVerifier {
       : client_(client), timeout_(timeout), output_(output) {}
 
   Result<> select_sites(const std::vector<SiteTopology>& sites) {
-    const std::vector<SiteExtent> statuses = get_site_statuses(client_, sites);
+    std::vector<SiteStorageStatus> statuses = fetch_storage_statuses(client_, sites);
+    // A role command returns once commits succeed, which can be before an asynchronous standby has followed.
+    const auto deadline = std::chrono::steady_clock::now() + std::min(timeout_, kEpochAdoptionTimeout);
+    while (is_any_site_adopting_epoch(statuses) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kRetryInterval);
+      statuses = fetch_storage_statuses(client_, sites);
+    }
     const std::optional<ClusterRecord> record = find_current_record(statuses);
     for (const auto& [site, status] : statuses) {
       std::string reason;
@@ -71,6 +89,16 @@ class PageVerifier {
       result = select_scn(has_expired);
     }
     return report_result();
+  }
+
+  Result<> verify_tables() {
+    std::vector<std::string> sites(sites_.size());
+    std::ranges::transform(sites_, sites.begin(), &Address::site);
+    if (Result<> result = verify_values(client_, sites, timeout_, output_); !result || skipped_sites_.empty())
+      return result;
+    return make_error(ErrorCode::kUnavailable,
+                      "not every site was compared: skipped_sites={}; use --sites to compare only some",
+                      absl::StrJoin(skipped_sites_, ","));
   }
 
  private:
@@ -250,13 +278,7 @@ class PageVerifier {
                                  : fmt::format("each at one SCN from {} to {}", *first_scn_, scn_);
     output_ << fmt::format("{} pages are {} {}, {}\n", used_page_count_,
                            sites_.size() > 1 ? "identical on sites" : "intact on site", names, scns);
-    std::vector<std::string> sites(sites_.size());
-    std::ranges::transform(sites_, sites.begin(), &Address::site);
-    if (Result<> result = verify_values(client_, sites, timeout_, output_); !result || skipped_sites_.empty())
-      return result;
-    return make_error(ErrorCode::kUnavailable,
-                      "not every site was compared: skipped_sites={}; use --sites to compare only some",
-                      absl::StrJoin(skipped_sites_, ","));
+    return {};
   }
 
   BlockingClient& client_;
@@ -280,7 +302,9 @@ class PageVerifier {
 Result<> verify_pages(BlockingClient& client, const std::vector<SiteTopology>& sites, Duration timeout,
                       std::ostream& output) {
   PageVerifier verifier(client, timeout, output);
-  return verifier.select_sites(sites).and_then([&] { return verifier.compare_pages(); });
+  return verifier.select_sites(sites).and_then([&] { return verifier.compare_pages(); }).and_then([&] {
+    return verifier.verify_tables();
+  });
 }
 
 }  // namespace redoguard

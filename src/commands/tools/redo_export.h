@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <ostream>
 
-#include "platform/io/blocking_client.h"
+#include "commands/tools/redo_reader.h"
 
 namespace redoguard {
 
@@ -15,11 +15,12 @@ struct RedoSelection {
   Scn last_scn = kMaxScn;
   uint64_t max_transaction_count = std::numeric_limits<uint64_t>::max();
   bool includes_void = false;  // Also the transactions that a failover dropped.
+  std::optional<WallTime> first_time;
 };
 
-// Prints the selected part of the redo that `site` retains.
-[[nodiscard]] Result<> dump_redo(BlockingClient& client, const std::string& site,
-                                 const RedoSelection& selection, std::ostream& output);
+// Prints the selected part of the redo that `source` retains.
+[[nodiscard]] Result<> dump_redo(const RedoSource& source, const RedoSelection& selection,
+                                 std::ostream& output);
 
 // Redo of one stream that may have held dropped transactions and cannot be read.
 struct MissingRedo {
@@ -43,9 +44,12 @@ struct DroppedTail {
 
 // Writes to `file`, atomically and durably, the readable transactions of `site` that `limit` voids or that
 // follow its ends; without a limit, all. Writes nothing if there are none. Describes any missing redo in
-// `file`.missing. Fails with kConflict if `file` has other content.
+// `file`.missing. Fails with kConflict if `file` has other content, and with kUnavailable if the site record
+// does not have `record_revision` throughout. With `is_limit_adopted`, omits the redo after the ends.
 [[nodiscard]] Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
+                                                      uint64_t record_revision,
                                                       const std::optional<EpochCut>& limit,
-                                                      const std::filesystem::path& file);
+                                                      const std::filesystem::path& file,
+                                                      bool is_limit_adopted = false);
 
 }  // namespace redoguard

@@ -8,13 +8,14 @@ constexpr uint64_t kReadSize = 4 * kMebibyte;
 
 }  // namespace
 
-std::vector<SiteExtent> get_site_statuses(BlockingClient& client, const std::vector<SiteTopology>& sites) {
+std::vector<SiteStorageStatus> fetch_storage_statuses(BlockingClient& client,
+                                                      const std::vector<SiteTopology>& sites) {
   std::vector<std::future<Result<StorageStatus>>> responses;
   responses.reserve(sites.size());
   for (const SiteTopology& site : sites) {
     responses.push_back(client.start_request({site.name}, GetStorageStatus{}, kStatusTimeout));
   }
-  std::vector<SiteExtent> statuses;
+  std::vector<SiteStorageStatus> statuses;
   statuses.reserve(sites.size());
   for (size_t index = 0; index < sites.size(); ++index) {
     statuses.push_back({sites[index].name, responses[index].get()});
@@ -22,19 +23,38 @@ std::vector<SiteExtent> get_site_statuses(BlockingClient& client, const std::vec
   return statuses;
 }
 
-Result<> read_merged_redo(BlockingClient& client, const std::string& site,
-                          const ClusterConfiguration& configuration, std::vector<StreamExtent> ranges,
+Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site) {
+  Result<StorageStatus> status = client.send_request({site}, GetStorageStatus{}, kToolRequestTimeout);
+  if (!status) return tl::unexpected(status.error());
+  if (status->view.record.configuration.stream_count == 0)
+    return make_error(ErrorCode::kUnavailable, "site={} holds no database", site);
+  RedoSource source{"site=" + site, std::move(*status)};
+  source.read_frames = [&client, site](StreamIndex stream, RedoOffset offset) {
+    return client.start_request({site}, ReadFrames{stream, offset, kReadSize, FrameLayout::kWithoutValues},
+                                kToolRequestTimeout);
+  };
+  const DatabaseId database_id = source.status.view.record.configuration.database_id;
+  source.read_page = [&client, site, database_id](PageId page_id) -> std::optional<Page> {
+    const auto images = client.send_request({site}, ReadPages{{page_id}}, kToolRequestTimeout);
+    if (!images || !validate_page(images->pages.get_span(), database_id, page_id)) return {};
+    return load_unaligned<Page>(images->pages.data());
+  };
+  source.read_values = [&client, site](const ReadValues& request) {
+    return client.send_request({site, {}, Service::kPageStorage}, request, kToolRequestTimeout);
+  };
+  return source;
+}
+
+Result<> read_merged_redo(const RedoSource& source, std::vector<StreamExtent> ranges,
                           const RecordVisitor& visitor, const DamageVisitor& damage_visitor) {
   std::vector<StreamPosition> starts;
   starts.reserve(ranges.size());
   for (const StreamExtent& range : ranges) starts.push_back(range.start);
-  RedoMerger merger(configuration, starts, {});
+  RedoMerger merger(source.status.view.record.configuration, starts, {});
   // Each stream is read one range ahead, so that the merge overlaps the round trips.
   std::vector<std::future<Result<FrameRange>>> reads(ranges.size());
   const auto start_read = [&](StreamIndex stream, RedoOffset offset) {
-    if (offset >= ranges[stream].tail.offset) return;
-    reads[stream] = client.start_request(
-        {site}, ReadFrames{stream, offset, kReadSize, FrameLayout::kWithoutValues}, kToolRequestTimeout);
+    if (offset < ranges[stream].tail.offset) reads[stream] = source.read_frames(stream, offset);
   };
   for (StreamIndex stream = 0; stream < ranges.size(); ++stream) start_read(stream, starts[stream].offset);
   while (true) {
@@ -62,7 +82,7 @@ Result<> read_merged_redo(BlockingClient& client, const std::string& site,
     }
     if (!range) return tl::unexpected(range.error());
     if (range->frames.empty()) {
-      return make_error(ErrorCode::kConflict, "the thread was truncated: site={} thread={}", site,
+      return make_error(ErrorCode::kConflict, "the thread was truncated: {} thread={}", source.name,
                         *next_stream + 1);
     }
     if (Result<> result = merger.add_frames(*next_stream, range->frames); !result) return result;

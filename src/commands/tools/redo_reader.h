@@ -1,32 +1,44 @@
 #pragma once
 
 #include "cluster/apply/redo_merger.h"
-#include "common/protocol/storage_messages.h"
+#include "common/protocol/value_messages.h"
 #include "platform/io/blocking_client.h"
 
 namespace redoguard {
 
 inline constexpr Duration kToolRequestTimeout = 60s;
 
-struct SiteExtent {
+struct SiteStorageStatus {
   std::string site;
   Result<StorageStatus> storage;
 };
 
 // Asks the storage services of all sites at the same time.
-[[nodiscard]] std::vector<SiteExtent> get_site_statuses(BlockingClient& client,
-                                                        const std::vector<SiteTopology>& sites);
+[[nodiscard]] std::vector<SiteStorageStatus> fetch_storage_statuses(BlockingClient& client,
+                                                                    const std::vector<SiteTopology>& sites);
+
+// A site or a backup.
+struct RedoSource {
+  std::string name;  // For messages, such as "site=a".
+  StorageStatus status;
+  // The next frames from a boundary, in FrameLayout::kWithoutValues.
+  std::function<std::future<Result<FrameRange>>(StreamIndex, RedoOffset)> read_frames;
+  std::function<std::optional<Page>(PageId)> read_page;
+  std::function<Result<StreamBytes>(ReadValues)> read_values;
+};
+
+// `client` must outlive the result.
+[[nodiscard]] Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site);
 
 // Returns false to stop reading.
 using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
 // Receives the position of a damaged frame, at which the reading of that stream ends.
 using DamageVisitor = std::function<void(StreamIndex, const StreamPosition&)>;
 
-// Visits in SCN order the records of `site` from each range's start to at least its tail. Without
+// Visits in SCN order the records of `source` from each range's start to at least its tail. Without
 // `damage_visitor`, a damaged frame is an error.
-[[nodiscard]] Result<> read_merged_redo(BlockingClient& client, const std::string& site,
-                                        const ClusterConfiguration& configuration,
-                                        std::vector<StreamExtent> ranges, const RecordVisitor& visitor,
+[[nodiscard]] Result<> read_merged_redo(const RedoSource& source, std::vector<StreamExtent> ranges,
+                                        const RecordVisitor& visitor,
                                         const DamageVisitor& damage_visitor = {});
 
 }  // namespace redoguard

@@ -151,12 +151,14 @@ TEST_F(ToolsTest, FailsAfterSkippingASite) {
 class RedoExportTest : public ToolsTest {
  protected:
   RedoExportTest() : view(start_site("a")) {
-    sql::TableRecord record{.time_zone_name = "UTC",
-                            .statements = {"CREATE TABLE payments (id bigint PRIMARY KEY, message text)"}};
+    sql::TableRecord record{.definition = {.name = "payments",
+                                           .columns = {{"id", sql::get_type_oid(sql::TypeId::kBigint)},
+                                                       {"message", sql::get_type_oid(sql::TypeId::kText)}},
+                                           .key_columns = {0},
+                                           .key_name = "payments_pkey"}};
     commit_transaction(0, [&](TreeStore& store) {
       record.tree = store.create_tree();
-      sql::store_table_record(store, "payments", record);
-      store.bump_catalog_stamp();
+      sql::replace_table_record(store, nullptr, record);
     });
     const sql::Table table = sql::build_table(record);
     for (int64_t id = 2; id <= 5; ++id) {
@@ -195,7 +197,7 @@ class RedoExportTest : public ToolsTest {
   }
   std::vector<json> dump_transactions(const RedoSelection& selection) {
     std::stringstream lines;
-    EXPECT_TRUE(dump_redo(*client, "a", selection, lines));
+    EXPECT_TRUE(dump_redo(open_site_redo(*client, "a").value(), selection, lines));
     return parse_lines(lines);
   }
   static std::vector<int> get_scns(const std::vector<json>& transactions) {
@@ -227,7 +229,7 @@ TEST_F(RedoExportTest, SelectsStreamAndRange) {
   EXPECT_THAT(get_scns(dump_transactions({.stream = 1})), ElementsAre(3, 5));
   EXPECT_THAT(get_scns(dump_transactions({.first_scn = {2}, .last_scn = {3}})), ElementsAre(2, 3));
   EXPECT_THAT(get_scns(dump_transactions({.max_transaction_count = 1})), ElementsAre(1));
-  EXPECT_FALSE(dump_redo(*client, "a", {.stream = 2}, output));
+  EXPECT_FALSE(dump_redo(open_site_redo(*client, "a").value(), {.stream = 2}, output));
 }
 
 TEST_F(RedoExportTest, ReadsTableDefinitionsFromDataFiles) {
@@ -243,17 +245,24 @@ TEST_F(RedoExportTest, ReadsTableDefinitionsFromDataFiles) {
 TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
   // Stream 1 ends before SCN 4, so SCN 5 lacks a dependency.
   const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
-  const DroppedTail tail = export_dropped_tail(*client, "a", cut, file).value();
+  const DroppedTail tail = export_dropped_tail(*client, "a", view.record.revision, cut, file).value();
   EXPECT_EQ(tail.transaction_count, 2);
   std::ifstream input(file);
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
+}
+
+TEST_F(RedoExportTest, OmitsTheRedoAfterAnAdoptedCut) {
+  const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{2}}}};
+  ASSERT_TRUE(export_dropped_tail(*client, "a", view.record.revision, cut, file, true));
+  std::ifstream input(file);
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(3, 5));
 }
 
 TEST_F(RedoExportTest, MarksATransactionWithoutItsDependenciesAsVoid) {
   dependencies[1] = {100};
   commit_transaction(0, [](TreeStore& store) { store.bump_catalog_stamp(); });
   EXPECT_THAT(get_scns(dump_transactions({})), ElementsAre(1, 2, 3, 4, 5));
-  ASSERT_TRUE(export_dropped_tail(*client, "a", std::nullopt, file));
+  ASSERT_TRUE(export_dropped_tail(*client, "a", view.record.revision, std::nullopt, file));
   std::ifstream input(file);
   const std::vector<json> transactions = parse_lines(input);
   EXPECT_EQ(transactions.at(4)["void"], false);
@@ -262,10 +271,11 @@ TEST_F(RedoExportTest, MarksATransactionWithoutItsDependenciesAsVoid) {
 
 TEST_F(RedoExportTest, RepeatsAnExportButNeverReplacesAnotherOne) {
   const EpochCut cut{{1}, {ends[2], ends[5]}, {{Scn{2}, Scn{5}}}};
-  ASSERT_TRUE(export_dropped_tail(*client, "a", cut, file));
-  ASSERT_TRUE(export_dropped_tail(*client, "a", cut, file));
+  ASSERT_TRUE(export_dropped_tail(*client, "a", view.record.revision, cut, file));
+  ASSERT_TRUE(export_dropped_tail(*client, "a", view.record.revision, cut, file));
   const EpochCut other_cut{{1}, {ends[4], ends[5]}, {{Scn{2}, Scn{2}}}};
-  const Result<DroppedTail> other_tail = export_dropped_tail(*client, "a", other_cut, file);
+  const Result<DroppedTail> other_tail =
+      export_dropped_tail(*client, "a", view.record.revision, other_cut, file);
   ASSERT_FALSE(other_tail);
   EXPECT_EQ(other_tail.error().code, ErrorCode::kConflict);
   std::ifstream input(file);
@@ -273,7 +283,9 @@ TEST_F(RedoExportTest, RepeatsAnExportButNeverReplacesAnotherOne) {
 }
 
 TEST_F(RedoExportTest, ExportsEverythingWithoutLimit) {
-  EXPECT_EQ(export_dropped_tail(*client, "a", std::nullopt, file).value().transaction_count, 5);
+  EXPECT_EQ(
+      export_dropped_tail(*client, "a", view.record.revision, std::nullopt, file).value().transaction_count,
+      5);
 }
 
 TEST_F(RedoExportTest, ExportsReadableTransactionsAndNamesDamagedRange) {
@@ -281,16 +293,23 @@ TEST_F(RedoExportTest, ExportsReadableTransactionsAndNamesDamagedRange) {
           .seekp(static_cast<std::streamoff>(ends[2].offset.value))
       << "damage";
   const EpochCut cut{{1}, {ends[2], ends[3]}, {{Scn{2}, Scn{3}}}};
-  const DroppedTail tail = export_dropped_tail(*client, "a", cut, file).value();
+  const DroppedTail tail = export_dropped_tail(*client, "a", view.record.revision, cut, file).value();
   std::ifstream input(file);
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(5));
   EXPECT_THAT(tail.describe_missing_redo(),
               testing::ContainsRegex("thread 1 after SCN 2 .* up to SCN 4 .* damaged"));
 }
 
+TEST_F(RedoExportTest, WritesNoFileAfterTheSiteRecordHasChanged) {
+  const auto tail = export_dropped_tail(*client, "a", view.record.revision - 1, std::nullopt, file);
+  ASSERT_FALSE(tail);
+  EXPECT_EQ(tail.error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(std::filesystem::exists(file));
+}
+
 TEST_F(RedoExportTest, WritesNoFileWhenNothingIsDropped) {
   const EpochCut cut{{1}, {ends[4], ends[5]}, dependencies};
-  EXPECT_EQ(export_dropped_tail(*client, "a", cut, file).value().transaction_count, 0);
+  EXPECT_EQ(export_dropped_tail(*client, "a", view.record.revision, cut, file).value().transaction_count, 0);
   EXPECT_FALSE(std::filesystem::exists(file));
 }
 

@@ -6,8 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/redo/record_parts.h"
 #include "query/collector/reference_scan.h"
-#include "query/tree/tree_cursor.h"
 
 namespace redoguard {
 namespace {
@@ -38,11 +38,17 @@ const char* get_operation_name(RowOperation operation) {
   return "unknown";
 }
 
+// RecordAssembler removes the marker unless the first part has been recycled.
+bool lacks_parts(ByteSpan record) { return find_part_marker(take_record(record)).has_value(); }
+
 }  // namespace
 
-void TransactionFormatter::add_table(ByteSpan catalog_value) {
-  if (const Result<> result = decoder_.add_catalog_row(catalog_value); !result) {
-    spdlog::warn("skipping a table definition: {}", result.error().message);
+void TransactionFormatter::add_table(ByteSpan catalog_value, bool is_void) {
+  for (std::shared_ptr<sql::RowDecoder>* decoder : {&void_decoder_, &decoder_}) {
+    if (decoder->use_count() > 1) *decoder = std::make_shared<sql::RowDecoder>(**decoder);
+    const Result<> result = (*decoder)->add_catalog_row(catalog_value);
+    if (!result) spdlog::warn("skipping a table definition: {}", result.error().message);
+    if (!result || is_void) return;
   }
 }
 
@@ -57,38 +63,44 @@ void TransactionFormatter::load_catalog(StreamIndex stream_count, const PageRead
   };
   SnapshotPageAccess pages(fetch_pages, stream_count, 0);
   TreeStore store(pages.get_context());
-  for (TreeCursor cursor(store, kCatalogTree); cursor.advance_row();) {
-    if (const std::optional<ByteSpan> value = cursor.read_value()) add_table(*value);
-  }
+  sql::visit_table_records(store, [this](ByteSpan value) { add_table(value, false); });
 } catch (const TreeError& error) {
   spdlog::warn("the catalog in the data files is incomplete: {}", error.what());
 }
 
-Result<std::vector<RowChange>> TransactionFormatter::decode_changes(ByteSpan record) {
+Result<std::vector<RowChange>> TransactionFormatter::decode_changes(ByteSpan record, Epoch epoch,
+                                                                    bool is_void) {
+  if (std::exchange(epoch_, epoch) != epoch) void_decoder_ = decoder_;
+  if (lacks_parts(record)) return std::vector<RowChange>();
   Result<std::vector<RowChange>> changes = decode_row_changes(take_record(record));
   if (!changes) return changes;
   for (const RowChange& change : *changes) {
-    if (change.tree_stamp == kCatalogTree.stamp && change.value) add_table(*change.value);
+    if (change.tree_stamp == kCatalogTree.stamp && change.value) add_table(*change.value, is_void);
   }
   return changes;
 }
 
-Result<> TransactionFormatter::skip_transaction(const MergedRecord& record) {
-  return decode_changes(record.bytes).map([](const std::vector<RowChange>&) {});
+Result<> TransactionFormatter::skip_transaction(const MergedRecord& record, bool is_void) {
+  return decode_changes(record.bytes, record.frame->epoch, is_void).map([](const std::vector<RowChange>&) {});
 }
 
-Json TransactionFormatter::describe_change(const RowChange& change, bool is_void) {
-  const std::optional<std::string> table_name = decoder_.find_table_name(change.tree_stamp);
+Json TransactionFormatter::describe_change(const RowChange& change, const BufferedTransaction& transaction) {
+  const sql::RowDecoder& decoder = *transaction.decoder;
+  const std::optional<std::string> table_name = decoder.find_table_name(change.tree_stamp);
   Json object = {{"operation", get_operation_name(change.operation)},
                  {"table", table_name ? Json(*table_name) : Json()}};
   if (!table_name) object["tree"] = fmt::format("{:016x}", change.tree_stamp);
+  if (const std::optional<std::string> index_name = decoder.find_index_name(change.tree_stamp)) {
+    object["operation"] = fmt::format("{}_index", get_operation_name(change.operation));
+    object["index"] = *index_name;
+  }
   if (change.operation >= RowOperation::kCreateTree) return object;
   const auto read_value = [&](const ValueReference& reference) {
     std::optional<Bytes> value = take_value(reference);
-    if (!value && !is_void) ++lost_value_count_;
+    if (!value && !transaction.is_void) ++lost_value_count_;
     return value;
   };
-  if (const auto row = decoder_.decode_row(change, read_value)) {
+  if (const auto row = decoder.decode_row(change, read_value)) {
     object["key"] = describe_columns(row->key);
     if (change.value) object["values"] = describe_columns(row->values);
     if (!row->omitted_columns.empty()) object["omitted_columns"] = row->omitted_columns;
@@ -121,18 +133,19 @@ std::optional<Bytes> TransactionFormatter::take_value(const ValueReference& refe
 Result<> TransactionFormatter::write_transaction(const MergedRecord& record, bool is_void) {
   const absl::Time time = absl::FromUnixMicros(record.frame->time.time_since_epoch().count());
   BufferedTransaction& transaction = transactions_.emplace_back();
-  transaction.header =
-      fmt::format(R"({{"scn":{},"epoch":{},"thread":{},"time":"{}","void":{},"changes":[)", record.scn,
-                  record.frame->epoch, record.stream + 1,
-                  absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()), is_void);
+  transaction.header = fmt::format(R"({{"scn":{},"epoch":{},"thread":{},"time":"{}","void":{},{}"changes":[)",
+                                   record.scn, record.frame->epoch, record.stream + 1,
+                                   absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()),
+                                   is_void, lacks_parts(record.bytes) ? R"("changes_recycled":true,)" : "");
   transaction.record = record.bytes;
   transaction.is_void = is_void;
-  Result<std::vector<RowChange>> changes = decode_changes(transaction.record);
+  Result<std::vector<RowChange>> changes = decode_changes(transaction.record, record.frame->epoch, is_void);
   if (!changes) {
     transactions_.pop_back();
     return tl::unexpected(changes.error());
   }
   transaction.changes = std::move(*changes);
+  transaction.decoder = is_void ? void_decoder_ : decoder_;
   std::erase_if(transaction.changes,
                 [](const RowChange& change) { return change.tree_stamp == kCatalogTree.stamp; });
   buffered_size_ += transaction.record.size();
@@ -148,14 +161,13 @@ Result<> TransactionFormatter::flush_transactions() try {
   };
   for (const BufferedTransaction& transaction : transactions) {
     for (const RowChange& change : transaction.changes)
-      std::ignore = decoder_.decode_row(change, add_reference);
+      std::ignore = transaction.decoder->decode_row(change, add_reference);
   }
   for (const BufferedTransaction& transaction : transactions) {
     output_ << transaction.header;
     for (const char* separator = ""; const RowChange& change : transaction.changes) {
       output_ << std::exchange(separator, ",")
-              << describe_change(change, transaction.is_void)
-                     .dump(-1, ' ', false, Json::error_handler_t::replace);
+              << describe_change(change, transaction).dump(-1, ' ', false, Json::error_handler_t::replace);
     }
     output_ << "]}\n";
   }

@@ -23,7 +23,7 @@ class TransactionFormatter {
 
   // The pages need not belong to one snapshot; unreadable parts of the catalog are left out.
   void load_catalog(StreamIndex stream_count, const PageReader& read_page);
-  [[nodiscard]] Result<> skip_transaction(const MergedRecord& record);
+  [[nodiscard]] Result<> skip_transaction(const MergedRecord& record, bool is_void);
   // Transactions are buffered, so that one request reads the values of many.
   [[nodiscard]] Result<> write_transaction(const MergedRecord& record, bool is_void);
   [[nodiscard]] Result<> flush_transactions();
@@ -35,17 +35,22 @@ class TransactionFormatter {
     std::string header;  // The JSON text up to the first change.
     Bytes record;
     bool is_void = false;
-    std::vector<RowChange> changes;  // They borrow `record`.
+    std::vector<RowChange> changes;                  // They borrow `record`.
+    std::shared_ptr<const sql::RowDecoder> decoder;  // With the definitions as of this transaction.
   };
 
-  Result<std::vector<RowChange>> decode_changes(ByteSpan record);
+  Result<std::vector<RowChange>> decode_changes(ByteSpan record, Epoch epoch, bool is_void);
   std::optional<Bytes> take_value(const ValueReference& reference);
-  void add_table(ByteSpan catalog_value);
-  [[nodiscard]] nlohmann::ordered_json describe_change(const RowChange& change, bool is_void);
+  void add_table(ByteSpan catalog_value, bool is_void);
+  [[nodiscard]] nlohmann::ordered_json describe_change(const RowChange& change,
+                                                       const BufferedTransaction& transaction);
 
   ValueRequester request_values_;
   std::ostream& output_;
-  sql::RowDecoder decoder_;
+  // A void change of a table applies only to the void transactions of its epoch.
+  std::shared_ptr<sql::RowDecoder> decoder_ = std::make_shared<sql::RowDecoder>();
+  std::shared_ptr<sql::RowDecoder> void_decoder_ = decoder_;
+  std::optional<Epoch> epoch_;  // Of the last transaction.
   std::deque<BufferedTransaction> transactions_;
   uint64_t buffered_size_ = 0;
   uint64_t lost_value_count_ = 0;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "query/collector/reference_scan.h"
+#include "query/sql/index_comparison.h"
 
 namespace redoguard {
 namespace {
@@ -45,10 +46,32 @@ class ValueVerifier {
       output_ << fmt::format("{} values are intact on {} {}\n", value_count_,
                              sites_.size() > 1 ? "sites" : "site", absl::StrJoin(sites_, ", "));
     }
-    return {};
+    for (const sql::TableRecord& record : records) {
+      if (!record.definition.indexes.empty()) verify_indexes(record.definition.name);
+    }
+    if (mismatched_indexes_.empty()) return {};
+    return make_error(ErrorCode::kCorruption,
+                      "these indexes do not match their tables; drop them and create them again: {}",
+                      absl::StrJoin(mismatched_indexes_, ", "));
   }
 
  private:
+  // A table and its indexes must be read at one SCN.
+  void verify_indexes(const std::string& table_name) try {
+    scn_.reset();
+    repeat_on_snapshot([&](const RunContext& run) {
+      TreeStore store(run);
+      const std::optional<sql::TableRecord> record = sql::find_table_record(store, table_name);
+      if (!record) return;
+      const std::vector<std::string> names = sql::list_mismatched_indexes(run, sql::build_table(*record));
+      std::ranges::copy(names, std::back_inserter(mismatched_indexes_));
+      if (names.empty()) output_ << fmt::format("the indexes of table {} match its rows\n", table_name);
+    });
+  } catch (const TreeError& error) {
+    if (error.get_code() != ErrorCode::kSnapshotTooOld) throw;
+    output_ << fmt::format("skipping the indexes of table {}: {}\n", table_name, error.what());
+  }
+
   StorageStatus get_storage_status(const std::string& site) {
     return get_value_or_throw(client_.send_request({site}, GetStorageStatus{}, timeout_));
   }
@@ -78,9 +101,11 @@ class ValueVerifier {
       const bool is_new_scn = !scn_;
       try {
         if (is_new_scn) select_snapshot();
-        SnapshotPageAccess snapshot =
-            open_applier_snapshot(view_, *scn_, [this](const GetPagesAsOf& request) {
-              return client_.send_request(applier_, request, timeout_);
+        SnapshotPageAccess snapshot = open_applier_snapshot(
+            view_, *scn_,
+            [this](const GetPagesAsOf& request) { return client_.send_request(applier_, request, timeout_); },
+            [this](const ReadValues& request) {
+              return client_.send_request({applier_.site, {}, Service::kPageStorage}, request, timeout_);
             });
         return attempt(snapshot.get_context());
       } catch (const TreeError& error) {
@@ -149,6 +174,7 @@ class ValueVerifier {
   size_t chunk_row_count_ = kMaxChunkRowCount;
   uint64_t value_count_ = 0;
   std::set<std::pair<std::string, ValueReference>> damaged_values_;
+  std::vector<std::string> mismatched_indexes_;
 };
 
 }  // namespace

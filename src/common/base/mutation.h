@@ -34,6 +34,16 @@ enum class Mutation {
   kStandbyAcknowledgesAccepted,
   kDeleteWithinHorizon,
   kResetErasesValues,
+  kShipBeforeAccepted,
+  kShipEarlyToAll,
+  kShipEarlyBeforeBarrier,
+  kReplyWithoutPrimaryFlush,
+  kApplyWithoutPrimaryFlush,
+  kChangeTermWithoutDrain,
+  kStandbyAheadIsEligible,
+  kRestartWithoutTailCopy,
+  kCopyTailsInEveryMode,
+  kKeepPartialTailCopy,
 };
 
 #ifdef REDOGUARD_MUTATIONS

@@ -80,6 +80,7 @@ void Fiber::yield_to_scheduler() {
 
 bool Fiber::yield_after_time_slice() {
   if (TimePoint::clock::now() < scheduler_.slice_end_) return false;
+  ++scheduler_.expired_slice_count_;
   yield_to_scheduler();
   return true;
 }

@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "common/base/busy_poller.h"
@@ -88,6 +89,8 @@ class FiberScheduler {
   void wake_all_fibers();
   // Frees the unused stack pages of a few of the fibers that have run since their last turn.
   void trim_stacks();
+  // How often yield_after_time_slice has yielded since the last call.
+  [[nodiscard]] uint32_t take_expired_slice_count() { return std::exchange(expired_slice_count_, 0); }
 
  private:
   friend class Fiber;
@@ -108,6 +111,7 @@ class FiberScheduler {
   std::vector<std::shared_ptr<Fiber>> batch_;
   std::list<Fiber*> trim_queue_;
   TimePoint slice_end_{};
+  uint32_t expired_slice_count_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -36,7 +36,7 @@ struct ProgramPlacement {
   // It only looks up a few rows, so it needs no credit and no disk space. Any other obstacle to admission
   // refuses it at once, because the session can read a snapshot instead.
   bool is_short_read = false;
-  // No client waits for it, so it follows the routes of its tables and does not change them.
+  // It does not change the routes of its tables, because no client waits for it or it ignores them.
   bool is_background = false;
 
   // Call it in the order of the statements. `key` may be a prefix, or empty if it is unknown.
@@ -102,10 +102,17 @@ enum class CommitOutcome : uint8_t {
   kCancelled,  // Not committed: CommitRequest::cancellation was requested.
 };
 
+// Where a request has waited, as the log of its own instance saw it.
+struct RequestTimes {
+  Duration execution{};   // From its arrival until the outcome of its run.
+  Duration protection{};  // From then until its answer.
+};
+
 struct CommitResult {
   CommitOutcome outcome = CommitOutcome::kUnknown;
   Scn scn;
   Bytes output;  // For the other outcomes, the reason as text.
+  RequestTimes times;
 };
 
 using CommitCallback = std::function<void(CommitResult)>;

@@ -24,11 +24,15 @@ inline constexpr Duration kReconfigurationTime = 200ms;
 
 // Membership of a site.
 inline constexpr Duration kMembershipRenewalInterval = 50ms;
-inline constexpr Duration kMembershipLeaseDuration = 300ms;
+// The commit gap after a crash of an instance is the wait for this lease.
+inline constexpr Duration kMembershipLeaseDuration = 200ms;
 inline constexpr Duration kMembershipCheckInterval = 50ms;
 inline constexpr Duration kEvictionTimeout = 700ms;
 // A late renewal delays replies; only one that is later by this much turns new clients away.
-inline constexpr Duration kMembershipGracePeriod = 500ms;
+inline constexpr Duration kMembershipGracePeriod = 600ms;
+// A member stops renewing without answers, and an ingest stops acknowledging without renewals, after this
+// long.
+inline constexpr Duration kRenewalSilenceLimit = 300ms;
 inline constexpr Duration kDiskHangTimeout = 700ms;
 inline constexpr Duration kStorageFailureTimeout = 650ms;
 inline constexpr Duration kStorageRequestTimeout = 2s;
@@ -49,6 +53,13 @@ inline constexpr Duration kLoopCheckInterval = 100ms;
 inline constexpr Duration kLoopStallTimeout = 600ms;
 // Added to that timeout for a task that has announced work on a large buffer.
 inline constexpr Duration kBulkWorkTimePerMebibyte = 4ms;
+// One uninterruptible wait in the kernel counts as blocking only after this long.
+inline constexpr Duration kMemoryWaitTimeout = 5s;
+// When this many appliers in sequence have stalled, each within kApplierStallWindow of the previous one, the
+// cause follows the role. The next one is evicted only after a further kRepeatedStallTimeout.
+inline constexpr int kMaxApplierEvictionCount = 3;
+inline constexpr Duration kApplierStallWindow = 10s;
+inline constexpr Duration kRepeatedStallTimeout = 5s;
 inline constexpr Duration kInstanceProbeInterval = 100ms;
 inline constexpr Duration kInstanceLinkTimeout = 450ms;
 inline constexpr Duration kInstanceReconnectTimeout = 2s;
@@ -82,6 +93,7 @@ inline constexpr Duration kEvictionTime = kMembershipRenewalInterval + kMembersh
 
 // One late or lost message ends no lease and raises no alarm.
 static_assert(4 * kMembershipRenewalInterval <= kMembershipLeaseDuration);
+static_assert(kMembershipLeaseDuration <= kRenewalSilenceLimit);
 static_assert(2 * kWriteLeaseRenewalInterval + kStoreRequestTimeout < kWriteLeaseDuration);
 static_assert(kRenewalBatchDelay < kCombinedRenewalTimeout && kCombinedRenewalTimeout < kStoreRequestTimeout);
 static_assert(4 * kInstanceProbeInterval <= kInstanceLinkTimeout);

@@ -22,8 +22,9 @@ LoopMonitor::LoopMonitor(EventLoop& loop, const std::vector<MonitoredLoop>& moni
 void LoopMonitor::check_loops() {
   timer_->start_after(kLoopCheckInterval);
   std::string_view stalled_loop_name;
+  const bool has_starved_loop = std::ranges::any_of(subjects_, &Subject::is_starved);
   for (Subject& subject : subjects_) {
-    if (check_loop(subject)) stalled_loop_name = subject.monitored.name;
+    if (check_loop(subject, has_starved_loop)) stalled_loop_name = subject.monitored.name;
   }
   if (stalled_loop_name == stalled_loop_name_) return;
   if (stalled_loop_name.empty()) {
@@ -35,7 +36,7 @@ void LoopMonitor::check_loops() {
   on_change_();
 }
 
-bool LoopMonitor::check_loop(Subject& subject) {
+bool LoopMonitor::check_loop(Subject& subject, bool has_starved_loop) {
   EventLoop& monitored_loop = *subject.monitored.loop;
   const TimePoint now = loop_.get_time();
   // Read before is_probe_pending, so that a task that ends during this check keeps its allowance.
@@ -43,6 +44,7 @@ bool LoopMonitor::check_loop(Subject& subject) {
   if (!subject.is_probe_pending.exchange(true)) {
     subject.detector.record_progress(now);
     subject.cpu_time.reset();
+    subject.is_starved = false;
     monitored_loop.post_task([&subject] {
       subject.is_probe_pending = false;
       subject.monitored.loop->clear_bulk_work();
@@ -53,8 +55,9 @@ bool LoopMonitor::check_loop(Subject& subject) {
   if (cpu_time) {
     subject.detector.count_silence(now, *cpu_time - subject.cpu_time.value_or(*cpu_time));
   } else {
-    subject.detector.count_silence(now);
+    subject.detector.count_silence(now, has_starved_loop ? 0s : Duration::max());
   }
+  subject.is_starved = cpu_time && cpu_time == subject.cpu_time;
   subject.cpu_time = cpu_time;
   return subject.detector.get_silence() >=
          kLoopStallTimeout + bulk_mebibytes * failure_timing::kBulkWorkTimePerMebibyte;

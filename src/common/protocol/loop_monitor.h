@@ -8,7 +8,8 @@
 namespace redoguard {
 
 // Finds a loop of this process that is blocked, or busy with one task for too long. A loop that only waits
-// for a core has not stalled.
+// for a core or for memory has not stalled. While one does, no other counts as blocked, because it may wait
+// for a mutex that the first one holds.
 class LoopMonitor {
  public:
   // `on_change` runs on `loop` when the result of get_stalled_loop_name changes.
@@ -25,12 +26,13 @@ class LoopMonitor {
     MonitoredLoop monitored;
     FailureDetector detector;
     std::optional<Duration> cpu_time;  // At the last check, if the loop was runnable with a pending probe.
+    bool is_starved = false;           // It was so, and had got no CPU time since the check before.
     std::atomic<bool> is_probe_pending = false;
   };
 
   void check_loops();
   // Returns whether the loop has stalled.
-  bool check_loop(Subject& subject);
+  bool check_loop(Subject& subject, bool has_starved_loop);
 
   EventLoop& loop_;
   std::function<void()> on_change_;

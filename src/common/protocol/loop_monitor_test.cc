@@ -66,6 +66,16 @@ TEST_F(LoopMonitorTest, CountsOnlyTheCpuTimeOfARunnableLoop) {
   EXPECT_EQ(monitor_.get_stalled_loop_name(), "writer");
 }
 
+TEST_F(LoopMonitorTest, ExcusesABlockedLoopOnlyWhileAnotherIsStarved) {
+  ManualLoop blocked_loop;
+  const LoopMonitor monitor(process_.create_loop("monitor"), {{"apply", &blocked_loop}, {"apply-1", &loop_}},
+                            [] {});
+  run_busy_loop(10s, 0);
+  EXPECT_EQ(monitor.get_stalled_loop_name(), "");
+  run_busy_loop(1s, 2);
+  EXPECT_EQ(monitor.get_stalled_loop_name(), "apply");
+}
+
 TEST_F(LoopMonitorTest, IgnoresAPauseOfTheWholeProcess) {
   scheduler_.run_for(150ms);
   process_.pause_process();

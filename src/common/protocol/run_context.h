@@ -2,6 +2,7 @@
 
 // What the layers that know rows and SQL get for one run of a transaction, on a writer or on a snapshot.
 
+#include <any>
 #include <functional>
 #include <optional>
 
@@ -48,12 +49,14 @@ class ChangeReporter {
  public:
   virtual ~ChangeReporter() = default;
   virtual void append_annotation(ByteSpan /*bytes*/) {}
-  // True only if the run is sliced and has formatted the page. Its record then holds the whole page.
+  // True only if the run has formatted the page. Its record then holds the whole page.
   [[nodiscard]] virtual bool is_new_page(PageId /*page_id*/) const { return false; }
   // Advisory: others read this page, which the run has written, as a hint and should get its new version.
   virtual void report_changed_hint(PageId /*page_id*/) {}
-  // Advisory: the new page `sibling_id` takes over part of the accesses to `page_id`. Both have been written.
-  virtual void report_split(PageId /*page_id*/, PageId /*sibling_id*/) {}
+  // The run formats `page_id` next. Unless the run has used that page before, its committed version has no
+  // meaning and no site deletes it, so the new content may be stored before the commit, and may remain after
+  // a rollback. The first `withheld_size` bytes of the body must then be zero until the commit.
+  virtual void report_unused_page(PageId /*page_id*/, size_t /*withheld_size*/) {}
 };
 
 // How a run shares its thread and its memory with others.
@@ -80,6 +83,12 @@ class RunControl {
   // Runs `action`, possibly several times, as a transaction that commits at once and that this one depends
   // on. Returns false if that was not possible. `action` must not throw.
   virtual bool commit_separately(const Action& /*action*/) { return false; }
+
+  // What the trees remember during a sliced run. It is empty at the start of each run.
+  [[nodiscard]] std::any& get_tree_state() { return tree_state_; }
+
+ private:
+  std::any tree_state_;
 };
 
 class RowObserver {

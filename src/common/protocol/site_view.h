@@ -69,6 +69,8 @@ struct InstanceState {
   // Grows when the site adopts an epoch that does not descend from its own. Epoch numbers and cuts cannot
   // show that, because two forks may have equal ones.
   uint64_t left_fork_count = 0;
+  uint64_t stored_barrier_term =
+      0;  // The last protection term whose barrier the site's disk records as passed.
 };
 
 }  // namespace redoguard

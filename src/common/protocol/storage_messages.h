@@ -3,6 +3,7 @@
 // Requests to Service::kStorage. A response to a write means that the write is durable. Service::kPageStorage
 // also serves ReadFrames, ReadPages and WritePages, and keeps their bytes off the loop that appends.
 
+#include "common/protocol/backup_messages.h"
 #include "common/protocol/line_mask.h"
 #include "common/protocol/member_health.h"
 #include "common/protocol/site_view.h"
@@ -82,6 +83,8 @@ struct StorageStatus {
   // copy of the site's pages must not start from a lower checkpoint.
   Scn page_deletion_scn;
   bool has_seeding_peer = false;  // From the last ReleaseRedo.
+  std::vector<BackupClaim> backup_claims;
+  bool is_early_shipping_drained = false;  // See DrainEarlyShipping.
 };
 
 struct GetStorageStatus {
@@ -106,7 +109,7 @@ struct SetSiteVerification {
 };
 
 // Returns the tail after every earlier append to the stream, by any writer, has ended. From then on, appends
-// that arrive on other connections are refused.
+// that arrive on other connections are refused. While the role is kEmpty, `token` is the record's revision.
 struct OpenStream {
   static constexpr uint16_t kType = 110;
   using Response = StreamPosition;
@@ -133,6 +136,9 @@ struct FramesAccepted {
   static constexpr uint16_t kType = 115;
   StreamIndex stream = 0;
   StreamPosition end;
+  // The synchronous standby of this protection term may get the frames at once. 0 if they must be durable
+  // first.
+  uint64_t early_shipping_term = 0;
 };
 
 // Sent to a connection after it has opened a stream with reports_durable_vector, and then after each flush.
@@ -175,11 +181,14 @@ struct ReleaseRedo {
   std::vector<RedoOffset> offsets;
   Scn checkpoint_scn;  // The lowest among the other sites; 0 if one is unknown or in another epoch.
   bool has_seeding_peer = false;  // A reachable site has begun a seed and not finished it.
+  // The lowest tails of the sites that keep up. Only a shortage of disk space recycles redo after them.
+  std::vector<RedoOffset> received_offsets;
 };
 
 struct PageImages {
   SharedBytes pages;  // kPageSize bytes for each of `page_ids`, as stored; the caller validates them.
-  std::vector<PageId> page_ids;  // Those of the request, in its order, except for omitted ones.
+  std::vector<PageId> page_ids;            // Those of the request, in its order, except for omitted ones.
+  std::vector<PageRange> unchanged_pages;  // Omitted because of ReadPages::unchanged_scn.
 };
 
 struct ReadPages {
@@ -189,6 +198,8 @@ struct ReadPages {
   // An applier sends its token: storage may have restarted with an old disk while its lease still holds.
   std::optional<FencingToken> token;
   bool omits_unused_pages = false;  // The extents of idle streams can be most of a data file.
+  // With omits_unused_pages and ascending page_ids, also omits the valid pages that are not newer than this.
+  Scn unchanged_scn;
 };
 
 inline constexpr uint64_t kMaxListedPageCount = uint64_t{1} << 16;

@@ -1,20 +1,29 @@
 #pragma once
 
 // Messages of Service::kPageStorage about the files in which the applier keeps old page versions for long
-// snapshots. The files are not durable, and storage removes them when the token changes or space runs low, so
-// the applier validates what it reads. Writes and removals take effect in the order of their arrival.
+// snapshots. The files are not durable, and storage removes them when the site has no applier or space runs
+// low, so the applier validates what it reads. All but reads take effect in the order of their arrival.
 
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard {
 
-// Stores page i of `pages` in slots[i]. kDiskFull if storage has no space to spare.
+// The page had this version from `scn` until before `next_change_scn`. All zero for an unused slot.
+struct VersionRange {
+  PageId page_id;
+  Scn scn;
+  Scn next_change_scn;
+};
+
+// Stores page i of `pages`, which ranges[i] describes, in slots[i]. kDiskFull if storage has no space to
+// spare.
 struct WriteVersions {
   static constexpr uint16_t kType = 133;
   using Response = EmptyResponse;
   FencingToken token;
   uint32_t file_index = 0;
   std::vector<uint32_t> slots;
+  std::vector<VersionRange> ranges;
   SharedBytes pages;
 };
 
@@ -35,6 +44,19 @@ struct RemoveVersions {
   using Response = EmptyResponse;
   FencingToken token;
   uint32_t file_index = 0;
+};
+
+struct VersionList {
+  SharedBytes ranges;  // One VersionRange per slot.
+};
+
+// Returns what earlier appliers have stored in a file, and removes the files from `file_count` on.
+struct OpenVersions {
+  static constexpr uint16_t kType = 136;
+  using Response = VersionList;
+  FencingToken token;
+  uint32_t file_index = 0;
+  uint32_t file_count = 0;
 };
 
 }  // namespace redoguard

@@ -1,1 +1,1 @@
-redoguard_add_component(redo DEPENDS redoguard_base)
+redoguard_add_component(redo DEPENDS redoguard_base zstd)

@@ -1,15 +1,11 @@
 #include "common/redo/frame.h"
 
 #include "common/base/check.h"
-#include "common/base/checksum.h"
+#include "common/redo/frame_checksum.h"
+#include "common/redo/record_compression.h"
 
 namespace redoguard {
 namespace {
-
-uint32_t compute_frame_checksum(ByteSpan frame, const FrameHeader& header) {
-  return compute_crc32c(
-      frame.substr(0, header.get_frame_size(FrameLayout::kWithoutValues)).substr(sizeof(header.checksum)));
-}
 
 void append_values(Bytes& frame, std::span<const ByteSpan> value_blocks) {
   const size_t checksum_offset = frame.size();
@@ -26,7 +22,9 @@ const char* find_frame_defect(ByteSpan frames, DatabaseId database_id, StreamInd
   const auto header = load_unaligned<FrameHeader>(frames.data());
   if (header.get_frame_size(layout) > frames.size()) return "incomplete frame";
   if (header.checksum != compute_frame_checksum(frames, header)) return "checksum mismatch";
-  if (header.format_version != kFrameFormatVersion && (header.format_version != 1 || header.values_size != 0))
+  if (header.format_version != kFrameFormatVersion &&
+      header.format_version != kCompressedFrameFormatVersion &&
+      (header.format_version != 1 || header.values_size != 0))
     return "unsupported format version";
   if (header.database_id != database_id) return "frame of another database";
   if (header.stream != stream || header.offset != start.offset) return "frame of another thread or offset";
@@ -43,7 +41,7 @@ const char* find_frame_defect(ByteSpan frames, DatabaseId database_id, StreamInd
 StreamPosition seal_frame(Bytes& frame, FrameHeader header, const StreamPosition& start,
                           std::span<const ByteSpan> value_blocks) {
   REDOGUARD_CHECK(header.last_scn >= start.scn);
-  header.format_version = kFrameFormatVersion;
+  if (header.format_version != kCompressedFrameFormatVersion) header.format_version = kFrameFormatVersion;
   header.offset = start.offset;
   header.previous_checksum = start.checksum;
   const uint64_t records_size = frame.size() - sizeof(header);

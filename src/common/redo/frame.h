@@ -40,8 +40,8 @@ struct FrameHeader {
   WallTime time;  // The primary's clock when the frame was sealed.
   uint32_t previous_checksum;
   StreamIndex stream;
-  uint32_t records_size;
-  uint32_t values_size;  // 0 in version 1.
+  uint32_t records_size;  // As stored.
+  uint32_t values_size;   // 0 in version 1.
 
   [[nodiscard]] uint64_t get_frame_size(FrameLayout layout = FrameLayout::kStored) const {
     const uint64_t size = sizeof(FrameHeader) + records_size + (values_size > 0 ? sizeof(uint32_t) : 0);
@@ -59,13 +59,14 @@ static_assert(sizeof(FrameHeader) == 64);
 
 struct Frame {
   FrameHeader header;
-  ByteSpan records;
-  ByteSpan values;  // Empty in FrameLayout::kWithoutValues.
+  ByteSpan stored_records;  // Possibly compressed; see extract_records.
+  ByteSpan values;          // Empty in FrameLayout::kWithoutValues.
 };
 
 // `frame` holds sizeof(FrameHeader) reserved bytes and then the records. Appends `value_blocks`, without
 // gaps between them, and the padding. Completes `header` and stores it; the caller sets database_id, epoch,
-// stream, last_scn and time. The records and the values must each be smaller than 4 GiB.
+// stream, last_scn and time, and format_version after compress_records. The records and the values must each
+// be smaller than 4 GiB.
 StreamPosition seal_frame(Bytes& frame, FrameHeader header, const StreamPosition& start,
                           std::span<const ByteSpan> value_blocks = {});
 

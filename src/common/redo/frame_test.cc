@@ -89,7 +89,7 @@ TEST(FrameTest, StoresValuesAfterRecordsAndTheirChecksum) {
   const Frame parsed = take_frame(remaining);
   EXPECT_TRUE(remaining.empty());
   EXPECT_EQ(parsed.header.format_version, 2);
-  EXPECT_EQ(parsed.records, "records");
+  EXPECT_EQ(parsed.stored_records, "records");
   EXPECT_EQ(parsed.values, "123456789");
   EXPECT_EQ(stream.substr(parsed.header.get_values_offset().value, 9), "123456789");
 }
@@ -117,7 +117,7 @@ TEST(FrameTest, BothLayoutsHaveTheSameRecordsAndEnd) {
   EXPECT_FALSE(validate_frames(stored, kDatabaseId, kStream, {}, FrameLayout::kWithoutValues));
   for (const ByteSpan expected_records : {"first", "", "", "last"}) {
     const Frame frame = take_frame(frames, FrameLayout::kWithoutValues);
-    EXPECT_EQ(frame.records, expected_records);
+    EXPECT_EQ(frame.stored_records, expected_records);
     EXPECT_TRUE(frame.values.empty());
   }
 }
@@ -152,7 +152,7 @@ TEST(FrameTest, ContinuesVersion1AndRejectsUnknownVersions) {
   StreamPosition end;
   Bytes frame = make_frame("records", {1}, end);
   store_unaligned(frame.data() + 56, uint64_t{7});
-  for (const uint32_t format_version : {0, 3}) {
+  for (const uint32_t format_version : {0, 4}) {
     set_format_version(frame, format_version, 64 + 7);
     EXPECT_FALSE(validate_frames(frame, kDatabaseId, kStream, {}));
   }

@@ -104,7 +104,7 @@ class EventLoop {
   [[nodiscard]] virtual std::unique_ptr<Listener> listen_for_service(
       Service service, std::function<void(std::unique_ptr<Connection>)> on_accept) = 0;
 
-  // The CPU time that the thread has used, if it is running or waiting for a core; nothing if it is blocked.
+  // The CPU time that the thread has used, if it runs or waits for a core or for memory; nothing otherwise.
   [[nodiscard]] virtual std::optional<Duration> get_cpu_time_if_runnable() const { return std::nullopt; }
   // The current task is about to process or free `size` bytes, so it may take longer without counting as a
   // stall.

@@ -1,5 +1,7 @@
 #include "platform/config/command.h"
 
+#include <absl/time/time.h>
+
 #include "platform/config/units.h"
 
 namespace redoguard {
@@ -16,6 +18,18 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& va
   return command.add_option_function<std::string>(name, store_value, description);
 }
 
+Result<std::optional<WallTime>> parse_time(std::string_view text) {
+  for (const char* format : {"%E4Y-%m-%dT%H:%M:%E*S%Ez", "%E4Y-%m-%d %H:%M:%E*S%Ez"}) {
+    absl::Time time;
+    if (absl::ParseTime(format, std::string(text), &time, nullptr) && time != absl::InfinitePast() &&
+        time != absl::InfiniteFuture())
+      return WallTime(std::chrono::microseconds(absl::ToUnixMicros(time)));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid time \"{}\"; expected one with a UTC offset, such as 2027-01-07T11:40:02.5Z",
+                    text);
+}
+
 }  // namespace
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -29,19 +43,28 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   });
 }
 
-CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
-                              std::function<Result<>(const Config&)> action) {
+CLI::App& add_command_with_config_loader(CLI::App& parent, const std::string& name,
+                                         const std::string& description,
+                                         std::function<Result<>(const ConfigLoader&)> action) {
   auto file = std::make_shared<std::string>();
-  CLI::App& command = add_command(parent, name, description, [file, action = std::move(action)] {
+  const ConfigLoader load_file = [file] {
     if (const char* variable = std::getenv(kConfigVariable); file->empty() && variable != nullptr) {
       *file = variable;
     }
     if (file->empty()) throw CLI::RequiredError(fmt::format("--config FILE or {}", kConfigVariable));
-    return load_config(*file).and_then(action);
-  });
+    return load_config(*file);
+  };
+  CLI::App& command = add_command(parent, name, description, std::bind_front(std::move(action), load_file));
   command.add_option("--config", *file, fmt::format("Configuration file; default ${}", kConfigVariable))
       ->type_name("FILE");
   return command;
+}
+
+CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
+                              std::function<Result<>(const Config&)> action) {
+  return add_command_with_config_loader(
+      parent, name, description,
+      [action = std::move(action)](const ConfigLoader& load_file) { return load_file().and_then(action); });
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
@@ -60,6 +83,11 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   CLI::Option* option = add_parsed_option(command, name, value, description, parse_size);
   if (value > 0) option->default_str(format_exact_size(value));
   return option->type_name("SIZE");
+}
+
+CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::optional<WallTime>& value,
+                             const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_time)->type_name("TIME");
 }
 
 }  // namespace redoguard

@@ -18,11 +18,19 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 // Also takes --config or REDOGUARD_CONFIG, and loads that file.
 CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
                               std::function<Result<>(const Config&)> action);
+// For a command that needs that file only with some of its options.
+using ConfigLoader = std::function<Result<Config>()>;
+CLI::App& add_command_with_config_loader(CLI::App& parent, const std::string& name,
+                                         const std::string& description,
+                                         std::function<Result<>(const ConfigLoader&)> action);
 
 // `value` must outlive `command`, and holds the default. See config/units.h for the syntax.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
                                  const std::string& description);
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value,
+                             const std::string& description);
+// Takes RFC 3339, or PostgreSQL's form with a space; both need the UTC offset.
+CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::optional<WallTime>& value,
                              const std::string& description);
 
 }  // namespace redoguard

@@ -92,6 +92,7 @@ struct CredentialFiles {
 struct Config {
   std::filesystem::path file;  // Absolute, like all other paths.
   CredentialFiles credentials;
+  std::vector<std::string> certificate_names;  // In addition to the configured hosts.
   std::vector<SiteConfig> sites;               // Ascending by name.
   std::vector<EtcdMemberConfig> etcd_members;  // The members of `sites`, in that order, then the witnesses.
   std::vector<RouteConfig> routes;
@@ -113,6 +114,7 @@ struct Config {
   bool client_tls = true;  // Without it only loopback clients can connect.
   bool tls_on_loopback = false;
   std::string log_level = "info";
+  Duration slow_transaction_threshold = 1s;
 
   [[nodiscard]] Result<const SiteConfig*> find_site(std::string_view name) const;
   [[nodiscard]] Result<const InstanceConfig*> find_instance(const ProcessName& process) const;

@@ -13,6 +13,8 @@ namespace {
 constexpr const char* kNamePattern = "[a-z][a-z0-9_-]{0,31}";
 constexpr const char* kNameExpectation =
     "a name of up to 32 lowercase letters, digits, - and _ that starts with a letter";
+constexpr const char* kHostPattern =
+    R"((?!0\.0\.0\.0$|::$)([A-Za-z0-9][A-Za-z0-9._-]*|([0-9A-Fa-f]*:){2,}[0-9A-Fa-f.]*))";
 constexpr size_t kMaxSiteCount = 8;
 constexpr size_t kMaxReportedErrorCount = 10;
 
@@ -44,6 +46,8 @@ class ConfigParser {
     std::filesystem::path credentials_directory = config_.file.parent_path() / "credentials";
     root.read_path("credentials_directory", credentials_directory);
     config_.credentials = make_credential_files(credentials_directory);
+    root.read_strings("certificate_names", config_.certificate_names, kHostPattern,
+                      "a host name or IP address, without a port");
     root.read_string("database_name", config_.database_name, kNamePattern, kNameExpectation);
     root.read_boolean("automatic_failover", config_.automatic_failover);
     root.read_boolean("assisted_shipping", config_.assisted_shipping);
@@ -57,6 +61,7 @@ class ConfigParser {
     root.read_integer("max_connections", config_.max_connections, 1, 100000);
     root.read_boolean("client_tls", config_.client_tls);
     root.read_boolean("tls_on_loopback", config_.tls_on_loopback);
+    root.read_duration("slow_transaction_threshold", config_.slow_transaction_threshold, 1ms);
     root.read_string("log_level", config_.log_level, "debug|info|warning|error",
                      "debug, info, warning or error");
   }
@@ -166,8 +171,7 @@ class ConfigParser {
   }
 
   static void read_host(TableReader& reader, const std::string& key, std::string& host) {
-    reader.read_string(key, host,
-                       R"((?!0\.0\.0\.0$|::$)([A-Za-z0-9][A-Za-z0-9._-]*|([0-9A-Fa-f]*:){2,}[0-9A-Fa-f.]*))",
+    reader.read_string(key, host, kHostPattern,
                        "the host name or IP address at which other machines reach this one, without a port");
   }
 

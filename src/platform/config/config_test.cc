@@ -50,6 +50,16 @@ TEST(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(parse_config(text, kFile).value().initial_primary, "a");
 }
 
+TEST(ConfigTest, CertificateNamesAreAnArrayOfHosts) {
+  const auto get_names_error = [](const std::string& value) {
+    return get_error("cache_size", ("certificate_names = " + value + "\ncache_size").c_str());
+  };
+  EXPECT_EQ(get_names_error(R"(["db.example", "10.0.0.1", "fd00::2"])"), "accepted");
+  EXPECT_THAT(get_names_error(R"("db.example")"), HasSubstr("expected an array"));
+  for (const std::string element : {R"("db:5432")", R"("a,DNS:b")", R"("")", "1"})
+    EXPECT_THAT(get_names_error("[" + element + "]"), HasSubstr("element " + element + ": expected a host"));
+}
+
 TEST(ConfigTest, PrefersTheRouteOfAnInstance) {
   const Config config = parse_config(kValidText, kFile).value();
   const ProcessName target{"b", InstanceId{1}};

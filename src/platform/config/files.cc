@@ -1,12 +1,12 @@
 #include "platform/config/files.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <array>
 
 #include "common/base/bytes.h"
+#include "common/fiber/owned_descriptor.h"
 
 namespace redoguard {
 namespace {
@@ -20,28 +20,26 @@ tl::unexpected<Error> make_file_error(std::string_view operation, const std::fil
 }
 
 Result<> write_and_sync(const std::filesystem::path& file, int flags, std::string_view content) {
-  const int descriptor = ::open(file.c_str(), flags | O_CLOEXEC, 0600);
-  if (descriptor < 0) return make_file_error("open", file);
-  const absl::Cleanup close_file = [descriptor] { ::close(descriptor); };
+  const OwnedDescriptor descriptor(::open(file.c_str(), flags | O_CLOEXEC, 0600));
+  if (!descriptor.is_open()) return make_file_error("open", file);
   while (!content.empty()) {
-    const ssize_t written_size = ::write(descriptor, content.data(), content.size());
+    const ssize_t written_size = ::write(descriptor.get_number(), content.data(), content.size());
     if (written_size < 0) return make_file_error("write", file);
     content.remove_prefix(written_size);
   }
-  if (::fsync(descriptor) != 0) return make_file_error("fsync", file);
+  if (::fsync(descriptor.get_number()) != 0) return make_file_error("fsync", file);
   return {};
 }
 
 }  // namespace
 
 Result<std::string> read_small_file(const std::filesystem::path& file) {
-  const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("open", file);
-  const absl::Cleanup close_file = [descriptor] { ::close(descriptor); };
+  const OwnedDescriptor descriptor(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_file_error("open", file);
   std::string content;
   std::array<char, 16 * kKibibyte> buffer;
   while (content.size() <= kMaxFileSize) {
-    const ssize_t read_size = ::read(descriptor, buffer.data(), buffer.size());
+    const ssize_t read_size = ::read(descriptor.get_number(), buffer.data(), buffer.size());
     if (read_size < 0) return make_file_error("read", file);
     if (read_size == 0) return content;
     content.append(buffer.data(), read_size);
@@ -68,8 +66,10 @@ Result<> write_private_file(const std::filesystem::path& file, std::string_view 
     return result;
   }
   if (::rename(temporary_file.c_str(), file.c_str()) != 0) return make_file_error("replace", file);
-  return write_and_sync(std::filesystem::absolute(file).parent_path(), O_RDONLY | O_DIRECTORY, {});
+  return sync_path(std::filesystem::absolute(file).parent_path());
 }
+
+Result<> sync_path(const std::filesystem::path& path) { return write_and_sync(path, O_RDONLY, {}); }
 
 Result<> create_private_directory(const std::filesystem::path& directory) {
   std::error_code error;

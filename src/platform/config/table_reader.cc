@@ -21,6 +21,11 @@ std::string format_node(const toml::node& node) {
   return stream.str();
 }
 
+bool is_matching_string(const toml::node& node, const char* pattern) {
+  const auto text = node.value_exact<std::string>();
+  return text && text->size() <= kMaxStringSize && std::regex_match(*text, std::regex(pattern));
+}
+
 }  // namespace
 
 TableReader::~TableReader() {
@@ -49,11 +54,20 @@ void TableReader::read_string(const std::string& key, std::string& value, const 
                               std::string_view expectation) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;
-  const auto text = node->value_exact<std::string>();
-  if (!text || text->size() > kMaxStringSize || !std::regex_match(*text, std::regex(pattern))) {
-    return reject_value(key, fmt::format("expected {}", expectation));
+  if (!is_matching_string(*node, pattern)) return reject_value(key, fmt::format("expected {}", expectation));
+  value = node->as_string()->get();
+}
+
+void TableReader::read_strings(const std::string& key, std::vector<std::string>& values, const char* pattern,
+                               std::string_view expectation) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  if (!node->is_array()) return reject_value(key, "expected an array of strings");
+  for (const toml::node& element : *node->as_array()) {
+    if (!is_matching_string(element, pattern))
+      return reject_value(key, fmt::format("element {}: expected {}", format_node(element), expectation));
+    values.push_back(element.as_string()->get());
   }
-  value = *text;
 }
 
 void TableReader::read_path(const std::string& key, std::filesystem::path& value) {

@@ -33,6 +33,9 @@ class TableReader {
   // The string must match the regular expression `pattern`, which `expectation` describes.
   void read_string(const std::string& key, std::string& value, const char* pattern,
                    std::string_view expectation);
+  // Like read_string, for each element of an array.
+  void read_strings(const std::string& key, std::vector<std::string>& values, const char* pattern,
+                    std::string_view expectation);
   void read_path(const std::string& key, std::filesystem::path& value);
   void read_size(const std::string& key, uint64_t& value, uint64_t minimum);
   void read_duration(const std::string& key, Duration& value, Duration minimum);

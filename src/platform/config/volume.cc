@@ -44,6 +44,25 @@ std::vector<path> list_mount_points(const path& table_file, const path& director
 // A record of another data_directory does not apply.
 std::string get_record_prefix(const VolumeFiles& files) { return files.data_directory.string() + "\n"; }
 
+std::optional<path> read_mount_point(const VolumeFiles& files, const path& record_file) {
+  const std::string record = read_small_file(record_file).value_or("");
+  const std::string prefix = get_record_prefix(files);
+  if (!record.starts_with(prefix + "/")) return std::nullopt;
+  const std::string line = record.substr(prefix.size());
+  return line.substr(0, line.find('\n'));
+}
+
+Result<> write_mount_point(const VolumeFiles& files, const path& record_file, const path& mount_point) {
+  if (read_mount_point(files, record_file) == mount_point) return {};
+  return write_private_file(record_file, get_record_prefix(files) + mount_point.string() + "\n");
+}
+
+path find_current_mount_point(const VolumeFiles& files) {
+  const std::vector<path> mount_points =
+      list_mount_points(files.current_mounts, resolve_links(files.data_directory));
+  return mount_points.empty() ? path("/") : mount_points.back();
+}
+
 Result<> check_mounted(const VolumeFiles& files, const path& mount_point, const path& source_file) {
   if (std::ranges::count(list_mount_points(files.current_mounts, mount_point), mount_point) != 0) return {};
   return make_error(
@@ -55,15 +74,16 @@ Result<> check_mounted(const VolumeFiles& files, const path& mount_point, const 
 
 }  // namespace
 
+VolumeFiles make_volume_files(const Config& config, const SiteConfig& site) {
+  return {site.storage.data_directory, config.credentials.directory / (site.name + ".volume")};
+}
+
 Result<> check_volume(const VolumeFiles& files) {
   for (const path& mount_point : list_mount_points(files.configured_mounts, files.data_directory)) {
     if (Result<> result = check_mounted(files, mount_point, files.configured_mounts); !result) return result;
   }
-  const std::string record = read_small_file(files.record_file).value_or("");
-  const std::string prefix = get_record_prefix(files);
-  if (!record.starts_with(prefix + "/")) return {};
-  const std::string line = record.substr(prefix.size());
-  return check_mounted(files, line.substr(0, line.find('\n')), files.record_file);
+  const std::optional<path> mount_point = read_mount_point(files, files.record_file);
+  return mount_point ? check_mounted(files, *mount_point, files.record_file) : Result<>();
 }
 
 void wait_for_volume(const VolumeFiles& files) {
@@ -74,16 +94,45 @@ void wait_for_volume(const VolumeFiles& files) {
 }
 
 Result<> record_volume(const VolumeFiles& files) {
-  const std::vector<path> mount_points =
-      list_mount_points(files.current_mounts, resolve_links(files.data_directory));
-  if (mount_points.empty() ||
+  const path mount_point = find_current_mount_point(files);
+  if (mount_point == "/" ||
       std::ranges::count(list_mount_points(files.current_mounts, files.record_file.parent_path()),
-                         mount_points.back()) != 0) {
+                         mount_point) != 0) {
     return {};
   }
-  const std::string record = get_record_prefix(files) + mount_points.back().string() + "\n";
-  if (read_small_file(files.record_file).value_or("") == record) return {};
-  return write_private_file(files.record_file, record);
+  return write_mount_point(files, files.record_file, mount_point);
+}
+
+bool has_database_files(const path& data_directory) {
+  std::error_code error;
+  return std::ranges::any_of(std::filesystem::directory_iterator(data_directory, error),
+                             [](const auto& entry) {
+                               const std::string name = entry.path().filename();
+                               return name.starts_with("redo-") || name.starts_with("data-");
+                             });
+}
+
+Result<> record_database(const VolumeFiles& files) {
+  return write_mount_point(files, files.get_database_record_file(), find_current_mount_point(files));
+}
+
+Result<> check_hidden_database(const VolumeFiles& files) {
+  const path record_file = files.get_database_record_file();
+  const std::optional<path> database_mount_point = read_mount_point(files, record_file);
+  if (!database_mount_point || has_database_files(files.data_directory)) return {};
+  const path mount_point = find_current_mount_point(files);
+  if (mount_point != *database_mount_point &&
+      mount_point.string().starts_with((*database_mount_point / "").string())) {
+    return make_error(
+        ErrorCode::kConflict,
+        "data_directory={} held a database before mount_point={} was mounted over it; unmount that "
+        "volume and move the files to it, or delete file={} if the database is no longer needed",
+        files.data_directory.string(), mount_point.string(), record_file.string());
+  }
+  // A record that remains can only cause a needless refusal.
+  std::error_code error;
+  std::filesystem::remove(record_file, error);
+  return {};
 }
 
 }  // namespace redoguard

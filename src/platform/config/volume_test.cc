@@ -47,6 +47,25 @@ TEST_F(VolumeTest, RequiresMountOfPreviousStartForSameDirectory) {
   EXPECT_TRUE(check_volume(files));
 }
 
+TEST_F(VolumeTest, RefusesAnEmptyVolumeThatHidesADatabase) {
+  const path redo_file = files.data_directory / "redo-000000";
+  ASSERT_TRUE(record_database(files));
+  write_table(files.current_mounts, directory / "volume");
+  EXPECT_FALSE(check_hidden_database(files));
+  std::ofstream(redo_file) << "moved to the volume";
+  EXPECT_TRUE(check_hidden_database(files));
+  ASSERT_TRUE(record_database(files));
+  std::filesystem::remove(redo_file);
+  EXPECT_TRUE(check_hidden_database(files));
+}
+
+TEST_F(VolumeTest, AcceptsAVolumeOverADirectoryThatWasEmptyAtTheLastStart) {
+  ASSERT_TRUE(record_database(files));
+  EXPECT_TRUE(check_hidden_database(files));
+  write_table(files.current_mounts, directory / "volume");
+  EXPECT_TRUE(check_hidden_database(files));
+}
+
 TEST_F(VolumeTest, WritesNoRecordOnTheVolumeItself) {
   write_table(files.current_mounts, directory);
   ASSERT_TRUE(record_volume(files));

@@ -156,8 +156,8 @@ TEST(RingTest, KeepsDirectoryLockedAfterItsDescriptorIsClosed) {
   auto ring = Ring::create_ring(*directory, {});
   if (!ring) GTEST_SKIP() << ring.error().message;
   // Drops the descriptor's reference to the lock, as the end of a process does.
-  const FileDescriptor unlocked(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  ASSERT_GE(dup2(unlocked.get_value(), directory->get_lock_descriptor()), 0);
+  const OwnedDescriptor unlocked(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_GE(dup2(unlocked.get_number(), directory->get_lock_descriptor()), 0);
   EXPECT_FALSE(Directory::open_directory(path));
   ring->reset();
   EXPECT_TRUE(Directory::open_directory(path));

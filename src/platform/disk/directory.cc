@@ -37,10 +37,6 @@ int allocate_file(int descriptor, off_t size) {
 
 using enum DiskOperation;
 
-FileDescriptor::~FileDescriptor() {
-  if (value_ >= 0) close(value_);
-}
-
 Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesystem::path& path) {
   std::error_code error;
   if (std::filesystem::create_directories(path, error)) {
@@ -60,8 +56,8 @@ Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesyst
     std::this_thread::sleep_for(kLockRetryInterval);
   }
   // The directory's own name, and names that a killed process created, may not be durable yet.
-  const FileDescriptor parent(openat(descriptor, "..", kDirectoryFlags));
-  if ((parent.get_value() >= 0 && fsync(parent.get_value()) != 0) || fsync(descriptor) != 0) {
+  const OwnedDescriptor parent(openat(descriptor, "..", kDirectoryFlags));
+  if ((parent.get_number() >= 0 && fsync(parent.get_number()) != 0) || fsync(descriptor) != 0) {
     return directory->make_system_error("fsync", ".", errno);
   }
   return directory;
@@ -78,16 +74,16 @@ tl::unexpected<Error> Directory::make_system_error(const char* call, const std::
                     std::system_category().message(error_number));
 }
 
-Result<std::shared_ptr<FileDescriptor>> Directory::open_file(const std::string& name) {
+Result<std::shared_ptr<OwnedDescriptor>> Directory::open_file(const std::string& name) {
   const std::lock_guard lock(mutex_);
   if (const auto file = open_files_.find(name); file != open_files_.end()) return file->second;
-  int descriptor = openat(descriptor_.get_value(), name.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
+  int descriptor = openat(descriptor_.get_number(), name.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
   if (descriptor < 0 && errno == EINVAL) {
-    descriptor = openat(descriptor_.get_value(), name.c_str(), O_RDWR | O_CLOEXEC);
+    descriptor = openat(descriptor_.get_number(), name.c_str(), O_RDWR | O_CLOEXEC);
   }
   if (descriptor < 0) return make_system_error("open", name, errno);
   if (open_files_.size() >= kMaxOpenFileCount) open_files_.erase(open_files_.begin());
-  return open_files_[name] = std::make_shared<FileDescriptor>(descriptor);
+  return open_files_[name] = std::make_shared<OwnedDescriptor>(descriptor);
 }
 
 Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char* read_buffer) {
@@ -107,7 +103,7 @@ Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char
     case kGetFreeSize: {
       if (Result<> result = check_path(); !result) return tl::unexpected(result.error());
       struct statvfs statistics {};
-      if (fstatvfs(descriptor_.get_value(), &statistics) != 0)
+      if (fstatvfs(descriptor_.get_number(), &statistics) != 0)
         return make_system_error("statvfs", ".", errno);
       return DiskResponse{.free_size = statistics.f_bavail * statistics.f_frsize};
     }
@@ -119,7 +115,7 @@ Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char
 Result<> Directory::check_path() const {
   struct stat opened {};
   struct stat current {};
-  if (fstat(descriptor_.get_value(), &opened) != 0 || stat(path_.c_str(), &current) != 0) {
+  if (fstat(descriptor_.get_number(), &opened) != 0 || stat(path_.c_str(), &current) != 0) {
     return make_system_error("stat", ".", errno);
   }
   if (opened.st_dev == current.st_dev && opened.st_ino == current.st_ino) return {};
@@ -132,7 +128,7 @@ Result<> Directory::check_path() const {
 Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char* read_buffer) {
   const auto file = open_file(request.file_name);
   if (!file) return tl::unexpected(file.error());
-  const int descriptor = (*file)->get_value();
+  const int descriptor = (*file)->get_number();
   if (request.operation == kSync) {
     if (fdatasync(descriptor) != 0) return make_system_error("fsync", request.file_name, errno);
     return {};
@@ -158,30 +154,30 @@ Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char*
 
 Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
   const std::string& name = request.file_name;
-  const bool is_new = faccessat(descriptor_.get_value(), name.c_str(), F_OK, 0) != 0;
-  const FileDescriptor file(
-      openat(descriptor_.get_value(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (file.get_value() < 0) return make_system_error("create", name, errno);
+  const bool is_new = faccessat(descriptor_.get_number(), name.c_str(), F_OK, 0) != 0;
+  const OwnedDescriptor file(
+      openat(descriptor_.get_number(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (file.get_number() < 0) return make_system_error("create", name, errno);
   if (is_new) {
     if (Result<DiskResponse> result = sync_directory(); !result) return result;
   }
   if (request.operation != kResize) {
     const auto end = static_cast<off_t>(request.offset + request.size);
     const int error_number = request.operation == kAllocate
-                                 ? allocate_file(file.get_value(), end)
-                                 : allocate_range(file.get_value(), static_cast<off_t>(request.offset), end);
+                                 ? allocate_file(file.get_number(), end)
+                                 : allocate_range(file.get_number(), static_cast<off_t>(request.offset), end);
     if (error_number != 0) return make_system_error("fallocate", name, error_number);
-  } else if (ftruncate(file.get_value(), request.size) != 0) {
+  } else if (ftruncate(file.get_number(), request.size) != 0) {
     return make_system_error("truncate", name, errno);
   }
-  if (fsync(file.get_value()) != 0) return make_system_error("fsync", name, errno);
+  if (fsync(file.get_number()) != 0) return make_system_error("fsync", name, errno);
   return {};
 }
 
 Result<DiskResponse> Directory::deallocate_range(const DiskRequest& request) {
   const auto file = open_file(request.file_name);
   if (!file) return tl::unexpected(file.error());
-  const int descriptor = (*file)->get_value();
+  const int descriptor = (*file)->get_number();
   while (fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(request.offset),
                    static_cast<off_t>(request.size)) != 0) {
     if (errno != EINTR) return make_system_error("hole punching", request.file_name, errno);
@@ -193,7 +189,7 @@ Result<DiskResponse> Directory::deallocate_range(const DiskRequest& request) {
 Result<DiskResponse> Directory::list_data_ranges(const DiskRequest& request) {
   const auto file = open_file(request.file_name);
   if (!file) return tl::unexpected(file.error());
-  const int descriptor = (*file)->get_value();
+  const int descriptor = (*file)->get_number();
   const auto limit = static_cast<off_t>(request.offset + request.size);
   DiskResponse response;
   for (auto offset = static_cast<off_t>(request.offset); offset < limit;) {
@@ -207,7 +203,7 @@ Result<DiskResponse> Directory::list_data_ranges(const DiskRequest& request) {
 }
 
 Result<DiskResponse> Directory::remove_file(const std::string& name) {
-  if (unlinkat(descriptor_.get_value(), name.c_str(), 0) != 0)
+  if (unlinkat(descriptor_.get_number(), name.c_str(), 0) != 0)
     return make_system_error("unlink", name, errno);
   std::unique_lock lock(mutex_);
   // Closing a removed file frees its blocks, which is too slow to do under the lock.
@@ -217,7 +213,7 @@ Result<DiskResponse> Directory::remove_file(const std::string& name) {
 }
 
 Result<DiskResponse> Directory::sync_directory() const {
-  if (fsync(descriptor_.get_value()) != 0) return make_system_error("fsync", ".", errno);
+  if (fsync(descriptor_.get_number()) != 0) return make_system_error("fsync", ".", errno);
   return {};
 }
 

@@ -5,21 +5,10 @@
 #include <filesystem>
 #include <mutex>
 
+#include "common/fiber/owned_descriptor.h"
 #include "common/runtime/disk.h"
 
 namespace redoguard {
-
-class FileDescriptor {
- public:
-  explicit FileDescriptor(int value) : value_(value) {}
-  ~FileDescriptor();
-  FileDescriptor(const FileDescriptor&) = delete;
-  FileDescriptor& operator=(const FileDescriptor&) = delete;
-  [[nodiscard]] int get_value() const { return value_; }
-
- private:
-  int value_;
-};
 
 // A locked storage directory, and the disk operations as blocking system calls. Thread-safe.
 class Directory {
@@ -29,9 +18,9 @@ class Directory {
   Directory(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
 
   // The lock lasts as long as any reference to this open file.
-  [[nodiscard]] int get_lock_descriptor() const { return descriptor_.get_value(); }
+  [[nodiscard]] int get_lock_descriptor() const { return descriptor_.get_number(); }
   // Opens for direct I/O, where the file system supports it.
-  [[nodiscard]] Result<std::shared_ptr<FileDescriptor>> open_file(const std::string& name);
+  [[nodiscard]] Result<std::shared_ptr<OwnedDescriptor>> open_file(const std::string& name);
   // `read_buffer` receives the bytes of kRead.
   [[nodiscard]] Result<DiskResponse> execute_request(const DiskRequest& request, char* read_buffer);
   [[nodiscard]] tl::unexpected<Error> make_system_error(const char* call, const std::string& name,
@@ -49,9 +38,9 @@ class Directory {
   Result<DiskResponse> sync_directory() const;
 
   const std::filesystem::path path_;
-  const FileDescriptor descriptor_;
+  const OwnedDescriptor descriptor_;
   std::mutex mutex_;
-  absl::flat_hash_map<std::string, std::shared_ptr<FileDescriptor>> open_files_;
+  absl::flat_hash_map<std::string, std::shared_ptr<OwnedDescriptor>> open_files_;
 };
 
 }  // namespace redoguard

@@ -112,7 +112,7 @@ unsigned GroupWriter::start_writes(Jobs jobs) {
     }
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     REDOGUARD_CHECK(entry != nullptr, "started_count={}", started_count);
-    io_uring_prep_writev(entry, (*file)->get_value(), write->buffers.data(), write->buffers.size(),
+    io_uring_prep_writev(entry, (*file)->get_number(), write->buffers.data(), write->buffers.size(),
                          first.offset);
     io_uring_sqe_set_data(entry, write.release());
     ++started_count;
@@ -136,7 +136,7 @@ void GroupWriter::flush_writes(Jobs jobs) {
   while (!jobs.empty()) {
     const DiskJob& first = *jobs.front();
     Result<DiskResponse> response;
-    if (fdatasync(first.file->get_value()) != 0) {
+    if (fdatasync(first.file->get_number()) != 0) {
       response = directory_.make_system_error("fsync", first.request.file_name, errno);
     }
     // One task runs all callbacks, so the loop wakes once and sends its responses together.

@@ -39,7 +39,7 @@ Ring::Ring(Directory& directory, DiskJobHandler run_blocking)
 
 Result<std::unique_ptr<Ring>> Ring::create_ring(Directory& directory, DiskJobHandler run_blocking) {
   auto ring = std::make_unique<Ring>(directory, std::move(run_blocking));
-  REDOGUARD_CHECK(ring->wakeup_.get_value() >= 0, "eventfd failed: errno={}", errno);
+  REDOGUARD_CHECK(ring->wakeup_.get_number() >= 0, "eventfd failed: errno={}", errno);
   if (Result<> result = initialize_ring(ring->ring_, directory); !result)
     return tl::unexpected(result.error());
   ring->thread_ = std::thread(&Ring::run_thread, ring.get());
@@ -52,7 +52,7 @@ Ring::~Ring() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  eventfd_write(wakeup_.get_value(), 1);
+  eventfd_write(wakeup_.get_number(), 1);
   thread_.join();
   io_uring_queue_exit(&ring_);
 }
@@ -62,7 +62,7 @@ void Ring::submit_job(std::unique_ptr<DiskJob> job) {
   queued_jobs_.push_back(std::move(job));
   const bool is_first = queued_jobs_.size() == 1;
   lock.unlock();
-  if (is_first) eventfd_write(wakeup_.get_value(), 1);
+  if (is_first) eventfd_write(wakeup_.get_number(), 1);
 }
 
 io_uring_sqe* Ring::get_submission_entry() {
@@ -78,9 +78,9 @@ void Ring::run_thread() {
   for (bool is_woken = true; !is_stopping || in_flight_count_ != 0;) {
     if (std::exchange(is_woken, false)) {
       eventfd_t wakeup_count = 0;
-      eventfd_read(wakeup_.get_value(), &wakeup_count);
+      eventfd_read(wakeup_.get_number(), &wakeup_count);
       io_uring_sqe* entry = get_submission_entry();
-      io_uring_prep_poll_add(entry, wakeup_.get_value(), POLLIN);
+      io_uring_prep_poll_add(entry, wakeup_.get_number(), POLLIN);
       io_uring_sqe_set_data(entry, nullptr);
       const std::lock_guard lock(mutex_);
       std::ranges::move(queued_jobs_, std::back_inserter(jobs));
@@ -109,7 +109,7 @@ void Ring::start_job(std::unique_ptr<DiskJob> job) {
   auto file = directory_.open_file(request.file_name);
   if (!file) return job->complete_job(tl::unexpected(file.error()));
   job->file = std::move(*file);
-  const int descriptor = job->file->get_value();
+  const int descriptor = job->file->get_number();
   io_uring_sqe* entry = get_submission_entry();
   if (request.operation == kSync) {
     io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);

@@ -13,7 +13,7 @@ struct DiskJob {
   DiskRequest request;
   DiskCallback callback;
   std::shared_ptr<char> read_buffer;
-  std::shared_ptr<FileDescriptor> file;
+  std::shared_ptr<OwnedDescriptor> file;
 
   // Posts the callback to the loop.
   void complete_job(Result<DiskResponse> response);
@@ -49,7 +49,7 @@ class Ring {
 
   Directory& directory_;
   DiskJobHandler run_blocking_;
-  FileDescriptor wakeup_;
+  OwnedDescriptor wakeup_;
   io_uring ring_{};
   size_t in_flight_count_ = 0;
   std::thread thread_;

@@ -43,6 +43,7 @@ std::string format_alternative_names(const Config& config) {
     for (const InstanceConfig& instance : site.instances) hosts.insert(instance.host);
   }
   for (const EtcdMemberConfig& member : config.etcd_members) hosts.insert({member.host, member.peer_host});
+  hosts.insert(config.certificate_names.begin(), config.certificate_names.end());
   for (const RouteConfig& route : config.routes) hosts.insert(route.host);
   return absl::StrJoin(hosts, ",", [](std::string* output, const std::string& host) {
     std::error_code error;

@@ -1,11 +1,14 @@
 #include "platform/io/io_runtime.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/wait.h>
 
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <future>
 
+#include "common/protocol/failure_timing.h"
 #include "platform/config/files.h"
 #include "platform/io/credentials.h"
 #include "platform/io/handshake.h"
@@ -216,9 +219,9 @@ TEST_F(AuthenticationTest, RefusesPlaintextAndForeignCertificatesWhereTlsIsRequi
   EXPECT_TRUE(is_accepted(config));
   EXPECT_FALSE(is_accepted(plaintext_config));
   const CredentialFiles& foreign = other_cluster_.get_config().credentials;
-  Config distrusting_config = config;
-  distrusting_config.credentials.authority_certificate = foreign.authority_certificate;
-  EXPECT_FALSE(is_accepted(distrusting_config));
+  Config foreign_authority_config = config;
+  foreign_authority_config.credentials.authority_certificate = foreign.authority_certificate;
+  EXPECT_FALSE(is_accepted(foreign_authority_config));
   config.credentials.certificate = foreign.certificate;
   config.credentials.key = foreign.key;
   EXPECT_FALSE(is_accepted(config));
@@ -270,6 +273,36 @@ TEST(CredentialsTest, ArePrivateAndNeverReplaced) {
   std::filesystem::permissions(config.credentials.cluster_secret, perms::others_read,
                                std::filesystem::perm_options::add);
   EXPECT_THAT(IoRuntime::create_for_client(config).error().message, testing::HasSubstr("chmod 600"));
+}
+
+// CLONE_VFORK keeps the caller in state D, as a wait for mmap_lock does, until the child has ended.
+void wait_uninterruptibly() {
+  std::vector<char> stack(kMebibyte);
+  const auto run_child = [](void* /*argument*/) {
+    return usleep((failure_timing::kMemoryWaitTimeout + 2s) / 1us);
+  };
+  const int child = clone(run_child, stack.data() + stack.size(), CLONE_VFORK | SIGCHLD, nullptr);
+  REDOGUARD_CHECK(child > 0, "errno={}", errno);
+  waitpid(child, nullptr, 0);
+}
+
+TEST(LoopThreadTest, UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout) {
+  TestCluster cluster;
+  const auto runtime = IoRuntime::create_for_client(cluster.get_config()).value();
+  EventLoop& loop = runtime->create_loop("waiting");
+  std::promise<TimePoint> started;
+  std::atomic<bool> has_finished = false;
+  loop.post_task([&] {
+    started.set_value(loop.get_time());
+    wait_uninterruptibly();
+    has_finished = true;
+  });
+  runtime->start_threads();
+  const TimePoint start_time = wait_for_value(started);
+  while (loop.get_cpu_time_if_runnable()) std::this_thread::sleep_for(10ms);
+  EXPECT_FALSE(has_finished);
+  EXPECT_GE(loop.get_time() - start_time, failure_timing::kMemoryWaitTimeout);
+  runtime->stop_threads();
 }
 
 TEST(TimerTest, FollowsTheLatestSchedule) {

@@ -8,6 +8,7 @@
 
 #include "common/base/check.h"
 #include "common/base/thread_setup.h"
+#include "common/protocol/failure_timing.h"
 
 namespace redoguard {
 namespace {
@@ -207,11 +208,16 @@ void LoopThread::run_timers(TimerQueue& timers) {
 
 std::optional<Duration> LoopThread::get_cpu_time_if_runnable() const {
   if (thread_id_ == 0) return Duration::zero();
-  // proc_pid_stat(5): the state follows the thread's name, which is in parentheses.
+  // proc_pid_stat(5): the state follows the thread's name, which is in parentheses. D is the state of a
+  // thread that waits for mmap_lock, for memory compaction or for the hypervisor to supply a page.
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread_id_.load())), line);
-  if (line.find(") R ") == std::string::npos) return std::nullopt;
-  return read_clock(cpu_clock_);
+  const Duration cpu_time = read_clock(cpu_clock_);
+  if (line.find(") R ") != std::string::npos) return cpu_time;
+  if (line.find(") D ") == std::string::npos) return std::nullopt;
+  if (memory_wait_start_.first != cpu_time) memory_wait_start_ = {cpu_time, get_time()};
+  if (get_time() - memory_wait_start_.second > failure_timing::kMemoryWaitTimeout) return std::nullopt;
+  return cpu_time;
 }
 
 void LoopThread::start_thread() { thread_ = std::thread(&LoopThread::run_loop, this); }

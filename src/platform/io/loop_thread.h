@@ -68,6 +68,8 @@ class LoopThread : public EventLoop {
   std::thread thread_;
   clockid_t cpu_clock_ = 0;
   std::atomic<pid_t> thread_id_ = 0;  // 0 until the thread runs and has set cpu_clock_.
+  // The CPU time and the time at which get_cpu_time_if_runnable first saw the latest uninterruptible wait.
+  mutable std::pair<Duration, TimePoint> memory_wait_start_;
   std::mt19937_64 random_generator_;
   bool is_stopping_ = false;
 

@@ -42,14 +42,20 @@ std::optional<Message> MessageParser::take_message() {
     capacity_ = shared_end_ = begin_ = end_ = 0;
   }
   const size_t message_size = get_message_size();
-  if (end_ - begin_ < message_size) return std::nullopt;
+  if (has_failed_ || end_ - begin_ < message_size) return std::nullopt;
   const auto prefix = load_unaligned<MessagePrefix>(buffer_.get() + begin_);
   const char* header = buffer_.get() + begin_ + sizeof(prefix);
   Message message{prefix.type, prefix.request_id, {header, prefix.header_size}};
   begin_ += message_size;
   was_last_message_large_ = message_size > kLargeMessageSize;
-  if (prefix.payload_size != 0) {
-    message.payload = {buffer_, {header + prefix.header_size, prefix.payload_size}};
+  const ByteSpan payload(header + prefix.header_size, prefix.payload_size);
+  if (prefix.is_compressed != 0) {
+    std::optional<SharedBytes> decompressed = decompress_payload(payload);
+    has_failed_ = !decompressed;
+    if (!decompressed) return std::nullopt;
+    message.payload = std::move(*decompressed);
+  } else if (!payload.empty()) {
+    message.payload = {buffer_, payload};
     shared_end_ = begin_;
   }
   return message;

@@ -15,6 +15,8 @@ class MessageParser {
   void commit_bytes(size_t size) { end_ += size; }
   // The next complete message. Its header is valid until the next call.
   [[nodiscard]] std::optional<Message> take_message();
+  // Whether take_message has met a malformed payload. It returns no further message then.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
   // Of the message at begin_, as far as it is known.
@@ -27,6 +29,7 @@ class MessageParser {
   size_t begin_ = 0;
   size_t end_ = 0;
   bool was_last_message_large_ = false;
+  bool has_failed_ = false;
 };
 
 }  // namespace redoguard

@@ -12,8 +12,10 @@ constexpr size_t kMaxWriteSize = 384 * kKibibyte;
 
 }  // namespace
 
-SocketChannel::SocketChannel(LoopThread& loop, std::shared_ptr<ReceiveBufferPool> pool)
+SocketChannel::SocketChannel(LoopThread& loop, std::shared_ptr<ReceiveBufferPool> pool,
+                             CompressionScope compression_scope)
     : Channel(loop),
+      compression_scope_(compression_scope),
       parser_(std::move(pool)),
       input_timer_(loop.create_timer([this] { read_messages(); })),
       output_timer_(loop.create_output_timer([this] { write_messages(); })) {}
@@ -22,6 +24,7 @@ void SocketChannel::start_transfer(AuthenticatedSocket socket) {
   if (is_closed()) return;
   on_cancellation_ = nullptr;
   socket_ = std::move(socket);
+  if (socket_.tls) output_.set_compression_scope(compression_scope_);
   watched_events_ = EPOLLIN;
   if (!get_loop().change_watch(EPOLL_CTL_ADD, socket_.descriptor, watched_events_, this))
     return fail_channel();
@@ -63,6 +66,7 @@ void SocketChannel::read_messages() {
     total_size += *size;
     parser_.commit_bytes(*size);
     while (const std::optional<Message> message = parser_.take_message()) deliver_message(*message);
+    if (parser_.has_failed()) fail_channel();
     if (is_closed()) return;
     const bool may_have_input = socket_.tls ? socket_.tls->has_buffered_input() : *size == buffer.size();
     if (!may_have_input) return;

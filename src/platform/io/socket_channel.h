@@ -14,7 +14,9 @@ struct AuthenticatedSocket {
 // Moves the messages of one connection through a socket. Messages queue until start_transfer.
 class SocketChannel final : public Channel, private DescriptorWatcher {
  public:
-  SocketChannel(LoopThread& loop, std::shared_ptr<ReceiveBufferPool> pool);
+  // `compression_scope` applies only if the connection uses TLS, as those between machines do.
+  SocketChannel(LoopThread& loop, std::shared_ptr<ReceiveBufferPool> pool,
+                CompressionScope compression_scope);
 
   // `callback` runs if the channel closes before start_transfer.
   void handle_cancellation(std::function<void()> callback) { on_cancellation_ = std::move(callback); }
@@ -35,6 +37,7 @@ class SocketChannel final : public Channel, private DescriptorWatcher {
   [[nodiscard]] std::optional<size_t> write_bytes();
   [[nodiscard]] std::optional<size_t> write_pieces(std::span<const ByteSpan> pieces, size_t max_size) const;
 
+  const CompressionScope compression_scope_;
   AuthenticatedSocket socket_;
   std::function<void()> on_cancellation_;
   MessageParser parser_;

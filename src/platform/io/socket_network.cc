@@ -69,7 +69,8 @@ void SocketNetwork::stop_thread() {
 
 std::unique_ptr<Connection> SocketNetwork::open_connection(LoopThread& loop, const Result<Endpoint>& endpoint,
                                                            const Hello& hello) {
-  const auto channel = std::make_shared<SocketChannel>(loop, pool_);
+  const auto channel = std::make_shared<SocketChannel>(
+      loop, pool_, hello.service == Service::kPageStorage ? CompressionScope::kAll : CompressionScope::kNone);
   auto setup = std::make_shared<Setup>(context_);
   setup->hello = hello;
   setup->callback = [channel](const std::shared_ptr<AuthenticatedSocket>& socket) {
@@ -164,11 +165,14 @@ void SocketNetwork::authenticate_client(const SetupPointer& setup) {
     return finish_setup(setup, result);
   const auto service = registry_.find_service(setup->hello.service);
   if (!service) return;
-  setup->callback = [this, service,
+  // The applier's notifications would be compressed again for each subscriber.
+  const CompressionScope scope =
+      setup->hello.service == Service::kApplier ? CompressionScope::kResponses : CompressionScope::kNone;
+  setup->callback = [this, service, scope,
                      token = setup->token](const std::shared_ptr<AuthenticatedSocket>& socket) {
     if (!socket) return;
-    service->loop.post_task([this, service, token, socket] {
-      const auto channel = std::make_shared<SocketChannel>(service->loop, pool_);
+    service->loop.post_task([this, service, scope, token, socket] {
+      const auto channel = std::make_shared<SocketChannel>(service->loop, pool_, scope);
       service->accept_connection(channel->create_connection());
       channel->start_transfer(std::move(*socket));
     });

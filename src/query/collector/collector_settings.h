@@ -23,6 +23,9 @@ struct CollectorSettings {
   size_t scan_row_count = 2048;  // Read on one snapshot.
   // A segment that a relocation did not empty is not selected again for this long.
   Duration retry_interval = 10min;
+
+  // A pending change of the schema is aborted if its session does not advance it for this long.
+  Duration pending_change_timeout = 10s;
 };
 
 }  // namespace redoguard

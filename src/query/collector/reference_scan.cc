@@ -7,8 +7,8 @@
 namespace redoguard {
 
 SnapshotPageAccess open_applier_snapshot(
-    const SiteView& view, Scn scn,
-    std::function<Result<DescribedVersions>(const GetPagesAsOf&)> send_request) {
+    const SiteView& view, Scn scn, std::function<Result<DescribedVersions>(const GetPagesAsOf&)> send_request,
+    std::function<Result<StreamBytes>(ReadValues)> request_values) {
   const ClusterConfiguration& configuration = view.record.configuration;
   const auto fetch_pages = [token = view.applier.token, epoch = configuration.epoch, scn,
                             send_request = std::move(send_request)](std::span<const PageId> page_ids) {
@@ -28,14 +28,22 @@ SnapshotPageAccess open_applier_snapshot(
     }
     return pages;
   };
-  return {fetch_pages, configuration.stream_count, 0};
+  if (!request_values) return {fetch_pages, configuration.stream_count, 0};
+  const auto fetch_values = [request_values =
+                                 std::move(request_values)](std::span<const ValueReference> references) {
+    std::vector<SharedBytes> values;
+    for (Result<SharedBytes>& value : read_each_value(references, request_values))
+      values.push_back(get_value_or_throw(std::move(value)));
+    return values;
+  };
+  return {fetch_pages, configuration.stream_count, 0, fetch_values};
 }
 
 std::vector<sql::TableRecord> list_table_records(const RunContext& run) {
   std::vector<sql::TableRecord> records;
   TreeStore store(run);
-  for (TreeCursor cursor(store, kCatalogTree); cursor.advance_row();)
-    records.push_back(sql::decode_table_record(cursor.read_value().value()));
+  sql::visit_table_records(store,
+                           [&](ByteSpan value) { records.push_back(sql::decode_table_record(value)); });
   return records;
 }
 

@@ -17,10 +17,11 @@ T get_value_or_throw(Result<T> result) {
 }
 
 // Reads the pages as of `scn` from the applier that `view` names. A scan through an instance's SnapshotSource
-// would displace its cache, and make the applier list every page change for it.
+// would displace its cache, and make the applier list every page change for it. Without
+// `request_values` the snapshot cannot read values.
 [[nodiscard]] SnapshotPageAccess open_applier_snapshot(
-    const SiteView& view, Scn scn,
-    std::function<Result<DescribedVersions>(const GetPagesAsOf&)> send_request);
+    const SiteView& view, Scn scn, std::function<Result<DescribedVersions>(const GetPagesAsOf&)> send_request,
+    std::function<Result<StreamBytes>(ReadValues)> request_values = {});
 
 [[nodiscard]] std::vector<sql::TableRecord> list_table_records(const RunContext& run);
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "query/collector/pending_change_monitor.h"
 #include "query/collector/relocation_plan.h"
 #include "query/collector/relocation_scan.h"
 #include "query/program/relocation_program.h"
@@ -57,6 +58,8 @@ class ValueCollector::Implementation {
     bool is_scan_paused = false;
     std::map<StreamRange, TimePoint> retry_times;              // Of the ranges of finished scans.
     std::optional<std::pair<TimePoint, RedoOffset>> own_tail;  // At the previous release.
+
+    PendingChangeMonitor pending_changes;
   };
 
   [[noreturn]] void run_steps() {
@@ -111,13 +114,14 @@ class ValueCollector::Implementation {
     const CommitPoint commit_point = site_.get_commit_point(view);
     SnapshotPageAccess snapshot = site_.open_snapshot(view, commit_point);
     const RunContext& run = snapshot.get_context();
+    if (view.record.role == SiteRole::kPrimary) term_.pending_changes.read_changes(run);
     const UsageWindow window = read_value_usage(run, term_.window_start, settings_.max_counter_leaf_count);
     const uint64_t live_size = sum_counters(window.usage);
     if (!term_.pending_release) {
       term_.pending_release = ReleaseValues{
           view.applier.token,   commit_point.epoch,
           commit_point.scn,     list_referenced_ranges(window, term_.window_start, run.stream_count),
-          view.record.revision, list_free_extent_pages(run)};
+          view.record.revision, list_deletable_pages(run)};
       term_.release_time = start_time + scale_interval(settings_.release_delay);
     }
     const std::vector<SegmentUsage> segments = list_segment_usage(window, term_.window_start, stored_ranges);
@@ -136,7 +140,9 @@ class ValueCollector::Implementation {
     }
     record_sizes(window, live_size, stored_ranges);
     if (!term_.scan && is_deleted) advance_window(window, live_size);
-    if (view.record.role == SiteRole::kPrimary) erase_counters(window.obsolete_keys);
+    if (view.record.role != SiteRole::kPrimary) return;
+    term_.pending_changes.abort_abandoned_changes(site_, settings_.pending_change_timeout);
+    erase_counters(window.obsolete_keys);
   }
 
   void send_pending_release() {

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "query/pgwire/query_protocol.h"
+#include "query/pgwire/session_report.h"
+#include "query/session/session_log.h"
 
 namespace redoguard {
 namespace {
@@ -12,24 +14,28 @@ constexpr Duration kFinalResponseTimeout = 1s;
 // Further clients wait in the listen queue for the slot of an excess connection.
 constexpr Duration kExcessStartupTimeout = 1s;
 
-class ClientConnection final : InputSource, SessionClient {
+class ClientConnection final : InputSource, SessionClient, RegisteredSession {
  public:
-  ClientConnection(ServerState& server, OwnedDescriptor descriptor, bool is_excess)
+  ClientConnection(ServerState& server, OwnedDescriptor descriptor, const ClientAddress& address,
+                   bool is_excess)
       : server_(server),
+        address_(address),
         is_excess_(is_excess),
         socket_(std::move(descriptor)),
         reader_(*this, server.input_budget) {}
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() override {
-    if (cancel_key_) server_.cancel_registry.remove_session(*cancel_key_);
+    if (!session_) return;
+    server_.session_registry.remove_session(session_->get_context().process_id);
+    record_transaction_end(session_->get_context(), session_->get_coordinator().transaction);
   }
 
-  void serve_client(SessionEnvironment& environment, const ClientAddress& address) {
+  void serve_client(SessionEnvironment& environment) {
     std::optional<sql::SqlError> fatal_error;
     try {
       std::optional<AdmittedClient> client =
-          admit_client(server_, socket_, reader_, address, startup_deadline_, is_excess_);
+          admit_client(server_, socket_, reader_, address_, startup_deadline_, is_excess_);
       if (client) run_session(environment, *client);
     } catch (sql::SqlError& error) {
       fatal_error = std::move(error);
@@ -52,10 +58,14 @@ class ClientConnection final : InputSource, SessionClient {
         session_.emplace(environment, static_cast<SessionClient&>(*this), client.identity).get_context();
     for (const auto& [name, value] : client.variables) context.variables.set_variable(name, value, false);
     context.variables.finish_startup();
-    cancel_key_ = server_.cancel_registry.add_session(is_cancel_requested_, Fiber::get_current());
+    const SessionRegistry::Key key = server_.session_registry.add_session(*this, client.identity.user_name);
+    context.process_id = key.process_id;
+    log_session_event(
+        context, "login",
+        fmt::format("host={} port={} tls={}", address_.host, address_.port, socket_.is_encrypted()));
     const size_t length_offset = begin_message(BackendMessage::kBackendKeyData, context.output);
-    append_int32(cancel_key_->process_id, context.output);
-    append_int32(cancel_key_->secret, context.output);
+    append_int32(key.process_id, context.output);
+    append_int32(key.secret, context.output);
     end_message(length_offset, context.output);
     session_->send_ready_for_query();
     protocol_.emplace(reader_, *session_).serve_requests();
@@ -105,14 +115,28 @@ class ClientConnection final : InputSource, SessionClient {
     return protocol_->has_pipelined_request(is_expected);
   }
 
+  void receive_signal(sql::SessionSignal signal) override {
+    if (signal == sql::SessionSignal::kTerminate) {
+      session_->get_context().is_terminated = true;
+      socket_.refuse_waits();
+    }
+    is_cancel_requested_ = true;
+    fiber_.wake_fiber();
+  }
+  sql::SessionDescription describe_session() override {
+    return make_session_description(*session_, address_, login_time_);
+  }
+
   ServerState& server_;
+  const ClientAddress& address_;
+  Fiber& fiber_ = Fiber::get_current();
+  const WallTime login_time_ = get_wall_time();
   const bool is_excess_;
   const TimePoint startup_deadline_ =
       TimePoint::clock::now() + (is_excess_ ? kExcessStartupTimeout : server_.settings.startup_timeout);
   ClientSocket socket_;
   MessageReader reader_;
   std::atomic<bool> is_cancel_requested_ = false;
-  std::optional<CancelRegistry::Key> cancel_key_;
   std::optional<Session> session_;
   std::optional<QueryProtocol> protocol_;
 };
@@ -122,7 +146,7 @@ class ClientConnection final : InputSource, SessionClient {
 void serve_connection(ServerState& server, SessionEnvironment& environment, OwnedDescriptor descriptor,
                       const ClientAddress& address, bool is_excess) {
   try {
-    ClientConnection(server, std::move(descriptor), is_excess).serve_client(environment, address);
+    ClientConnection(server, std::move(descriptor), address, is_excess).serve_client(environment);
   } catch (const ConnectionClosed&) {
     return;
   } catch (const std::exception& error) {

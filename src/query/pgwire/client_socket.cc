@@ -13,11 +13,6 @@ namespace {
 // that polls the socket would wait forever for the end of a result.
 constexpr long kMaxTlsRecordSize = 8192;
 
-void wait_until_deadline(TimePoint deadline) {
-  if (TimePoint::clock::now() >= deadline) throw ConnectionClosed{};
-  Fiber::get_current().wait_for_wake(deadline);
-}
-
 // A short read has emptied the socket, which saves the call that would return EAGAIN.
 void record_read(PolledSocket& socket, ssize_t size, size_t capacity) {
   if (size < static_cast<ssize_t>(capacity)) socket.is_readable = socket.is_closed_by_peer;
@@ -108,6 +103,11 @@ void ClientSocket::send_bytes(ByteSpan bytes, Duration stall_timeout) {
     if (deadline == kNoDeadline) deadline = TimePoint::clock::now() + stall_timeout;
     wait_until_deadline(deadline);
   }
+}
+
+void ClientSocket::wait_until_deadline(TimePoint deadline) const {
+  if (refuses_waits_ || TimePoint::clock::now() >= deadline) throw ConnectionClosed{};
+  Fiber::get_current().wait_for_wake(deadline);
 }
 
 size_t ClientSocket::send_available(ByteSpan bytes) {

@@ -2,6 +2,7 @@
 
 #include <openssl/types.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -31,17 +32,21 @@ class ClientSocket {
   // Waits until all of `bytes` are written. `stall_timeout` limits each period without progress.
   void send_bytes(ByteSpan bytes, Duration stall_timeout);
   void start_tls(SSL_CTX& context, uint64_t records_per_key, TimePoint deadline);
+  // Thread-safe. From now on a method throws instead of waiting for the client.
+  void refuse_waits() { refuses_waits_ = true; }
 
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
   [[nodiscard]] bool is_closed_by_peer() const { return socket_.is_closed_by_peer; }
 
  private:
+  void wait_until_deadline(TimePoint deadline) const;
   size_t send_available(ByteSpan bytes);
   void update_keys_if_due();
   // Throws unless the TLS call that returned `result` only has to wait.
   void check_tls_result(int result);
 
   PolledSocket socket_;
+  std::atomic<bool> refuses_waits_ = false;
   std::unique_ptr<SSL, TlsDeleter> tls_;
   uint64_t records_per_key_ = 0;
   // An upper bound for both directions since the last key update: a read or write handles at most one record.

@@ -24,7 +24,9 @@ ClientAddress describe_address(const sockaddr_storage& address, socklen_t size) 
   getnameinfo(reinterpret_cast<const sockaddr*>(&address), size, text.data(), text.size(), nullptr, 0,
               NI_NUMERICHOST);
   const std::string host = text.data();
-  return {host, host.starts_with("127.") || host.starts_with("::ffff:127.") || host == "::1"};
+  // sockaddr_in has its port at the same offset.
+  const uint16_t port = ntohs(reinterpret_cast<const sockaddr_in6*>(&address)->sin6_port);
+  return {host, host.starts_with("127.") || host.starts_with("::ffff:127.") || host == "::1", port};
 }
 
 }  // namespace

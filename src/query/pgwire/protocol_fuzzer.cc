@@ -20,7 +20,7 @@ class ScriptedClient final : InputSource, SessionClient {
       : input_(input),
         piece_size_(piece_size),
         reader_(*this, server.input_budget),
-        session_(environment, *this, {"writer", "redoguard", false, server.engine.get_access()}) {}
+        session_(environment, *this, {"writer", "redoguard", false, true, server.engine.get_access()}) {}
 
   void run_script() {
     try {

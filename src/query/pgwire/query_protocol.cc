@@ -48,6 +48,7 @@ void QueryProtocol::serve_requests() {
   while (true) {
     const FrontendMessage message = reader_.read_message(coordinator_.get_retained_position());
     if (message.type == 'X') return;
+    if (is_ready_for_query_) session_.get_context().activity.begin_round_trip(!is_idle());
     // As in PostgreSQL, a CancelRequest for an idle session has no effect.
     if (std::exchange(is_ready_for_query_, false)) session_.get_context().client.clear_cancel_request();
     message_ = &message;
@@ -188,6 +189,7 @@ void QueryProtocol::send_ready_for_query() {
   session_.send_ready_for_query();
   if (coordinator_.has_postponed_commits()) return;
   is_ready_for_query_ = true;
+  session_.get_context().activity.end_round_trip();
   lookahead_.reset_wait_time();
   clear_buffer(bind_request_.parameters, SessionContext::kMaxRetainedBufferSize);
   clear_buffer(bind_request_.result_formats, SessionContext::kMaxRetainedBufferSize);

@@ -9,6 +9,7 @@
 
 #include "common/base/thread_setup.h"
 #include "query/pgwire/client_connection.h"
+#include "query/pgwire/core_releaser.h"
 #include "query/pgwire/listener.h"
 #include "query/pgwire/users.h"
 #include "query/session/session.h"
@@ -18,6 +19,8 @@ namespace {
 
 // How soon an idle session is closed after a role change or the start of a drain.
 constexpr Duration kMonitorInterval = 20ms;
+// A thread runs long statements if they use up this many time slices in kMonitorInterval.
+constexpr uint32_t kMinExpiredSliceCount = 4;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 struct SessionThread {
@@ -87,13 +90,23 @@ class ThreadedServer final : public PgwireServer {
     Statistics statistics{state_.connection_count, state_.accepted_connection_count,
                           state_.authentication_failure_count};
     for (const auto& thread : threads_) {
-      const CommitCounters& counters = thread->environment.counters;
+      CommitCounters& counters = thread->environment.counters;
       statistics.commit_count += counters.commit_count;
       statistics.serialization_failure_count += counters.serialization_failure_count;
       statistics.refused_commit_count += counters.refused_commit_count;
       statistics.unknown_commit_count += counters.unknown_commit_count;
+      statistics.slow_transaction_count += counters.slow_transaction_count;
+      statistics.latencies.add_latencies(counters.latencies);
     }
     return statistics;
+  }
+
+  void describe_sessions(std::function<void(std::vector<sql::SessionDescription>)> callback) override {
+    describe_from_thread(0, {}, std::move(callback));
+  }
+
+  SignalOutcome deliver_signal(const SignalRequest& request) override {
+    return state_.session_registry.deliver_signal(request);
   }
 
   void drain_connections(Duration timeout) override {
@@ -104,6 +117,17 @@ class ThreadedServer final : public PgwireServer {
   }
 
  private:
+  // Each thread in turn adds its own sessions.
+  void describe_from_thread(size_t index, std::vector<sql::SessionDescription> sessions,
+                            std::function<void(std::vector<sql::SessionDescription>)> callback) {
+    if (index == threads_.size()) return callback(std::move(sessions));
+    threads_[index]->scheduler.post_fiber(
+        [this, index, sessions = std::move(sessions), callback = std::move(callback)]() mutable {
+          std::ranges::move(state_.session_registry.describe_thread_sessions(), std::back_inserter(sessions));
+          describe_from_thread(index + 1, std::move(sessions), std::move(callback));
+        });
+  }
+
   void accept_clients() {
     Fiber& fiber = Fiber::get_current();
     const PolledSocket socket(std::move(listener_.descriptor));
@@ -140,12 +164,15 @@ class ThreadedServer final : public PgwireServer {
   // longer use.
   void monitor_sessions(FiberScheduler& scheduler) {
     std::tuple<uint64_t, bool, uint64_t> previous_condition;
+    CoreReleaser core_releaser;
     while (true) {
       state_.user_registry.reload_if_due();
       const std::tuple condition(state_.engine.get_access().generation, state_.is_draining.load(),
                                  state_.user_registry.get_revocation_count());
       if (std::exchange(previous_condition, condition) != condition) scheduler.wake_all_fibers();
       scheduler.trim_stacks();
+      core_releaser.update_affinity(scheduler.take_expired_slice_count() >= kMinExpiredSliceCount &&
+                                    state_.engine.get_access().mode == AccessMode::kReadOnly);
       Fiber::get_current().wait_for_wake(TimePoint::clock::now() + kMonitorInterval);
     }
   }

@@ -6,7 +6,9 @@
 
 #include "common/fiber/coroutine.h"
 #include "common/protocol/engine.h"
+#include "query/session/commit_latencies.h"
 #include "query/session/session_settings.h"
+#include "query/session/site_sessions.h"
 
 namespace redoguard {
 
@@ -49,6 +51,8 @@ class PgwireServer {
     uint64_t serialization_failure_count = 0;
     uint64_t refused_commit_count = 0;
     uint64_t unknown_commit_count = 0;
+    uint64_t slow_transaction_count = 0;
+    CommitLatencies latencies;
   };
 
   // Listens on return. `engine` must outlive the server.
@@ -58,6 +62,9 @@ class PgwireServer {
 
   [[nodiscard]] virtual uint16_t get_port() const = 0;
   [[nodiscard]] virtual Statistics get_statistics() const = 0;
+  // `callback` runs on a session thread, or never if the server stops or cannot map a stack.
+  virtual void describe_sessions(std::function<void(std::vector<sql::SessionDescription>)> callback) = 0;
+  virtual SignalOutcome deliver_signal(const SignalRequest& request) = 0;
   // Stops accepting, and closes each session with 57P01 once it is outside a transaction. Blocks until all
   // are closed or `timeout` has passed.
   virtual void drain_connections(Duration timeout) = 0;

@@ -1,44 +1,16 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <mutex>
-
 #include "query/pgwire/client_socket.h"
 #include "query/pgwire/message_reader.h"
 #include "query/pgwire/scram.h"
 #include "query/pgwire/server.h"
+#include "query/pgwire/session_registry.h"
 #include "query/pgwire/user_registry.h"
 
 namespace redoguard {
 
 // Connections past max_connection_count that are served at a time, to be told 53300 or to cancel a statement.
 inline constexpr uint64_t kMaxExcessConnectionCount = 256;
-
-// The sessions that a CancelRequest can reach. Thread-safe.
-class CancelRegistry {
- public:
-  struct Key {
-    uint32_t process_id = 0;
-    uint32_t secret = 0;
-  };
-
-  // `is_cancel_requested` must stay valid until remove_session.
-  [[nodiscard]] Key add_session(std::atomic<bool>& is_cancel_requested, Fiber& fiber);
-  void remove_session(Key key);
-  void cancel_statement(Key key);
-
- private:
-  struct Entry {
-    uint32_t secret = 0;
-    std::atomic<bool>* is_cancel_requested = nullptr;
-    Fiber* fiber = nullptr;
-  };
-
-  std::mutex mutex_;
-  absl::flat_hash_map<uint32_t, Entry> entries_;
-  uint32_t last_process_id_ = 0;
-};
 
 // What all connections of one server share. Thread-safe.
 struct ServerState {
@@ -52,7 +24,7 @@ struct ServerState {
       .limit = (settings.max_stack_count - settings.max_connection_count - kMaxExcessConnectionCount) *
                Coroutine::kStackSize};
   UserRegistry user_registry{settings.users_file};
-  CancelRegistry cancel_registry;
+  SessionRegistry session_registry{settings.session.origin};
   std::atomic<bool> is_draining = false;
   std::atomic<uint64_t> connection_count = 0;  // Without the excess ones.
   std::atomic<uint64_t> excess_connection_count = 0;

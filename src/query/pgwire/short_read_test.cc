@@ -1,3 +1,5 @@
+#include <random>
+
 #include "query/pgwire/testing/server_fixture.h"
 
 namespace redoguard {
@@ -47,6 +49,65 @@ TEST_F(ShortReadTest, LookupFollowsReplacedTable) {
       client.run_query("CREATE TABLE accounts (balance text, id int); INSERT INTO accounts VALUES ('x', 1)"),
       "C(CREATE TABLE) C(INSERT 0 1) Z(I)");
   EXPECT_EQ(client.run_query(kLookup), "T(balance) D(x) C(SELECT 1) Z(I)");
+}
+
+class LargeValueLookupTest : public ShortReadTest {
+ protected:
+  static constexpr std::string_view kQuery = "SELECT body FROM documents WHERE id = 1";
+
+  // Returns a client that has run kQuery once.
+  WireClient create_document(size_t small_column_count) {
+    std::mt19937 random;
+    for (char& character : body_) character = static_cast<char>('a' + random() % 26);
+    std::string columns;
+    for (size_t index = 0; index < small_column_count; ++index)
+      columns += fmt::format(", c{} text DEFAULT '{}'", index, body_.substr(0, 200));
+    WireClient client = connect_client();
+    EXPECT_EQ(
+        client.run_query(fmt::format("CREATE TABLE documents (id int PRIMARY KEY, body text{})", columns)),
+        "C(CREATE TABLE) Z(I)");
+    EXPECT_EQ(client.run_query(fmt::format("INSERT INTO documents VALUES (1, '{}')", body_)),
+              "C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(client.run_query(kQuery), format_responses());
+    return client;
+  }
+
+  [[nodiscard]] std::string format_responses() const { return "T(body) D(" + body_ + ") C(SELECT 1) Z(I)"; }
+
+  std::string body_ = std::string(3000, ' ');
+};
+
+TEST_F(LargeValueLookupTest, SessionReadsTheValueWithoutSnapshot) {
+  WireClient client = create_document(0);
+  // On the writer the value reads as empty, which gives an error or another answer.
+  const std::string pattern = body_.substr(0, 9) + "%";
+  const Bytes messages =
+      make_statement("SELECT 1 / length(substr(body, 5, 1)) FROM documents WHERE id = $1", {"1"}) +
+      make_sync();
+  uint64_t snapshot_count = 0;
+  for (int round = 0; round < 2; ++round) {
+    snapshot_count = engine_.get_counters().snapshot_count;
+    EXPECT_EQ(client.run_query(kQuery), format_responses());
+    EXPECT_EQ(client.exchange_messages(messages), "1 2 D(1) C(SELECT 1) Z(I)");
+    EXPECT_EQ(
+        client.run_query(fmt::format("SELECT id FROM documents WHERE id = 1 AND body LIKE '{}'", pattern)),
+        "T(id) D(1) C(SELECT 1) Z(I)");
+  }
+  EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+}
+
+TEST_F(LargeValueLookupTest, UnreadableValueIsReadAgainOnSnapshot) {
+  WireClient client = create_document(0);
+  engine_.set_behavior({.fetch_error = ErrorCode::kCorruption, .is_commit_point_behind = true});
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  EXPECT_EQ(client.run_query(kQuery), "E(XX001) Z(I)");
+  EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count + 1);
+}
+
+TEST_F(LargeValueLookupTest, WriterReadsTheValueOfWideRow) {
+  WireClient client = create_document(10);
+  engine_.set_behavior({.fetch_error = ErrorCode::kCorruption, .is_commit_point_behind = true});
+  EXPECT_EQ(client.run_query(kQuery), format_responses());
 }
 
 TEST_F(ShortReadTest, ScansAndBlocksSubmitNoProgram) {

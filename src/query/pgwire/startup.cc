@@ -8,6 +8,7 @@
 #include "query/pgwire/field_reader.h"
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
+#include "query/session/session_log.h"
 #include "query/sql/value_codec.h"
 
 namespace redoguard {
@@ -64,8 +65,7 @@ class StartupExchange {
       FieldReader fields(reader_.read_startup_packet());
       const uint32_t code = fields.read_uint32();
       if (code == kCancelRequestCode) {
-        server_.cancel_registry.cancel_statement(
-            {.process_id = fields.read_uint32(), .secret = fields.read_uint32()});
+        cancel_statement({.process_id = fields.read_uint32(), .secret = fields.read_uint32()});
         return std::nullopt;
       }
       if (code == kSslRequestCode && !std::exchange(has_requested_tls, true)) {
@@ -89,6 +89,18 @@ class StartupExchange {
 
  private:
   void send_output() { socket_.send_bytes(std::exchange(output_, {}), server_.settings.startup_timeout); }
+
+  // A load balancer may send a CancelRequest to any instance. Waiting for the answer bounds the forwarded
+  // requests by the number of connections.
+  void cancel_statement(const SignalRequest& request) {
+    SiteSessions* site_sessions = server_.settings.session.site_sessions;
+    if (server_.session_registry.deliver_signal(request) != SignalOutcome::kNotFound ||
+        site_sessions == nullptr)
+      return;
+    std::ignore = await_callback<Result<SignalOutcome>>(
+        [&](auto callback) { site_sessions->send_signal(request, std::move(callback)); },
+        [] { return kNoDeadline; });
+  }
 
   void negotiate_encryption(SSL_CTX* tls_context) {
     // These bytes would later be taken for decrypted ones.
@@ -197,12 +209,13 @@ class StartupExchange {
     if (!login || !signature) {
       ++server_.authentication_failure_count;
       // An unknown name may be a mistyped password.
-      spdlog::warn("password authentication failed: user={} host={}", login ? user_name : "(unknown)",
-                   address_.host);
+      write_session_log(spdlog::level::warn, fmt::format("password authentication failed: user={} host={}",
+                                                         login ? user_name : "(unknown)", address_.host));
       sql::throw_error(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")",
                        user_name);
     }
     client_.identity.is_read_only_user = login->user.role == UserRole::kReadOnly;
+    client_.identity.is_administrator = login->user.role == UserRole::kReadWrite;
     client_.identity.is_revoked = [&registry = server_.user_registry, flag = login->is_revoked] {
       registry.reload_if_due();
       return flag->load();

@@ -8,6 +8,7 @@ namespace redoguard {
 struct ClientAddress {
   std::string host;
   bool is_loopback = false;
+  uint16_t port = 0;
 };
 
 struct AdmittedClient {

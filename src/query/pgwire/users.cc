@@ -67,14 +67,16 @@ Result<> change_users(const fs::path& users_file, Change change) {
 }  // namespace
 
 std::string_view format_user_role(UserRole role) {
+  if (role == UserRole::kRowsOnly) return "rows-only";
   return role == UserRole::kReadWrite ? "read-write" : "read-only";
 }
 
 Result<UserRole> parse_user_role(std::string_view text) {
-  for (const UserRole role : {UserRole::kReadOnly, UserRole::kReadWrite}) {
+  for (const UserRole role : {UserRole::kReadOnly, UserRole::kRowsOnly, UserRole::kReadWrite}) {
     if (text == format_user_role(role)) return role;
   }
-  return make_error(ErrorCode::kInvalidArgument, "invalid role={}: expected read-only or read-write", text);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid role={}: expected read-only, rows-only or read-write", text);
 }
 
 bool has_role(const std::vector<User>& users, std::string_view name, UserRole role) {
@@ -103,9 +105,10 @@ Result<std::vector<User>> load_users(const fs::path& users_file) {
     const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
     if (fields.empty()) continue;
     if (fields.size() != 3 || !parse_user_role(fields[1]) || !ScramVerifier::parse_verifier(fields[2])) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "line {} of users_file={} is not NAME read-only|read-write SCRAM_VERIFIER in UTF-8",
-                        line_number, users_file.string());
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "line {} of users_file={} is not NAME read-only|rows-only|read-write SCRAM_VERIFIER in UTF-8",
+          line_number, users_file.string());
     }
     users.push_back({fields[0], *parse_user_role(fields[1]), fields[2]});
   }

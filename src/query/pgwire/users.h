@@ -18,7 +18,8 @@ inline constexpr Duration kUsersReloadInterval = 50ms;
 // empty.
 inline constexpr Duration kEmptyUsersFileDelay = 1s;
 
-enum class UserRole : uint8_t { kReadOnly, kReadWrite };
+// Each role has the rights of those before it.
+enum class UserRole : uint8_t { kReadOnly, kRowsOnly, kReadWrite };
 
 struct User {
   std::string name;
@@ -26,7 +27,7 @@ struct User {
   std::string verifier;
 };
 
-// "read-only" or "read-write".
+// "read-only", "rows-only" or "read-write".
 [[nodiscard]] std::string_view format_user_role(UserRole role);
 [[nodiscard]] Result<UserRole> parse_user_role(std::string_view text);
 // Whether the user `name` exists and has at least the rights of `role`.

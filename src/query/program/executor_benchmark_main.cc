@@ -1,6 +1,7 @@
 // Measures the CPU time and the bytes of the query layer's part of a commit, on pages in one array:
-//   executor_benchmark ascending|random|uuid|batch [ACCOUNT_COUNT] [TRANSACTION_COUNT] [MESSAGE_SIZE]
+//   executor_benchmark ascending|random|uuid|indexed|batch [ACCOUNT_COUNT] [TRANSACTION_COUNT] [MESSAGE_SIZE]
 // A transaction is a payment between uniformly chosen accounts, or for "batch" an INSERT of 150 random keys.
+// "indexed" is "ascending" with one unique and one plain index.
 
 #include <sys/mman.h>
 
@@ -92,6 +93,11 @@ class Benchmark final : sql::RowSink {
         "amount bigint NOT NULL CHECK (amount > 0), message text NOT NULL, created_at timestamptz DEFAULT "
         "now())",
         mode_ == "uuid" ? "uuid" : "bigint"));
+    if (mode_ == "indexed") {
+      execute_statement("CREATE UNIQUE INDEX ON payments (debtor, id)");
+      execute_statement("CREATE INDEX ON payments (creditor, created_at)");
+      mode_ = "ascending";
+    }
     load_accounts();
     std::string text = "INSERT INTO payments VALUES ($1, $2, $3, $4, $5)";
     for (size_t index = 1; index < get_rows_per_insert(); ++index)

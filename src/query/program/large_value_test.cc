@@ -244,7 +244,7 @@ TEST_F(LargeValueTest, ReadsAndUpdatesARowOfFormat1) {
   const std::string text = make_text(5000);
   Bytes frame_buffer(sql::get_max_frame_size(text.size()), '\0');
   Bytes value("\x24\x07\x00\x00\x00\x80\x00", 7);  // status and c are NULL, n is 7, and a is compressed.
-  sql::append_byte_string(sql::compress_value(text, frame_buffer.data()).value(), value);
+  sql::append_byte_string(sql::compress_with_zstandard(text, frame_buffer.data()).value(), value);
   sql::append_byte_string(text, value);
   const TreeId tree = load_table().tree;
   database.pages.run_transaction(

@@ -8,7 +8,7 @@ namespace {
 // nullopt unless the statement accesses exactly one row.
 std::optional<ByteSpan> find_only_key(const PreviewStatement& preview, ByteSpan blocks) {
   const ProgramStatement& statement = preview.statement;
-  if (statement.block_kind < sql::BlockKind::kSingleKey || sql::assigns_key(*preview.plan))
+  if (statement.block_kind < sql::BlockKind::kSingleKey || sql::writes_other_keys(*preview.plan))
     return std::nullopt;
   return sql::get_precomputed_key(blocks.substr(statement.block.offset, statement.block.size));
 }
@@ -34,6 +34,10 @@ bool is_unrelated_write(const PreviewStatement& write, std::span<const PreviewSt
 }  // namespace
 
 void omit_unrelated_writes(std::vector<PreviewStatement>& statements, Bytes& blocks) {
+  const auto ends_rollback = [](const PreviewStatement& preview) {
+    return preview.statement.options.rollbacks.end_count > 0;
+  };
+  if (std::ranges::any_of(statements, ends_rollback)) return;
   std::vector<PreviewStatement> kept_statements;
   Bytes kept_blocks;
   for (const PreviewStatement& preview : statements) {

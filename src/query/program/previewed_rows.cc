@@ -1,7 +1,6 @@
 #include "query/program/previewed_rows.h"
 
 #include "query/program/backend_messages.h"
-#include "query/program/program_runner.h"
 #include "query/program/statement_error.h"
 #include "query/tree/stored_value.h"
 #include "query/tree/tree_store.h"
@@ -9,7 +8,7 @@
 namespace redoguard {
 namespace {
 
-constexpr size_t kMaxWorkCount = 256;  // A statement runs without yielding.
+constexpr size_t kMaxWorkCount = 256;  // Only a lookup may yield.
 
 struct PreviewRequired {};
 
@@ -21,7 +20,8 @@ auto find_row(std::vector<PreviewedRow>& rows, const TreeId& tree, ByteSpan key)
 // A run on a table that consists of one row. Whatever needs more throws PreviewRequired.
 class SingleRowRun final : PageAccess, ValueAccess, RunControl, public sql::TimeZoneResolver {
  public:
-  explicit SingleRowRun(const PreviewedRow& row) : root_id_(row.tree.root) {
+  SingleRowRun(const PreviewedRow& row, Page& root, const LookupAccess* lookup)
+      : lookup_(lookup), root_id_(row.tree.root), root_(root) {
     format_tree_page(*this, root_id_, PageType::kNode, row.tree);
     if (row.value) TreeStore(context_).put_row(row.tree, row.key, *row.value);
   }
@@ -42,13 +42,17 @@ class SingleRowRun final : PageAccess, ValueAccess, RunControl, public sql::Time
     if (!bytes.empty()) std::memmove(root_.body + offset, bytes.data(), bytes.size());
   }
   void prefetch_pages(std::span<const PageId> /*page_ids*/) override {}
-  std::optional<ByteSpan> read_value(const ValueReference& /*reference*/) override {
-    throw PreviewRequired{};
+  std::optional<ByteSpan> read_value(const ValueReference& reference) override {
+    const auto value = lookup_ != nullptr ? lookup_->values.read_value(reference) : std::nullopt;
+    return value ? value : throw PreviewRequired{};
   }
-  void prefetch_values(std::span<const ValueReference> /*references*/) override {}
+  void prefetch_values(std::span<const ValueReference> references) override {
+    if (lookup_ != nullptr) lookup_->values.prefetch_values(references);
+  }
   [[nodiscard]] bool is_incomplete() const override { return false; }
   [[nodiscard]] uint64_t generate_random() override { throw PreviewRequired{}; }
   void count_work(size_t unit_count) override {
+    if (lookup_ != nullptr) return lookup_->check_for_interrupt();
     work_count_ += unit_count;
     if (work_count_ > kMaxWorkCount) throw PreviewRequired{};
   }
@@ -59,8 +63,9 @@ class SingleRowRun final : PageAccess, ValueAccess, RunControl, public sql::Time
     throw PreviewRequired{};
   }
 
+  const LookupAccess* lookup_;
   PageId root_id_;
-  Page root_;
+  Page& root_;
   size_t work_count_ = 0;
   ChangeReporter changes_;
   RunContext context_{*this, *this, changes_, *this, 0, 1};
@@ -86,27 +91,27 @@ class MessageWriter final : public sql::RowSink {
 // Changes the statement's element of `rows`, and appends its StatementResult. Returns false, which costs less
 // than PreviewRequired, if it needs another row or stores a large value.
 bool run_statement(const LoggedStatement& logged, const sql::Plan& plan, ByteSpan parameters,
-                   WallTime transaction_time, sql::Executor& executor, std::vector<PreviewedRow>& rows,
-                   Bytes& output) {
+                   WallTime transaction_time, StatementCache::Workspace& workspace,
+                   std::vector<PreviewedRow>& rows, const LookupAccess* lookup, Bytes& output) {
   sql::ExecutionContext context{transaction_time, logged.time_zone.zone};
   Bytes block;
-  if (executor.precompute_block(plan, parameters, context, {block}, [] { throw PreviewRequired{}; }) <
-      sql::BlockKind::kSingleKey) {
+  if (workspace.executor.precompute_block(plan, parameters, context, {block},
+                                          [] { throw PreviewRequired{}; }) < sql::BlockKind::kSingleKey) {
     return false;
   }
-  // An outdated plan has another tree, and so finds no row.
+  // An outdated plan has another tree or definition stamp.
   const auto row = find_row(rows, plan.tree, sql::get_precomputed_key(block));
-  if (row == rows.end()) return false;
-  SingleRowRun run(*row);
+  if (row == rows.end() || row->definition_stamp != plan.definition_stamp) return false;
+  SingleRowRun run(*row, workspace.page, lookup);
   MessageWriter writer(logged, plan);
   Bytes temporary_values;
   context.zone_resolver = &run;
   context.temporary_values = &temporary_values;
   const uint64_t row_count =
-      executor.execute_precomputed(plan, block, {}, run.get_context(), context, writer);
+      workspace.executor.execute_precomputed(plan, block, {}, run.get_context(), context, writer);
   // References to them could not be told from those to the temporary values of the preview, which are gone.
   if (!temporary_values.empty()) return false;
-  row->value = TreeStore(run.get_context()).find_value(row->tree, row->key);
+  if (logged.statement->is_write) row->value = TreeStore(run.get_context()).find_value(row->tree, row->key);
   append_statement_result({row_count, writer.messages}, output);
   return true;
 }
@@ -114,40 +119,41 @@ bool run_statement(const LoggedStatement& logged, const sql::Plan& plan, ByteSpa
 }  // namespace
 
 std::vector<PreviewedRow> read_previewed_rows(const DecodedProgram& program, const RunContext& run) {
-  std::vector<RowAddress> addresses;
-  append_row_addresses(program, program.statements, program.header.statement_count, addresses);
   std::vector<PreviewedRow> rows;
   TreeStore store(run);
   // A statement that needs a damaged row reports that itself.
   std::ignore = capture_statement_error([&] {
-    for (const RowAddress& address : addresses) {
-      if (address.tree == TreeId{} || find_row(rows, address.tree, address.key) != rows.end()) continue;
-      const std::optional<ByteSpan> value = store.find_value(address.tree, address.key);
+    ProgramStatement statement;
+    for (ByteSpan statements = program.statements; take_statement(program, statements, statement);) {
+      if (statement.block_kind < sql::BlockKind::kSingleKey) continue;
+      const ByteSpan key = sql::get_precomputed_key(program.get_block(statement));
+      if (find_row(rows, statement.tree, key) != rows.end()) continue;
+      const std::optional<ByteSpan> value = store.find_value(statement.tree, key);
       if (!value || value->size() <= kMaxInlineValueSize)
-        rows.push_back({address.tree, Bytes(address.key), std::optional<Bytes>(value)});
+        rows.push_back({statement.tree, statement.definition_stamp, Bytes(key), std::optional<Bytes>(value)});
     }
   });
   return rows;
 }
 
 std::optional<Bytes> preview_on_rows(std::vector<PreviewedRow> rows, const ProgramBuilder& builder,
-                                     size_t first_index, WallTime transaction_time,
-                                     StatementCache& cache) try {
+                                     size_t first_index, WallTime transaction_time, StatementCache& cache,
+                                     const LookupAccess* lookup) try {
   const std::span<const LoggedStatement> statements = builder.get_statements().subspan(first_index);
   std::optional<Bytes> output =
       encode_value(OutputHeader{ProgramStatus::kCompleted, static_cast<uint32_t>(statements.size())});
-  if (cache.idle_workspace == nullptr) cache.idle_workspace = std::make_unique<StatementCache::Workspace>();
+  const auto workspace = cache.borrow_workspace();
   const std::optional<sql::SqlError> error = capture_statement_error([&] {
     for (const LoggedStatement& logged : statements) {
       const sql::PlanPointer plan = cache.get_statement(logged)->plan;
       if (logged.action != StatementAction::kReport || logged.reserves_rows || plan == nullptr ||
-          sql::assigns_key(*plan) ||
+          sql::writes_other_keys(*plan) || plan->random_call_count > 0 ||
           !run_statement(logged, *plan, builder.get_parameters(logged.parameters), transaction_time,
-                         cache.idle_workspace->executor, rows, *output)) {
+                         *workspace, rows, lookup, *output)) {
         return output.reset();
       }
     }
-    Encoder(*output).write_value(rows);
+    if (lookup == nullptr) Encoder(*output).write_value(rows);
   });
   return error ? std::nullopt : output;
 } catch (const PreviewRequired&) {

@@ -1,9 +1,11 @@
 #include "query/program/program.h"
 
+#include "query/program/result_digest.h"
+
 namespace redoguard {
 namespace {
 
-// Followed by the definition and the options, if it has them.
+// Followed by the definition stamp, the definition and the options, if it has them.
 struct [[gnu::packed]] StatementHeader {
   uint64_t tree_root;
   uint64_t tree_stamp;
@@ -20,12 +22,31 @@ enum StatementFlag : uint8_t {
   kReservesRows = 1,
   kNeedsDescription = 2,
   kHasDefinition = 4,
-  kHasOptions = 8
+  kHasOptions = 8,
+  kHasDefinitionStamp = 16
 };
+constexpr uint8_t kOptionalFieldFlags = kHasDefinition | kHasOptions | kHasDefinitionStamp;
 
 // A result without messages and with fewer rows is only that count, so a payment's output needs no
 // allocation.
 constexpr uint8_t kLongResultMarker = UINT8_MAX;
+// A temporary would be initialized for each statement.
+constexpr StatementOptions kDefaultOptions;
+
+// Resets the fields that `flags` lacks. Not inlined, because most statements of a payment have none of them.
+[[gnu::noinline]] bool take_optional_fields(uint8_t flags, ByteSpan& statements,
+                                            ProgramStatement& statement) {
+  statement.has_optional_fields = (flags & kOptionalFieldFlags) != 0;
+  statement.definition_stamp = 0;
+  statement.definition = {};
+  statement.options = kDefaultOptions;
+  Decoder decoder(statements);
+  if ((flags & kHasDefinitionStamp) != 0) decoder.read_value(statement.definition_stamp);
+  if ((flags & kHasDefinition) != 0) decoder.read_value(statement.definition);
+  if ((flags & kHasOptions) != 0) decoder.read_value(statement.options);
+  statements.remove_prefix(statements.size() - decoder.get_remaining_size());
+  return !decoder.is_truncated();
+}
 
 }  // namespace
 
@@ -34,10 +55,12 @@ void append_statement(const ProgramStatement& statement, Bytes& statements) {
   if (statement.reserves_rows) flags |= kReservesRows;
   if (statement.needs_description) flags |= kNeedsDescription;
   if (!statement.definition.empty()) flags |= kHasDefinition;
-  if (statement.options != StatementOptions{}) flags |= kHasOptions;
+  if (statement.options != kDefaultOptions) flags |= kHasOptions;
+  if (statement.definition_stamp != 0) flags |= kHasDefinitionStamp;
   statements.append(get_object_bytes(
       StatementHeader{statement.tree.root.value, statement.tree.stamp, statement.id, statement.block.offset,
                       statement.block.size, statement.action, statement.block_kind, flags}));
+  if ((flags & kHasDefinitionStamp) != 0) Encoder(statements).write_value(statement.definition_stamp);
   if ((flags & kHasDefinition) != 0) Encoder(statements).write_value(statement.definition);
   if ((flags & kHasOptions) != 0) Encoder(statements).write_value(statement.options);
 }
@@ -71,14 +94,11 @@ bool take_statement(const DecodedProgram& program, ByteSpan& statements, Program
   statement.block_kind = header.block_kind;
   statement.block = {header.block_offset, header.block_size};
   statement.tree = {{header.tree_root}, header.tree_stamp};
-  statement.definition = {};
-  statement.options = {};
-  Decoder decoder(statements.substr(sizeof(header)));
-  if ((header.flags & kHasDefinition) != 0) decoder.read_value(statement.definition);
-  if ((header.flags & kHasOptions) != 0) decoder.read_value(statement.options);
-  statements.remove_prefix(statements.size() - decoder.get_remaining_size());
-  return !decoder.is_truncated() &&
-         uint64_t{header.block_offset} + header.block_size <= program.blocks.size();
+  statements.remove_prefix(sizeof(header));
+  const bool changes_optional_fields =
+      statement.has_optional_fields || (header.flags & kOptionalFieldFlags) != 0;
+  if (changes_optional_fields && !take_optional_fields(header.flags, statements, statement)) return false;
+  return uint64_t{header.block_offset} + header.block_size <= program.blocks.size();
 }
 
 void append_statement_result(const StatementResult& result, Bytes& output) {
@@ -97,6 +117,13 @@ StatementResult read_statement_result(Decoder& output) {
 
 StatementFailure make_statement_failure(const sql::SqlError& error) {
   return {error.code, error.what(), error.detail, error.context, error.source};
+}
+
+Bytes make_error_digest(ByteSpan row_digest, const sql::SqlError& error) {
+  ResultDigest digest;
+  digest.add_row(row_digest);
+  digest.add_row(encode_value(make_statement_failure(error)));
+  return digest.compute_digest(0);
 }
 
 Bytes encode_plan_signature(const sql::Plan& plan) {

@@ -4,7 +4,7 @@
 //
 // Program: the statements' blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
 // Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
-//          requires. A completed preview ends with its PreviewedRows.
+//          requires. A completed preview ends with its PreviewedRows, and kNeedsValues with a LookupRow.
 
 #include <optional>
 #include <span>
@@ -23,11 +23,13 @@ inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 
 enum class ProgramKind : uint8_t {
   kCommit,   // Also releases the transaction's reservations.
+  kLookup,   // Reads one row by its key, and leaves large values to the session.
   kPreview,  // Reserves rows, reports results from the current pages, and rolls back.
   // See service_program.h for the other kinds.
   kReadCatalog,     // From a list of table names to the catalog rows of those that exist.
   kRelocateValues,  // From RelocationArguments to the number of changed rows.
   kEraseCounters,   // From a list of UsageKey to nothing.
+  kChangeStep,      // From ChangeStepArguments to sql::ChangeStatus.
 };
 
 // See ReservationTable. The fields after `kind` only decide who waits; no result depends on them.
@@ -53,6 +55,9 @@ enum class StatementAction : uint8_t {
   kDescribe,  // Only compare the signature: the statement was prepared and not executed.
   kReport,    // The client has not seen the result; return it.
   kVerify,    // The client has seen the result; compare its digest.
+  // The statement failed inside a savepoint, after the client had been sent `row_limit` rows, possibly none.
+  kVerifyRows,   // The error, such as a timeout, says nothing about the data; compare only those rows.
+  kVerifyError,  // Compare those rows and the error. Without a signature, the error is one of planning.
 };
 
 struct ParameterRange {
@@ -70,6 +75,14 @@ struct StatementDefinition {
 // The first bytes of the SHA-256 of an encoded StatementDefinition, or all zero for none.
 using StatementId = std::array<uint32_t, 3>;
 
+// The statements that ROLLBACK TO has undone form nested ranges. They run again on SavepointPages.
+struct RollbackMarks {
+  uint32_t start_count = 0;  // Of the ranges that start with the statement.
+  uint32_t end_count = 0;    // Of those that end with it.
+
+  friend bool operator==(const RollbackMarks&, const RollbackMarks&) = default;
+};
+
 // What most statements leave at its default.
 struct StatementOptions {
   ByteSpan result_formats;
@@ -80,6 +93,9 @@ struct StatementOptions {
       time_offset{};  // From ProgramHeader::transaction_time to now(), in a group of transactions.
   ByteSpan digest;
   ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
+  RollbackMarks rollbacks;
+  sql::RandomBlock random_seed{};      // All zero if the statement needs none.
+  bool allows_pending_change = false;  // See sql::ExecutionContext.
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };
@@ -90,9 +106,12 @@ struct ProgramStatement {
   bool reserves_rows = false;      // In a preview.
   bool needs_description = false;  // The result includes the RowDescription.
   sql::BlockKind block_kind = sql::BlockKind::kParameters;
+  bool has_optional_fields =
+      false;  // Set by take_statement if its next call must reset the fields after `tree`.
   ParameterRange block;
-  TreeId tree;          // Of the session's plan, if it has one; always for a precomputed block.
-  ByteSpan definition;  // Encoded. Empty if the executor probably knows `id`.
+  TreeId tree;                    // Of the session's plan, if it has one; always for a precomputed block.
+  uint64_t definition_stamp = 0;  // Of that plan.
+  ByteSpan definition;            // Encoded. Empty if the executor probably knows `id`.
   StatementOptions options;
 };
 
@@ -104,7 +123,7 @@ struct SessionAnswers {
   };
   struct TimeZoneVersion {
     std::string requested_name;
-    std::string name;
+    std::string name;  // Empty if the zone is unknown.
     uint32_t checksum = 0;
   };
 
@@ -112,6 +131,7 @@ struct SessionAnswers {
   std::optional<Scn> last_commit_scn;
   std::string user_name;
   std::string database_name;
+  uint32_t process_id = 0;
   std::vector<Setting> settings;
   std::vector<TimeZoneVersion> time_zones;
 };
@@ -125,7 +145,8 @@ enum class ProgramStatus : uint8_t {
   kMalformed,
   kAborted,           // A statement could not be verified, because of an error that is no conflict.
   kUnknownStatement,  // The executor lacks the definition of an identifier.
-  kOutdatedPlan,      // The table of a statement has another tree than the session assumes.
+  kOutdatedPlan,      // The table of a statement has another tree or definition than the session assumes.
+  kNeedsValues,       // A kLookup needs large values. The session runs it on the returned row.
 };
 
 // Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
@@ -173,12 +194,16 @@ void finish_program(const ProgramHeader& header, ByteSpan statements, Bytes& pro
 // nullopt if `program` is malformed.
 [[nodiscard]] std::optional<DecodedProgram> decode_program(ByteSpan program);
 // Removes the first of `statements`, which are of `program`. Returns false if it is malformed.
+// `statement` is new, or unchanged since the previous call.
 [[nodiscard]] bool take_statement(const DecodedProgram& program, ByteSpan& statements,
                                   ProgramStatement& statement);
 
 void append_statement_result(const StatementResult& result, Bytes& output);
 [[nodiscard]] StatementResult read_statement_result(Decoder& output);
 [[nodiscard]] StatementFailure make_statement_failure(const sql::SqlError& error);
+
+// The digest of a kVerifyError statement. `row_digest` is that of its rows, or empty without rows.
+[[nodiscard]] Bytes make_error_digest(ByteSpan row_digest, const sql::SqlError& error);
 
 [[nodiscard]] inline bool has_output(const CommitResult& result) {
   return result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack;

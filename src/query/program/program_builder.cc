@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kStatementOverhead = 768;
 constexpr size_t kColumnOverhead = 80;
 constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
+constexpr size_t kCopyStepSize = 256 * kKibibyte;
 
 size_t estimate_size(const LoggedStatement& statement) {
   return kStatementOverhead + statement.statement->text.size() + 2 * statement.parameter_types.size() +
@@ -31,11 +32,24 @@ ProgramStatement make_program_statement(const LoggedStatement& logged) {
           .block = logged.parameters,
           .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
                       logged.time_zone.checksum, logged.row_limit, logged.time_offset, logged.digest,
-                      logged.session_answers}};
+                      logged.session_answers, logged.rollbacks, logged.random_seed,
+                      logged.allows_pending_change}};
+}
+
+void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {
+  if (buffer_.size() < kCopyStepSize || buffer_.size() + buffer_.size() / 4 <= buffer_.capacity()) return;
+  // The unused capacity is never touched, so it takes only address space.
+  Bytes enlarged;
+  enlarged.reserve(4 * buffer_.size());
+  while (enlarged.size() < buffer_.size()) {
+    enlarged.append(buffer_, enlarged.size(), kCopyStepSize);
+    yield();
+  }
+  buffer_.swap(enlarged);
 }
 
 void ProgramBuilder::remove_last_description(const LoggedStatement& next_statement) {
-  if (statements_.empty()) return;
+  if (statements_.size() <= savepoint_index_) return;
   const LoggedStatement& last = statements_.back();
   if (last.action != StatementAction::kDescribe || last.plan != next_statement.plan ||
       last.parameter_types != next_statement.parameter_types) {
@@ -50,6 +64,19 @@ size_t ProgramBuilder::add_statement(LoggedStatement statement) {
   check_size();
   statements_.push_back(std::move(statement));
   return statements_.size() - 1;
+}
+
+void ProgramBuilder::mark_rolled_back(size_t first_index) {
+  const std::span range = std::span(statements_).subspan(first_index);
+  if (std::ranges::none_of(range, [](const LoggedStatement& logged) { return logged.statement->is_write; }))
+    return;
+  ++range.front().rollbacks.start_count;
+  ++range.back().rollbacks.end_count;
+  savepoint_index_ = statements_.size();
+}
+
+void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {
+  if (statement.random_seed == sql::RandomBlock{}) statement.random_seed = seed_source_.generate_block();
 }
 
 void ProgramBuilder::check_size() const {
@@ -69,12 +96,14 @@ void ProgramBuilder::clear_program() {
   clear_buffer(statements_, kMaxRetainedBufferSize);
   moved_parameters_ = {};
   statement_size_ = 0;
+  savepoint_index_ = 0;
 }
 
 SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin,
                                           ReservationRequest reservation) {
   Bytes statements;
-  for (const LoggedStatement& logged : statements_) {
+  for (LoggedStatement& logged : statements_) {
+    if (logged.action == StatementAction::kReport) assign_random_seed(logged);
     const Bytes definition = encode_definition(logged);
     ProgramStatement statement = make_program_statement(logged);
     statement.definition = definition;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "query/program/program.h"
 #include "query/sql/time_zone.h"
 
@@ -19,6 +21,9 @@ struct LoggedStatement {
   WallTime::duration time_offset{};
   Bytes digest;
   Bytes session_answers;
+  RollbackMarks rollbacks;
+  sql::RandomBlock random_seed{};
+  bool allows_pending_change = false;
 };
 
 // An encoded StatementDefinition.
@@ -35,7 +40,9 @@ class ProgramBuilder {
     size_t statement_size = 0;
   };
 
-  explicit ProgramBuilder(uint64_t max_program_size) : max_program_size_(max_program_size) {}
+  // `random_seed` determines those of all statements.
+  explicit ProgramBuilder(uint64_t max_program_size, sql::RandomBlock random_seed = {})
+      : max_program_size_(max_program_size), seed_source_(random_seed) {}
 
   // Calls `append_block(buffer)` and returns the range that it appended.
   template <typename AppendBlock>
@@ -45,6 +52,9 @@ class ProgramBuilder {
     check_size();
     return {static_cast<uint32_t>(offset), static_cast<uint32_t>(buffer_.size() - offset)};
   }
+  // Enlarges a large buffer before an append would. It calls `yield` while it copies, so that the other
+  // sessions of the thread do not wait for that.
+  void reserve_parameters(absl::FunctionRef<void()> yield);
   // Valid until the next change.
   [[nodiscard]] ByteSpan get_parameters(ParameterRange range) const {
     return ByteSpan(buffer_).substr(range.offset, range.size);
@@ -54,6 +64,12 @@ class ProgramBuilder {
   size_t add_statement(LoggedStatement statement);
   // Removes the last statement if it only checks the signature that `next_statement` checks too.
   void remove_last_description(const LoggedStatement& next_statement);
+  // Returns the index of the next statement. remove_last_description then keeps all earlier ones.
+  size_t start_savepoint() { return savepoint_index_ = statements_.size(); }
+  // The statements from `first_index` on will be verified, and their changes discarded.
+  void mark_rolled_back(size_t first_index);
+  // Keeps a seed that `statement` already has, so that all its executions get the same random values.
+  void assign_random_seed(LoggedStatement& statement);
   [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }
   [[nodiscard]] std::span<const LoggedStatement> get_statements() const { return statements_; }
   // An upper bound for the size of the program.
@@ -81,6 +97,8 @@ class ProgramBuilder {
   std::vector<LoggedStatement> statements_;
   size_t statement_size_ = 0;  // An upper bound for `statements_`, in memory and encoded.
   SharedBytes moved_parameters_;
+  size_t savepoint_index_ = 0;
+  sql::RandomSource seed_source_;
 };
 
 }  // namespace redoguard

@@ -9,6 +9,36 @@
 namespace redoguard {
 namespace {
 
+// The values of a kLookup. Fetching, decompressing and copying one would take the writer's thread several
+// times as long as a payment, so they read as missing if the session can get the row instead.
+class LookupValues final : public ValueAccess {
+ public:
+  LookupValues(const DecodedProgram& program, const RunContext& run) : program_(program), run_(run) {}
+
+  std::optional<ByteSpan> read_value(const ValueReference& reference) override {
+    return defer_value(reference) ? std::nullopt : run_.values.read_value(reference);
+  }
+  void prefetch_values(std::span<const ValueReference> references) override {
+    for (const ValueReference& reference : references) {
+      if (!defer_value(reference)) return run_.values.prefetch_values(references);
+    }
+  }
+
+  // nullptr if the run has had all values that it needs.
+  [[nodiscard]] const LookupRow* find_row() const { return row_ && !row_->rows.empty() ? &*row_ : nullptr; }
+
+ private:
+  bool defer_value(const ValueReference& reference) {
+    if (!row_) row_ = {read_previewed_rows(program_, run_)};
+    if (std::ranges::count(row_->references, reference) == 0) row_->references.push_back(reference);
+    return !row_->rows.empty();
+  }
+
+  const DecodedProgram& program_;
+  const RunContext& run_;
+  std::optional<LookupRow> row_;
+};
+
 class SqlProgramExecutor final : public ProgramExecutor {
  public:
   ProgramOutcome execute_program(ByteSpan encoded_program, std::optional<size_t> batch_index,
@@ -18,34 +48,18 @@ class SqlProgramExecutor final : public ProgramExecutor {
       Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
       return {};
     }
-    const ReservationRequest& request = program->header.reservation;
-    if (request.kind > ProgramKind::kPreview) return {execute_service_program(*program, run, output)};
-    RecordingPageAccess recorder(run, reservations_, request);
-    for (const PageId page_id : request.leaves) {
-      // The answer must wait for the leaf's last change, so that the session's next snapshot includes it.
-      run.pages.read_page(page_id);
-      recorder.get_needed_keys().push_back(get_leaf_key(page_id));
+    const ProgramKind kind = program->header.reservation.kind;
+    if (kind > ProgramKind::kPreview) return {execute_service_program(*program, run, output)};
+    if (kind != ProgramKind::kLookup) return execute_statements(*program, batch_index, run, output);
+    LookupValues values(*program, run);
+    execute_statements(*program, batch_index,
+                       {run.pages, values, run.changes, run.control, run.stream, run.stream_count}, output);
+    if (const LookupRow* row = values.find_row()) {
+      output.clear();
+      Encoder(output).write_value(OutputHeader{ProgramStatus::kNeedsValues});
+      Encoder(output).write_value(*row);
     }
-    // Other programs run while a sliced one is suspended.
-    const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
-    ProgramRunner& runner = sliced_runner ? *sliced_runner : runner_;
-    ProgramRunner::Outcome outcome = runner.run_statements(
-        *program, run, recorder,
-        batch_index && !sliced_runner ? get_located_rows(*batch_index) : std::span<const RowAddress>());
-    const bool is_preview = request.kind == ProgramKind::kPreview;
-    std::vector<PreviewedRow> rows;
-    if (is_preview && outcome.status == ProgramStatus::kCompleted) rows = read_previewed_rows(*program, run);
-    if (run.control.is_incomplete()) return {};
-    if (outcome.status == ProgramStatus::kCompleted) {
-      outcome.status = acquire_keys(request, recorder.get_needed_keys());
-    }
-    const uint64_t wait_id = outcome.status == ProgramStatus::kQueued ? request.owner_id : 0;
-    const bool is_final = wait_id == 0 && outcome.status != ProgramStatus::kUnknownStatement &&
-                          outcome.status != ProgramStatus::kOutdatedPlan;
-    if (request.kind == ProgramKind::kCommit && is_final) reservations_.release_keys(request.owner_id);
-    append_output(outcome, runner, recorder, output);
-    if (is_preview && outcome.status == ProgramStatus::kCompleted) Encoder(output).write_value(rows);
-    return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
+    return {};
   }
 
   void prepare_batch(std::span<const ByteSpan> encoded_programs, const RunContext& run) override {
@@ -78,6 +92,37 @@ class SqlProgramExecutor final : public ProgramExecutor {
 
  private:
   static constexpr size_t kPrefetchedProgramSize = 512;
+
+  ProgramOutcome execute_statements(const DecodedProgram& program, std::optional<size_t> batch_index,
+                                    const RunContext& run, Bytes& output) {
+    const ReservationRequest& request = program.header.reservation;
+    RecordingPageAccess recorder(run, reservations_, request);
+    for (const PageId page_id : request.leaves) {
+      // The answer must wait for the leaf's last change, so that the session's next snapshot includes it.
+      run.pages.read_page(page_id);
+      recorder.get_needed_keys().push_back(get_leaf_key(page_id));
+    }
+    // Other programs run while a sliced one is suspended.
+    const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
+    ProgramRunner& runner = sliced_runner ? *sliced_runner : runner_;
+    ProgramRunner::Outcome outcome = runner.run_statements(
+        program, run, recorder,
+        batch_index && !sliced_runner ? get_located_rows(*batch_index) : std::span<const RowAddress>());
+    const bool is_preview = request.kind == ProgramKind::kPreview;
+    std::vector<PreviewedRow> rows;
+    if (is_preview && outcome.status == ProgramStatus::kCompleted) rows = read_previewed_rows(program, run);
+    if (run.control.is_incomplete()) return {};
+    if (outcome.status == ProgramStatus::kCompleted) {
+      outcome.status = acquire_keys(request, recorder.get_needed_keys());
+    }
+    const uint64_t wait_id = outcome.status == ProgramStatus::kQueued ? request.owner_id : 0;
+    const bool is_final = wait_id == 0 && outcome.status != ProgramStatus::kUnknownStatement &&
+                          outcome.status != ProgramStatus::kOutdatedPlan;
+    if (request.kind == ProgramKind::kCommit && is_final) reservations_.release_keys(request.owner_id);
+    append_output(outcome, runner, recorder, output);
+    if (is_preview && outcome.status == ProgramStatus::kCompleted) Encoder(output).write_value(rows);
+    return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
+  }
 
   // Empty unless prepare_batch has found a leaf for each statement.
   [[nodiscard]] std::span<const RowAddress> get_located_rows(size_t batch_index) const {

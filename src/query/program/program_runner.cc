@@ -5,7 +5,10 @@
 #include "common/base/reused_buffer.h"
 #include "query/program/backend_messages.h"
 #include "query/program/result_digest.h"
+#include "query/program/savepoint_pages.h"
 #include "query/program/statement_error.h"
+#include "query/sql/session_description.h"
+#include "query/tree/restructuring.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard {
@@ -17,20 +20,49 @@ constexpr size_t kMaxTemporaryValuesSize = RecordingPageAccess::kMaxPreviewPageC
 constexpr uint32_t kMaxPreplannedStatementCount = 256;
 constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
 
-// Whether a concurrent change of rows or tables explains that a statement which had succeeded raises `error`.
-// A retry does not help against other errors, such as a damaged page or an exceeded limit.
-bool is_conflict(const sql::SqlError& error) {
-  static constexpr std::array<std::string_view, 5> kErrorClasses{"0A", "21", "22", "23", "42"};
-  return std::ranges::count(kErrorClasses, std::string_view(error.code).substr(0, 2)) > 0;
+// The pages of a program's statements: those of its run, or an overlay inside a rolled-back range.
+class StatementPages {
+ public:
+  explicit StatementPages(const RunContext& run) : run_(run) {}
+
+  // `run` is the program's run, or wraps it.
+  [[nodiscard]] const RunContext& wrap_run(const RunContext& run) {
+    return overlay_ == nullptr ? run : overlay_->wrap_run(run);
+  }
+
+  // Returns false if `marks` end more ranges than are open.
+  [[nodiscard]] bool start_ranges(RollbackMarks marks) {
+    if (marks == RollbackMarks{}) return true;
+    // The overlay sees only the pages of the run.
+    finish_restructuring(run_);
+    if (overlay_ == nullptr) overlay_ = std::make_unique<SavepointPages>(run_);
+    for (uint32_t count = 0; count < marks.start_count; ++count) overlay_->push_level();
+    return marks.end_count <= overlay_->get_level_count();
+  }
+
+  void end_ranges(RollbackMarks marks) {
+    for (uint32_t count = 0; count < marks.end_count; ++count) overlay_->roll_back_level();
+    if (overlay_->get_level_count() == 0) overlay_.reset();
+  }
+
+ private:
+  const RunContext& run_;
+  std::unique_ptr<SavepointPages> overlay_;
+};
+
+bool is_expected_planning_error(const ProgramStatement& statement, const sql::SqlError& error) {
+  return statement.action == StatementAction::kVerifyError && statement.needs_description &&
+         make_error_digest({}, error) == statement.options.digest;
 }
 
 // The status of a program whose `statement` has ended with `status` and `error`.
 ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus status,
                                const std::optional<sql::SqlError>& error) {
   if (status == ProgramStatus::kUnknownStatement || status == ProgramStatus::kOutdatedPlan) return status;
-  if (statement.action == StatementAction::kVerify) status = ProgramStatus::kConflict;
-  return status != ProgramStatus::kStatementFailed && error && !is_conflict(*error) ? ProgramStatus::kAborted
-                                                                                    : status;
+  if (statement.action >= StatementAction::kVerify) status = ProgramStatus::kConflict;
+  return status != ProgramStatus::kStatementFailed && error && !is_data_dependent(*error)
+             ? ProgramStatus::kAborted
+             : status;
 }
 
 // Collects the result of one statement, and repeats the answers that its session gave.
@@ -54,12 +86,12 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     if (is_at_row_limit()) return;
     append_result_row(plan_, statement_.options.result_formats, time_zone_, values, messages_);
     ++row_count_;
-    if (statement_.action == StatementAction::kVerify) {
+    if (statement_.action >= StatementAction::kVerify) {
       digest_.add_row(messages_);
       messages_.clear();
     }
     if (messages_.size() > max_message_size_) throw StatementStopped{ProgramStatus::kNeedsSession};
-    if (is_at_row_limit() && plan_.kind == sql::StatementKind::kSelect) {
+    if (is_at_row_limit() && stops_at_row_limit()) {
       throw StatementStopped{ProgramStatus::kCompleted};
     }
   }
@@ -78,6 +110,13 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   std::vector<sql::ReplicationRow> fetch_replication_rows() override {
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
+  uint32_t get_process_id() override { return get_answers().process_id; }
+  std::vector<sql::InstanceSessions> fetch_site_sessions() override {
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
+  bool signal_session(int32_t /*process_id*/, sql::SessionSignal /*signal*/) override {
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
   std::string get_user_name() override { return get_answers().user_name; }
   std::string get_database_name() override { return get_answers().database_name; }
   std::string get_setting(std::string_view name) override {
@@ -86,9 +125,13 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     }
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
+  void change_setting(std::string_view /*name*/, std::string_view /*value*/, bool /*is_local*/) override {
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
     for (const SessionAnswers::TimeZoneVersion& version : get_answers().time_zones) {
       if (version.requested_name != name) continue;
+      if (version.name.empty()) return std::nullopt;
       return sql::find_time_zone_version(version.name, version.checksum)
           .value_or(sql::TimeZone::make_unavailable(version.name));
     }
@@ -97,7 +140,13 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
  private:
   [[nodiscard]] bool is_at_row_limit() const {
-    return statement_.options.row_limit != 0 && row_count_ == statement_.options.row_limit;
+    return row_count_ == statement_.options.row_limit &&
+           (row_count_ != 0 || statement_.action == StatementAction::kVerifyError);
+  }
+
+  [[nodiscard]] bool stops_at_row_limit() const {
+    return statement_.action == StatementAction::kVerifyRows ||
+           (plan_.kind == sql::StatementKind::kSelect && statement_.action != StatementAction::kVerifyError);
   }
 
   const SessionAnswers& get_answers() {
@@ -128,11 +177,13 @@ bool append_row_addresses(const DecodedProgram& program, ByteSpan statements, si
   rows.resize(first_index + statement_count);
   bool has_all_rows = true;
   ProgramStatement statement;
-  for (RowAddress& row : std::span(rows).subspan(first_index)) {
+  for (size_t index = first_index; index < first_index + statement_count; ++index) {
     if (!take_statement(program, statements, statement)) return false;
     if (statement.block_kind >= sql::BlockKind::kSingleKey) {
-      row = {statement.tree, sql::get_precomputed_key(program.get_block(statement)),
-             statement.block_kind == sql::BlockKind::kSingleInsert};
+      rows[index] = {statement.tree, sql::get_precomputed_key(program.get_block(statement)),
+                     statement.block_kind >= sql::BlockKind::kSingleInsert};
+      if (statement.block_kind == sql::BlockKind::kIndexedInsert)
+        sql::append_index_addresses(program.get_block(statement), rows);
     } else if (statement.action != StatementAction::kDescribe) {
       has_all_rows = false;
     }
@@ -156,18 +207,21 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     plan_statements(program, *catalog_stamp, run);
   sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
   if (header.reservation.kind == ProgramKind::kPreview) context.temporary_values = &temporary_values_;
+  if (!located_rows.empty()) located_rows = take_index_addresses(located_rows, header.statement_count);
   ByteSpan statements = program.statements;
   ProgramStatement statement;
+  StatementPages pages(run);
   for (uint32_t index = 0; index < header.statement_count && catalog_stamp; ++index) {
     if (located_rows.empty()) {
       if (!locate_rows(program, statements, header.statement_count - index, run)) break;
-      located_rows = rows_;
+      located_rows = take_index_addresses(rows_, header.statement_count - index);
     }
     const LeafHint& leaf_hint = located_rows.front().leaf;
     located_rows = located_rows.subspan(1);
     outcome.statement_index = index;
     outcome.status = ProgramStatus::kMalformed;
-    if (!take_statement(program, statements, statement)) break;
+    if (!take_statement(program, statements, statement) || !pages.start_ranges(statement.options.rollbacks))
+      break;
     context.transaction_time = header.transaction_time + statement.options.time_offset;
     context.time_zone = select_time_zone(statement.options);
     // A planning error belongs to the Parse message, if there was one, which only the session can answer
@@ -176,22 +230,29 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
         statement.needs_description ? ProgramStatus::kStatementFailed : ProgramStatus::kNeedsSession;
     outcome.error = capture_statement_error([&] {
       const tl::expected<sql::PlanPointer, ProgramStatus> plan =
-          registry_.get_plan(statement, *catalog_stamp, run);
+          registry_.get_plan(statement, *catalog_stamp, pages.wrap_run(run));
       outcome.status = plan ? ProgramStatus::kStatementFailed : plan.error();
       if (!plan) return;
       outcome.status = run_plan(statement, **plan, program.get_block(statement), leaf_hint,
-                                recorder.start_statement(statement, **plan), context);
-      if ((*plan)->kind >= sql::StatementKind::kCreateTable) catalog_stamp = read_catalog_stamp(run);
+                                pages.wrap_run(recorder.start_statement(statement, **plan)), context);
+      if ((*plan)->kind >= sql::StatementKind::kCreateTable)
+        catalog_stamp = read_catalog_stamp(pages.wrap_run(run));
     });
+    if (outcome.error && is_expected_planning_error(statement, *outcome.error))
+      outcome.status = ProgramStatus::kCompleted;
     if (outcome.status == ProgramStatus::kCompleted) {
       recorder.finish_statement();
       outcome.result_count += statement.action == StatementAction::kReport ? 1 : 0;
     } else if (run.control.is_incomplete()) {
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.
-      catalog_stamp = read_catalog_stamp(run);
+      catalog_stamp = read_catalog_stamp(pages.wrap_run(run));
     } else {
       outcome.status = classify_failure(statement, outcome.status, outcome.error);
       break;
+    }
+    if (statement.options.rollbacks.end_count > 0) {
+      pages.end_ranges(statement.options.rollbacks);
+      catalog_stamp = read_catalog_stamp(pages.wrap_run(run));
     }
   }
   outcome.row_sequence = context.row_sequence;
@@ -218,8 +279,15 @@ bool ProgramRunner::locate_rows(const DecodedProgram& program, ByteSpan statemen
   rows_.clear();
   const bool has_all_rows =
       append_row_addresses(program, statements, std::min(statement_count, kLeafRequestGroupSize), rows_) &&
-      rows_.size() == statement_count;
+      statement_count <= kLeafRequestGroupSize;
   return !(request_leaves(run.pages, rows_) && has_all_rows && run.control.is_incomplete());
+}
+
+std::span<const RowAddress> ProgramRunner::take_index_addresses(std::span<const RowAddress> addresses,
+                                                                size_t statement_count) {
+  const size_t row_count = std::min(statement_count, kLeafRequestGroupSize);
+  index_addresses_ = addresses.subspan(row_count);
+  return addresses.first(row_count);
 }
 
 sql::TimeZone ProgramRunner::select_time_zone(const StatementOptions& options) {
@@ -235,9 +303,13 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
                                       ByteSpan block, const LeafHint& leaf_hint, const RunContext& run,
                                       sql::ExecutionContext& context) {
   if (statement.action == StatementAction::kDescribe) return ProgramStatus::kCompleted;
+  const bool expects_error = statement.action == StatementAction::kVerifyError;
+  if (expects_error && statement.needs_description) return ProgramStatus::kConflict;
   const StatementOptions& options = statement.options;
   const bool is_precomputed = statement.block_kind != sql::BlockKind::kParameters;
-  if (statement.tree != TreeId{} && statement.tree != plan.tree) return ProgramStatus::kOutdatedPlan;
+  if (statement.tree != TreeId{} &&
+      (statement.tree != plan.tree || statement.definition_stamp != plan.definition_stamp))
+    return ProgramStatus::kOutdatedPlan;
   if (plan.uses_session_functions && options.session_answers.empty()) return ProgramStatus::kNeedsSession;
   run.control.count_work(1);
   messages_.clear();
@@ -246,17 +318,32 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
                             kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize),
                             messages_, temporary_values_);
   context.session = &collector;
+  context.random = options.random_seed == sql::RandomBlock{}
+                       ? nullptr
+                       : &(random_ = sql::RandomSource(options.random_seed));
+  context.allows_pending_change = options.allows_pending_change;
+  std::span<const RowAddress> index_addresses;
+  if (statement.block_kind == sql::BlockKind::kIndexedInsert) {
+    index_addresses = index_addresses_.first(std::min(sql::get_index_count(plan), index_addresses_.size()));
+    index_addresses_ = index_addresses_.subspan(index_addresses.size());
+  }
   uint64_t row_count = 0;
   try {
-    row_count = is_precomputed
-                    ? executor_.execute_precomputed(plan, block, leaf_hint, run, context, collector)
-                    : executor_.execute_plan(plan, block, run, context, collector);
+    row_count = is_precomputed ? executor_.execute_precomputed(plan, block, leaf_hint, run, context,
+                                                               collector, index_addresses)
+                               : executor_.execute_plan(plan, block, run, context, collector);
   } catch (const StatementStopped& stop) {
     if (stop.status != ProgramStatus::kCompleted) return stop.status;
     row_count = options.row_limit;
+  } catch (const sql::SqlError& error) {
+    if (!expects_error) throw;
+    const Bytes row_digest = options.row_limit == 0 ? Bytes() : collector.finish_digest(options.row_limit);
+    if (make_error_digest(row_digest, error) != options.digest) throw;
+    return ProgramStatus::kCompleted;
   }
+  if (expects_error) return ProgramStatus::kConflict;
   if (options.row_limit != 0) row_count = std::min(row_count, options.row_limit);
-  if (statement.action == StatementAction::kVerify) {
+  if (statement.action >= StatementAction::kVerify) {
     return collector.finish_digest(row_count) == options.digest ? ProgramStatus::kCompleted
                                                                 : ProgramStatus::kConflict;
   }

@@ -7,7 +7,8 @@
 namespace redoguard {
 
 // Appends one address for each of the first `statement_count` of `statements`, which is no row unless the
-// statement accesses exactly one. Returns whether all do.
+// statement accesses exactly one, and then those of the index entries that these rows get. Returns whether
+// all statements have a row.
 bool append_row_addresses(const DecodedProgram& program, ByteSpan statements, size_t statement_count,
                           std::vector<RowAddress>& rows);
 
@@ -24,7 +25,7 @@ class ProgramRunner {
 
   explicit ProgramRunner(StatementRegistry& registry) : registry_(registry) {}
 
-  // `recorder` wraps `run`. `located_rows` is empty, or has the requested leaves of the statements. The
+  // `recorder` wraps `run`. `located_rows` is empty, or has the requested leaves of append_row_addresses. The
   // outcome is meaningless if the run is incomplete.
   [[nodiscard]] Outcome run_statements(const DecodedProgram& program, const RunContext& run,
                                        RecordingPageAccess& recorder,
@@ -38,18 +39,24 @@ class ProgramRunner {
   // the statements would probably find no others.
   bool locate_rows(const DecodedProgram& program, ByteSpan statements, size_t statement_count,
                    const RunContext& run);
+  // `addresses` is from append_row_addresses for the first of the `statement_count` remaining statements.
+  // Sets `index_addresses_` and returns the others.
+  std::span<const RowAddress> take_index_addresses(std::span<const RowAddress> addresses,
+                                                   size_t statement_count);
   sql::TimeZone select_time_zone(const StatementOptions& options);
   ProgramStatus run_plan(const ProgramStatement& statement, const sql::Plan& plan, ByteSpan block,
                          const LeafHint& leaf_hint, const RunContext& run, sql::ExecutionContext& context);
 
   StatementRegistry& registry_;
   sql::Executor executor_;
+  sql::RandomSource random_;
   sql::NamedTimeZone time_zone_;  // The last one that was available.
   std::string unavailable_time_zone_name_;
   Bytes messages_;
   Bytes results_;
   Bytes temporary_values_;
   std::vector<RowAddress> rows_;
+  std::span<const RowAddress> index_addresses_;  // Of the located statements that have not run.
 };
 
 }  // namespace redoguard

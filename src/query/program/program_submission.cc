@@ -24,6 +24,7 @@ bool changes_schema(const LoggedStatement& logged) {
 
 bool frees_space(const LoggedStatement& logged) {
   return logged.statement->kind == sql::StatementKind::kDropTable ||
+         logged.statement->kind == sql::StatementKind::kDropIndex ||
          logged.statement->kind == sql::StatementKind::kTruncate;
 }
 
@@ -50,12 +51,13 @@ CommitRequest ProgramSubmission::build_request(const ReservationRequest& reserva
     request.placement.reservation_lifetime = reservation.duration + kGrantMargin;
   if (builder_.get_size() <= kMaxPrecomputedSize) {
     encode_program(reservation, check_for_interrupt, request);
-    return request;
+  } else {
+    request.program = builder_.build_program(transaction_time_, origin_, reservation);
   }
-  for (size_t index = 0; index < statements_.size(); ++index) {
-    if (const sql::Plan* plan = find_plan(index)) request.placement.add_row(plan->tree.stamp, {});
+  if (request.program.size() > kMaxForwardedSize) {
+    request.placement.rows = {};
+    request.placement.is_background = true;
   }
-  request.program = builder_.build_program(transaction_time_, origin_, reservation);
   return request;
 }
 
@@ -87,33 +89,40 @@ const sql::Plan* ProgramSubmission::find_plan(size_t index) const {
 void ProgramSubmission::encode_program(const ReservationRequest& reservation,
                                        absl::FunctionRef<void()> check_for_interrupt,
                                        CommitRequest& request) {
-  std::unique_ptr<StatementCache::Workspace> workspace = std::move(cache_.idle_workspace);
-  if (workspace == nullptr) workspace = std::make_unique<StatementCache::Workspace>();
+  const auto workspace = cache_.borrow_workspace();
   Bytes& program = workspace->blocks;
   Bytes values;
-  values.reserve(builder_.get_position().parameter_size + kExpectedProgramSize);
-  const bool has_values = reservation.kind == ProgramKind::kCommit && !has_inline_values_;
+  const size_t parameter_size = builder_.get_position().parameter_size;
+  values.reserve(std::min(parameter_size, kMaxForwardedSize) + kExpectedProgramSize);
+  // A later reallocation would copy the blocks without yielding.
+  if (parameter_size > kMaxCopiedProgramSize) program.reserve(2 * parameter_size);
+  const bool has_values =
+      reservation.kind == ProgramKind::kCommit && !has_inline_values_ && parameter_size <= kMaxForwardedSize;
   const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize};
   std::vector<PreviewStatement> preview;
   for (size_t index = 0; index < statements_.size(); ++index) {
     if (index % kInterruptCheckInterval == kInterruptCheckInterval - 1) check_for_interrupt();
-    const LoggedStatement& logged = builder_.get_statements()[index];
+    LoggedStatement& logged = builder_.get_statement(index);
     const CachedStatement& cached = *statements_[index];
     const ByteSpan parameters = builder_.get_parameters(logged.parameters);
+    // Another session may replace the cached plan while this one yields.
+    const sql::PlanPointer plan = find_plan(index) != nullptr ? cached.plan : nullptr;
+    if (logged.action == StatementAction::kReport && (plan == nullptr || plan->random_call_count > 0))
+      builder_.assign_random_seed(logged);
     ProgramStatement statement = make_program_statement(logged);
     statement.id = cached.id;
     if (repeats_definitions_ || cached.registry_generation != cache_.registry_generation)
       statement.definition = cached.definition;
     statement.block.offset = program.size();
-    // Another session may replace the cached plan while this one yields.
-    const sql::PlanPointer plan = find_plan(index) != nullptr ? cached.plan : nullptr;
     if (plan != nullptr) {
       statement.tree = plan->tree;
+      statement.definition_stamp = plan->definition_stamp;
       statement.block_kind = workspace->executor.precompute_block(
           *plan, parameters, {transaction_time_ + logged.time_offset, logged.time_zone.zone, origin_}, output,
           check_for_interrupt);
       const ByteSpan block = ByteSpan(program).substr(statement.block.offset);
-      request.placement.add_row(plan->tree.stamp, block.empty() ? block : sql::get_precomputed_key(block));
+      request.placement.add_row(plan->key_tree_stamp,
+                                block.empty() ? block : sql::get_precomputed_key(block));
     }
     if (statement.block_kind == sql::BlockKind::kParameters) program.append(parameters);
     statement.block.size = program.size() - statement.block.offset;
@@ -138,9 +147,6 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
     request.program = buffer.get_slice(values_size);
     if (values_size != 0) request.values = buffer.get_slice(0, values_size);
   }
-  clear_buffer(program, 2 * kMaxCopiedProgramSize);
-  clear_buffer(workspace->statements, 2 * kMaxCopiedProgramSize);
-  cache_.idle_workspace = std::move(workspace);
 }
 
 bool ProgramSubmission::handle_result(CommitResult& result) {

@@ -12,6 +12,9 @@ namespace redoguard {
 // Usually the first is final. Only the last one can commit a change.
 class ProgramSubmission {
  public:
+  // A larger transaction runs at its origin, and has its values in the program. Other transactions would wait
+  // behind it on the connection to an executor, and behind the single frame of its values.
+  static constexpr size_t kMaxForwardedSize = 16 * kMebibyte;
   // A larger transaction is sent as it is, because its precomputed copy would double its memory.
   static constexpr size_t kMaxPrecomputedSize = 128 * kMebibyte;
 

@@ -23,9 +23,18 @@ std::vector<Bytes> read_catalog_rows(const std::vector<ByteSpan>& table_names, c
   return rows;
 }
 
+sql::ChangeStatus run_change_step(const ChangeStepArguments& arguments, const RunContext& run) {
+  const std::string zone_name(arguments.time_zone);
+  const sql::TimeZone zone = sql::find_time_zone_version(zone_name, arguments.time_zone_checksum)
+                                 .value_or(sql::TimeZone::make_unavailable(zone_name));
+  return sql::run_change_step(run, arguments.change_id, arguments.action, {arguments.transaction_time, zone});
+}
+
 Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
   if (program.header.reservation.kind == ProgramKind::kReadCatalog)
     return encode_value(read_catalog_rows(decode_arguments<std::vector<ByteSpan>>(program), run));
+  if (program.header.reservation.kind == ProgramKind::kChangeStep)
+    return encode_value(run_change_step(decode_arguments<ChangeStepArguments>(program), run));
   if (program.header.reservation.kind == ProgramKind::kEraseCounters) {
     for (const UsageKey& key : decode_arguments<std::vector<UsageKey>>(program))
       erase_obsolete_counters(run, key);
@@ -36,6 +45,15 @@ Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
 }
 
 }  // namespace
+
+CommitRequest build_change_step_request(const ChangeStepArguments& arguments,
+                                        const sql::ChangeStatus& status) {
+  CommitRequest request{build_service_program(ProgramKind::kChangeStep, encode_value(arguments))};
+  if (status.tree_stamp != 0) request.placement.add_row(status.tree_stamp, status.next_key);
+  request.placement.frees_space = arguments.action != sql::ChangeAction::kAdvance;
+  request.placement.is_background = true;
+  return request;
+}
 
 SharedBytes build_service_program(ProgramKind kind, Bytes arguments) {
   finish_program({.reservation = {.kind = kind}}, {}, arguments);

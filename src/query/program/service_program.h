@@ -4,6 +4,7 @@
 // OutputHeader and their encoded result.
 
 #include "query/program/program.h"
+#include "query/sql/pending_change.h"
 #include "query/sql/value_relocation.h"
 
 namespace redoguard {
@@ -14,12 +15,25 @@ struct RelocationArguments {
   std::vector<sql::RelocatedValue> values;
 };
 
+struct ChangeStepArguments {
+  uint64_t change_id = 0;
+  sql::ChangeAction action = sql::ChangeAction::kAdvance;
+  // Those of the statement that started the change, for the constraints that depend on them.
+  WallTime transaction_time{};
+  ByteSpan time_zone = "UTC";
+  uint32_t time_zone_checksum = 0;
+};
+
+// `status` is from the previous step, and lets this one run where the next rows are.
+[[nodiscard]] CommitRequest build_change_step_request(const ChangeStepArguments& arguments,
+                                                      const sql::ChangeStatus& status = {});
+
 [[nodiscard]] SharedBytes build_service_program(ProgramKind kind, Bytes arguments);
 // Returns whether the run should commit.
 [[nodiscard]] bool execute_service_program(const DecodedProgram& program, const RunContext& run,
                                            Bytes& output);
 
-// `output` has the status kCompleted.
+// Returns what follows the OutputHeader of `output`.
 template <typename T>
 [[nodiscard]] T decode_service_output(ByteSpan output) {
   Decoder decoder(output);

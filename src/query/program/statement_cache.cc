@@ -2,6 +2,8 @@
 
 #include <openssl/sha.h>
 
+#include "common/base/reused_buffer.h"
+
 namespace redoguard {
 namespace {
 
@@ -36,6 +38,23 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(const LoggedState
   }
   memory_size_ += size;
   return statements_[key] = cached;
+}
+
+std::unique_ptr<StatementCache::Workspace, StatementCache::WorkspaceRecycler>
+StatementCache::borrow_workspace() {
+  if (idle_workspaces_.empty()) idle_workspaces_.push_back(std::make_unique<Workspace>());
+  Workspace* workspace = idle_workspaces_.back().release();
+  idle_workspaces_.pop_back();
+  return {workspace, {this}};
+}
+
+void StatementCache::WorkspaceRecycler::operator()(Workspace* workspace) const {
+  constexpr size_t kMaxIdleCount = 16;
+  constexpr size_t kMaxRetainedSize = 128 * kKibibyte;
+  clear_buffer(workspace->blocks, kMaxRetainedSize);
+  clear_buffer(workspace->statements, kMaxRetainedSize);
+  cache->idle_workspaces_.emplace_back(workspace);
+  if (cache->idle_workspaces_.size() > kMaxIdleCount) cache->idle_workspaces_.pop_back();
 }
 
 }  // namespace redoguard

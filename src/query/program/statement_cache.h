@@ -25,18 +25,26 @@ class StatementCache {
     sql::Executor executor;
     Bytes blocks;
     Bytes statements;
+    Page page;  // On the stack of a fiber it would rarely be in the CPU's cache.
+  };
+  struct WorkspaceRecycler {
+    void operator()(Workspace* workspace) const;
+
+    StatementCache* cache = nullptr;
   };
 
   [[nodiscard]] std::shared_ptr<CachedStatement> get_statement(const LoggedStatement& logged);
+  // Each user has its own, because it may yield.
+  [[nodiscard]] std::unique_ptr<Workspace, WorkspaceRecycler> borrow_workspace();
 
   sql::DetachedPlanner planner;
   // Advances when an executor does not know an identifier, because it probably lacks the others too.
   uint64_t registry_generation = 1;
-  std::unique_ptr<Workspace> idle_workspace;  // A user takes it out, because it may yield.
 
  private:
   absl::flat_hash_map<std::pair<const void*, const void*>, std::shared_ptr<CachedStatement>> statements_;
   size_t memory_size_ = 0;
+  std::vector<std::unique_ptr<Workspace>> idle_workspaces_;
 };
 
 }  // namespace redoguard

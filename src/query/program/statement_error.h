@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "query/sql/sql_error.h"
@@ -10,6 +12,13 @@ inline constexpr std::string_view kSnapshotTooOld = "72000";
 }  // namespace redoguard::sql::sqlstate
 
 namespace redoguard {
+
+// Whether a change of rows or tables can cause or remove `error`. Other errors, such as a damaged page, an
+// exceeded limit or a cancellation, are not conflicts.
+[[nodiscard]] inline bool is_data_dependent(const sql::SqlError& error) {
+  static constexpr std::array<std::string_view, 6> kErrorClasses{"0A", "21", "22", "23", "2B", "42"};
+  return std::ranges::count(kErrorClasses, std::string_view(error.code).substr(0, 2)) > 0;
+}
 
 // Runs `function` and returns the statement error that it threw, so that the caller can wait while handling
 // it; a fiber must not wait inside a catch block.

@@ -48,10 +48,10 @@ class TestClient {
   }
 
   // Returns the SQLSTATE, or an empty string after a commit.
-  std::string commit_query(std::string_view query) {
+  std::string commit_query(std::string_view query, const LoggedStatement& logged = {}) {
     requests.clear();
     ProgramBuilder builder(kGibibyte);
-    add_query(database.parser, query, builder);
+    add_query(database.parser, query, builder, logged);
     ProgramSubmission submission(cache, builder, {}, 0);
     CommitResult result;
     do {

@@ -18,7 +18,9 @@ struct Portal {
   Bytes result_formats;
   // The deferral in which the portal was executed. Rewinding ends that deferral and so undoes the execution.
   uint64_t deferral_id = 0;
+  uint64_t last_savepoint_number = 0;  // At Bind.
   bool is_finished = false;
+  bool has_failed = false;
   std::unique_ptr<SnapshotExecution> suspended_execution;
 };
 

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "common/base/busy_poller.h"
+#include "query/program/previewed_rows.h"
 #include "query/program/program_submission.h"
 #include "query/program/recording_page_access.h"
+#include "query/program/service_program.h"
 #include "query/session/errors.h"
+#include "query/session/transaction_snapshot.h"
 
 namespace redoguard {
 namespace {
@@ -23,6 +26,29 @@ constexpr Duration kMinResubmissionInterval = 10ms;
 void wait_before_resubmission(TimePoint submission_time) {
   const TimePoint deadline = submission_time + kMinResubmissionInterval;
   if (TimePoint::clock::now() < deadline) Fiber::get_current().wait_for_wake(deadline);
+}
+
+// Runs a lookup on the row that the writer has returned in `program_output`. No snapshot keeps its values, so
+// they may have been deleted since. After any failure it returns nullopt, and the lookup must use a snapshot.
+std::optional<Bytes> finish_lookup(SessionContext& context, const ProgramBuilder& builder,
+                                   WallTime transaction_time, ByteSpan program_output) {
+  SnapshotSource& source = context.environment.engine.get_snapshot_source();
+  const std::optional<CommitPoint> commit_point = source.get_commit_point();
+  if (!commit_point) return std::nullopt;
+  SnapshotPageAccess values({}, 0, 0, [&](std::span<const ValueReference> references) {
+    return fetch_stored_values(context, references, *commit_point);
+  });
+  const auto check_for_interrupt = [&] { context.yield_to_other_sessions(); };
+  const LookupAccess access{values, check_for_interrupt};
+  auto row = decode_service_output<LookupRow>(program_output);
+  std::optional<Bytes> output;
+  // A statement that waited would keep its workspace, and each lookup would need another one.
+  if (!capture_statement_error([&] { values.prefetch_values(row.references); })) {
+    output = preview_on_rows(std::move(row.rows), builder, builder.get_statement_count() - 1,
+                             transaction_time, context.environment.statement_cache, &access);
+  }
+  context.check_for_cancellation();
+  return output;
 }
 
 }  // namespace
@@ -47,6 +73,7 @@ ReservationRequest ProgramSubmitter::make_request(ProgramKind kind, WallTime tra
 CommitResult ProgramSubmitter::submit_request(CommitRequest request) {
   request.cancellation = stop_source_.get_token();
   const char* reason = nullptr;
+  context_.activity.is_waiting_for_writer = true;
   auto result = await_callback<CommitResult>(
       [&](auto callback) {
         context_.environment.engine.submit_commit(std::move(request), std::move(callback));
@@ -58,6 +85,7 @@ CommitResult ProgramSubmitter::submit_request(CommitRequest request) {
         std::exchange(stop_source_, {}).request_stop();
         return kNoDeadline;
       });
+  context_.activity.end_request(result);
   if (result.outcome == CommitOutcome::kCancelled && reason != nullptr) result.output = reason;
   return result;
 }
@@ -121,7 +149,7 @@ std::optional<Bytes> ProgramSubmitter::submit_short_read(ProgramBuilder& builder
   CommitResult result;
   do {
     CommitRequest request =
-        submission.build_request({.kind = ProgramKind::kCommit, .ignores_reservations = true},
+        submission.build_request({.kind = ProgramKind::kLookup, .ignores_reservations = true},
                                  [this] { context_.yield_to_other_sessions(); });
     request.placement.is_short_read = true;
     builder.restore_parameters();
@@ -130,6 +158,8 @@ std::optional<Bytes> ProgramSubmitter::submit_short_read(ProgramBuilder& builder
       throw sql::SqlError(sqlstate::kQueryCanceled, result.output);
   } while (submission.handle_result(result));
   context_.check_user();
+  if (has_status(result, ProgramStatus::kNeedsValues))
+    return finish_lookup(context_, builder, transaction_time, result.output);
   if (!has_status(result, ProgramStatus::kCompleted)) return std::nullopt;
   return std::move(result.output);
 }

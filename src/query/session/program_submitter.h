@@ -31,6 +31,8 @@ class ProgramSubmitter {
                                                     const std::vector<PageId>& leaves = {});
   // Runs a transaction that only reads. Returns and throws like submit_preview.
   [[nodiscard]] std::optional<Bytes> submit_short_read(ProgramBuilder& builder, WallTime transaction_time);
+  // Cancels the request if the statement is cancelled, and still waits: its record may already exist.
+  [[nodiscard]] CommitResult submit_request(CommitRequest request);
   // Called at BEGIN. Returns true if it has reserved leaves. Throws like submit_preview.
   bool reserve_leaves(WallTime transaction_time);
 
@@ -41,8 +43,6 @@ class ProgramSubmitter {
 
  private:
   [[nodiscard]] ReservationRequest make_request(ProgramKind kind, WallTime transaction_time);
-  // Cancels the request if the statement is cancelled, and still waits: its record may already exist.
-  [[nodiscard]] CommitResult submit_request(CommitRequest request);
   void release_reservations();
 
   SessionContext& context_;

@@ -30,6 +30,8 @@ Session::Session(SessionEnvironment& environment, SessionClient& client, Session
     : context_(environment, client, std::move(identity)), coordinator_(context_) {}
 
 bool Session::report_error(sql::SqlError error) {
+  // A termination cancels the statement, and must not be reported as a cancellation.
+  if (context_.is_terminated && error.code == sqlstate::kQueryCanceled) context_.check_user();
   // A deferred statement may fail first, and a cached plan may be the cause.
   if (!coordinator_.stop_deferring()) return false;
   context_.output.resize(context_.completed_output_size);
@@ -44,9 +46,18 @@ bool Session::report_error(sql::SqlError error) {
   return true;
 }
 
-sql::PlanPointer Session::plan_on_snapshot(const sql::Statement& statement, ByteSpan parameter_types) {
-  return context_.environment.plans.get_plan(statement.text, get_types(parameter_types),
+sql::PlanPointer Session::plan_on_snapshot(const std::shared_ptr<const sql::Statement>& statement,
+                                           ByteSpan parameter_types) try {
+  return context_.environment.plans.get_plan(statement->text, get_types(parameter_types),
                                              transaction_.snapshot.get_run());
+} catch (const sql::SqlError& error) {
+  if (transaction_.may_commit_after_error() && is_data_dependent(error)) {
+    transaction_.program.add_statement({.action = StatementAction::kVerifyError,
+                                        .statement = statement,
+                                        .parameter_types = Bytes(parameter_types),
+                                        .digest = make_error_digest({}, error)});
+  }
+  throw;
 }
 
 sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
@@ -55,7 +66,7 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
   const std::span<const sql::TypeId> types = get_types(parameter_types);
   sql::PlanPointer plan = recent_plans.find_entry(statement->text, types);
   if (!plan || !coordinator_.is_deferring()) {
-    const sql::PlanPointer recent_plan = std::exchange(plan, plan_on_snapshot(*statement, parameter_types));
+    const sql::PlanPointer recent_plan = std::exchange(plan, plan_on_snapshot(statement, parameter_types));
     if (plan != recent_plan) recent_plans.store_entry(statement->text, types, plan);
   }
   LoggedStatement description{.action = StatementAction::kDescribe,
@@ -85,6 +96,7 @@ std::vector<sql::ParsedStatement> Session::parse_query(std::string_view query) {
 
 void Session::execute_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
   const sql::Statement& statement = *parsed.statement;
+  context_.activity.record_statement(parsed.statement);
   transaction_.check_not_failed(&statement);
   transaction_.ensure_started();
   context_.start_statement_timer();
@@ -123,7 +135,8 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
                           .time_zone = context_.variables.get_values().time_zone};
-  if (!coordinator_.is_deferring()) request.plan = plan_on_snapshot(statement, request.parameter_types);
+  if (!coordinator_.is_deferring())
+    request.plan = plan_on_snapshot(parsed.statement, request.parameter_types);
   transaction_.admit_statement(statement);
   if (!transaction_.may_commit_writes() && !coordinator_.is_deferring() && coordinator_.portals.is_empty()) {
     transaction_.program.clear_program();
@@ -228,6 +241,7 @@ void Session::bind_portal(const BindRequest& request) {
     }
   });
   portal->result_formats = request.result_formats;
+  portal->last_savepoint_number = transaction_.last_savepoint_number;
   portals.set_entry(request.portal_name, std::move(portal));
   append_message(BackendMessage::kBindComplete, {}, context_.output);
 }
@@ -261,6 +275,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
     append_message(BackendMessage::kEmptyQueryResponse, {}, context_.output);
     return;
   }
+  context_.activity.record_statement(portal.prepared->statement);
   transaction_.check_not_failed(statement);
   context_.start_statement_timer();
   const sql::Plan* plan = portal.prepared->plan.get();
@@ -270,7 +285,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
     run_session_command(*prepared->statement, portal.result_formats, context_, coordinator_);
     return;
   }
-  const bool is_started = portal.is_finished || portal.suspended_execution ||
+  const bool is_started = portal.is_finished || portal.has_failed || portal.suspended_execution ||
                           portal.deferral_id == coordinator_.get_deferral_id();
   const bool needs_snapshot = is_started || is_copy(*statement) || plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement) &&
@@ -278,22 +293,20 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
   transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
   if (!has_row_description(*plan)) row_limit = 0;
+  if (portal.has_failed || (portal.is_finished && !has_row_description(*plan)))
+    sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
   if (portal.is_finished) {
-    if (!has_row_description(*plan)) {
-      sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
-    }
     append_command_complete(*statement, 0, context_.output);
     return;
   }
   if (!portal.suspended_execution) start_portal(portal, row_limit);
   if (coordinator_.is_deferring()) return;
-  if (statement->kind == StatementKind::kCopyFrom) {
-    portal.suspended_execution->copy_rows_from_client();
-  } else if (!portal.suspended_execution->fetch_rows(row_limit)) {
-    return;
-  }
-  portal.suspended_execution.reset();
-  portal.is_finished = true;
+  std::unique_ptr<SnapshotExecution> execution = std::move(portal.suspended_execution);
+  portal.has_failed = true;  // It stays set if the execution throws.
+  if (statement->kind == StatementKind::kCopyFrom) execution->copy_rows_from_client();
+  portal.is_finished = statement->kind == StatementKind::kCopyFrom || execution->fetch_rows(row_limit);
+  portal.has_failed = false;
+  if (!portal.is_finished) portal.suspended_execution = std::move(execution);
 }
 
 void Session::start_portal(Portal& portal, uint64_t row_limit) {
@@ -304,8 +317,9 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
       !(prepared.plan->reads_table && sql::is_plan_valid(*prepared.plan, transaction_.snapshot.get_run()))) {
     // As in PostgreSQL, the parameter types of a prepared statement never change.
     const ByteSpan resolved_types = get_type_bytes(prepared.parameter_types);
-    sql::PlanPointer plan = plan_on_snapshot(*prepared.statement, resolved_types);
+    sql::PlanPointer plan = plan_on_snapshot(prepared.statement, resolved_types);
     if (has_row_description(*plan) && plan->columns != prepared.plan->columns) {
+      if (transaction_.may_commit_after_error()) plan_for_description(prepared.statement, resolved_types);
       // pgJDBC and asyncpg prepare the statement again only if the error names this routine.
       throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
                           {.routine = "RevalidateCachedQuery"});

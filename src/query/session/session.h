@@ -70,7 +70,9 @@ class Session {
   const std::shared_ptr<PreparedStatement>& get_prepared_statement(std::string_view name) const;
   const std::shared_ptr<Portal>& get_portal(std::string_view name) const;
   void append_result_description(const PreparedStatement& prepared, FormatCodes formats);
-  sql::PlanPointer plan_on_snapshot(const sql::Statement& statement, ByteSpan parameter_types);
+  // Logs an error that the commit may have to verify.
+  sql::PlanPointer plan_on_snapshot(const std::shared_ptr<const sql::Statement>& statement,
+                                    ByteSpan parameter_types);
   sql::PlanPointer plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
                                         ByteSpan parameter_types);
   // Whether a round trip that ends after `last_statement` submits a commit or a preview.

@@ -58,6 +58,22 @@ void check_outside_block(const sql::Statement& statement, const TransactionState
   }
 }
 
+// Returns false if the round was rewound.
+bool run_savepoint_command(const sql::Statement& statement, TransactionCoordinator& coordinator) {
+  Transaction& transaction = coordinator.transaction;
+  if (transaction.state.block < TransactionBlock::kExplicit)
+    sql::throw_error(sqlstate::kNoActiveTransaction, "savepoints can only be used in transaction blocks");
+  if (statement.kind == StatementKind::kSavepoint) {
+    transaction.create_savepoint(statement.name);
+  } else if (statement.kind == StatementKind::kReleaseSavepoint) {
+    transaction.release_savepoint(statement.name);
+  } else {
+    if (!coordinator.stop_deferring()) return false;
+    coordinator.roll_back_to_savepoint(statement.name);
+  }
+  return true;
+}
+
 // COMMIT and ROLLBACK.
 void run_transaction_end(const sql::Statement& statement, SessionContext& context,
                          TransactionCoordinator& coordinator) {
@@ -93,6 +109,11 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
     case StatementKind::kRollback:
       run_transaction_end(statement, context, coordinator);
       return;
+    case StatementKind::kSavepoint:
+    case StatementKind::kReleaseSavepoint:
+    case StatementKind::kRollbackToSavepoint:
+      if (!run_savepoint_command(statement, coordinator)) return;
+      break;
     case StatementKind::kSetTransaction:
       apply_transaction_modes(statement, transaction);
       break;

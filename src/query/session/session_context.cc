@@ -27,10 +27,11 @@ bool SessionContext::refresh_access() {
 }
 
 void SessionContext::check_user() const {
+  if (is_terminated)
+    terminate_session(sqlstate::kAdminShutdown, "terminating connection due to administrator command");
   if (!identity.is_revoked()) return;
   terminate_session(sqlstate::kAdminShutdown,
-                    R"(terminating connection because user "{}" was removed or made read-only)",
-                    identity.user_name);
+                    R"(terminating connection because user "{}" was removed or demoted)", identity.user_name);
 }
 
 void SessionContext::check_access() {

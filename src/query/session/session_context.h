@@ -7,6 +7,7 @@
 #include "common/fiber/await.h"
 #include "common/protocol/engine.h"
 #include "query/program/statement_cache.h"
+#include "query/session/session_activity.h"
 #include "query/session/session_parser.h"
 #include "query/session/session_settings.h"
 #include "query/session/session_variables.h"
@@ -23,6 +24,8 @@ struct CommitCounters {
   std::atomic<uint64_t> serialization_failure_count = 0;
   std::atomic<uint64_t> refused_commit_count = 0;
   std::atomic<uint64_t> unknown_commit_count = 0;
+  std::atomic<uint64_t> slow_transaction_count = 0;
+  CommitLatencies latencies;
 };
 
 // What the sessions of one thread share.
@@ -62,7 +65,8 @@ struct SessionIdentity {
   std::string user_name;
   std::string database_name;
   bool is_read_only_user = true;
-  Engine::Access access;  // When the session was admitted.
+  bool is_administrator = false;  // The user may change the schema, and see and signal all sessions.
+  Engine::Access access;          // When the session was admitted.
   // Whether the user has been removed or demoted since then.
   std::function<bool()> is_revoked = [] { return false; };
 };
@@ -80,7 +84,7 @@ class SessionContext {
 
   // Updates `is_on_standby`, and returns false if the session belongs to an earlier generation.
   bool refresh_access();
-  // Throws SessionTerminated if the user has been removed or demoted.
+  // Throws SessionTerminated if the user has been removed or demoted, or if `is_terminated` is set.
   void check_user() const;
   // Like check_user, and also throws if refresh_access fails.
   void check_access();
@@ -111,7 +115,10 @@ class SessionContext {
   SessionClient& client;
   const SessionIdentity identity;
   SessionVariables variables;
-  bool is_on_standby;  // Unchanged while the instance is unavailable.
+  bool is_on_standby;                       // Unchanged while the instance is unavailable.
+  std::atomic<bool> is_terminated = false;  // Set by pg_terminate_backend, on any thread.
+  uint32_t process_id = 0;
+  SessionActivity activity;
   std::optional<Scn> last_commit_scn;
   Bytes output;
   // The output of the completed steps. An error discards the rest, which may be unconfirmed.

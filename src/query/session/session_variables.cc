@@ -175,6 +175,7 @@ constexpr auto kDefinitions = std::to_array<VariableDefinition>({
     {"client_encoding", "UTF8", normalize_encoding, true},
     {"client_min_messages", "notice", normalize_message_level},
     {"DateStyle", "ISO, MDY", normalize_date_style, true},
+    {"default_table_access_method", "heap", accept_only_default},
     {"default_transaction_isolation", "serializable", normalize_isolation},
     {"default_transaction_read_only", "off", normalize_read_only, true},
     {"extra_float_digits", "1", normalize_float_digits},
@@ -182,7 +183,10 @@ constexpr auto kDefinitions = std::to_array<VariableDefinition>({
     {"integer_datetimes", "on", nullptr, true},
     {"IntervalStyle", "postgres", accept_only_default, true},
     {"is_superuser", "off", nullptr, true},
+    {"jit", "off", accept_only_default},
     {"lock_timeout", "0", normalize_lock_timeout},
+    {"max_identifier_length", "63", nullptr},
+    {"max_index_keys", "32", nullptr},
     {"max_standby_lag", "0", normalize_max_standby_lag},
     {"search_path", R"("$user", public)", normalize_search_path},
     {"server_encoding", "UTF8", nullptr, true},
@@ -259,6 +263,11 @@ void SessionVariables::finish_startup() { initial_ = committed_ = uncommitted_ =
 void SessionVariables::commit_changes() { current_ = committed_ = uncommitted_; }
 
 void SessionVariables::roll_back_changes() { current_ = uncommitted_ = committed_; }
+
+void SessionVariables::roll_back_to(const SessionVariables& saved) {
+  current_ = saved.current_;
+  uncommitted_ = saved.uncommitted_;
+}
 
 void SessionVariables::refresh_time_zone(WallTime now) {
   if (std::chrono::abs(now - time_zone_refresh_time_) < 1s) return;

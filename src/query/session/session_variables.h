@@ -38,6 +38,8 @@ class SessionVariables {
   void finish_startup();
   void commit_changes();
   void roll_back_changes();
+  // `saved` is an earlier copy from the same transaction.
+  void roll_back_to(const SessionVariables& saved);
   // Adopts changed rules of the time zone, checking at most once per second. Call between transactions.
   void refresh_time_zone(WallTime now);
 

@@ -6,6 +6,7 @@
 #include "common/redo/frame.h"
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
+#include "query/session/session_control.h"
 #include "query/sql/copy.h"
 
 namespace redoguard {
@@ -27,6 +28,9 @@ SnapshotExecution::SnapshotExecution(SessionContext& context, Transaction& trans
   if (idle_executors.empty()) idle_executors.push_back(std::make_unique<sql::Executor>());
   executor_ = std::move(idle_executors.back());
   idle_executors.pop_back();
+  if (plan_.random_call_count == 0) return;
+  transaction_.program.assign_random_seed(request_);
+  random_ = sql::RandomSource(request_.random_seed);
 }
 
 SnapshotExecution::~SnapshotExecution() {
@@ -48,7 +52,7 @@ bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
   if (!std::exchange(is_started_, true)) start_execution();
   const bool is_suspended = generator_ ? generator_->advance_body() : fetch_buffered_rows();
   transaction_.snapshot.confirm_reads();
-  log_result(is_suspended);
+  log_result(StatementAction::kVerify, is_suspended ? sent_row_count_ : 0);
   if (is_suspended) {
     append_message(BackendMessage::kPortalSuspended, {}, context_.output);
     return false;
@@ -82,21 +86,26 @@ void SnapshotExecution::start_execution() {
     return;
   }
   is_buffering_ = row_limit_ != 0;
+  if (request_.statement->is_write) transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
   result_row_count_ = execute_plan(parameters, transaction_.snapshot.get_run());
 }
 
-uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) {
+uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) try {
   sql::ExecutionContext execution_context{.transaction_time = transaction_.state.start_time,
                                           .time_zone = time_zone_,
                                           .origin = context_.environment.settings.origin,
                                           .row_sequence = transaction_.state.row_sequence,
-                                          .session = this};
+                                          .session = this,
+                                          .random = plan_.random_call_count > 0 ? &random_ : nullptr};
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
     check_for_interrupt();
   }
   return row_count;
+} catch (const sql::SqlError& error) {
+  log_error(error);
+  throw;
 }
 
 void SnapshotExecution::write_row(std::span<const sql::Value> values) {
@@ -131,25 +140,44 @@ void SnapshotExecution::finish_row(size_t row_offset) {
   ++sent_row_count_;
   if (context_.output.size() < SessionContext::kFlushThreshold) return;
   transaction_.snapshot.confirm_reads();
+  if (transaction_.may_commit_after_error()) log_result(StatementAction::kVerifyRows, sent_row_count_);
   context_.flush_output();
   context_.yield_to_other_sessions();
 }
 
-void SnapshotExecution::log_result(bool is_suspended) {
-  if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
+LoggedStatement& SnapshotExecution::get_logged_statement() {
   if (!log_index_) {
     transaction_.program.remove_last_description(request_);
     log_index_ = transaction_.program.add_statement(request_);
   }
   LoggedStatement& logged = transaction_.program.get_statement(*log_index_);
-  logged.action = StatementAction::kVerify;
-  logged.row_limit = is_suspended ? sent_row_count_ : 0;
-  logged.digest = digest_.compute_digest(is_suspended ? sent_row_count_ : result_row_count_);
   if (plan_.uses_session_functions || answers_) logged.session_answers = encode_value(get_answers());
+  return logged;
+}
+
+void SnapshotExecution::log_result(StatementAction action, uint64_t row_limit) {
+  if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
+  LoggedStatement& logged = get_logged_statement();
+  // A buffered statement has run to its end, and its writes may precede the savepoint.
+  logged.action = is_buffering_ ? StatementAction::kVerify : action;
+  logged.row_limit = row_limit;
+  logged.digest = digest_.compute_digest(row_limit != 0 ? row_limit : result_row_count_);
+}
+
+void SnapshotExecution::log_error(const sql::SqlError& error) {
+  if (!plan_.reads_table || !transaction_.may_commit_after_error() || !is_data_dependent(error) ||
+      is_accessing_setting_) {
+    return;
+  }
+  LoggedStatement& logged = get_logged_statement();
+  logged.action = StatementAction::kVerifyError;
+  if (logged.digest.empty()) logged.row_limit = 0;  // No row has been sent.
+  logged.digest = make_error_digest(logged.digest, error);
 }
 
 void SnapshotExecution::copy_rows_from_client() {
   transaction_.snapshot.pin_snapshot();
+  transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
   transfer_copy_data(true);
   finish_copy();
 }
@@ -162,7 +190,7 @@ void SnapshotExecution::execute_received_copy(size_t log_index) {
 
 void SnapshotExecution::finish_copy() {
   transaction_.snapshot.confirm_reads();
-  log_result(false);
+  log_result(StatementAction::kVerify, 0);
   append_command_complete(*request_.statement, result_row_count_, context_.output);
 }
 
@@ -186,6 +214,7 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
         [&](Bytes& buffer) { is_done ? parser.finish_data(buffer) : parser.parse_data(*data, buffer); });
     request_.parameters.size += rows.size;
     batch.size += rows.size;
+    if (!is_done) program.reserve_parameters([this] { context_.yield_to_other_sessions(); });
     context_.yield_to_other_sessions();
     transaction_.charge_memory();
     if (is_executed && (is_done || batch.size >= kCopyBatchSize)) {
@@ -217,7 +246,8 @@ SessionAnswers& SnapshotExecution::get_answers() {
     answers_ = {.current_scn = plan_.reads_table ? transaction_.snapshot.pin_snapshot() : Scn{},
                 .last_commit_scn = get_last_commit_scn(),
                 .user_name = get_user_name(),
-                .database_name = get_database_name()};
+                .database_name = get_database_name(),
+                .process_id = get_process_id()};
   }
   return *answers_;
 }
@@ -237,6 +267,23 @@ std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
       [&](auto callback) { fetch_rows(std::move(callback)); });
 }
 
+uint32_t SnapshotExecution::get_process_id() { return context_.process_id; }
+
+void SnapshotExecution::check_session_access() const {
+  if (plan_.reads_table && transaction_.may_commit_writes())
+    sql::throw_unsupported("a query on both sessions and the schema in a transaction that may write");
+}
+
+std::vector<sql::InstanceSessions> SnapshotExecution::fetch_site_sessions() {
+  check_session_access();
+  return list_visible_sessions(context_);
+}
+
+bool SnapshotExecution::signal_session(int32_t process_id, sql::SessionSignal signal) {
+  check_session_access();
+  return send_session_signal(context_, process_id, signal);
+}
+
 std::string SnapshotExecution::get_user_name() { return context_.identity.user_name; }
 
 std::string SnapshotExecution::get_database_name() { return context_.identity.database_name; }
@@ -245,8 +292,19 @@ std::string SnapshotExecution::get_setting(std::string_view name) {
   std::vector<SessionAnswers::Setting>& settings = get_answers().settings;
   const auto found = std::ranges::find(settings, name, &SessionAnswers::Setting::name);
   if (found != settings.end()) return found->value;
+  is_accessing_setting_ = true;
   settings.push_back({std::string(name), transaction_.get_setting(name)});
+  is_accessing_setting_ = false;
   return settings.back().value;
+}
+
+void SnapshotExecution::change_setting(std::string_view name, std::string_view value, bool is_local) {
+  is_accessing_setting_ = true;
+  // SessionAnswers has one value per variable.
+  if (plan_.reads_table) sql::throw_unsupported("set_config in a statement that reads a table");
+  context_.variables.set_variable(name, value, is_local);
+  is_accessing_setting_ = false;
+  get_answers().settings.clear();
 }
 
 std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_view name) {
@@ -254,7 +312,10 @@ std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_vi
   const auto found = std::ranges::find(versions, name, &SessionAnswers::TimeZoneVersion::requested_name);
   if (found != versions.end()) return sql::find_time_zone_version(found->name, found->checksum);
   const std::optional<sql::NamedTimeZone> current = sql::find_time_zone(name);
-  if (!current) return std::nullopt;
+  if (!current) {
+    versions.push_back({std::string(name)});
+    return std::nullopt;
+  }
   versions.push_back({std::string(name), current->name, current->checksum});
   return current->zone;
 }

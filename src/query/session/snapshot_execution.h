@@ -33,8 +33,13 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   // Accounts for the row at `row_offset` of the output.
   void finish_row(size_t row_offset);
   [[nodiscard]] bool is_fetch_complete() const { return row_limit_ != 0 && fetched_row_count_ == row_limit_; }
-  void log_result(bool is_suspended);
+  // `row_limit` is 0 once the statement has ended.
+  void log_result(StatementAction action, uint64_t row_limit);
+  void log_error(const sql::SqlError& error);
+  LoggedStatement& get_logged_statement();
   SessionAnswers& get_answers();
+  // Throws 0A000 if a commit may run the statement again, because a writer has no access to sessions.
+  void check_session_access() const;
 
   void write_row(std::span<const sql::Value> values) override;
   void check_for_interrupt() override;
@@ -44,9 +49,13 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::optional<Scn> get_last_commit_scn() override;
   Scn wait_for_scn(Scn scn) override;
   std::vector<sql::ReplicationRow> fetch_replication_rows() override;
+  uint32_t get_process_id() override;
+  std::vector<sql::InstanceSessions> fetch_site_sessions() override;
+  bool signal_session(int32_t process_id, sql::SessionSignal signal) override;
   std::string get_user_name() override;
   std::string get_database_name() override;
   std::string get_setting(std::string_view name) override;
+  void change_setting(std::string_view name, std::string_view value, bool is_local) override;
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override;
 
   SessionContext& context_;
@@ -57,12 +66,14 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::unique_ptr<sql::Executor> executor_;
   std::optional<size_t> log_index_;
   ResultDigest digest_;
+  sql::RandomSource random_;
   std::optional<SessionAnswers> answers_;
   bool is_started_ = false;
-  uint64_t row_limit_ = 0;          // Of the current fetch.
-  uint64_t fetched_row_count_ = 0;  // Of the current fetch.
-  uint64_t sent_row_count_ = 0;     // Of all fetches.
-  uint64_t result_row_count_ = 0;   // Of the statement, once it has run to the end.
+  bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable.
+  uint64_t row_limit_ = 0;             // Of the current fetch.
+  uint64_t fetched_row_count_ = 0;     // Of the current fetch.
+  uint64_t sent_row_count_ = 0;        // Of all fetches.
+  uint64_t result_row_count_ = 0;      // Of the statement, once it has run to the end.
   // A result that is fetched in parts is either produced on demand or buffered.
   bool is_buffering_ = false;
   Bytes buffered_rows_;

@@ -8,7 +8,7 @@ namespace redoguard {
 
 Transaction::Transaction(SessionContext& context)
     : snapshot(context),
-      program(context.environment.settings.max_program_size),
+      program(context.environment.settings.max_program_size, sql::generate_random_seed()),
       context_(context),
       charge_(context.environment.transaction_budget) {}
 
@@ -25,7 +25,8 @@ void Transaction::ensure_started() {
 void Transaction::check_not_failed(const sql::Statement* statement) const {
   if (state.block != TransactionBlock::kFailed) return;
   if (statement != nullptr &&
-      (statement->kind == sql::StatementKind::kCommit || statement->kind == sql::StatementKind::kRollback)) {
+      (statement->kind == sql::StatementKind::kCommit || statement->kind == sql::StatementKind::kRollback ||
+       statement->kind == sql::StatementKind::kRollbackToSavepoint)) {
     return;
   }
   sql::throw_error(sqlstate::kInFailedTransaction,
@@ -45,6 +46,18 @@ void Transaction::admit_statement(const sql::Statement& statement) {
                         fmt::format("cannot execute {} in a read-only transaction", command),
                         std::string(detail));
   }
+  if (statement.kind >= sql::StatementKind::kCreateTable) {
+    if (!context_.identity.is_administrator) {
+      sql::throw_error(sqlstate::kInsufficientPrivilege,
+                       R"(permission denied for {}: user "{}" can only change rows)", statement.command_tag,
+                       context_.identity.user_name);
+    }
+    state.has_schema_change = true;
+  }
+  if (statement.is_concurrent && (state.block != TransactionBlock::kImplicit || state.has_statement)) {
+    sql::throw_error(sqlstate::kActiveTransaction, "{} CONCURRENTLY cannot run inside a transaction block",
+                     statement.command_tag);
+  }
   state.has_statement = true;
   state.has_write |= statement.is_write;
 }
@@ -59,9 +72,9 @@ void Transaction::set_read_only(bool is_read_only) {
                        R"(read-only user "{}" cannot set transaction read-write mode)",
                        context_.identity.user_name);
     }
-    if (state.has_statement) {
+    if (state.has_statement || state.savepoint) {
       sql::throw_error(sqlstate::kActiveTransaction,
-                       "transaction read-write mode must be set before any query");
+                       "transaction read-write mode must be set before any query or savepoint");
     }
   }
   state.is_read_only = is_read_only;
@@ -69,9 +82,9 @@ void Transaction::set_read_only(bool is_read_only) {
 
 void Transaction::set_isolation_level(std::string_view level) {
   const std::string_view parsed_level = parse_isolation_level("transaction_isolation", level);
-  if (state.has_statement && parsed_level != get_setting("transaction_isolation")) {
+  if ((state.has_statement || state.savepoint) && parsed_level != get_setting("transaction_isolation")) {
     sql::throw_error(sqlstate::kActiveTransaction,
-                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+                     "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
   }
   state.isolation_level = parsed_level;
 }
@@ -85,8 +98,52 @@ std::string Transaction::get_setting(std::string_view name) const {
   return context_.variables.get_text("default_transaction_isolation");
 }
 
+void Transaction::create_savepoint(std::string_view name) {
+  const Savepoint* parent = state.savepoint.get();
+  state.savepoint = std::make_shared<const Savepoint>(
+      Savepoint{.parent = state.savepoint,
+                .name = std::string(name),
+                .number = ++last_savepoint_number,
+                .depth = parent == nullptr ? 1 : parent->depth + 1,
+                .statement_count = program.start_savepoint(),
+                .variables = context_.variables,
+                .has_write = state.has_write,
+                .is_read_only = state.is_read_only,
+                .restores_read_write_mode =
+                    !state.is_read_only || (parent != nullptr && parent->restores_read_write_mode)});
+}
+
+SavepointPointer Transaction::get_savepoint(std::string_view name) const {
+  for (SavepointPointer savepoint = state.savepoint; savepoint; savepoint = savepoint->parent) {
+    if (savepoint->name == name) return savepoint;
+  }
+  sql::throw_error(sqlstate::kInvalidSavepoint, R"(savepoint "{}" does not exist)", name);
+}
+
+void Transaction::release_savepoint(std::string_view name) {
+  const SavepointPointer savepoint = get_savepoint(name);
+  state.is_read_only = savepoint->is_read_only;
+  state.savepoint = savepoint->parent;
+}
+
+void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
+  if (state.has_write) {
+    program.mark_rolled_back(savepoint->statement_count);
+    snapshot.undo_changes(*savepoint);
+    // The next statement on the snapshot then replays the program.
+    state.is_previewed |= savepoint->statement_count < replayed_statement_count;
+  }
+  context_.variables.roll_back_to(savepoint->variables);
+  state.block = TransactionBlock::kExplicit;
+  state.has_write = savepoint->has_write;
+  state.is_read_only = savepoint->is_read_only;
+  state.savepoint = savepoint;
+}
+
 void Transaction::charge_memory() {
-  if (charge_.set_size(program.get_size() + snapshot.get_changed_page_count() * kPageSize)) return;
+  const size_t savepoints_size = state.savepoint ? state.savepoint->depth * 2 * sizeof(Savepoint) : 0;
+  if (charge_.set_size(program.get_size() + savepoints_size + snapshot.get_changed_page_count() * kPageSize))
+    return;
   sql::throw_error(sqlstate::kOutOfMemory, "the large transactions of all connections exceed {} bytes",
                    charge_.get_limit());
 }
@@ -95,6 +152,7 @@ void Transaction::reset_transaction(TransactionBlock next_block) {
   state = {.block = next_block};
   snapshot.release_snapshot();
   program.clear_program();
+  replayed_statement_count = 0;
   charge_.release_memory();
 }
 

@@ -9,7 +9,7 @@ enum class TransactionBlock : uint8_t {
   kIdle,
   kImplicit,  // Commits at the next Sync or at the end of the Query message.
   kExplicit,
-  kFailed,  // Only COMMIT and ROLLBACK are accepted.
+  kFailed,  // Only COMMIT, ROLLBACK and ROLLBACK TO are accepted.
 };
 
 struct TransactionState {
@@ -18,11 +18,13 @@ struct TransactionState {
   bool is_on_standby = false;
   bool has_statement = false;
   bool has_write = false;
-  bool is_ending = false;            // The current statement is the last one of an implicit transaction.
-  bool is_previewed = false;         // The statements last ran in a preview, and the snapshot is closed.
+  bool has_schema_change = false;
+  bool is_ending = false;     // The current statement is the last one of an implicit transaction.
+  bool is_previewed = false;  // The statements last ran in a preview, so the snapshot lacks their changes.
   std::string_view isolation_level;  // Empty for the default. Every level runs as serializable.
   WallTime start_time{};
   uint32_t row_sequence = 0;
+  SavepointPointer savepoint;  // The innermost one.
 };
 
 // The current transaction of a session. Methods throw sql::SqlError.
@@ -32,18 +34,29 @@ class Transaction {
 
   // Starts an implicit transaction if there is none.
   void ensure_started();
-  // Throws 25P02 in a failed block, unless `statement` ends it.
+  // Throws 25P02 in a failed block, unless `statement` ends it or is ROLLBACK TO.
   void check_not_failed(const sql::Statement* statement) const;
-  // Called before a planned statement runs or is deferred; throws 25006 for a write that is not allowed.
+  // Called before a planned statement runs or is deferred; throws 25006 or 42501 for a write that is not
+  // allowed.
   void admit_statement(const sql::Statement& statement);
   void set_read_only(bool is_read_only);
   void set_isolation_level(std::string_view level);
   // Whether a commit may have to run the next statement again.
   [[nodiscard]] bool may_commit_writes() const {
-    return state.has_write || !(state.is_read_only || state.is_ending);
+    return state.has_write || !(state.is_read_only || state.is_ending) ||
+           (state.savepoint && state.savepoint->restores_read_write_mode);
   }
+  // Whether the transaction may commit writes although the next statement fails.
+  [[nodiscard]] bool may_commit_after_error() const { return state.savepoint && may_commit_writes(); }
   // As SHOW; also knows the variables that describe the transaction.
   [[nodiscard]] std::string get_setting(std::string_view name) const;
+
+  void create_savepoint(std::string_view name);
+  // These throw 3B001 for an unknown `name`.
+  [[nodiscard]] SavepointPointer get_savepoint(std::string_view name) const;
+  void release_savepoint(std::string_view name);
+  // Undoes the writes and SET statements since `savepoint`, and keeps the statements for verification.
+  void roll_back_to_savepoint(const SavepointPointer& savepoint);
 
   // Accounts for the program and the changed pages; throws 53200 if all transactions together are too large.
   void charge_memory();
@@ -53,6 +66,8 @@ class Transaction {
   TransactionState state;
   TransactionSnapshot snapshot;
   ProgramBuilder program;
+  uint64_t last_savepoint_number = 0;
+  size_t replayed_statement_count = 0;  // These have changed the snapshot without prepare_undo.
 
  private:
   SessionContext& context_;

@@ -8,6 +8,8 @@
 #include "query/program/program_runner.h"
 #include "query/program/result_digest.h"
 #include "query/session/errors.h"
+#include "query/session/online_schema_change.h"
+#include "query/session/session_log.h"
 
 namespace redoguard {
 namespace {
@@ -24,6 +26,15 @@ bool is_previewable(const LoggedStatement& logged) {
   // transaction's own changes.
   return logged.statement->kind < sql::StatementKind::kCopyFrom && logged.session_answers.empty() &&
          (logged.action != StatementAction::kReport || logged.row_limit == 0);
+}
+
+// A decoder at the first result of `output`; nullopt unless it has exactly `expected_count` results.
+std::optional<Decoder> open_results(const std::optional<Bytes>& output, size_t expected_count) {
+  if (!output) return std::nullopt;
+  Decoder decoder(*output);
+  OutputHeader header;
+  decoder.read_value(header);
+  return header.result_count == expected_count ? std::optional(decoder) : std::nullopt;
 }
 
 sql::SqlError read_failure(Decoder& decoder) {
@@ -83,7 +94,8 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   has_deferred_statement_ = true;
   if (has_result) {
     gaps_.push_back({index, context_.output.size(), prepared_statements.get_change_count(),
-                     portals.get_change_count(), transaction.state.block});
+                     portals.get_change_count(), transaction.state.block,
+                     transaction.state.savepoint != nullptr});
   }
 }
 
@@ -162,13 +174,10 @@ bool TransactionCoordinator::preview_round() {
   });
   if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
   // On the snapshot, an error or a conflict is reported at the statement that causes it.
-  if (!output) return stop_deferring();
-  Decoder decoder(*output);
-  OutputHeader header;
-  decoder.read_value(header);
-  if (header.result_count != gaps_.size()) return stop_deferring();
-  fill_gaps(decoder, header.result_count, true);
-  decoder.read_value(previewed_rows_);
+  std::optional<Decoder> results = open_results(output, gaps_.size());
+  if (!results) return stop_deferring();
+  fill_gaps(*results, gaps_.size(), true);
+  results->read_value(previewed_rows_);
   portals.visit_entries([this](Portal& portal) { portal.is_finished |= portal.deferral_id == deferral_id_; });
   transaction.state.is_previewed = true;
   transaction.snapshot.release_snapshot();
@@ -177,7 +186,8 @@ bool TransactionCoordinator::preview_round() {
 }
 
 void TransactionCoordinator::prepare_snapshot() {
-  if (!std::exchange(transaction.state.is_previewed, false)) return;
+  if (!transaction.state.is_previewed) return;
+  transaction.snapshot.discard_changes();
   const SharedBytes encoded_program = transaction.program.build_program(
       transaction.state.start_time, context_.environment.settings.origin, {});
   transaction.program.restore_parameters();
@@ -190,7 +200,11 @@ void TransactionCoordinator::prepare_snapshot() {
   StatementRegistry registry(context_.environment.plans);
   ProgramRunner::Outcome outcome = ProgramRunner(registry).run_statements(*program, run, recorder);
   transaction.state.row_sequence = outcome.row_sequence;
-  if (outcome.status == ProgramStatus::kCompleted) return;
+  if (outcome.status == ProgramStatus::kCompleted) {
+    transaction.state.is_previewed = false;
+    transaction.replayed_statement_count = program->header.statement_count;
+    return;
+  }
   if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);
   record_conflict({outcome.statement_index, recorder.get_read_leaves()});
   ++context_.environment.counters.serialization_failure_count;
@@ -222,12 +236,9 @@ bool TransactionCoordinator::run_short_read() {
       [&] { output = submitter_.submit_short_read(transaction.program, transaction.state.start_time); });
   if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
   // A snapshot serves the read also while commits are refused.
-  if (!output) return stop_deferring();
-  Decoder decoder(*output);
-  OutputHeader header;
-  decoder.read_value(header);
-  if (header.result_count != gaps_.size()) return stop_deferring();
-  fill_gaps(decoder, header.result_count);
+  std::optional<Decoder> results = open_results(output, gaps_.size());
+  if (!results) return stop_deferring();
+  fill_gaps(*results, gaps_.size());
   return true;
 }
 
@@ -262,6 +273,9 @@ CommitResult TransactionCoordinator::submit_commit() {
   context_.start_statement_timer(
       repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : 0s,
       has_postponed_commits() ? TimePoint::clock::now() + TransactionGroup::kMaxExecutionDelay : kNoDeadline);
+  if (has_deferred_schema_change_ && transaction.state.block == TransactionBlock::kImplicit &&
+      can_change_online(transaction.program))
+    return run_online_schema_change(context_, submitter_, transaction.program, start_time);
   return submitter_.submit_commit(transaction.program, start_time);
 }
 
@@ -297,9 +311,12 @@ bool TransactionCoordinator::commit_transaction() {
     postpone_commit();
     return true;
   }
-  const CommitResult result = submit_commit();
-  if (split_group(result)) return false;
   CommitCounters& counters = context_.environment.counters;
+  context_.activity.begin_commit();
+  const CommitResult result = submit_commit();
+  context_.activity.end_commit(result, group_.get_postponed_count() + 1, counters.latencies);
+  if (transaction.state.has_schema_change) log_schema_changes(context_, transaction.program, result);
+  if (split_group(result)) return false;
   switch (result.outcome) {
     case CommitOutcome::kCommitted:
       if (result.scn != Scn{}) context_.last_commit_scn = result.scn;
@@ -354,7 +371,10 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
-  if (has_failed) {
+  // The client may continue with ROLLBACK TO, which needs the earlier statements on the snapshot.
+  if (has_failed && gaps_[header.result_count].has_savepoint) {
+    header.status = ProgramStatus::kNeedsSession;
+  } else if (has_failed) {
     group_.finish_group(false);
     // As if the steps after the failed statement had been skipped.
     const OutputGap gap = gaps_[header.result_count];
@@ -439,6 +459,11 @@ void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock ne
     prepared_statements.undo_changes(0);
     if (has_prepared) prepared_statements.remove_unnamed_entry();
     context_.completed_output_size = rewind_point_->output_size;
+    if (next_block == TransactionBlock::kFailed) {
+      transaction.state.savepoint = rewind_point_->state.savepoint;
+      transaction.program.truncate_to(rewind_point_->program_position);
+      if (transaction.state.savepoint) portals.undo_changes(0);
+    }
   }
   context_.output.resize(context_.completed_output_size);
   if (has_postponed_commits()) context_.variables = rewind_point_->variables;
@@ -452,11 +477,28 @@ void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock ne
 }
 
 void TransactionCoordinator::roll_back_transaction(TransactionBlock next_block) {
+  if (next_block == TransactionBlock::kFailed && transaction.state.savepoint) {
+    transaction.state.block = next_block;
+    context_.variables.roll_back_to(transaction.state.savepoint->variables);
+    ++deferral_id_;  // Portals that this round has deferred have not run.
+    end_round();
+    return;
+  }
   context_.variables.roll_back_changes();
   end_transaction(next_block);
 }
 
+void TransactionCoordinator::roll_back_to_savepoint(std::string_view name) {
+  REDOGUARD_CHECK(!is_deferring());
+  const SavepointPointer savepoint = transaction.get_savepoint(name);
+  portals.remove_entries_if(
+      [&](const Portal& portal) { return portal.last_savepoint_number >= savepoint->number; });
+  transaction.roll_back_to_savepoint(savepoint);
+  previewed_rows_.clear();
+}
+
 void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
+  record_transaction_end(context_, transaction);
   submitter_.end_transaction(transaction.state.block == TransactionBlock::kExplicit);
   if (next_block == TransactionBlock::kFailed) {
     // As in PostgreSQL, the portals of a failed block exist until it ends, but cannot run.

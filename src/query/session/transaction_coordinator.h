@@ -65,7 +65,10 @@ class TransactionCoordinator {
   [[nodiscard]] bool commit_transaction();
   // The client must not see the output yet.
   [[nodiscard]] bool has_postponed_commits() const { return !group_.is_empty(); }
+  // With kFailed, a transaction that has a savepoint is kept for ROLLBACK TO.
   void roll_back_transaction(TransactionBlock next_block);
+  // The round must not be deferring.
+  void roll_back_to_savepoint(std::string_view name);
   // Called before the client sees the output.
   void end_round();
   // Removes the output that must not be sent before a FATAL response.
@@ -93,6 +96,7 @@ class TransactionCoordinator {
     size_t prepared_change_count = 0;
     size_t portal_change_count = 0;
     TransactionBlock block = TransactionBlock::kIdle;
+    bool has_savepoint = false;
   };
 
   [[nodiscard]] bool can_rewind() const {

@@ -1,7 +1,10 @@
 #include "query/session/transaction_snapshot.h"
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <mutex>
 
+#include "common/base/thread_setup.h"
 #include "query/session/errors.h"
 
 namespace redoguard {
@@ -9,6 +12,10 @@ namespace {
 
 // How often wait_for_scn notices a closed connection or a role change.
 constexpr Duration kCommitPointWaitTimeout = 250ms;
+// Decompression takes about twice as long as everything else that a scan does with a value.
+constexpr size_t kDecompressionThreadCount = 2;
+// Only a scan that has already read many values fetches this much at once.
+constexpr uint64_t kMinDecompressionBatchSize = 256 * kKibibyte;
 
 [[noreturn]] void throw_read_error(const Error& error, const char* damage_message = "a page is damaged") {
   switch (error.code) {
@@ -19,6 +26,17 @@ constexpr Duration kCommitPointWaitTimeout = 250ms;
     default:
       sql::throw_error(sqlstate::kCannotConnectNow, "cannot read now: {}", error.message);
   }
+}
+
+std::shared_ptr<sql::DecompressionBatch> start_decompression(std::span<const SharedBytes> stored_values) {
+  static asio::thread_pool pool(kDecompressionThreadCount);
+  auto batch = std::make_shared<sql::DecompressionBatch>(stored_values);
+  asio::post(pool, [queued_batch = std::weak_ptr(batch)] {
+    set_up_thread("decompression");
+    leave_dedicated_core();
+    if (const auto started_batch = queued_batch.lock()) started_batch->decompress_values();
+  });
+  return batch;
 }
 
 // A fetch that may finish, on any thread, before or after its session begins to wait. A failure gives no
@@ -53,14 +71,42 @@ class PendingFetch {
 
 const RunContext& TransactionSnapshot::get_run() {
   if (!pages_) pages_ = make_unchanged_pages();
-  return pages_->get_context();
+  return overlay_ ? overlay_->wrap_run(pages_->get_context()) : pages_->get_context();
+}
+
+// RELEASE leaves the levels alone, because its round may be rewound.
+void TransactionSnapshot::prepare_undo(const Savepoint* savepoint) {
+  for (const Savepoint* owner = savepoint; !level_numbers_.empty(); level_numbers_.pop_back()) {
+    // The level of a released savepoint belongs to the innermost remaining savepoint that is older.
+    while (owner != nullptr && owner->number > level_numbers_.back()) owner = owner->parent.get();
+    if (owner != nullptr && (level_numbers_.size() == 1 || level_numbers_.end()[-2] < owner->number)) break;
+    overlay_->release_level();
+  }
+  if (savepoint == nullptr || (!level_numbers_.empty() && level_numbers_.back() >= savepoint->number)) return;
+  if (!overlay_) overlay_ = std::make_unique<SavepointPages>(get_run());
+  overlay_->push_level();
+  level_numbers_.push_back(savepoint->number);
+}
+
+void TransactionSnapshot::undo_changes(const Savepoint& savepoint) {
+  for (; !level_numbers_.empty() && level_numbers_.back() >= savepoint.number; level_numbers_.pop_back())
+    overlay_->roll_back_level();
+}
+
+void TransactionSnapshot::discard_changes() {
+  overlay_.reset();
+  level_numbers_ = std::vector<uint64_t>();
+  pages_.reset();
+  decompression_.reset();
 }
 
 std::unique_ptr<SnapshotPageAccess> TransactionSnapshot::make_unchanged_pages() {
   auto pages = std::make_unique<SnapshotPageAccess>(
       [this](std::span<const PageId> page_ids) { return fetch_pages(page_ids); },
       context_.identity.access.stream_count, context_.environment.random(),
-      [this](std::span<const ValueReference> references) { return fetch_values(references); });
+      [this](std::span<const ValueReference> references) {
+        return fetch_stored_values(context_, references, open_snapshot());
+      });
   pages->enable_read_ahead(
       [this](std::span<const PageId> page_ids) { return start_page_fetch(page_ids); },
       [this](std::span<const ValueReference> references) { return start_value_fetch(references); });
@@ -111,11 +157,22 @@ PageReadAhead::Waiter TransactionSnapshot::start_page_fetch(std::span<const Page
 }
 
 ValueReadAhead::Waiter TransactionSnapshot::start_value_fetch(std::span<const ValueReference> references) {
-  const auto fetch = std::make_shared<PendingFetch<SharedBytes>>();
+  struct ValueFetch : PendingFetch<SharedBytes> {
+    std::shared_ptr<sql::DecompressionBatch> batch;  // Set before the result.
+  };
+  const auto fetch = std::make_shared<ValueFetch>();
+  uint64_t size = 0;
+  for (const ValueReference& reference : references) size += reference.size;
   context_.environment.engine.get_snapshot_source().fetch_values(
-      {references.begin(), references.end()}, open_snapshot(),
-      [fetch](auto values) { fetch->set_result(std::move(values)); });
-  return [this, fetch] { return fetch->wait_for_result(context_); };
+      {references.begin(), references.end()}, open_snapshot(), [fetch, size](auto values) {
+        if (values && size >= kMinDecompressionBatchSize) fetch->batch = start_decompression(*values);
+        fetch->set_result(std::move(values));
+      });
+  return [this, fetch] {
+    std::vector<SharedBytes> values = fetch->wait_for_result(context_);
+    if (fetch->batch) decompression_.emplace(std::move(fetch->batch));
+    return values;
+  };
 }
 
 void TransactionSnapshot::record_reads(const std::vector<SnapshotPagePointer>& pages) {
@@ -147,11 +204,12 @@ std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<cons
   return pages;
 }
 
-std::vector<SharedBytes> TransactionSnapshot::fetch_values(std::span<const ValueReference> references) {
-  const CommitPoint snapshot = open_snapshot();
-  context_.yield_to_other_sessions();
-  SnapshotSource& source = context_.environment.engine.get_snapshot_source();
-  auto fetched = context_.await_cancellable<Result<std::vector<SharedBytes>>>([&](auto callback) {
+std::vector<SharedBytes> fetch_stored_values(SessionContext& context,
+                                             std::span<const ValueReference> references,
+                                             const CommitPoint& snapshot) {
+  context.yield_to_other_sessions();
+  SnapshotSource& source = context.environment.engine.get_snapshot_source();
+  auto fetched = context.await_cancellable<Result<std::vector<SharedBytes>>>([&](auto callback) {
     source.fetch_values({references.begin(), references.end()}, snapshot, std::move(callback));
   });
   if (!fetched) throw_read_error(fetched.error(), "a value is damaged");
@@ -195,7 +253,7 @@ void TransactionSnapshot::release_unpinned_snapshot() {
 void TransactionSnapshot::release_snapshot() {
   commit_point_.reset();
   registration_.reset();
-  pages_.reset();
+  discard_changes();
   dependencies_ = {};
   is_pinned_ = false;
   has_unconfirmed_reads_ = false;

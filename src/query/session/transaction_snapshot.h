@@ -1,9 +1,17 @@
 #pragma once
 
+#include "query/program/savepoint_pages.h"
+#include "query/session/savepoint.h"
 #include "query/session/session_context.h"
+#include "query/sql/decompression_batch.h"
 #include "query/tree/snapshot_page_access.h"
 
 namespace redoguard {
+
+// Waits for the values of `references`, and throws sql::SqlError. `snapshot` tells deleted from damaged ones.
+[[nodiscard]] std::vector<SharedBytes> fetch_stored_values(SessionContext& context,
+                                                           std::span<const ValueReference> references,
+                                                           const CommitPoint& snapshot);
 
 // The snapshot of one transaction. It opens at the first page read, so statements without a table need none.
 // Methods, and the pages that they return, may wait and throw sql::SqlError.
@@ -16,8 +24,14 @@ class TransactionSnapshot {
   // Without the transaction's changes. Must be destroyed before release_snapshot.
   [[nodiscard]] std::unique_ptr<SnapshotPageAccess> make_unchanged_pages();
   [[nodiscard]] size_t get_changed_page_count() const {
-    return pages_ ? pages_->get_private_page_count() : 0;
+    return (pages_ ? pages_->get_private_page_count() : 0) + (overlay_ ? overlay_->get_page_count() : 0);
   }
+  // Called before each write with the innermost savepoint, if any, so that undo_changes can undo the write.
+  void prepare_undo(const Savepoint* savepoint);
+  // Undoes the writes since `savepoint` for which prepare_undo was called.
+  void undo_changes(const Savepoint& savepoint);
+  // Undoes all writes, and keeps the snapshot.
+  void discard_changes();
   // Opens the snapshot and keeps it until the transaction ends, because a result depends on it.
   Scn pin_snapshot();
   // Waits until this instance has reached `scn`, so that the next snapshot includes it. Returns the SCN
@@ -36,13 +50,16 @@ class TransactionSnapshot {
   ValueReadAhead::Waiter start_value_fetch(std::span<const ValueReference> references);
   void record_reads(const std::vector<SnapshotPagePointer>& pages);
   std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids);
-  std::vector<SharedBytes> fetch_values(std::span<const ValueReference> references);
   void check_standby_lag(const CommitPoint& commit_point) const;
 
   SessionContext& context_;
   std::optional<CommitPoint> commit_point_;
   std::shared_ptr<const void> registration_;
   std::unique_ptr<SnapshotPageAccess> pages_;
+  std::unique_ptr<SavepointPages> overlay_;  // Over `pages_`, from the first write inside a savepoint on.
+  std::vector<uint64_t> level_numbers_;      // The Savepoint::number of each level of `overlay_`.
+  std::optional<sql::DecompressionBatch::Registration>
+      decompression_;  // Of the values that a scan has reached.
   ScnVector dependencies_;
   bool is_pinned_ = false;
   bool has_unconfirmed_reads_ = false;

@@ -35,6 +35,15 @@ class UndoableMap {
   void set_entry(std::string_view name, Pointer entry) {
     if (entry || find_entry(name)) changes_.emplace_back(name, exchange_entry(name, std::move(entry)));
   }
+  template <typename Predicate>
+  void remove_entries_if(Predicate predicate) {
+    std::vector<std::string> names;
+    if (unnamed_ && predicate(*unnamed_)) names.emplace_back();
+    for (const auto& [name, entry] : named_) {
+      if (predicate(*entry)) names.push_back(name);
+    }
+    for (const std::string& name : names) set_entry(name, nullptr);
+  }
   void remove_named_entries() {
     for (auto& [name, entry] : named_) changes_.emplace_back(name, std::move(entry));
     named_.clear();

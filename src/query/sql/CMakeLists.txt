@@ -1,4 +1,4 @@
 redoguard_add_component(sql TEST_SHARDS 4
-  DEPENDS redoguard_tree absl::time absl::function_ref absl::hash absl::cleanup pg_query zstd
+  DEPENDS redoguard_tree absl::time absl::function_ref absl::hash absl::cleanup crypto pg_query zstd
   TEST_DEPENDS redoguard_tree_testing)
 target_compile_definitions(redoguard_sql PRIVATE REDOGUARD_VERSION="${PROJECT_VERSION}")

@@ -2,27 +2,32 @@
 
 #include "query/sql/binder.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 namespace redoguard::sql {
 namespace {
-
-bool is_star(const Node& node) {
-  return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-         node.column_ref->fields[node.column_ref->n_fields - 1]->node_case == PG_QUERY__NODE__NODE_A_STAR;
-}
 
 struct DerivedName {
   std::string name;
   bool is_strong = true;  // A cast keeps a strong name and replaces a weak one.
 };
 
+DerivedName derive_subquery_name(const PgQuery__SubLink& node) {
+  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return {"exists"};
+  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) return {"array"};
+  if (node.testexpr != nullptr || node.subselect->select_stmt->n_target_list == 0) return {"?column?", false};
+  const PgQuery__ResTarget& target = *node.subselect->select_stmt->target_list[0]->res_target;
+  return {*target.name != '\0' ? target.name : derive_column_name(*target.val)};
+}
+
 DerivedName derive_name(const Node* node) {
   switch (node == nullptr ? PG_QUERY__NODE__NODE__NOT_SET : node->node_case) {
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return {std::string(get_string(*node->column_ref->fields[node->column_ref->n_fields - 1]))};
     case PG_QUERY__NODE__NODE_FUNC_CALL:
-      return {std::string(get_builtin_name({node->func_call->funcname, node->func_call->n_funcname}))};
+      return {std::string(get_string(*node->func_call->funcname[node->func_call->n_funcname - 1]))};
     case PG_QUERY__NODE__NODE_TYPE_CAST: {
       const PgQuery__TypeName& type_name = *node->type_cast->type_name;
       DerivedName inner = derive_name(node->type_cast->arg);
@@ -34,17 +39,27 @@ DerivedName derive_name(const Node* node) {
       DerivedName inner = derive_name(node->case_expr->defresult);
       return inner.is_strong ? inner : DerivedName{"case", false};
     }
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return derive_name(node->collate_clause->arg);
+    case PG_QUERY__NODE__NODE_A_INDIRECTION: {
+      const Node& selector = *node->a_indirection->indirection[0];
+      return selector.node_case == PG_QUERY__NODE__NODE_STRING ? DerivedName{selector.string->sval}
+                                                               : derive_name(node->a_indirection->arg);
+    }
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return derive_subquery_name(*node->sub_link);
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return {"array"};
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:
       return {"coalesce"};
     case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
       return {node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least"};
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION: {
       // The enumeration value is named like SVFOP_CURRENT_TIMESTAMP_N.
-      std::string name = protobuf_c_enum_descriptor_get_value(&pg_query__sqlvalue_function_op__descriptor,
-                                                              node->sqlvalue_function->op)
-                             ->name;
-      std::ranges::transform(name, name.begin(),
-                             [](char letter) { return static_cast<char>(std::tolower(letter)); });
+      const std::string name =
+          absl::AsciiStrToLower(protobuf_c_enum_descriptor_get_value(
+                                    &pg_query__sqlvalue_function_op__descriptor, node->sqlvalue_function->op)
+                                    ->name);
       return {name.substr(6, name.size() - (name.ends_with("_n") ? 8 : 6))};
     }
     case PG_QUERY__NODE__NODE_A_EXPR:
@@ -57,12 +72,27 @@ DerivedName derive_name(const Node* node) {
 
 }  // namespace
 
+bool is_star(const Node& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+         node.column_ref->fields[node.column_ref->n_fields - 1]->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
 std::string derive_column_name(const Node& node) { return derive_name(&node).name; }
 
 void check_target_count(size_t count) {
   constexpr size_t kMaxTargetCount = 1664;
   if (count > kMaxTargetCount)
     throw_error(sqlstate::kTooManyColumns, "target lists can have at most {} entries", kMaxTargetCount);
+}
+
+void Binder::add_bound_size(size_t size) {
+  bound_size_ += size;
+  check_work_memory(bound_size_, "planning");
+}
+
+Expression Binder::copy_expression(const Expression& expression) {
+  add_bound_size(measure_expression(expression));
+  return expression;
 }
 
 void Binder::add_table(const Table& table, const PgQuery__Alias* alias) {

@@ -16,6 +16,7 @@ struct NamedExpression {
 class Binder {
  public:
   explicit Binder(std::span<const TypeId> parameter_types) : coercer_(parameter_types) {}
+  virtual ~Binder() = default;
 
   // Makes the columns of `table` visible; they follow those of earlier tables in the row. `alias` may be
   // nullptr.
@@ -36,6 +37,16 @@ class Binder {
 
   [[nodiscard]] std::vector<TypeId> get_parameter_types() const { return coercer_.get_parameter_types(); }
   [[nodiscard]] bool uses_session_functions() const { return uses_session_functions_; }
+  [[nodiscard]] size_t get_bound_size() const { return bound_size_; }
+
+ protected:
+  virtual Expression bind_node(const Node& node);
+  Expression make_function(std::string_view name, std::vector<Expression> arguments);
+  // These throw 54000 once all expressions together are too large.
+  void add_bound_size(size_t size);
+  [[nodiscard]] Expression copy_expression(const Expression& expression);
+
+  TypeCoercer coercer_;
 
  private:
   struct VisibleTable {
@@ -44,11 +55,12 @@ class Binder {
     size_t first_index;
   };
 
-  Expression bind_node(const Node& node);
   std::vector<Expression> bind_nodes(NodeList nodes);
   const VisibleTable& get_visible_table(std::string_view name) const;
   Expression bind_column(NodeList fields);
   Expression bind_cast(const PgQuery__TypeCast& node);
+  // A cast of the whole constructor gives `element_type`.
+  Expression bind_array(const PgQuery__AArrayExpr& node, std::optional<Type> element_type);
   Expression bind_operator(const PgQuery__AExpr& node);
   Expression bind_binary_operator(std::string_view name, const Node& left, const Node& right);
   Expression bind_distinct(const Node& left, const Node& right);
@@ -62,16 +74,15 @@ class Binder {
                          int64_t comparison = 0);
   Expression bind_function(const PgQuery__FuncCall& node);
   Expression bind_value_function(const PgQuery__SQLValueFunction& node);
-  Expression make_function(std::string_view name, std::vector<Expression> arguments);
   Type unify_types(std::span<Expression> expressions, std::string_view construct);
 
-  TypeCoercer coercer_;
   std::vector<VisibleTable> tables_;
   std::string_view clause_;
   size_t bound_size_ = 0;
   bool uses_session_functions_ = false;
 };
 
+[[nodiscard]] bool is_star(const Node& node);
 // The name of a result column without AS.
 [[nodiscard]] std::string derive_column_name(const Node& node);
 // Throws 54011 past PostgreSQL's limit.

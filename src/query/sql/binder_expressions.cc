@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "query/sql/array.h"
 #include "query/sql/binder.h"
 #include "query/sql/functions.h"
 #include "query/sql/numeric.h"
@@ -39,10 +40,6 @@ Expression bind_literal(const PgQuery__AConst& node) {
   }
 }
 
-Expression make_null_test(Expression operand) {
-  return make_operation(ExpressionKind::kIsNull, kBoolean, make_list(std::move(operand)));
-}
-
 Expression negate_if(bool is_negated, Expression operand) {
   return is_negated ? make_negation(std::move(operand)) : std::move(operand);
 }
@@ -55,16 +52,20 @@ bool is_null_literal(const Node& node) {
 
 // Constructs that repeat an operand, such as BETWEEN, bind it again. Counting here bounds their total size.
 Expression Binder::bind_node(const Node& node) {
-  bound_size_ += sizeof(Expression);
-  check_work_memory(bound_size_, "planning");
+  add_bound_size(sizeof(Expression));
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST: {
       Expression literal = bind_literal(*node.a_const);
       bound_size_ += literal.bytes.size();
       return literal;
     }
-    case PG_QUERY__NODE__NODE_PARAM_REF:
-      return coercer_.make_parameter(node.param_ref->number);
+    case PG_QUERY__NODE__NODE_PARAM_REF: {
+      Expression parameter = coercer_.make_parameter(node.param_ref->number);
+      require_base_type(parameter.type.id);
+      return parameter;
+    }
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return bind_array(*node.a_array_expr, std::nullopt);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column({node.column_ref->fields, node.column_ref->n_fields});
     case PG_QUERY__NODE__NODE_TYPE_CAST:
@@ -106,7 +107,25 @@ std::vector<Expression> Binder::bind_nodes(NodeList nodes) {
   return expressions;
 }
 
+Expression Binder::bind_array(const PgQuery__AArrayExpr& node, std::optional<Type> element_type) {
+  std::vector<Expression> elements = bind_nodes({node.elements, node.n_elements});
+  for (Expression& element : elements) {
+    if (is_array_type(element.type.id)) throw_multidimensional_array();
+    if (element_type)
+      element = coercer_.coerce_expression(std::move(element), *element_type, CastContext::kExplicit);
+  }
+  if (!element_type && elements.empty())
+    throw_error(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
+  const Type type = element_type ? *element_type : unify_types(elements, "ARRAY");
+  return make_operation(ExpressionKind::kArray, {get_array_type(type.id), type.modifier}, std::move(elements),
+                        type.id);
+}
+
 Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
+  const Type type = resolve_any_type_name(*node.type_name);
+  require_base_type(type.id);
+  if (is_array_type(type.id) && node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR)
+    return bind_array(*node.arg->a_array_expr, Type{get_element_type(type.id), type.modifier});
   Expression operand = bind_node(*node.arg);
   // Unlike PostgreSQL, libpg_query accepts a parameter in the notation DATE '2024-01-31', which has no
   // location.
@@ -114,8 +133,7 @@ Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
       operand.type.id != TypeId::kUnknown) {
     throw_error(sqlstate::kSyntaxError, "syntax error: only a string literal may follow a type name");
   }
-  return coercer_.coerce_expression(std::move(operand), resolve_type_name(*node.type_name),
-                                    CastContext::kExplicit);
+  return coercer_.coerce_expression(std::move(operand), type, CastContext::kExplicit);
 }
 
 Expression Binder::bind_operator(const PgQuery__AExpr& node) {
@@ -126,6 +144,12 @@ Expression Binder::bind_operator(const PgQuery__AExpr& node) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
       if (node.lexpr == nullptr) return make_prefix_operator(name, bind_node(*node.rexpr));
       return bind_binary_operator(name, *node.lexpr, *node.rexpr);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
+      Expression left = bind_node(*node.lexpr);
+      return make_array_comparison(coercer_, name, node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL,
+                                   std::move(left), bind_node(*node.rexpr));
+    }
     case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
       return bind_distinct(*node.lexpr, *node.rexpr);
     case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
@@ -243,10 +267,13 @@ Type Binder::unify_types(std::span<Expression> expressions, std::string_view con
   for (const Expression& expression : expressions) types.push_back(expression.type.id);
   const std::optional<TypeId> common_type = select_common_type(types);
   if (!common_type) {
-    // bytea and uuid share a category in PostgreSQL, which changes the error.
-    const bool is_one_category = std::ranges::all_of(types, [](TypeId type) {
-      return is_untyped(type) || type == TypeId::kBytea || type == TypeId::kUuid;
-    });
+    // bytea and uuid share a category in PostgreSQL, as do all arrays, which changes the error.
+    const bool is_one_category =
+        std::ranges::all_of(types,
+                            [](TypeId type) {
+                              return is_untyped(type) || type == TypeId::kBytea || type == TypeId::kUuid;
+                            }) ||
+        std::ranges::all_of(types, [](TypeId type) { return is_untyped(type) || is_array_type(type); });
     throw_error(is_one_category ? sqlstate::kCannotCoerce : sqlstate::kDatatypeMismatch,
                 "{} types cannot be matched", construct);
   }
@@ -292,6 +319,7 @@ Expression Binder::bind_choice(ExpressionKind kind, NodeList nodes, std::string_
 
 Expression Binder::make_function(std::string_view name, std::vector<Expression> arguments) {
   uses_session_functions_ |= is_session_function(name);
+  if (name == "gen_random_uuid" && clause_ == "CHECK") throw_unsupported("gen_random_uuid() in CHECK");
   return make_function_call(coercer_, name, std::move(arguments));
 }
 

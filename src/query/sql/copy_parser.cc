@@ -5,6 +5,7 @@
 #include "query/sql/coercion.h"
 #include "query/sql/column_codec.h"
 #include "query/sql/copy.h"
+#include "query/sql/interval.h"
 #include "query/sql/plan_body.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
@@ -342,8 +343,10 @@ class CopyParser::Implementation {
     arena_.release_memory();
     // char(n) is checked like varchar(n), which keeps its padding out of the batch.
     if (type.id == TypeId::kChar) type.id = TypeId::kVarchar;
-    return apply_modifier(type, parse_text_value(type.id, text, time_zone_, arena_), CastContext::kAssignment,
-                          arena_);
+    const Value value = type.id == TypeId::kInterval
+                            ? arena_.copy_bytes(encode_interval(parse_interval(text, type.modifier)))
+                            : parse_text_value(type.id, text, time_zone_, arena_);
+    return apply_modifier(type, value, CastContext::kAssignment, arena_);
   }
 
   PlanPointer plan_;

@@ -10,27 +10,14 @@
 namespace redoguard::sql {
 namespace {
 
-constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
-constexpr int64_t kMicrosecondsPerDay = 86'400 * kMicrosecondsPerSecond;
 constexpr int64_t kEpochUnixSeconds = 946'684'800;
-constexpr absl::CivilDay kEpochDay(2000, 1, 1);
 constexpr int64_t kMinimumDay = absl::CivilDay(-4713, 11, 24) - kEpochDay;
 constexpr int64_t kDateEndDay = absl::CivilDay(5'874'898, 1, 1) - kEpochDay;
 constexpr int64_t kTimestampEndDay = absl::CivilDay(294'277, 1, 1) - kEpochDay;
 
-int64_t divide_floor(int64_t dividend, int64_t divisor) {
-  return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
-}
-
 int64_t get_infinity(TypeId type, bool is_negative) {
   if (type == TypeId::kDate) return is_negative ? INT32_MIN : INT32_MAX;
   return is_negative ? INT64_MIN : INT64_MAX;
-}
-
-int get_utc_offset(int64_t instant, TimeZone time_zone) {
-  return time_zone.get_rules()
-      .At(absl::FromUnixSeconds(divide_floor(instant, kMicrosecondsPerSecond) + kEpochUnixSeconds))
-      .offset;
 }
 
 // Like PostgreSQL, reads a skipped time with the offset before the transition and a repeated time with the
@@ -57,7 +44,7 @@ class DatetimeParser {
     if (rest_ == "epoch") {
       return -kEpochUnixSeconds * kMicrosecondsPerSecond / (type_ == TypeId::kDate ? kMicrosecondsPerDay : 1);
     }
-    if (rest_.find_first_of("0123456789") == std::string_view::npos) {
+    if (rest_.find_first_of(kDigits) == std::string_view::npos) {
       for (const char* word : {"now", "today", "tomorrow", "yesterday", "epoch", "infinity"}) {
         require_supported(rest_.find(word) == std::string_view::npos);
       }
@@ -92,7 +79,7 @@ class DatetimeParser {
 
   [[nodiscard]] bool is_at_digit() const { return !rest_.empty() && absl::ascii_isdigit(rest_[0]); }
   [[nodiscard]] size_t count_digits() const {
-    return std::min(rest_.find_first_not_of("0123456789"), rest_.size());
+    return std::min(rest_.find_first_not_of(kDigits), rest_.size());
   }
 
   bool skip_text(std::string_view text) {
@@ -178,8 +165,7 @@ class DatetimeParser {
     } else if (!name.empty()) {
       // Abbreviations such as CET mean a fixed offset in PostgreSQL, not the zone of that name.
       require_supported(name.find('/') != std::string_view::npos);
-      const std::optional<TimeZone> zone = resolver_ != nullptr ? resolver_->resolve_time_zone(name)
-                                                                : TimeZoneResolver().resolve_time_zone(name);
+      const std::optional<TimeZone> zone = resolve_zone_name(name, resolver_);
       require_supported(zone.has_value());
       time_zone_ = *zone;
     }
@@ -211,15 +197,6 @@ class DatetimeParser {
   bool is_before_christ_ = false;
 };
 
-void append_time_of_day(int64_t microseconds, Bytes& output) {
-  const int64_t seconds = microseconds / kMicrosecondsPerSecond;
-  fmt::format_to(std::back_inserter(output), " {:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60,
-                 seconds % 60);
-  if (microseconds % kMicrosecondsPerSecond == 0) return;
-  fmt::format_to(std::back_inserter(output), ".{:06}", microseconds % kMicrosecondsPerSecond);
-  while (output.back() == '0') output.pop_back();
-}
-
 void append_utc_offset(int offset, Bytes& output) {
   const int seconds = std::abs(offset);
   fmt::format_to(std::back_inserter(output), "{}{:02}", offset < 0 ? '-' : '+', seconds / 3600);
@@ -228,6 +205,25 @@ void append_utc_offset(int offset, Bytes& output) {
 }
 
 }  // namespace
+
+std::optional<TimeZone> resolve_zone_name(std::string_view name, TimeZoneResolver* resolver) {
+  return resolver != nullptr ? resolver->resolve_time_zone(name) : TimeZoneResolver().resolve_time_zone(name);
+}
+
+int get_utc_offset(int64_t instant, TimeZone time_zone) {
+  return time_zone.get_rules()
+      .At(absl::FromUnixSeconds(divide_floor(instant, kMicrosecondsPerSecond) + kEpochUnixSeconds))
+      .offset;
+}
+
+void append_time_text(uint64_t microseconds, Bytes& output) {
+  const uint64_t seconds = microseconds / kMicrosecondsPerSecond;
+  fmt::format_to(std::back_inserter(output), "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60,
+                 seconds % 60);
+  if (microseconds % kMicrosecondsPerSecond == 0) return;
+  fmt::format_to(std::back_inserter(output), ".{:06}", microseconds % kMicrosecondsPerSecond);
+  while (output.back() == '0') output.pop_back();
+}
 
 bool is_finite_datetime(TypeId type, int64_t value) { return value != get_infinity(type, value < 0); }
 
@@ -256,7 +252,7 @@ void append_datetime_text(TypeId type, int64_t value, TimeZone time_zone, Bytes&
   const int64_t year = civil_day.year();
   fmt::format_to(std::back_inserter(output), "{:04}-{:02}-{:02}", year > 0 ? year : 1 - year,
                  civil_day.month(), civil_day.day());
-  if (type != TypeId::kDate) append_time_of_day(local - day * kMicrosecondsPerDay, output);
+  if (type != TypeId::kDate) append_time_text(local - day * kMicrosecondsPerDay, output.append(" "));
   if (type == TypeId::kTimestampTz) append_utc_offset(offset, output);
   if (year <= 0) output.append(" BC");
 }

@@ -7,6 +7,7 @@
 #include "query/sql/large_value_store.h"
 #include "query/sql/plan_body.h"
 #include "query/tree/leaf_request.h"
+#include "query/tree/node.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard::sql {
@@ -22,8 +23,15 @@ struct ExecutionBuffers {
   std::vector<Value> new_row;
   std::vector<Value> results;
   std::vector<RowAddress> row_addresses;
+  std::vector<Entry> row_entries;  // These two have the rest of each inserted row of `row_addresses`.
+  std::vector<ByteSpan> row_index_entries;
   Bytes key;  // Of the row that is looked up or inserted.
   Bytes proposed_value;
+  Bytes proposed_entries;  // These buffers hold encoded index entries.
+  Bytes old_entries;
+  Bytes new_entries;
+  Bytes entry_key;
+  Bytes entry_value;
   Bytes new_key;
   Bytes new_value;
 };
@@ -62,7 +70,8 @@ class Execution : public WorkMeter {
   ExecutionBuffers& buffers;
   ExecutionContext& context;
   RowSink* const sink;
-  std::optional<ByteSpan> precomputed_key;  // From encode_first_key.
+  std::optional<ByteSpan> precomputed_key;      // From encode_first_key.
+  std::span<const RowAddress> index_addresses;  // Hints for the first index entries that it inserts.
 
  private:
   void report_work(size_t unit_count) override;
@@ -82,19 +91,29 @@ void scan_rows(Execution& execution, const RowSource& source,
 void scan_groups(Execution& execution, const RowSource& source, const Grouping& grouping,
                  absl::FunctionRef<bool()> visit_group);
 
-// Evaluates, checks and encodes each row of an INSERT or of `copy_batch`, without reading a page. The key is
-// empty for a table without one. See append_stored_value for `request_values`.
+struct ProposedRow {
+  ByteSpan key;  // Empty for a table without a primary key.
+  ByteSpan value;
+  ByteSpan index_entries;  // One for each index of the table, from append_index_entry with `key`.
+};
+
+// Evaluates, checks and encodes each row of an INSERT or of `copy_batch`, without reading a page.
+// See append_stored_value for `request_values`.
 void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch,
-                          Bytes* request_values,
-                          absl::FunctionRef<void(ByteSpan key, ByteSpan value)> consume_row);
+                          Bytes* request_values, absl::FunctionRef<void(const ProposedRow&)> consume_row);
+
+// The indexes of the first row and after the last one that OFFSET and LIMIT select.
+[[nodiscard]] std::pair<uint64_t, uint64_t> compute_row_range(Value offset, Value limit);
 
 // These return the row count of the command tag.
+uint64_t execute_system_query(Execution& execution, const SystemPlan& plan);
 uint64_t execute_select(Execution& execution, const SelectPlan& select);
 uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch);
-// `rows` holds the keys and values from encode_proposed_rows as byte strings.
+// `rows` holds the fields of each ProposedRow as byte strings, the last only if the table has an index.
 uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows);
 uint64_t execute_modification(Execution& execution, const ModifyPlan& modify);
-void execute_schema_change(Execution& execution, const SchemaPlan& change);
+// See ExecutionContext::allows_pending_change.
+uint64_t execute_schema_change(Execution& execution, const SchemaPlan& change);
 
 [[nodiscard]] SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone time_zone);
 

@@ -7,6 +7,7 @@
 
 #include "common/base/identifiers.h"
 #include "common/base/time.h"
+#include "query/sql/random_source.h"
 #include "query/sql/time_zone.h"
 #include "query/sql/types.h"
 #include "query/sql/work_meter.h"
@@ -25,6 +26,10 @@ struct ReplicationRow {
   std::optional<Duration> apply_lag;
 };
 
+// Defined in session_description.h.
+enum class SessionSignal : uint8_t;
+struct InstanceSessions;
+
 // What only a session can answer. Every method may block and throw.
 class SessionFunctions : public TimeZoneResolver {
  public:
@@ -37,15 +42,34 @@ class SessionFunctions : public TimeZoneResolver {
   virtual std::optional<Scn> get_last_commit_scn() = 0;  // nullopt is NULL.
   virtual Scn wait_for_scn(Scn scn) = 0;                 // Returns the SCN that was reached.
   virtual std::vector<ReplicationRow> fetch_replication_rows() = 0;
+  virtual uint32_t get_process_id() = 0;
+  virtual std::vector<InstanceSessions> fetch_site_sessions() = 0;
+  virtual bool signal_session(int32_t process_id, SessionSignal signal) = 0;  // False if there is none.
   virtual std::string get_user_name() = 0;
   virtual std::string get_database_name() = 0;
-  virtual std::string get_setting(std::string_view name) = 0;  // As SHOW.
+  virtual std::string get_setting(std::string_view name) = 0;                                     // As SHOW.
+  virtual void change_setting(std::string_view name, std::string_view value, bool is_local) = 0;  // As SET.
+};
+
+struct Expression;
+
+// Evaluates the subqueries and functions of a system catalog query.
+class ExternalEvaluator {
+ public:
+  virtual ~ExternalEvaluator() = default;
+  virtual Value evaluate_external(const Expression& expression) = 0;
 };
 
 // One per execution of a transaction. Equal contexts, statements and pages give equal results.
 struct ExecutionContext {
   void add_cost(size_t cost) const {
     if (work_meter != nullptr) work_meter->add_cost(cost);
+  }
+  void report_notice(std::string_view code, std::string_view message) const {
+    if (session != nullptr) session->report_notice(code, message);
+  }
+  [[nodiscard]] TimeZoneResolver* get_zone_resolver() const {
+    return session != nullptr ? session : zone_resolver;
   }
 
   WallTime transaction_time{};  // now().
@@ -56,10 +80,14 @@ struct ExecutionContext {
   uint32_t row_sequence = 0;
   SessionFunctions* session = nullptr;        // nullptr on a writer.
   TimeZoneResolver* zone_resolver = nullptr;  // Takes the place of `session` for the zone names in values.
+  RandomSource* random = nullptr;             // Required if Plan::random_call_count is not 0.
   WorkMeter* work_meter = nullptr;            // Set by the running statement.
   // Only for a run that will be rolled back. Its large values are kept here, so that its results do not
   // depend on the allocation and usage pages, which every commit of such a value changes.
   Bytes* temporary_values = nullptr;
+  // A schema change may leave a pending change, whose identifier is then its row count.
+  bool allows_pending_change = false;
+  ExternalEvaluator* external_evaluator = nullptr;
 };
 
 class RowSink {

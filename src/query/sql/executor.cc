@@ -2,6 +2,7 @@
 
 #include "query/sql/constant_folding.h"
 #include "query/sql/execution.h"
+#include "query/sql/index_entry.h"
 #include "query/sql/row_codec.h"
 #include "query/sql/value_codec.h"
 
@@ -41,12 +42,11 @@ uint64_t execute_operation(Execution& execution) {
     return execute_modification(execution, *modify);
   if (const auto* select = std::get_if<SelectPlan>(&body.operation))
     return execute_select(execution, *select);
-  execute_schema_change(execution, std::get<SchemaPlan>(body.operation));
-  return 0;
+  return execute_schema_change(execution, std::get<SchemaPlan>(body.operation));
 }
 
-// A block is a sequence of byte strings: the transferred slots, and then the first key or the key and the
-// value of each inserted row.
+// A block is a sequence of byte strings: the transferred slots, and then the first key or the key, the
+// value and any index entries of each inserted row.
 class Precomputation final : public Execution, TimeZoneResolver {
  public:
   Precomputation(const Plan& executed_plan, ExecutionBuffers& reused_buffers,
@@ -79,14 +79,14 @@ class Precomputation final : public Execution, TimeZoneResolver {
  private:
   BlockKind append_rows(const InsertPlan& insert, ByteSpan copy_batch) {
     size_t row_count = 0;
-    encode_proposed_rows(*this, insert, copy_batch, output_.request_values,
-                         [&](ByteSpan key, ByteSpan value) {
-                           append_to_block(key);
-                           append_to_block(value);
-                           ++row_count;
-                         });
-    return row_count == 1 && !body.table->key_columns.empty() ? BlockKind::kSingleInsert
-                                                              : BlockKind::kPrecomputed;
+    encode_proposed_rows(*this, insert, copy_batch, output_.request_values, [&](const ProposedRow& row) {
+      append_to_block(row.key);
+      append_to_block(row.value);
+      if (!row.index_entries.empty()) append_to_block(row.index_entries);
+      ++row_count;
+    });
+    if (row_count != 1 || body.table->key_columns.empty()) return BlockKind::kPrecomputed;
+    return body.table->indexes.empty() ? BlockKind::kSingleInsert : BlockKind::kIndexedInsert;
   }
 
   void append_to_block(ByteSpan bytes) {
@@ -133,6 +133,9 @@ Execution::~Execution() {
   buffers.large_values.release_buffers();
   release_large_buffers(buffers.key, buffers.proposed_value, buffers.new_key, buffers.new_value,
                         buffers.slots);
+  if (body.table && !body.table->indexes.empty())
+    release_large_buffers(buffers.proposed_entries, buffers.old_entries, buffers.new_entries,
+                          buffers.entry_key);
 }
 
 std::span<const Value> Execution::evaluate_targets(const std::vector<Expression>& targets) const {
@@ -155,6 +158,12 @@ void Execution::report_work(size_t unit_count) {
 ByteSpan get_precomputed_key(ByteSpan block) {
   std::ignore = take_byte_string(block);
   return block.empty() ? block : take_byte_string(block);
+}
+
+void append_index_addresses(ByteSpan block, std::vector<RowAddress>& addresses) {
+  // The slots, the key and the value precede them.
+  for (size_t index = 0; index < 3; ++index) std::ignore = take_byte_string(block);
+  append_entry_addresses(take_byte_string(block), addresses);
 }
 
 Executor::Executor() : buffers_(std::make_unique<ExecutionBuffers>()) {}
@@ -187,8 +196,10 @@ BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, Exec
 }
 
 uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, const LeafHint& leaf_hint,
-                                       const RunContext& run, ExecutionContext& context, RowSink& sink) {
+                                       const RunContext& run, ExecutionContext& context, RowSink& sink,
+                                       std::span<const RowAddress> index_addresses) {
   Execution execution(plan, *buffers_, context, &run, &sink);
+  execution.index_addresses = index_addresses;
   load_transferred_slots(execution, take_byte_string(block));
   buffers_->store.set_leaf_hint(leaf_hint);
   if (const auto* insert = std::get_if<InsertPlan>(&plan.body->operation))

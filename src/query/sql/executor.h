@@ -6,6 +6,7 @@
 
 #include "query/sql/execution_context.h"
 #include "query/sql/plan.h"
+#include "query/tree/leaf_request.h"
 
 namespace redoguard::sql {
 
@@ -16,8 +17,9 @@ enum class BlockKind : uint8_t {
   kParameters,  // Built by append_parameter; for COPY FROM, a batch from CopyParser.
   // The other kinds are from precompute_block.
   kPrecomputed,
-  kSingleKey,     // The statement accesses one row, by its key.
-  kSingleInsert,  // The statement inserts one row with a key.
+  kSingleKey,      // The statement accesses one row, by its key.
+  kSingleInsert,   // The statement inserts one row with a key.
+  kIndexedInsert,  // Like kSingleInsert, and the row has index entries.
 };
 
 struct PrecomputationOutput {
@@ -28,6 +30,8 @@ struct PrecomputationOutput {
 
 // The first key, or a prefix of it, that a precomputed block accesses. Throws SqlError if it is malformed.
 [[nodiscard]] ByteSpan get_precomputed_key(ByteSpan block);
+// Appends the address of each index entry of a kIndexedInsert block. Throws like get_precomputed_key.
+void append_index_addresses(ByteSpan block, std::vector<RowAddress>& addresses);
 
 // Runs one statement at a time and reuses its buffers, so a statement on a few rows allocates nothing.
 class Executor {
@@ -48,9 +52,11 @@ class Executor {
   BlockKind precompute_block(const Plan& plan, ByteSpan parameters, ExecutionContext context,
                              const PrecomputationOutput& output,
                              absl::FunctionRef<void()> check_for_interrupt);
-  // `plan` has the text, parameter types and tree of the one that gave `block`. `leaf_hint` is for its key.
+  // `plan` has the text, parameter types, tree and definition stamp of the one that gave `block`.
+  // `leaf_hint` is for its key, and the leaves of `index_addresses` are hints for its index entries.
   uint64_t execute_precomputed(const Plan& plan, ByteSpan block, const LeafHint& leaf_hint,
-                               const RunContext& run, ExecutionContext& context, RowSink& sink);
+                               const RunContext& run, ExecutionContext& context, RowSink& sink,
+                               std::span<const RowAddress> index_addresses = {});
 
  private:
   std::unique_ptr<ExecutionBuffers> buffers_;

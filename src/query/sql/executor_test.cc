@@ -81,6 +81,10 @@ TEST_F(ExecutorTest, KeyConditionsReadFewPages) {
   for (const auto& [query, expected_row] : std::initializer_list<std::pair<const char*, const char*>>{
            {"SELECT count(*) FROM accounts WHERE 500 = account_id", "1"},
            {"SELECT count(*) FROM accounts WHERE account_id IN (1, 99999, 1, NULL, 5000000000)", "2"},
+           {"SELECT count(*) FROM accounts WHERE account_id = ANY ('{1,99999,1,NULL}')", "2"},
+           {"SELECT count(*) FROM accounts WHERE account_id = ANY (ARRAY[7, 70000]) OR account_id = 8", "3"},
+           {"DELETE FROM accounts WHERE account_id = ANY ('{0,30000}'::smallint[]) RETURNING account_id",
+            "30000"},
            {"SELECT count(*) FROM accounts WHERE account_id = 4 OR account_id = 90000", "2"},
            {"SELECT count(*) FROM accounts WHERE account_id BETWEEN 5000 AND 5009 AND balance = 0", "10"},
            {"SELECT count(*) FROM accounts WHERE account_id > 99990", "10"},

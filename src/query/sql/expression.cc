@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "query/sql/array.h"
 #include "query/sql/column_codec.h"
 #include "query/sql/key_codec.h"
 
@@ -68,6 +69,32 @@ Value evaluate_comparison(const Evaluator& evaluator, const Expression& expressi
     }
   }
   return result;
+}
+
+[[gnu::noinline]] Value evaluate_any(const Evaluator& evaluator, const Expression& expression) {
+  const Value left = evaluator.evaluate_expression(expression.arguments[0]);
+  const Value array = evaluator.evaluate_expression(expression.arguments[1]);
+  Value result = array.is_null() ? Value() : Value::make_boolean(false);
+  for (ByteSpan elements = array.get_bytes(); !elements.empty();) {
+    evaluator.context.add_cost(WorkMeter::kOperandCost);
+    const Value right = take_encoded_value(expression.operand_type, elements);
+    if (left.is_null() || right.is_null()) {
+      result = {};
+    } else if (test_comparison(evaluator, expression, left, right)) {
+      return Value::make_boolean(true);
+    }
+  }
+  return result;
+}
+
+[[gnu::noinline]] Value evaluate_array(const Evaluator& evaluator, const Expression& expression) {
+  std::vector<Value> elements;
+  elements.reserve(expression.arguments.size());
+  for (const Expression& argument : expression.arguments)
+    elements.push_back(evaluator.evaluate_expression(argument));
+  const Value array = make_array(expression.operand_type, elements, evaluator.arena);
+  evaluator.context.add_cost(array.get_size());
+  return array;
 }
 
 [[gnu::noinline]] Value evaluate_junction(const Evaluator& evaluator, const Expression& expression) {
@@ -180,6 +207,12 @@ Value Evaluator::evaluate_operation(const Expression& expression) const {
       return evaluate_comparison(*this, expression);
     case ExpressionKind::kIn:
       return evaluate_in(*this, expression);
+    case ExpressionKind::kAny:
+      return evaluate_any(*this, expression);
+    case ExpressionKind::kArray:
+      return evaluate_array(*this, expression);
+    case ExpressionKind::kExternal:
+      return context.external_evaluator->evaluate_external(expression);
     case ExpressionKind::kAnd:
     case ExpressionKind::kOr:
       return evaluate_junction(*this, expression);

@@ -18,7 +18,10 @@ enum class ExpressionKind : uint8_t {
   kCall,             // `function` of the arguments; NULL if one of them is NULL.
   kComparison,       // `integer` is a Comparison.
   kIsDistinct,
-  kIn,  // Whether the first argument equals one of the others.
+  kIn,        // Whether the first argument equals one of the others.
+  kAny,       // Whether the Comparison `integer` holds for the first argument and an element of the second.
+  kArray,     // Of the arguments.
+  kExternal,  // ExecutionContext::external_evaluator computes it.
   kAnd,
   kOr,
   kNot,
@@ -59,7 +62,7 @@ struct Expression {
   TypeId operand_type = TypeId::kUnknown;
   bool is_invariant = true;  // It has one value for all rows of a statement.
   bool is_immutable = true;  // It is invariant and has no stable node.
-  bool is_stable = false;    // This node itself depends on the time or the time zone.
+  bool is_stable = false;    // This node itself depends on the time, the time zone or a random value.
   int64_t integer = 0;
   ScalarFunction function = nullptr;
   Bytes bytes;

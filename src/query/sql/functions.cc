@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "query/sql/datetime.h"
+#include "query/sql/interval_operators.h"
 #include "query/sql/numeric.h"
 #include "query/sql/operators.h"
 #include "query/sql/text.h"
@@ -19,6 +20,17 @@ Value make_size(size_t size) { return Value::make_integer(static_cast<int64_t>(s
 Value call_now(const Call& call) {
   return Value::make_integer(convert_wall_time(call.context.transaction_time));
 }
+
+// The `integer` of the call is from number_random_calls.
+Value call_random_uuid(const Call& call) {
+  if (call.context.random == nullptr) throw_unsupported("gen_random_uuid() in this statement");
+  Bytes uuid(get_object_bytes(call.context.random->generate_block(call.expression.integer)));
+  uuid[6] = static_cast<char>((uuid[6] & 0x0F) | 0x40);  // Version 4.
+  uuid[8] = static_cast<char>((uuid[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
+  call.context.add_cost(8 * WorkMeter::kRowCost);
+  return call.arena.copy_bytes(uuid);
+}
+
 Value call_version(const Call& /*call*/) {
   return Value::make_bytes("PostgreSQL 15.0 (RedoGuard " REDOGUARD_VERSION ")");
 }
@@ -54,14 +66,9 @@ Value call_substring(const Call& call) {
 }
 
 Value call_absolute_value(const Call& call) {
-  const TypeId type = call.expression.operand_type;
-  if (type == kNumeric) {
-    return is_negative_numeric(call.get_bytes(0)) ? call.arena.copy_bytes(negate_numeric(call.get_bytes(0)))
-                                                  : call.arguments[0];
-  }
-  if (call.get_integer(0) == INT64_MIN || !is_in_range(type, std::abs(call.get_integer(0))))
-    throw_out_of_range(type);
-  return Value::make_integer(std::abs(call.get_integer(0)));
+  const bool is_negative = call.expression.operand_type == kNumeric ? is_negative_numeric(call.get_bytes(0))
+                                                                    : call.get_integer(0) < 0;
+  return is_negative ? call_negation(call) : call.arguments[0];
 }
 
 template <Rounding kRounding>
@@ -79,6 +86,7 @@ Value call_is_in_recovery(const Call& call) {
   return Value::make_boolean(get_session(call).is_in_recovery());
 }
 Value call_current_scn(const Call& call) { return make_size(get_session(call).get_current_scn().value); }
+Value call_backend_pid(const Call& call) { return make_size(get_session(call).get_process_id()); }
 Value call_current_user(const Call& call) { return call.arena.copy_bytes(get_session(call).get_user_name()); }
 Value call_current_database(const Call& call) {
   return call.arena.copy_bytes(get_session(call).get_database_name());
@@ -86,6 +94,11 @@ Value call_current_database(const Call& call) {
 Value call_current_setting(const Call& call) {
   return call.arena.copy_bytes(
       get_session(call).get_setting(absl::AsciiStrToLower(std::string(call.get_bytes(0)))));
+}
+Value call_set_config(const Call& call) {
+  get_session(call).change_setting(absl::AsciiStrToLower(std::string(call.get_bytes(0))), call.get_bytes(1),
+                                   call.arguments[2].is_true());
+  return call_current_setting(call);
 }
 
 Value call_last_commit_scn(const Call& call) {
@@ -107,6 +120,7 @@ enum class Rule : uint8_t {
   // as one for double precision.
   kExactFirstArgument,
   kExactSecondArgument,
+  kTypedSecondArgument,
   kNeedsSession,
 };
 
@@ -122,6 +136,11 @@ struct Signature {
 constexpr auto kSignatures = std::to_array<Signature>({
     {"now", call_now, kTimestampTz},
     {"transaction_timestamp", call_now, kTimestampTz},
+    {"date_trunc", call_date_trunc<kTimestamp>, kTimestamp, {kText, kTimestamp}, Rule::kExactSecondArgument},
+    {"date_trunc", call_date_trunc<kTimestampTz>, kTimestampTz, {kText, kTimestampTz}},
+    {"date_trunc", call_date_trunc<kTimestampTz>, kTimestampTz, {kText, kTimestampTz, kText}},
+    {"date_trunc", call_date_trunc<kInterval>, kInterval, {kText, kInterval}},
+    {"gen_random_uuid", call_random_uuid, kUuid},
     {"version", call_version, kText},
     {"current_schema", call_current_schema, kText},
     {"pg_advisory_unlock_all", call_advisory_unlock_all, kText},
@@ -137,8 +156,8 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"repeat", call_repeat, kText, {kText, kInteger}},
     {"substr", call_substring, kText, {kText, kInteger}},
     {"substr", call_substring, kText, {kText, kInteger, kInteger}},
-    {"substring", call_substring, kText, {kText, kInteger}, Rule::kExactSecondArgument},
-    {"substring", call_substring, kText, {kText, kInteger, kInteger}, Rule::kExactSecondArgument},
+    {"substring", call_substring, kText, {kText, kInteger}, Rule::kTypedSecondArgument},
+    {"substring", call_substring, kText, {kText, kInteger, kInteger}, Rule::kTypedSecondArgument},
     {"abs", call_absolute_value, kSmallint, {kSmallint}, Rule::kExactFirstArgument},
     {"abs", call_absolute_value, kInteger, {kInteger}, Rule::kExactFirstArgument},
     {"abs", call_absolute_value, kBigint, {kBigint}, Rule::kExactFirstArgument},
@@ -151,12 +170,14 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"ceil", call_round<Rounding::kCeiling>, kNumeric, {kNumeric}, Rule::kExactFirstArgument},
     {"ceiling", call_round<Rounding::kCeiling>, kNumeric, {kNumeric}, Rule::kExactFirstArgument},
     {"pg_is_in_recovery", call_is_in_recovery, kBoolean, {}, Rule::kNeedsSession},
+    {"pg_backend_pid", call_backend_pid, kInteger, {}, Rule::kNeedsSession},
     {"current_scn", call_current_scn, kBigint, {}, Rule::kNeedsSession},
     {"last_commit_scn", call_last_commit_scn, kBigint, {}, Rule::kNeedsSession},
     {"wait_for_scn", call_wait_for_scn, kBigint, {kBigint}, Rule::kNeedsSession},
     {"current_user", call_current_user, kText, {}, Rule::kNeedsSession},
     {"current_database", call_current_database, kText, {}, Rule::kNeedsSession},
     {"current_setting", call_current_setting, kText, {kText}, Rule::kNeedsSession},
+    {"set_config", call_set_config, kText, {kText, kText, kBoolean}, Rule::kNeedsSession},
 });
 
 bool matches_signature(const Signature& signature, const std::vector<Expression>& arguments) {
@@ -167,7 +188,8 @@ bool matches_signature(const Signature& signature, const std::vector<Expression>
     const TypeId type = arguments[index].type.id;
     const bool must_be_exact =
         (index == 0 && signature.rule == Rule::kExactFirstArgument) ||
-        (index == 1 && signature.rule == Rule::kExactSecondArgument && is_untyped(type));
+        (index == 1 && signature.rule == Rule::kExactSecondArgument) ||
+        (index == 1 && signature.rule == Rule::kTypedSecondArgument && is_untyped(type));
     if (must_be_exact ? type != signature.parameters[index]
                       : !is_castable(type, signature.parameters[index], CastContext::kImplicit)) {
       return false;
@@ -185,20 +207,33 @@ bool is_session_function(std::string_view name) {
 
 Expression make_function_call(TypeCoercer& coercer, std::string_view name,
                               std::vector<Expression> arguments) {
+  if (name == "date_trunc" && arguments.size() == 2 && is_untyped(arguments[1].type.id))
+    throw_error(sqlstate::kAmbiguousFunction, "function date_trunc({}, unknown) is not unique",
+                get_type_name(arguments[0].type.id));
   for (const Signature& signature : kSignatures) {
     if (signature.name != name || !matches_signature(signature, arguments)) continue;
     for (size_t index = 0; index < arguments.size(); ++index) {
       arguments[index] =
           coercer.coerce_expression(std::move(arguments[index]), {signature.parameters[index]});
     }
-    return mark_stable_if(
-        signature.function == call_now,
-        make_call(signature.function, {signature.result}, std::move(arguments), signature.parameters[0]));
+    const bool is_volatile = signature.function == call_random_uuid;
+    Expression call =
+        make_call(signature.function, {signature.result}, std::move(arguments), signature.parameters[0]);
+    call.is_invariant &= !is_volatile;
+    const bool is_stable = is_volatile || signature.function == call_now ||
+                           signature.function == call_current_setting ||
+                           signature.function == call_set_config;
+    return mark_stable_if(is_stable, std::move(call));
   }
   std::vector<std::string_view> type_names;
   type_names.reserve(arguments.size());
   for (const Expression& argument : arguments) type_names.push_back(get_type_name(argument.type.id));
   throw_unsupported(fmt::format("the function {}({})", name, fmt::join(type_names, ", ")));
+}
+
+void number_random_calls(Expression& expression, uint32_t& call_count) {
+  if (expression.function == call_random_uuid) expression.integer = call_count++;
+  for (Expression& argument : expression.arguments) number_random_calls(argument, call_count);
 }
 
 std::optional<AggregateFunction> find_aggregate_function(std::string_view name) {
@@ -218,8 +253,9 @@ Expression make_aggregate_call(TypeCoercer& coercer, std::string_view name, Expr
   if (function == AggregateFunction::kSum || function == AggregateFunction::kAverage) {
     if (is_untyped(operand_type))
       throw_error(sqlstate::kAmbiguousFunction, "function {}(unknown) is not unique", name);
-    is_defined = is_number_type(operand_type);
+    is_defined = is_number_type(operand_type) || operand_type == kInterval;
     if (function == AggregateFunction::kAverage || operand_type >= kBigint) result_type = kNumeric;
+    if (operand_type == kInterval) result_type = kInterval;
   } else if (function != AggregateFunction::kCount) {
     is_defined = operand_type != kBoolean && operand_type != kBytea && operand_type != kUuid;
     result_type = operand_type = resolve_comparison_type("<", operand_type, operand_type);

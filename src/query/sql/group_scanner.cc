@@ -1,6 +1,7 @@
 #include <absl/container/btree_map.h>
 
 #include "query/sql/execution.h"
+#include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/value_codec.h"
 #include "query/sql/work_memory.h"
@@ -20,11 +21,9 @@ class Accumulator {
     const bool is_first = count_++ == 0;
     if (function == AggregateFunction::kCount) return;
     if (function == AggregateFunction::kSum || function == AggregateFunction::kAverage) {
-      if (type == TypeId::kNumeric) {
-        bytes_.assign(is_first ? Bytes(value.get_bytes()) : add_numerics(bytes_, value.get_bytes()));
-      } else {
-        integer_ += value.get_integer();
-      }
+      if (type == TypeId::kNumeric || type == TypeId::kInterval)
+        return add_to_encoded_sum(type, value, is_first);
+      integer_ += value.get_integer();
       return;
     }
     const int direction = function == AggregateFunction::kMaximum ? 1 : -1;
@@ -42,6 +41,11 @@ class Accumulator {
     if (function == AggregateFunction::kCount) return Value::make_integer(count_);
     if (count_ == 0) return {};
     if (function >= AggregateFunction::kMinimum) return get_value(type);
+    if (type == TypeId::kInterval) {
+      if (function == AggregateFunction::kSum) return get_value(type);
+      return arena.copy_bytes(
+          encode_interval(divide_interval(decode_interval(bytes_), static_cast<double>(count_))));
+    }
     if (function == AggregateFunction::kSum && type < TypeId::kBigint) {
       if (integer_ != static_cast<int64_t>(integer_)) throw_out_of_range(TypeId::kBigint);
       return get_value(type);
@@ -52,6 +56,16 @@ class Accumulator {
   }
 
  private:
+  // Not inlined, so that sums of integers do not pay for its temporaries.
+  [[gnu::noinline]] void add_to_encoded_sum(TypeId type, Value value, bool is_first) {
+    if (type == TypeId::kNumeric) {
+      bytes_.assign(is_first ? Bytes(value.get_bytes()) : add_numerics(bytes_, value.get_bytes()));
+    } else {
+      bytes_.assign(encode_interval(add_intervals(is_first ? Interval() : decode_interval(bytes_),
+                                                  decode_interval(value.get_bytes()))));
+    }
+  }
+
   [[nodiscard]] Value get_value(TypeId type) const {
     return is_stored_as_integer(type) ? Value::make_integer(static_cast<int64_t>(integer_))
                                       : Value::make_bytes(bytes_);
@@ -71,11 +85,11 @@ class GroupTable {
  public:
   GroupTable(Execution& execution, const Grouping& grouping) : execution_(execution), grouping_(grouping) {
     // Without GROUP BY there is one group even if there is no row.
-    if (grouping.keys.empty()) create_group();
+    if (grouping.keys.empty()) only_group_ = create_group();
   }
 
   void add_row() {
-    const Group group = grouping_.keys.empty() ? groups_.begin()->second : get_group();
+    const Group group = only_group_ ? *only_group_ : get_group();
     for (size_t index = 0; index < grouping_.aggregates.size(); ++index) {
       const Expression& aggregate = grouping_.aggregates[index];
       const Value value = execution_.evaluate_expression(aggregate.arguments[0]);
@@ -148,6 +162,7 @@ class GroupTable {
                   std::pmr::polymorphic_allocator<std::pair<const ByteSpan, Group>>>
       groups_{std::less<>(), &memory_};
   Bytes key_;
+  std::optional<Group> only_group_;
 };
 
 }  // namespace

@@ -18,8 +18,8 @@ TestDatabase& get_database() {
 // Every accepted value must survive both wire formats.
 void fuzz_value(uint8_t variant, ByteSpan input) {
   constexpr int kFirstType = static_cast<int>(TypeId::kBoolean);
-  const auto type = static_cast<TypeId>(
-      kFirstType + variant / 2 % (static_cast<int>(TypeId::kTimestampTz) + 1 - kFirstType));
+  const auto type =
+      static_cast<TypeId>(kFirstType + variant / 2 % (static_cast<int>(TypeId::kInterval) + 1 - kFirstType));
   static const TimeZone time_zone = find_time_zone("America/New_York")->zone;
   Bytes parameters;
   append_parameter(type, static_cast<WireFormat>(variant % 2), input, time_zone, parameters);

@@ -1,6 +1,8 @@
 #include "query/sql/key_codec.h"
 
+#include "query/sql/array.h"
 #include "query/sql/byte_order.h"
+#include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
@@ -21,11 +23,39 @@ ByteSpan take_terminated_bytes(ByteSpan& key) {
   return bytes;
 }
 
+[[gnu::noinline]] void append_interval_key(Value value, Bytes& key) {
+  const __int128_t length = get_interval_length(decode_interval(value.get_bytes()));
+  append_big_endian(static_cast<uint64_t>(length >> 64) ^ kSignBit, key);
+  append_big_endian(static_cast<uint64_t>(length), key);
+}
+
+[[gnu::noinline]] Value take_interval_key(ByteSpan& key, Arena& arena) {
+  const char* data = take_bytes(key, 16).data();
+  const __uint128_t high_bits = load_big_endian<uint64_t>(data) ^ kSignBit;
+  const auto length = static_cast<__int128_t>(high_bits << 64 | load_big_endian<uint64_t>(data + 8));
+  return arena.copy_bytes(encode_interval(make_interval_of_length(length)));
+}
+
+[[gnu::noinline]] void append_array_key(TypeId element_type, Value array, Bytes& key) {
+  for (const Value element : list_elements(element_type, array))
+    append_sort_key(element_type, element, {}, key += '\1');
+  key.push_back('\0');
+}
+
+[[gnu::noinline]] int compare_keys(TypeId type, Value left, Value right) {
+  Bytes left_key;
+  Bytes right_key;
+  append_key_value(type, left, left_key);
+  append_key_value(type, right, right_key);
+  return left_key.compare(right_key);
+}
+
 }  // namespace
 
 int compare_values(TypeId type, Value left, Value right) {
   if (is_stored_as_integer(type)) return compare_integers(left, right);
   if (type == TypeId::kNumeric) return compare_numerics(left.get_bytes(), right.get_bytes());
+  if (type == TypeId::kInterval || is_array_type(type)) return compare_keys(type, left, right);
   return get_significant_bytes(type, left).compare(get_significant_bytes(type, right));
 }
 
@@ -43,6 +73,10 @@ void append_key_value(TypeId type, Value value, Bytes& key) {
       if (byte == 0) key.push_back(1);
     }
     key.append(2, '\0');
+  } else if (type == TypeId::kInterval) {
+    append_interval_key(value, key);
+  } else if (is_array_type(type)) {
+    append_array_key(get_element_type(type), value, key);
   } else {
     key.append(get_significant_bytes(type, value)).push_back('\0');
   }
@@ -55,6 +89,7 @@ Value take_key_value(TypeId type, ByteSpan& key, Arena& arena) {
   }
   if (type == TypeId::kNumeric) return arena.copy_bytes(take_numeric_key(key));
   if (type == TypeId::kUuid) return Value::make_bytes(take_bytes(key, 16));
+  if (type == TypeId::kInterval) return take_interval_key(key, arena);
   if (type != TypeId::kBytea) return Value::make_bytes(take_terminated_bytes(key));
   Bytes bytes(take_terminated_bytes(key));
   while (take_bytes(key, 1)[0] != 0) bytes.append(1, '\0').append(take_terminated_bytes(key));
@@ -62,7 +97,7 @@ Value take_key_value(TypeId type, ByteSpan& key, Arena& arena) {
 }
 
 void append_sort_key(TypeId type, Value value, SortOrder order, Bytes& key) {
-  key.push_back(value.is_null() == order.has_nulls_first ? 0 : 1);
+  key.push_back(get_null_marker(value.is_null(), order));
   if (value.is_null()) return;
   const size_t offset = key.size();
   append_key_value(type, value, key);

@@ -12,15 +12,22 @@ namespace redoguard::sql {
   return left.get_integer() < right.get_integer() ? -1 : left.get_integer() > right.get_integer() ? 1 : 0;
 }
 
-// `value` is not NULL. Equal values have equal encodings, so numeric loses its scale and char its padding.
+// `value` is not NULL. Equal values have equal encodings, so numeric loses its scale, char its padding, and
+// an interval its division into months, days and time.
 void append_key_value(TypeId type, Value value, Bytes& key);
-// Removes one value from the front of `key`. The result borrows from `key` or `arena`.
+// Removes one scalar value from the front of `key`. The result borrows from `key` or `arena`.
 [[nodiscard]] Value take_key_value(TypeId type, ByteSpan& key, Arena& arena);
 
 struct SortOrder {
   bool is_descending = false;
   bool has_nulls_first = false;
+
+  friend bool operator==(const SortOrder&, const SortOrder&) = default;
 };
+// The first byte of a sort key.
+[[nodiscard]] inline char get_null_marker(bool is_null, SortOrder order) {
+  return is_null == order.has_nulls_first ? 0 : 1;
+}
 // `value` may be NULL.
 void append_sort_key(TypeId type, Value value, SortOrder order, Bytes& key);
 

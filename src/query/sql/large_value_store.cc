@@ -79,6 +79,12 @@ void LargeValueStore::prefetch_values() {
   max_prefetched_size_ = std::min(4 * max_prefetched_size_, kMaxPrefetchedSize);
 }
 
+bool LargeValueStore::has_large_values(const Table& table, ByteSpan value) {
+  new_values_.clear();
+  if (table.can_have_large_values) list_large_values(table, value, new_values_);
+  return !new_values_.empty();
+}
+
 ByteSpan LargeValueStore::replace_listed_values(const Table& table, ByteSpan old_value, ByteSpan new_value) {
   old_values_.clear();
   new_values_.clear();

@@ -32,6 +32,8 @@ class LargeValueStore final : public ValueLoader {
   ByteSpan replace_values(const Table& table, ByteSpan old_value, ByteSpan new_value) {
     return table.can_have_large_values ? replace_listed_values(table, old_value, new_value) : new_value;
   }
+  // False if replace_values would do nothing for an insert of `value`.
+  [[nodiscard]] bool has_large_values(const Table& table, ByteSpan value);
 
  private:
   [[nodiscard]] ValueReference get_stream_reference(const LargeValue& value) const;

@@ -143,30 +143,23 @@ void check_divisor(const Decimal& divisor) {
   if (divisor.unscaled == 0) throw_error(sqlstate::kDivisionByZero, "division by zero");
 }
 
-std::string_view take_digits(std::string_view& text) {
-  const std::string_view digits = text.substr(0, text.find_first_not_of("0123456789"));
-  text.remove_prefix(digits.size());
-  return digits;
-}
-
 }  // namespace
 
 Bytes make_numeric(__int128_t unscaled, int scale) { return encode_decimal({BigInteger(unscaled), scale}); }
 
 Bytes parse_numeric(std::string_view text) {
-  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
-  std::string_view rest(stripped.data(), stripped.size());
-  if (absl::EqualsIgnoreCase(stripped, "nan")) throw_not_finite();
+  std::string_view rest = strip_whitespace(text);
+  if (absl::EqualsIgnoreCase({rest.data(), rest.size()}, "nan")) throw_not_finite();
   const bool is_negative = rest.starts_with('-');
   if (is_negative || rest.starts_with('+')) rest.remove_prefix(1);
   for (const char* name : {"inf", "infinity"}) {
     if (absl::EqualsIgnoreCase({rest.data(), rest.size()}, name)) throw_not_finite();
   }
-  std::string digits(take_digits(rest));
+  std::string digits(take_characters(rest, kDigits));
   int64_t scale = 0;
   if (rest.starts_with('.')) {
     rest.remove_prefix(1);
-    const std::string_view fraction = take_digits(rest);
+    const std::string_view fraction = take_characters(rest, kDigits);
     digits.append(fraction);
     scale = std::ssize(fraction);
   }
@@ -258,7 +251,7 @@ Bytes take_numeric_key(ByteSpan& input) {
   input.remove_prefix(end + 1);
   if (is_negative) invert_bytes(body, 0);
   std::string_view rest = ByteSpan(body).substr(2);
-  const std::string_view digits = take_digits(rest);
+  const std::string_view digits = take_characters(rest, kDigits);
   const int exponent = load_big_endian<uint16_t>(body.data()) - kKeyExponentBias;
   return encode_decimal(make_decimal(digits, std::ssize(digits) - exponent, is_negative));
 }

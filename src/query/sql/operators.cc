@@ -2,7 +2,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include "query/sql/array.h"
 #include "query/sql/datetime.h"
+#include "query/sql/interval_operators.h"
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"
 
@@ -84,9 +86,13 @@ Value call_date_difference(const Call& call) {
 
 // The `integer` of the call is the target type.
 Value call_datetime_widening(const Call& call) {
-  return Value::make_integer(widen_datetime(call.expression.operand_type,
-                                            static_cast<TypeId>(call.expression.integer), call.get_integer(0),
-                                            call.context.time_zone));
+  const TypeId source = get_element_type(call.expression.operand_type);
+  const TypeId target = get_element_type(static_cast<TypeId>(call.expression.integer));
+  const auto widen_value = [&](Value value) {
+    return Value::make_integer(widen_datetime(source, target, value.get_integer(), call.context.time_zone));
+  };
+  if (!is_array_type(call.expression.operand_type)) return widen_value(call.arguments[0]);
+  return convert_elements(source, target, call.arguments[0], call.arena, widen_value);
 }
 
 Value call_concatenation(const Call& call) {
@@ -134,14 +140,18 @@ Expression make_arithmetic(TypeCoercer& coercer, std::string_view name, Expressi
     return make_call(call_date_offset, {higher}, make_list(std::move(left), std::move(right)), higher,
                      name[0]);
   }
-  // PostgreSQL has such operators for interval and jsonb.
-  if (has_untyped_operand || (is_datetime_type(lower) && name == "-")) {
+  if (std::optional<Expression> call = make_interval_operator(coercer, name[0], left, right))
+    return std::move(*call);
+  // PostgreSQL has such operators for other types, such as jsonb.
+  if (has_untyped_operand) {
     throw_unsupported("the operator " + describe_operator(name, left_type, right_type));
   }
   throw_undefined_operator(name, left_type, right_type);
 }
 
 Expression make_concatenation(TypeCoercer& coercer, Expression left, Expression right) {
+  if (is_array_type(left.type.id) || is_array_type(right.type.id))
+    throw_unsupported("the operator || on arrays");
   const auto is_textual = [](TypeId type) { return is_untyped(type) || is_string_type(type); };
   const std::array types{left.type.id, right.type.id};
   const TypeId type = select_common_type(types) == TypeId::kBytea ? TypeId::kBytea : TypeId::kText;
@@ -163,18 +173,12 @@ Expression make_like(TypeCoercer& coercer, std::string_view name, Expression lef
                    coerce_operands(coercer, std::move(left), std::move(right), TypeId::kText));
 }
 
-Value call_negation(const Call& call) {
-  const TypeId type = call.expression.operand_type;
-  if (type == TypeId::kNumeric) return call.arena.copy_bytes(negate_numeric(call.get_bytes(0)));
-  if (call.get_integer(0) == INT64_MIN || !is_in_range(type, -call.get_integer(0))) throw_out_of_range(type);
-  return Value::make_integer(-call.get_integer(0));
-}
-
 }  // namespace
 
 TypeId resolve_comparison_type(std::string_view name, TypeId left, TypeId right) {
   const std::optional<TypeId> type = select_common_type(std::array{left, right});
-  if (!type) throw_undefined_operator(name, left, right);
+  if (!type || (is_array_type(std::min(left, right)) && left != right))
+    throw_undefined_operator(name, left, right);
   if (!is_string_type(*type)) return *type;
   // varchar has no operators of its own.
   const bool has_text = left == TypeId::kText || right == TypeId::kText;
@@ -183,16 +187,20 @@ TypeId resolve_comparison_type(std::string_view name, TypeId left, TypeId right)
 
 Expression coerce_for_comparison(TypeCoercer& coercer, Expression operand, TypeId comparison_type) {
   const TypeId source = operand.type.id;
-  if (!is_datetime_type(source) || source == comparison_type) {
+  if (!is_datetime_type(get_element_type(source)) || source == comparison_type) {
     return coercer.coerce_expression(std::move(operand), {comparison_type});
   }
-  return mark_stable_if(comparison_type == TypeId::kTimestampTz,
+  return mark_stable_if(get_element_type(comparison_type) == TypeId::kTimestampTz,
                         make_call(call_datetime_widening, {comparison_type}, make_list(std::move(operand)),
                                   source, static_cast<int64_t>(comparison_type)));
 }
 
 Expression make_negation(Expression operand) {
   return make_operation(ExpressionKind::kNot, kBoolean, make_list(std::move(operand)));
+}
+
+Expression make_null_test(Expression operand) {
+  return make_operation(ExpressionKind::kIsNull, kBoolean, make_list(std::move(operand)));
 }
 
 Expression make_binary_operator(TypeCoercer& coercer, std::string_view name, Expression left,
@@ -214,12 +222,38 @@ Expression make_binary_operator(TypeCoercer& coercer, std::string_view name, Exp
   throw_unsupported(fmt::format("the operator {}", name));
 }
 
+Expression make_array_comparison(TypeCoercer& coercer, std::string_view name, bool is_all, Expression left,
+                                 Expression array) {
+  if (!is_array_type(array.type.id) && !is_untyped(array.type.id))
+    throw_error(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  const std::optional<int64_t> comparison = find_comparison(name);
+  if (!comparison) throw_unsupported(fmt::format("ANY or ALL with the operator {}", name));
+  const TypeId type = resolve_comparison_type(name, left.type.id, get_element_type(array.type.id));
+  if (is_array_type(type)) throw_multidimensional_array();
+  left = coerce_for_comparison(coercer, std::move(left), type);
+  array = coerce_for_comparison(coercer, std::move(array), get_array_type(type));
+  // ALL holds unless the opposite comparison holds for an element.
+  Expression any =
+      make_operation(ExpressionKind::kAny, kBoolean, make_list(std::move(left), std::move(array)), type,
+                     is_all ? *comparison ^ (kLess | kEqual | kGreater) : *comparison);
+  return is_all ? make_negation(std::move(any)) : std::move(any);
+}
+
+Value call_negation(const Call& call) {
+  const TypeId type = call.expression.operand_type;
+  if (type == TypeId::kNumeric) return call.arena.copy_bytes(negate_numeric(call.get_bytes(0)));
+  if (call.get_integer(0) == INT64_MIN || !is_in_range(type, -call.get_integer(0))) throw_out_of_range(type);
+  return Value::make_integer(-call.get_integer(0));
+}
+
 Expression make_prefix_operator(std::string_view name, Expression operand) {
   const TypeId type = operand.type.id;
   if (is_untyped(type) && name == "-")
     throw_error(sqlstate::kAmbiguousFunction, "operator is not unique: - unknown");
   if (is_untyped(type) || (name != "-" && name != "+"))
     throw_unsupported(fmt::format("the operator {} {}", name, get_type_name(type)));
+  if (type == TypeId::kInterval && name == "-")
+    return make_call(call_interval_negation, {type}, make_list(std::move(operand)));
   if (!is_number_type(type))
     throw_error(sqlstate::kUndefinedFunction, "operator does not exist: {} {}", name, get_type_name(type));
   const ScalarFunction call_identity = [](const Call& call) { return call.arguments[0]; };

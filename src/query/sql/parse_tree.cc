@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "query/sql/bounded_cache.h"
+#include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/scanner.h"
 #include "query/sql/text.h"
@@ -44,8 +45,6 @@ std::string describe_identifier(std::string_view identifier) {
       {"agg_filter", "FILTER in an aggregate"},
       {"agg_order", "ORDER BY in an aggregate"},
       {"values_lists", "VALUES as a query"},
-      {"a_array_expr", "an array"},
-      {"array_bounds", "an array type"},
       {"a_indirection", "a subscript or field selection"},
       {"row_expr", "a row constructor"},
       {"multi_assign_ref", "assignment to a column list"},
@@ -56,7 +55,6 @@ std::string describe_identifier(std::string_view identifier) {
       {"filename", "COPY with a server file or program"},
       {"is_program", "COPY with a server file or program"},
       {"chain", "AND CHAIN"},
-      {"index_stmt", "CREATE INDEX"},
       {"view_stmt", "CREATE VIEW"},
       {"create_seq_stmt", "CREATE SEQUENCE"},
   });
@@ -88,7 +86,8 @@ int32_t resolve_type_modifier(TypeId type, NodeList nodes) {
   constexpr int32_t kMaxCharacterCount = 10'485'760;
   const std::string_view name = get_type_name(type);
   const bool is_timestamp = type == TypeId::kTimestamp || type == TypeId::kTimestampTz;
-  if (type != TypeId::kNumeric && type != TypeId::kVarchar && type != TypeId::kChar && !is_timestamp) {
+  if (type != TypeId::kNumeric && type != TypeId::kVarchar && type != TypeId::kChar &&
+      type != TypeId::kInterval && !is_timestamp) {
     throw_error(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"", name);
   }
   std::vector<int32_t> values;
@@ -97,6 +96,9 @@ int32_t resolve_type_modifier(TypeId type, NodeList nodes) {
     if (integer == nullptr) throw_unsupported("a type modifier that is not an integer literal");
     values.push_back(integer->ival);
   }
+  if (type == TypeId::kInterval)
+    return (values[0] & kAllIntervalFields) << 16 |
+           (values.size() > 1 ? std::clamp(values[1], 0, 6) : kFullIntervalPrecision);
   const int32_t maximum = type == TypeId::kNumeric ? 1000 : is_timestamp ? INT32_MAX : kMaxCharacterCount;
   if (values.size() > (type == TypeId::kNumeric ? 2 : 1) || values[0] < (is_timestamp ? 0 : 1) ||
       values[0] > maximum) {
@@ -159,6 +161,41 @@ void require_only_fields(const ProtobufCMessage& message,
   }
 }
 
+void visit_nodes(const ProtobufCMessage& message, absl::FunctionRef<void(const Node&)> visit_node) {
+  std::span fields(message.descriptor->fields, message.descriptor->n_fields);
+  if (message.descriptor == &pg_query__node__descriptor) {
+    const auto& node = reinterpret_cast<const Node&>(message);
+    if (node.node_case == PG_QUERY__NODE__NODE__NOT_SET) return;
+    visit_node(node);
+    fields = {protobuf_c_message_descriptor_get_field(message.descriptor, node.node_case), 1};
+  }
+  const char* base = reinterpret_cast<const char*>(&message);
+  for (const ProtobufCFieldDescriptor& field : fields) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE || !is_field_set(message, field)) continue;
+    if (field.label != PROTOBUF_C_LABEL_REPEATED) {
+      visit_nodes(*static_cast<const ProtobufCMessage*>(load_unaligned<const void*>(base + field.offset)),
+                  visit_node);
+      continue;
+    }
+    for (const ProtobufCMessage* element :
+         std::span(load_unaligned<const ProtobufCMessage* const*>(base + field.offset),
+                   load_unaligned<size_t>(base + field.quantifier_offset))) {
+      visit_nodes(*element, visit_node);
+    }
+  }
+}
+
+std::string format_identifier(std::string_view name) {
+  if (std::string quoted_name = quote_identifier(name); quoted_name != name) return quoted_name;
+  const PgQueryScanResult result = pg_query_scan(std::string(name).c_str());
+  const absl::Cleanup free_result = [&result] { pg_query_free_scan_result(result); };
+  if (result.error != nullptr) throw_parse_error(result.error->message);
+  PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
+      nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
+  const absl::Cleanup free_scan = [scan] { pg_query__scan_result__free_unpacked(scan, nullptr); };
+  return quote_identifier(name, scan->tokens[0]->keyword_kind > PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD);
+}
+
 std::string describe_node(const Node& node) {
   const ProtobufCFieldDescriptor* field =
       protobuf_c_message_descriptor_get_field(node.base.descriptor, node.node_case);
@@ -200,6 +237,13 @@ std::string get_table_name(const PgQuery__RangeVar& relation) {
   return get_table_name(relation.schemaname, relation.relname);
 }
 
+SortOrder get_sort_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls) {
+  const bool is_descending = direction == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  return {is_descending, nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+                             ? is_descending
+                             : nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST};
+}
+
 const PgQuery__Integer* find_integer_literal(const Node& node) {
   const bool is_integer = node.node_case == PG_QUERY__NODE__NODE_A_CONST &&
                           node.a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL;
@@ -216,12 +260,24 @@ std::string get_option_text(const Node& node) {
   throw_unsupported("an option value that is neither a string nor a number");
 }
 
+void require_base_type(TypeId type) {
+  if (type != get_base_type(type)) throw_unsupported(fmt::format("the type {}", get_type_name(type)));
+}
+
 Type resolve_type_name(const PgQuery__TypeName& name) {
-  require_only_fields(name.base, {"names", "typmods", "typemod"});
+  const Type type = resolve_any_type_name(name);
+  if (is_array_type(type.id)) throw_unsupported("a column of an array type");
+  require_base_type(type.id);
+  return type;
+}
+
+Type resolve_any_type_name(const PgQuery__TypeName& name) {
+  require_only_fields(name.base, {"names", "typmods", "typemod", "array_bounds"});
   const std::string_view internal_name = get_builtin_name({name.names, name.n_names});
   const std::optional<TypeId> type = find_type_by_internal_name(internal_name);
   if (!type) throw_unsupported(fmt::format("the type {}", internal_name));
-  return {*type, name.n_typmods == 0 ? -1 : resolve_type_modifier(*type, {name.typmods, name.n_typmods})};
+  return {name.n_array_bounds > 0 ? get_array_type(*type) : *type,
+          name.n_typmods == 0 ? -1 : resolve_type_modifier(*type, {name.typmods, name.n_typmods})};
 }
 
 }  // namespace redoguard::sql

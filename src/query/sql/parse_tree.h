@@ -2,6 +2,7 @@
 
 // Access to the parse trees of libpg_query. Functions throw SqlError.
 
+#include <absl/functional/function_ref.h>
 #include <pg_query/pg_query.pb-c.h>
 
 #include <initializer_list>
@@ -11,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "query/sql/types.h"
+#include "query/sql/key_codec.h"
 
 namespace redoguard::sql {
 
@@ -39,6 +40,10 @@ class ParseTree {
 // message calls this, so that no clause is ignored.
 void require_only_fields(const ProtobufCMessage& message,
                          std::initializer_list<std::string_view> handled_fields);
+// Calls `visit_node` for each Node in `message`, at any depth.
+void visit_nodes(const ProtobufCMessage& message, absl::FunctionRef<void(const Node&)> visit_node);
+// Like quote_identifier, and also quotes each keyword that some context does not accept as an identifier.
+[[nodiscard]] std::string format_identifier(std::string_view name);
 // The SQL construct that `node` stands for.
 [[nodiscard]] std::string describe_node(const Node& node);
 // The SQL keywords of an enumeration value, whose name has the prefix `prefix`.
@@ -52,10 +57,16 @@ void require_only_fields(const ProtobufCMessage& message,
 // Accepts the schema "public".
 [[nodiscard]] std::string get_table_name(std::string_view schema, std::string_view name);
 [[nodiscard]] std::string get_table_name(const PgQuery__RangeVar& relation);
+[[nodiscard]] SortOrder get_sort_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls);
 // nullptr unless `node` is an integer literal.
 [[nodiscard]] const PgQuery__Integer* find_integer_literal(const Node& node);
 // The argument of an option or of SET.
 [[nodiscard]] std::string get_option_text(const Node& node);
+// The type of a column.
 [[nodiscard]] Type resolve_type_name(const PgQuery__TypeName& name);
+// Also accepts arrays and the types of the system catalog.
+[[nodiscard]] Type resolve_any_type_name(const PgQuery__TypeName& name);
+// Throws 0A000 for a type of the system catalog.
+void require_base_type(TypeId type);
 
 }  // namespace redoguard::sql

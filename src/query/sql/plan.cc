@@ -14,30 +14,50 @@ void require_table_object(PgQuery__ObjectType type, std::string_view command) {
       fmt::format("{} {}", command, describe_enum_value(pg_query__object_type__descriptor, type, "OBJECT_")));
 }
 
-// CASCADE and RESTART IDENTITY have no effect, since no object depends on a table.
+void read_rename(const PgQuery__RenameStmt& node, SchemaPlan& change) {
+  if (node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
+    require_table_object(node.relation_type, "ALTER");
+  } else if (node.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
+    if (node.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_INDEX)
+      require_table_object(node.rename_type, "ALTER");
+    change.renames_relation = true;
+  }
+  change.relation_names = {get_table_name(*node.relation)};
+  change.is_conditional = node.missing_ok != 0;
+}
+
+// CASCADE and RESTART IDENTITY have no effect, since only its own indexes depend on a table.
 StatementKind read_schema_change(const Node& node, SchemaPlan& change) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
-      change.table_names = {get_table_name(*node.create_stmt->relation)};
+      change.relation_names = {get_table_name(*node.create_stmt->relation)};
       change.is_conditional = node.create_stmt->if_not_exists != 0;
       return StatementKind::kCreateTable;
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       require_table_object(node.alter_table_stmt->objtype, "ALTER");
-      change.table_names = {get_table_name(*node.alter_table_stmt->relation)};
+      change.relation_names = {get_table_name(*node.alter_table_stmt->relation)};
       change.is_conditional = node.alter_table_stmt->missing_ok != 0;
       return StatementKind::kAlterTable;
-    case PG_QUERY__NODE__NODE_DROP_STMT:
-      require_table_object(node.drop_stmt->remove_type, "DROP");
+    case PG_QUERY__NODE__NODE_RENAME_STMT:
+      read_rename(*node.rename_stmt, change);
+      return StatementKind::kAlterTable;
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+      change.relation_names = {get_table_name(*node.index_stmt->relation)};
+      return StatementKind::kCreateIndex;
+    case PG_QUERY__NODE__NODE_DROP_STMT: {
+      const bool drops_index = node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
+      if (!drops_index) require_table_object(node.drop_stmt->remove_type, "DROP");
       for (const Node* object : NodeList(node.drop_stmt->objects, node.drop_stmt->n_objects)) {
         const std::vector<std::string> names = get_strings({object->list->items, object->list->n_items});
         if (names.size() > 2) throw_unsupported("a table name qualified with a database");
-        change.table_names.push_back(get_table_name(names.size() == 2 ? names[0] : "", names.back()));
+        change.relation_names.push_back(get_table_name(names.size() == 2 ? names[0] : "", names.back()));
       }
       change.is_conditional = node.drop_stmt->missing_ok != 0;
-      return StatementKind::kDropTable;
+      return drops_index ? StatementKind::kDropIndex : StatementKind::kDropTable;
+    }
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
       for (const Node* table : NodeList(node.truncate_stmt->relations, node.truncate_stmt->n_relations)) {
-        change.table_names.push_back(get_table_name(*table->range_var));
+        change.relation_names.push_back(get_table_name(*table->range_var));
       }
       return StatementKind::kTruncate;
     default:
@@ -48,7 +68,7 @@ StatementKind read_schema_change(const Node& node, SchemaPlan& change) {
 void plan_schema_change(Planner& planner, const Node& node, std::string_view text) {
   SchemaPlan change{.text = std::string(text)};
   planner.plan.kind = read_schema_change(node, change);
-  if (std::ranges::count(change.table_names, kReplicationViewName) > 0) {
+  if (std::ranges::count(change.relation_names, kReplicationViewName) > 0) {
     throw_unsupported(fmt::format("a change of the view {}", kReplicationViewName));
   }
   planner.plan.reads_table = true;
@@ -85,7 +105,11 @@ PlanPointer make_plan(Planner& planner, std::string_view text) {
     default:
       plan_schema_change(planner, node, text);
   }
-  if (planner.body.table) planner.plan.tree = planner.body.table->tree;
+  if (const Table* table = planner.body.table.get()) {
+    planner.plan.tree = table->tree;
+    planner.plan.definition_stamp = table->definition_stamp;
+    if (planner.plan.key_tree_stamp == 0) planner.plan.key_tree_stamp = table->tree.stamp;
+  }
   if (can_precompute(planner.plan)) plan_transferred_slots(planner);
   planner.plan.memory_size += sizeof(PlanBody) + text.size();
   planner.plan.body = std::make_shared<const PlanBody>(std::move(planner.body));
@@ -98,12 +122,16 @@ bool is_plan_valid(const Plan& plan, const RunContext& run) {
   return !plan.reads_table || read_catalog_stamp(run) == plan.catalog_stamp;
 }
 
-bool assigns_key(const Plan& plan) {
+bool writes_other_keys(const Plan& plan) {
   if (const auto* insert = std::get_if<InsertPlan>(&plan.body->operation))
-    return insert->conflict_update.assigns_key;
+    return insert->conflict_update.assigns_key || !plan.body->table->indexes.empty();
   const auto* modify = std::get_if<ModifyPlan>(&plan.body->operation);
-  return modify != nullptr && modify->update && modify->update->assigns_key;
+  if (modify == nullptr) return false;
+  return modify->update ? modify->update->assigns_key || !modify->update->indexes.empty()
+                        : !plan.body->table->indexes.empty();
 }
+
+size_t get_index_count(const Plan& plan) { return plan.body->table ? plan.body->table->indexes.size() : 0; }
 
 bool is_key_lookup(const Plan& plan) {
   const auto* select = std::get_if<SelectPlan>(&plan.body->operation);

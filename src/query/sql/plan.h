@@ -35,8 +35,11 @@ struct Plan {
   std::vector<ResultColumn> columns;
   // It calls a method of SessionFunctions. Never set for a statement that writes.
   bool uses_session_functions = false;
-  bool reads_table = false;  // If false, the execution accesses no page.
-  TreeId tree;  // Of the table whose rows it accesses, if any. It determines the definition of that table.
+  uint32_t random_call_count = 0;  // The occurrences of gen_random_uuid().
+  bool reads_table = false;        // If false, the execution accesses no page.
+  TreeId tree;                     // Of the table whose rows it accesses, if any.
+  uint64_t definition_stamp = 0;   // With `tree` it determines the definition of that table.
+  uint64_t key_tree_stamp = 0;     // Of `tree`, or of the index to which its precomputed key belongs.
   std::shared_ptr<const PlanBody> body;
   size_t memory_size = 0;
 };
@@ -49,8 +52,10 @@ using PlanPointer = std::shared_ptr<const Plan>;
 [[nodiscard]] inline bool can_precompute(const Plan& plan) {
   return plan.tree != TreeId{} && !plan.uses_session_functions;
 }
-// Whether `plan` can move a row to another key.
-[[nodiscard]] bool assigns_key(const Plan& plan);
+// Whether `plan` can move a row to another key, or change an index.
+[[nodiscard]] bool writes_other_keys(const Plan& plan);
+// Of the table whose rows `plan` accesses.
+[[nodiscard]] size_t get_index_count(const Plan& plan);
 // Whether `plan` is a SELECT of at most one row by its whole key.
 [[nodiscard]] bool is_key_lookup(const Plan& plan);
 

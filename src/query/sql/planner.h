@@ -3,7 +3,7 @@
 // The state that the planners of all statement kinds share. Functions throw SqlError.
 
 #include "query/sql/binder.h"
-#include "query/sql/plan_body.h"
+#include "query/sql/key_planner.h"
 
 namespace redoguard::sql {
 
@@ -11,7 +11,8 @@ struct Planner {
   // Without `run_context` it knows only the tables in `table_cache`, and must not get a schema change.
   Planner(std::span<const TypeId> parameter_types, const RunContext* run_context,
           BoundedCache<Table>& table_cache, absl::FunctionRef<void()> interrupt_check)
-      : binder(parameter_types),
+      : declared_parameter_types(parameter_types),
+        binder(parameter_types),
         run(run_context),
         tables(table_cache),
         check_for_interrupt(interrupt_check) {}
@@ -26,9 +27,10 @@ struct Planner {
   // Moves the immutable subexpressions into PlanBody::invariants. As in PostgreSQL, their
   // errors then occur even if no row qualifies. Requires finish_binding.
   void hoist_invariants(Expression& expression);
-  // Hoists the invariants of `source.filter` and derives the key conditions from it.
-  void plan_row_source(RowSource& source);
+  // Hoists the invariants of `source.filter` and returns the result of choose_access_path.
+  bool plan_row_source(RowSource& source, const RequestedOrder& order = {});
 
+  std::span<const TypeId> declared_parameter_types;
   Binder binder;
   const RunContext* run;
   BoundedCache<Table>& tables;
@@ -40,6 +42,10 @@ struct Planner {
 };
 
 void plan_select(Planner& planner, const PgQuery__SelectStmt& node);
+// Whether `node` names a relation of the system catalog or, without any relation, one of its functions or
+// types.
+[[nodiscard]] bool is_system_query(const PgQuery__SelectStmt& node);
+void plan_system_query(Planner& planner, const PgQuery__SelectStmt& node);
 // Selects the given columns of the open table.
 void plan_table_scan(Planner& planner, std::span<const size_t> columns);
 void plan_insert(Planner& planner, const PgQuery__InsertStmt& node);
@@ -50,8 +56,5 @@ void plan_delete(Planner& planner, const PgQuery__DeleteStmt& node);
 void plan_copy(Planner& planner, const PgQuery__CopyStmt& node);
 // Called last.
 void plan_transferred_slots(Planner& planner);
-
-// Whether `expression` is the key column at `key_position`, compared as the key compares it.
-[[nodiscard]] bool is_key_column(const Table& table, size_t key_position, const Expression& expression);
 
 }  // namespace redoguard::sql

@@ -9,7 +9,7 @@ namespace redoguard::sql {
 namespace {
 
 bool is_padded(Type type) { return type.id == TypeId::kChar && type.modifier >= 0; }
-size_t get_bitmap_size(const Table& table) { return (table.columns.size() + 7) / 8; }
+size_t get_bitmap_column_count(const Table& table) { return table.columns.size() - table.added_column_count; }
 
 // Integers have a fixed width, so that an update keeps the size of the row.
 size_t get_integer_size(TypeId type) {
@@ -24,9 +24,32 @@ int64_t load_integer(ByteSpan bytes) {
   return bytes.size() == 2 ? load_unaligned<int16_t>(bytes.data()) : static_cast<uint8_t>(bytes[0]);
 }
 
-bool is_stored(const Table& table, ByteSpan null_bitmap, size_t index) {
-  return table.columns[index].is_in_value && (null_bitmap[index / 8] >> index % 8 & 1) == 0;
-}
+enum class ColumnState : uint8_t { kStored, kNull, kInitial };
+
+// Tells for the columns of one row value, in order, whether they are stored.
+class ColumnStates {
+ public:
+  // Removes the NULL bitmap from the front of `input`.
+  ColumnStates(const Table& table, ByteSpan& input)
+      : bitmap_column_count_(get_bitmap_column_count(table)),
+        null_bitmap_(take_bytes(input, (bitmap_column_count_ + 7) / 8)) {}
+
+  // For a column with is_in_value, at which `input` starts. Removes the NULL flag of an added column.
+  ColumnState take_state(size_t index, ByteSpan& input) const {
+    if (index < bitmap_column_count_) [[likely]]
+      return (null_bitmap_[index / 8] >> index % 8 & 1) == 0 ? ColumnState::kStored : ColumnState::kNull;
+    if (input.empty()) return ColumnState::kInitial;
+    return take_bytes(input, 1)[0] == 0 ? ColumnState::kStored : ColumnState::kNull;
+  }
+  // The same for any column; true for kStored.
+  bool seek_value(const Table& table, size_t index, ByteSpan& input) const {
+    return table.columns[index].is_in_value && take_state(index, input) == ColumnState::kStored;
+  }
+
+ private:
+  size_t bitmap_column_count_;
+  ByteSpan null_bitmap_;
+};
 
 Value restore_padding(Type type, Value value, Arena& arena) {
   if (!is_padded(type)) return value;
@@ -57,14 +80,17 @@ std::optional<LargeValue> skip_column(TypeId type, ByteSpan& input) {
 
 }  // namespace
 
+void check_key_size(ByteSpan key, std::string_view index_name) {
+  if (key.size() <= kMaxKeySize) return;
+  throw_error(sqlstate::kProgramLimitExceeded, "index row size {} exceeds maximum {} for index \"{}\"",
+              key.size(), kMaxKeySize, index_name);
+}
+
 void encode_row_key(const Table& table, const Value* row, Bytes& key) {
   key.clear();
   for (const size_t index : table.key_columns)
     append_key_value(table.columns[index].type.id, row[index], key);
-  if (key.size() > kMaxKeySize) {
-    throw_error(sqlstate::kProgramLimitExceeded, "index row size {} exceeds maximum {} for index \"{}\"",
-                key.size(), kMaxKeySize, table.key_name);
-  }
+  check_key_size(key, table.key_name);
 }
 
 void encode_hidden_key(const ExecutionContext& context, Bytes& key) {
@@ -75,13 +101,16 @@ void encode_hidden_key(const ExecutionContext& context, Bytes& key) {
 }
 
 void encode_row_value(const Table& table, const Value* row, Bytes& value, Bytes* request_values) {
-  value.assign(get_bitmap_size(table), '\0');
+  const size_t bitmap_column_count = get_bitmap_column_count(table);
+  value.assign((bitmap_column_count + 7) / 8, '\0');
   size_t loaded_size = 0;
   for (size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_in_value) continue;
+    if (index >= bitmap_column_count) value.push_back(row[index].is_null() ? 1 : 0);
     if (row[index].is_null()) {
-      value[index / 8] = static_cast<char>(value[index / 8] | 1 << index % 8);
+      if (index < bitmap_column_count)
+        value[index / 8] = static_cast<char>(value[index / 8] | 1 << index % 8);
     } else if (is_stored_as_integer(column.type.id)) {
       const int64_t integer = row[index].get_integer();
       value.append(get_object_bytes(integer).data(), get_integer_size(column.type.id));
@@ -101,13 +130,13 @@ void encode_row_value(const Table& table, const Value* row, Bytes& value, Bytes*
 bool overwrite_integer_columns(const Table& table, std::span<const size_t> column_indexes, const Value* row,
                                Bytes& value) {
   ByteSpan input = value;
-  const ByteSpan null_bitmap = take_bytes(input, get_bitmap_size(table));
+  const ColumnStates states(table, input);
   size_t next_index = 0;
   for (const size_t index : column_indexes) {
     for (; next_index < index; ++next_index) {
-      if (is_stored(table, null_bitmap, next_index)) skip_column(table.columns[next_index].type.id, input);
+      if (states.seek_value(table, next_index, input)) skip_column(table.columns[next_index].type.id, input);
     }
-    if (!is_stored(table, null_bitmap, next_index++) || row[index].is_null()) return false;
+    if (!states.seek_value(table, next_index++, input) || row[index].is_null()) return false;
     const ByteSpan old_bytes = take_bytes(input, get_integer_size(table.columns[index].type.id));
     const int64_t integer = row[index].get_integer();
     std::memcpy(value.data() + (old_bytes.data() - value.data()), &integer, old_bytes.size());
@@ -124,13 +153,13 @@ void decode_row_key(const Table& table, ByteSpan key, Arena& arena, Value* row) 
 
 void decode_row_value(const Table& table, ByteSpan value, Arena& arena, ValueLoader& loader, Value* row,
                       size_t max_column_count) {
-  const ByteSpan null_bitmap = take_bytes(value, get_bitmap_size(table));
+  const ColumnStates states(table, value);
   const size_t column_count = std::min(table.columns.size(), max_column_count);
   for (size_t index = 0; index < column_count; ++index) {
     const Column& column = table.columns[index];
     if (!column.is_in_value) continue;
-    if (!is_stored(table, null_bitmap, index)) {
-      row[index] = {};
+    if (const ColumnState state = states.take_state(index, value); state != ColumnState::kStored) {
+      row[index] = state == ColumnState::kNull ? Value() : column.get_initial_value();
     } else if (is_stored_as_integer(column.type.id)) {
       row[index] = Value::make_integer(load_integer(take_bytes(value, get_integer_size(column.type.id))));
     } else {
@@ -141,9 +170,9 @@ void decode_row_value(const Table& table, ByteSpan value, Arena& arena, ValueLoa
 }
 
 void list_large_values(const Table& table, ByteSpan value, std::vector<LargeValue>& large_values) {
-  const ByteSpan null_bitmap = take_bytes(value, get_bitmap_size(table));
+  const ColumnStates states(table, value);
   for (size_t index = 0; index < table.columns.size(); ++index) {
-    if (!is_stored(table, null_bitmap, index)) continue;
+    if (!states.seek_value(table, index, value)) continue;
     const std::optional<LargeValue> large = skip_column(table.columns[index].type.id, value);
     if (large && large->belongs_outside_row()) large_values.push_back(*large);
   }

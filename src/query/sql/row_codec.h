@@ -7,6 +7,9 @@
 
 namespace redoguard::sql {
 
+// Throws 54000 if `key` is too long for a tree.
+void check_key_size(ByteSpan key, std::string_view index_name);
+
 // These replace the content of `key` or `value`.
 void encode_row_key(const Table& table, const Value* row, Bytes& key);
 void encode_hidden_key(const ExecutionContext& context, Bytes& key);
@@ -14,7 +17,7 @@ void encode_hidden_key(const ExecutionContext& context, Bytes& key);
 // `request_values`.
 void encode_row_value(const Table& table, const Value* row, Bytes& value, Bytes* request_values = nullptr);
 // Changes integer columns, given in ascending order, within an encoded value. Returns false if one of them is
-// or becomes NULL, which changes the layout.
+// or becomes NULL or is not stored yet, which changes the layout.
 [[nodiscard]] bool overwrite_integer_columns(const Table& table, std::span<const size_t> column_indexes,
                                              const Value* row, Bytes& value);
 

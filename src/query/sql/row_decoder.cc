@@ -34,10 +34,21 @@ class ChangeValueLoader final : public ValueLoader {
 
 Result<> RowDecoder::add_catalog_row(ByteSpan value) try {
   const TableRecord record = decode_table_record(value);
-  tables_[record.tree.stamp] = std::make_shared<const Table>(build_table(record));
+  const auto table = std::make_shared<const Table>(build_table(record));
+  tables_[table->tree.stamp] = table;
+  for (const Index& index : table->indexes) tables_[index.tree.stamp] = table;
   return {};
 } catch (const SqlError& error) {
   return make_error(ErrorCode::kCorruption, "{}", error.what());
+}
+
+std::optional<std::string> RowDecoder::find_index_name(uint64_t tree_stamp) const {
+  const auto found = tables_.find(tree_stamp);
+  if (found == tables_.end()) return std::nullopt;
+  for (const Index& index : found->second->indexes) {
+    if (index.tree.stamp == tree_stamp) return index.name;
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> RowDecoder::find_table_name(uint64_t tree_stamp) const {

@@ -28,20 +28,22 @@ struct DecodedRow {
 // Returns the verified bytes of a reference, or nullopt.
 using ValueReader = std::function<std::optional<Bytes>(const ValueReference&)>;
 
-// Decodes the keys and values of trees for tools. A tree has one table definition for its whole life, so
-// catalog rows of any age may be added in any order.
+// Decodes the keys and values of trees for tools. The last added definition of a tree applies. Any of them
+// decodes any row of that tree, but with its own names and without the columns that were added later.
 class RowDecoder {
  public:
   // `value` is a value of the catalog tree, whose key is the table name.
   [[nodiscard]] Result<> add_catalog_row(ByteSpan value);
-  // nullopt if no added catalog row has this tree.
+  // nullopt unless an added catalog row has this tree for an index.
+  [[nodiscard]] std::optional<std::string> find_index_name(uint64_t tree_stamp) const;
+  // nullopt unless an added catalog row has this tree for its rows or for an index.
   [[nodiscard]] std::optional<std::string> find_table_name(uint64_t tree_stamp) const;
   // kNotFound if no added catalog row has this tree; kCorruption for malformed input.
   [[nodiscard]] Result<DecodedRow> decode_row(const RowChange& change,
                                               const ValueReader& read_value = {}) const;
 
  private:
-  std::map<uint64_t, std::shared_ptr<const Table>> tables_;
+  std::map<uint64_t, std::shared_ptr<const Table>> tables_;  // By the stamp of each of their trees.
 };
 
 }  // namespace redoguard::sql

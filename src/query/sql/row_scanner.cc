@@ -1,6 +1,8 @@
 #include <algorithm>
 
+#include "query/sql/array.h"
 #include "query/sql/execution.h"
+#include "query/sql/index_entry.h"
 #include "query/sql/numeric.h"
 #include "query/sql/row_codec.h"
 #include "query/sql/value_prefetcher.h"
@@ -8,13 +10,48 @@
 namespace redoguard::sql {
 namespace {
 
-// Returns false for NULL, which no key equals.
-bool append_key_column(const Execution& execution, size_t position, const Expression& expression,
+// An index scan looks up its rows in batches that grow, because the statement may stop at any row.
+constexpr size_t kMinRowBatchSize = 2;
+constexpr size_t kMaxRowBatchSize = 512;
+
+// Returns false for a NULL that no key matches.
+bool append_key_column(const Execution& execution, const RowSource& source, size_t position, Value value,
                        Bytes& key) {
-  const Table& table = *execution.body.table;
-  const Value value = execution.evaluate_expression(expression);
-  if (!value.is_null()) append_key_value(table.columns[table.key_columns[position]].type.id, value, key);
-  return !value.is_null();
+  if (value.is_null() && !source.is_null_key[position]) return false;
+  const IndexColumn& column = source.key_columns[position];
+  const TypeId type = execution.body.table->columns[column.column_index].type.id;
+  if (source.is_index_column(position)) {
+    append_sort_key(type, value, column.order, key);
+  } else {
+    append_key_value(type, value, key);
+  }
+  return true;
+}
+
+// Of an array it uses the first element.
+bool append_key_column(const Execution& execution, const RowSource& source, size_t position,
+                       const Expression& expression, Bytes& key) {
+  Value value = execution.evaluate_expression(expression);
+  if (is_array_type(expression.type.id)) {
+    ByteSpan elements = value.get_bytes();
+    value = elements.empty() ? Value() : take_encoded_value(get_element_type(expression.type.id), elements);
+  }
+  return append_key_column(execution, source, position, value, key);
+}
+
+// `expressions` is an element of RowSource::key_values.
+std::vector<Value> list_key_values(const Execution& execution, const std::vector<Expression>& expressions) {
+  std::vector<Value> values;
+  for (const Expression& expression : expressions) {
+    const Value value = execution.evaluate_expression(expression);
+    if (is_array_type(expression.type.id)) {
+      std::ranges::copy(list_elements(get_element_type(expression.type.id), value),
+                        std::back_inserter(values));
+    } else {
+      values.push_back(value);
+    }
+  }
+  return values;
 }
 
 // The scan_ and visit_ methods return false once the visitor has.
@@ -32,8 +69,10 @@ class RowScanner {
       visit_key(*execution_.precomputed_key);
     } else if (source_.is_single_key) {
       if (encode_first_key(execution_, source_)) visit_key(buffers_.key);
-    } else if (!table_.key_columns.empty() && source_.key_values.size() == table_.key_columns.size()) {
-      visit_keys(enumerate_prefixes());
+    } else if (source_.has_unique_keys) {
+      visit_unique_keys();
+    } else if (source_.index != nullptr) {
+      scan_index();
     } else {
       ValuePrefetcher prefetcher(execution_, source_);
       for (const Bytes& prefix : enumerate_prefixes()) {
@@ -73,9 +112,9 @@ class RowScanner {
     size_t memory_size = 0;
     for (size_t position = 0; position < source_.key_values.size(); ++position) {
       std::vector<Bytes> extended_prefixes;
-      for (const Expression& value : source_.key_values[position]) {
+      for (const Value value : list_key_values(execution_, source_.key_values[position])) {
         Bytes suffix;
-        if (!append_key_column(execution_, position, value, suffix)) continue;
+        if (!append_key_column(execution_, source_, position, value, suffix)) continue;
         for (const Bytes& prefix : prefixes) {
           memory_size += extended_prefixes.emplace_back(prefix + suffix).size();
           check_work_memory(memory_size, "a key lookup");
@@ -92,10 +131,14 @@ class RowScanner {
 
   // nullopt if no key can be in the range.
   [[nodiscard]] std::optional<KeyRange> compute_range(const Bytes& prefix) const {
-    KeyRange range{prefix, get_prefix_end(prefix)};
+    KeyRange range{prefix};
+    if (source_.excludes_nulls)
+      range.lower += get_null_marker(false, source_.key_columns[source_.key_values.size()].order);
+    range.upper = get_prefix_end(range.lower);
     for (const KeyBound& bound : source_.bounds) {
       std::optional<Bytes> limit = prefix;
-      if (!append_key_column(execution_, source_.key_values.size(), bound.value, *limit)) return std::nullopt;
+      if (!append_key_column(execution_, source_, source_.key_values.size(), bound.value, *limit))
+        return std::nullopt;
       if (bound.comparison == kGreater || bound.comparison == (kLess | kEqual))
         limit = get_prefix_end(std::move(*limit));
       if ((bound.comparison & kGreater) != 0) {
@@ -113,8 +156,7 @@ class RowScanner {
     execution_.start_row();
     const std::optional<KeyRange> range = compute_range(prefix);
     if (!range) return true;
-    TreeCursor cursor(buffers_.store, table_.tree, *range,
-                      source_.is_reverse ? ScanDirection::kReverse : ScanDirection::kForward);
+    TreeCursor cursor(buffers_.store, table_.tree, *range, get_direction());
     prefetcher.start_range(*range);
     while (cursor.advance_row()) {
       execution_.start_row();
@@ -139,25 +181,75 @@ class RowScanner {
     return true;
   }
 
-  void visit_keys(std::vector<Bytes> all_keys) {
-    std::erase_if(all_keys, [](const Bytes& key) { return key.size() > kMaxKeySize; });
-    ValuePrefetcher prefetcher(execution_, source_);
-    prefetcher.start_keys(all_keys);
+  // Calls `visit_address` for each of `keys`, with the hint for its leaf in `tree`.
+  bool locate_keys(const TreeId& tree, std::span<const Bytes> keys,
+                   absl::FunctionRef<bool(const RowAddress&)> visit_address) {
     std::vector<RowAddress>& rows = buffers_.row_addresses;
-    for (std::span<const Bytes> keys = all_keys; !keys.empty(); keys = keys.subspan(rows.size())) {
+    for (; !keys.empty(); keys = keys.subspan(rows.size())) {
       rows.clear();
       for (const Bytes& key : keys.first(std::min(keys.size(), kLeafRequestGroupSize)))
-        rows.push_back({table_.tree, key});
+        rows.push_back({tree, key});
       request_leaves(buffers_.store.get_run().pages, rows);
       for (const RowAddress& row : rows) {
         execution_.start_row();
-        prefetcher.prepare_row(row.key);
-        buffers_.store.set_leaf_hint(row.leaf);
-        if (!load_row(row.key)) continue;
-        if (!visit_loaded_row(row.key)) return;
-        prefetcher.finish_row();
+        if (!visit_address(row)) return false;
       }
     }
+    return true;
+  }
+
+  bool visit_keys(std::span<const Bytes> keys) {
+    ValuePrefetcher prefetcher(execution_, source_);
+    prefetcher.start_keys(keys);
+    return locate_keys(table_.tree, keys, [&](const RowAddress& row) {
+      prefetcher.prepare_row(row.key);
+      buffers_.store.set_leaf_hint(row.leaf);
+      if (!load_row(row.key)) {
+        if (source_.index != nullptr) report_index_mismatch(buffers_.store.get_run(), *source_.index);
+        return true;
+      }
+      if (!visit_loaded_row(row.key)) return false;
+      prefetcher.finish_row();
+      return true;
+    });
+  }
+
+  void visit_unique_keys() {
+    std::vector<Bytes> keys = enumerate_prefixes();
+    std::erase_if(keys, [](const Bytes& key) { return key.size() > kMaxKeySize; });
+    if (source_.index != nullptr) {
+      locate_keys(source_.index->tree, std::exchange(keys, {}), [&](const RowAddress& entry) {
+        buffers_.store.set_leaf_hint(entry.leaf);
+        if (const std::optional<ByteSpan> key = find_indexed_row_key(buffers_.store, entry.tree, entry.key))
+          keys.emplace_back(*key);
+        return true;
+      });
+    }
+    visit_keys(keys);
+  }
+
+  void scan_index() {
+    std::vector<Bytes> keys;
+    size_t batch_size = kMinRowBatchSize;
+    for (const Bytes& prefix : enumerate_prefixes()) {
+      execution_.start_row();
+      const std::optional<KeyRange> range = compute_range(prefix);
+      if (!range) continue;
+      for (TreeCursor cursor(buffers_.store, source_.index->tree, *range, get_direction());
+           cursor.advance_row();) {
+        if (const std::optional<ByteSpan> value = cursor.read_value())
+          keys.emplace_back(get_indexed_row_key(cursor.get_key(), *value));
+        if (keys.size() < batch_size) continue;
+        if (!visit_keys(keys)) return;
+        keys.clear();
+        batch_size = std::min(4 * batch_size, kMaxRowBatchSize);
+      }
+    }
+    visit_keys(keys);
+  }
+
+  [[nodiscard]] ScanDirection get_direction() const {
+    return source_.is_reverse ? ScanDirection::kReverse : ScanDirection::kForward;
   }
 
   void visit_key(ByteSpan key) {
@@ -189,12 +281,14 @@ class RowScanner {
 bool encode_first_key(Execution& execution, const RowSource& source) {
   execution.buffers.key.clear();
   for (size_t position = 0; position < source.key_values.size(); ++position) {
-    if (!append_key_column(execution, position, source.key_values[position][0], execution.buffers.key))
+    if (!append_key_column(execution, source, position, source.key_values[position][0],
+                           execution.buffers.key))
       return false;
   }
   for (const KeyBound& bound : source.bounds) {
     if ((bound.comparison & kGreater) != 0)
-      return append_key_column(execution, source.key_values.size(), bound.value, execution.buffers.key);
+      return append_key_column(execution, source, source.key_values.size(), bound.value,
+                               execution.buffers.key);
   }
   return true;
 }

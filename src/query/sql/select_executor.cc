@@ -11,18 +11,8 @@ namespace {
 class RowWindow {
  public:
   RowWindow(const Execution& execution, const SelectPlan& select) : sink_(*execution.sink) {
-    const Value offset = execution.evaluate_expression(select.offset);
-    const Value limit = execution.evaluate_expression(select.limit);
-    if (!offset.is_null()) {
-      if (offset.get_integer() < 0)
-        throw_error(sqlstate::kInvalidRowCountInOffset, "OFFSET must not be negative");
-      begin_ = offset.get_integer();
-    }
-    if (!limit.is_null()) {
-      if (limit.get_integer() < 0)
-        throw_error(sqlstate::kInvalidRowCountInLimit, "LIMIT must not be negative");
-      end_ = begin_ + limit.get_integer();
-    }
+    std::tie(begin_, end_) = compute_row_range(execution.evaluate_expression(select.offset),
+                                               execution.evaluate_expression(select.limit));
   }
 
   // Returns whether more rows are needed.
@@ -181,7 +171,17 @@ void produce_rows(Execution& execution, const SelectPlan& select,
 
 }  // namespace
 
+std::pair<uint64_t, uint64_t> compute_row_range(Value offset, Value limit) {
+  if (!offset.is_null() && offset.get_integer() < 0)
+    throw_error(sqlstate::kInvalidRowCountInOffset, "OFFSET must not be negative");
+  if (!limit.is_null() && limit.get_integer() < 0)
+    throw_error(sqlstate::kInvalidRowCountInLimit, "LIMIT must not be negative");
+  const uint64_t begin = offset.is_null() ? 0 : offset.get_integer();
+  return {begin, limit.is_null() ? UINT64_MAX : begin + limit.get_integer()};
+}
+
 uint64_t execute_select(Execution& execution, const SelectPlan& select) {
+  if (select.system_plan != nullptr) return execute_system_query(execution, *select.system_plan);
   RowWindow window(execution, select);
   if (window.is_empty()) return 0;
   if (select.sort_keys.empty()) {

@@ -35,10 +35,10 @@ class SelectPlanner {
     if (select_.grouping) plan_grouping(*select_.grouping);
     planner_.finish_binding();
     visit_row_expressions([this](Expression& expression) { planner_.hoist_invariants(expression); });
-    planner_.plan_row_source(select_.source);
+    plan_source();
     planner_.hoist_invariants(select_.offset);
     planner_.hoist_invariants(select_.limit);
-    if (table_ != nullptr) choose_scan();
+    if (table_ != nullptr) choose_decoded_columns();
     return std::move(select_);
   }
 
@@ -131,11 +131,7 @@ class SelectPlanner {
       const size_t index = resolve_target(*sort.node, false);
       binder_.resolve_untyped(targets_[index].expression);
       if (std::ranges::count(select_.sort_keys, index, &SortKey::target_index) > 0) continue;
-      const bool is_descending = sort.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-      const bool has_nulls_first = sort.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
-                                       ? is_descending
-                                       : sort.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
-      select_.sort_keys.push_back({index, {is_descending, has_nulls_first}});
+      select_.sort_keys.push_back({index, get_sort_order(sort.sortby_dir, sort.sortby_nulls)});
     }
   }
 
@@ -168,7 +164,7 @@ class SelectPlanner {
     is_grouped_by_key_ = table_ != nullptr && !table_->key_columns.empty();
     for (size_t position = 0; is_grouped_by_key_ && position < table_->key_columns.size(); ++position) {
       is_grouped_by_key_ = std::ranges::any_of(grouping.keys, [&](const Expression& key) {
-        return is_key_column(*table_, position, key) && !is_cast_column(key);
+        return is_key_column(*table_, table_->key_columns[position], key) && !is_cast_column(key);
       });
     }
     std::vector<bool> is_retained(get_column_count());
@@ -203,46 +199,34 @@ class SelectPlanner {
     for (Expression& argument : expression.arguments) extract_aggregates(grouping, argument);
   }
 
-  // Advances `position` to the key column that `expression` is, past columns that have only one value.
-  bool match_key_order(const Expression& expression, size_t& position) const {
-    const auto& key_values = select_.source.key_values;
-    while (!is_key_column(*table_, position, expression)) {
-      if (position >= key_values.size() || key_values[position].size() != 1) return false;
-      ++position;
+  [[nodiscard]] RequestedOrder get_requested_order() const {
+    RequestedOrder order;
+    if (!select_.grouping) {
+      for (const SortKey& key : select_.sort_keys)
+        order.keys.emplace_back(&select_.targets[key.target_index], key.order);
+      order.stops_early = select_.limit.kind != ExpressionKind::kNull;
+      return order;
     }
-    return true;
-  }
-
-  void use_key_order_for_sort() {
-    const bool is_descending = select_.sort_keys[0].order.is_descending;
-    size_t position = 0;
-    for (const SortKey& key : select_.sort_keys) {
-      if (key.order.is_descending != is_descending ||
-          !match_key_order(select_.targets[key.target_index], position))
-        return;
-      if (++position == table_->key_columns.size()) break;
-    }
-    select_.source.is_reverse = is_descending;
-    select_.sort_keys.clear();
-  }
-
-  void use_key_order_for_extremum(Grouping& grouping) {
-    if (!grouping.keys.empty() || grouping.aggregates.size() != 1) return;
+    const Grouping& grouping = *select_.grouping;
+    if (!grouping.keys.empty() || grouping.aggregates.size() != 1) return order;
     const auto function = static_cast<AggregateFunction>(grouping.aggregates[0].integer);
-    size_t position = 0;
-    if (function < AggregateFunction::kMinimum ||
-        !match_key_order(grouping.aggregates[0].arguments[0], position))
-      return;
-    grouping.needs_first_row_only = true;
-    select_.source.is_reverse = function == AggregateFunction::kMaximum;
+    if (function != AggregateFunction::kMinimum && function != AggregateFunction::kMaximum) return order;
+    order.keys.emplace_back(grouping.aggregates[0].arguments.data(),
+                            SortOrder{function == AggregateFunction::kMaximum});
+    order.stops_early = order.ignores_nulls = true;
+    return order;
   }
 
-  void choose_scan() {
+  void plan_source() {
+    if (!planner_.plan_row_source(select_.source, get_requested_order())) return;
     if (select_.grouping) {
-      use_key_order_for_extremum(*select_.grouping);
-    } else if (!select_.sort_keys.empty()) {
-      use_key_order_for_sort();
+      select_.grouping->needs_first_row_only = true;
+    } else {
+      select_.sort_keys.clear();
     }
+  }
+
+  void choose_decoded_columns() {
     std::vector<bool> is_used(get_column_count());
     visit_row_expressions(
         [&is_used](const Expression& expression) { mark_used_columns(expression, is_used); });
@@ -271,6 +255,7 @@ class SelectPlanner {
 }  // namespace
 
 void plan_select(Planner& planner, const PgQuery__SelectStmt& node) {
+  if (is_system_query(node)) return plan_system_query(planner, node);
   planner.body.operation = SelectPlanner(planner).plan_statement(node);
 }
 

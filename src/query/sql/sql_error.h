@@ -9,6 +9,7 @@
 namespace redoguard::sql {
 
 namespace sqlstate {
+inline constexpr std::string_view kSuccessfulCompletion = "00000";
 inline constexpr std::string_view kProtocolViolation = "08P01";
 inline constexpr std::string_view kFeatureNotSupported = "0A000";
 inline constexpr std::string_view kCardinalityViolation = "21000";
@@ -19,6 +20,8 @@ inline constexpr std::string_view kDatetimeFieldOverflow = "22008";
 inline constexpr std::string_view kInvalidTimeZoneDisplacement = "22009";
 inline constexpr std::string_view kSubstringError = "22011";
 inline constexpr std::string_view kDivisionByZero = "22012";
+inline constexpr std::string_view kIntervalFieldOverflow = "22015";
+inline constexpr std::string_view kInvalidRegularExpression = "2201B";
 inline constexpr std::string_view kInvalidRowCountInLimit = "2201W";
 inline constexpr std::string_view kInvalidRowCountInOffset = "2201X";
 inline constexpr std::string_view kCharacterNotInRepertoire = "22021";
@@ -30,7 +33,10 @@ inline constexpr std::string_view kBadCopyFileFormat = "22P04";
 inline constexpr std::string_view kNotNullViolation = "23502";
 inline constexpr std::string_view kUniqueViolation = "23505";
 inline constexpr std::string_view kCheckViolation = "23514";
+inline constexpr std::string_view kDependentObjectsStillExist = "2BP01";
+inline constexpr std::string_view kInvalidSchemaName = "3F000";
 inline constexpr std::string_view kSyntaxError = "42601";
+inline constexpr std::string_view kInvalidName = "42602";
 inline constexpr std::string_view kDuplicateColumn = "42701";
 inline constexpr std::string_view kAmbiguousColumn = "42702";
 inline constexpr std::string_view kUndefinedColumn = "42703";
@@ -39,6 +45,7 @@ inline constexpr std::string_view kDuplicateObject = "42710";
 inline constexpr std::string_view kAmbiguousFunction = "42725";
 inline constexpr std::string_view kGroupingError = "42803";
 inline constexpr std::string_view kDatatypeMismatch = "42804";
+inline constexpr std::string_view kWrongObjectType = "42809";
 inline constexpr std::string_view kCannotCoerce = "42846";
 inline constexpr std::string_view kUndefinedFunction = "42883";
 inline constexpr std::string_view kUndefinedTable = "42P01";
@@ -53,6 +60,7 @@ inline constexpr std::string_view kProgramLimitExceeded = "54000";
 inline constexpr std::string_view kStatementTooComplex = "54001";
 inline constexpr std::string_view kTooManyColumns = "54011";
 inline constexpr std::string_view kObjectNotInPrerequisiteState = "55000";
+inline constexpr std::string_view kLockNotAvailable = "55P03";
 inline constexpr std::string_view kQueryCanceled = "57014";
 inline constexpr std::string_view kDataCorrupted = "XX001";
 }  // namespace sqlstate

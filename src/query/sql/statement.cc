@@ -11,8 +11,8 @@ namespace {
 
 using enum StatementKind;
 
-Statement make_write_statement(StatementKind kind, const char* command_tag) {
-  return {.kind = kind, .command_tag = command_tag, .is_write = true};
+Statement make_write_statement(StatementKind kind, const char* command_tag, bool is_concurrent = false) {
+  return {.kind = kind, .command_tag = command_tag, .is_write = true, .is_concurrent = is_concurrent};
 }
 
 Statement read_transaction_modes(Statement statement, NodeList options) {
@@ -39,8 +39,14 @@ Statement classify_transaction_statement(const PgQuery__TransactionStmt& node) {
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
       require_only_fields(node.base, {"kind"});
       return {.kind = kRollback, .command_tag = "ROLLBACK"};
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+      return {.kind = kSavepoint, .command_tag = "SAVEPOINT", .name = node.savepoint_name};
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+      return {.kind = kReleaseSavepoint, .command_tag = "RELEASE", .name = node.savepoint_name};
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+      return {.kind = kRollbackToSavepoint, .command_tag = "ROLLBACK", .name = node.savepoint_name};
     default:
-      throw_unsupported(*node.savepoint_name != '\0' ? "SAVEPOINT" : "PREPARE TRANSACTION");
+      throw_unsupported("PREPARE TRANSACTION");
   }
 }
 
@@ -92,7 +98,15 @@ Statement classify_statement(const Node& node) {
       return make_write_statement(kCreateTable, "CREATE TABLE");
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       return make_write_statement(kAlterTable, "ALTER TABLE");
+    case PG_QUERY__NODE__NODE_RENAME_STMT:
+      return make_write_statement(
+          kAlterTable, node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ? "ALTER INDEX"
+                                                                                            : "ALTER TABLE");
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+      return make_write_statement(kCreateIndex, "CREATE INDEX", node.index_stmt->concurrent != 0);
     case PG_QUERY__NODE__NODE_DROP_STMT:
+      if (node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX)
+        return make_write_statement(kDropIndex, "DROP INDEX", node.drop_stmt->concurrent != 0);
       return make_write_statement(kDropTable, "DROP TABLE");
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
       return make_write_statement(kTruncate, "TRUNCATE TABLE");

@@ -25,13 +25,18 @@ enum class StatementKind : uint8_t {
   kCopyFrom,
   kCopyTo,
   kCreateTable,
-  kAlterTable,
+  kAlterTable,  // Also ALTER INDEX.
+  kCreateIndex,
+  kDropIndex,
   kDropTable,
   kTruncate,
   // These kinds are for the session.
   kBegin,
   kCommit,
   kRollback,
+  kSavepoint,
+  kReleaseSavepoint,
+  kRollbackToSavepoint,
   kSetTransaction,             // SET TRANSACTION.
   kSetSessionCharacteristics,  // SET SESSION CHARACTERISTICS AS TRANSACTION.
   kSet,                        // SET and RESET.
@@ -54,7 +59,9 @@ struct Statement {
   std::vector<TypeId> literal_types;
   bool is_write = false;    // It changes rows or tables.
   bool locks_rows = false;  // SELECT FOR UPDATE or FOR SHARE: it writes nothing, but is 25006 if read-only.
+  bool is_concurrent = false;  // CONCURRENTLY, which a transaction block refuses.
   // kSet, kShow: the variable in lower case. kDeallocate: the prepared statement. Empty for ALL.
+  // The savepoint kinds: the savepoint.
   std::string name;
   std::vector<std::string> values;  // kSet: the arguments. Empty for RESET and DEFAULT.
   bool is_local = false;            // SET LOCAL.

@@ -55,7 +55,7 @@ TEST(QueryParserTest, KeepsLiteralsWhoseMeaningWouldChange) {
 TEST(QueryParserTest, DecodesSessionStatements) {
   const auto statements = QueryParser().parse_simple_query(
       "START TRANSACTION ISOLATION LEVEL READ COMMITTED READ ONLY; SET LOCAL TIME ZONE -7; RESET ALL; "
-      "SAVEPOINT s");
+      "LISTEN s");
   EXPECT_EQ(statements.at(0).statement->is_read_only, true);
   EXPECT_EQ(statements[0].statement->isolation_level, "read committed");
   EXPECT_EQ(statements.at(1).statement->name, "timezone");
@@ -63,7 +63,7 @@ TEST(QueryParserTest, DecodesSessionStatements) {
   EXPECT_THAT(statements[1].statement->values, ElementsAre("-7"));
   EXPECT_EQ(statements.at(2).statement->command_tag, "RESET");
   EXPECT_EQ(statements.at(3).statement->kind, StatementKind::kUnsupported);
-  EXPECT_EQ(statements[3].statement->name, "SAVEPOINT");
+  EXPECT_EQ(statements[3].statement->name, "LISTEN");
 }
 
 TEST(QueryParserTest, LimitsSize) {

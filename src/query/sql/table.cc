@@ -2,7 +2,20 @@
 
 #include <algorithm>
 
+#include "query/sql/value_codec.h"
+
 namespace redoguard::sql {
+
+Value Column::get_initial_value() const {
+  ByteSpan encoding = initial_value;
+  return take_encoded_value(type.id, encoding);
+}
+
+std::vector<IndexColumn> make_index_columns(std::span<const size_t> column_indexes) {
+  std::vector<IndexColumn> columns;
+  for (const size_t column_index : column_indexes) columns.push_back({column_index});
+  return columns;
+}
 
 std::optional<size_t> Table::find_column(std::string_view column_name) const {
   const auto column = std::ranges::find(columns, column_name, &Column::name);

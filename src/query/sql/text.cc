@@ -1,13 +1,14 @@
 #include "query/sql/text.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "query/sql/value_codec.h"
 
 namespace redoguard::sql {
 namespace {
-
-bool is_continuation_byte(char byte) { return (static_cast<uint8_t>(byte) & 0xC0) == 0x80; }
 
 size_t skip_character(std::string_view text, size_t offset) {
   do {
@@ -99,6 +100,17 @@ std::string_view trim_trailing_spaces(std::string_view text) {
   return text;
 }
 
+std::string_view strip_whitespace(std::string_view text) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return {stripped.data(), stripped.size()};
+}
+
+std::string_view take_characters(std::string_view& text, std::string_view characters) {
+  const std::string_view prefix = text.substr(0, text.find_first_not_of(characters));
+  text.remove_prefix(prefix.size());
+  return prefix;
+}
+
 Value pad_characters(std::string_view text, int32_t modifier, Arena& arena) {
   const int64_t padding_size = modifier - kModifierOffset - static_cast<int64_t>(count_characters(text));
   if (padding_size <= 0) return Value::make_bytes(text);
@@ -146,6 +158,14 @@ bool match_pattern(std::string_view text, std::string_view pattern, WorkMeter* w
     pattern_offset = retry_pattern_offset;
   }
   return pattern.find_first_not_of('%', pattern_offset) == std::string_view::npos;
+}
+
+std::string quote_identifier(std::string_view name, bool is_reserved) {
+  if (!is_reserved && name.find_first_not_of(kDigits) == 0 &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos) {
+    return std::string(name);
+  }
+  return fmt::format("\"{}\"", absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}));
 }
 
 std::string abbreviate_text(std::string_view text) {

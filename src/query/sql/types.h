@@ -27,6 +27,19 @@ enum class TypeId : uint8_t {
   kDate,
   kTimestamp,
   kTimestampTz,
+  kInterval,
+  // These occur only in queries of the system catalog. Operators and functions see their base types.
+  kOid,
+  kName,
+  kInternalChar,
+  kRegclass,
+  kRegtype,
+  kRegnamespace,
+  kRegproc,
+  kInt2Vector,
+  kOidVector,
+  kIndexedElement,  // The record (x, n) of _pg_expandarray, as x << 32 | n.
+  kArrayFlag = 64,  // Added to the type of the elements.
 };
 
 struct Type {
@@ -45,6 +58,18 @@ struct Type {
 [[nodiscard]] TypeId get_type_by_oid(uint32_t oid);
 // Looks up a name of pg_type, such as "int8".
 [[nodiscard]] std::optional<TypeId> find_type_by_internal_name(std::string_view name);
+[[nodiscard]] std::string get_internal_type_name(TypeId type);
+// `type` itself, unless it or its element type belongs to the system catalog.
+[[nodiscard]] TypeId get_base_type(TypeId type);
+
+[[nodiscard]] constexpr bool is_array_type(TypeId type) { return type >= TypeId::kArrayFlag; }
+[[nodiscard]] constexpr TypeId get_array_type(TypeId element_type) {
+  return static_cast<TypeId>(static_cast<int>(element_type) | static_cast<int>(TypeId::kArrayFlag));
+}
+// `type` itself, unless it is an array type.
+[[nodiscard]] constexpr TypeId get_element_type(TypeId type) {
+  return static_cast<TypeId>(static_cast<int>(type) & ~static_cast<int>(TypeId::kArrayFlag));
+}
 
 [[nodiscard]] constexpr bool is_integer_type(TypeId type) {
   return type >= TypeId::kSmallint && type <= TypeId::kBigint;
@@ -55,10 +80,12 @@ struct Type {
 [[nodiscard]] constexpr bool is_string_type(TypeId type) {
   return type >= TypeId::kText && type <= TypeId::kChar;
 }
-[[nodiscard]] constexpr bool is_datetime_type(TypeId type) { return type >= TypeId::kDate; }
+[[nodiscard]] constexpr bool is_datetime_type(TypeId type) {
+  return type >= TypeId::kDate && type <= TypeId::kTimestampTz;
+}
 // Whether a Value of this type holds an integer rather than bytes.
 [[nodiscard]] constexpr bool is_stored_as_integer(TypeId type) {
-  return type == TypeId::kBoolean || is_integer_type(type) || is_datetime_type(type);
+  return type == TypeId::kBoolean || is_integer_type(type) || is_datetime_type(type) || type == TypeId::kOid;
 }
 
 // For a type that is stored as an integer: whether `integer` fits its width.
@@ -71,7 +98,7 @@ struct Type {
 void check_value_size(size_t size);
 
 // The modifier of char(n) and varchar(n) is n + kModifierOffset; that of numeric(p,s) is (p << 16 | s) +
-// kModifierOffset; that of timestamp(p) is p.
+// kModifierOffset; that of timestamp(p) is p. An array has the modifier of its elements.
 inline constexpr int32_t kModifierOffset = 4;
 
 struct LazyBytes;

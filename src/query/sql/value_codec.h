@@ -25,6 +25,9 @@ void append_parameter(TypeId type, WireFormat format, std::optional<ByteSpan> in
 [[nodiscard]] Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena,
                                      TimeZoneResolver* resolver = nullptr);
 
+// The result borrows from `input` or `arena`.
+[[nodiscard]] Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena);
+
 // Appends the wire form of the non-null `value`, without a length prefix.
 void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone time_zone, Bytes& output);
 

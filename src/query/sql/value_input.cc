@@ -4,20 +4,17 @@
 
 #include <charconv>
 
+#include "query/sql/array.h"
 #include "query/sql/byte_order.h"
 #include "query/sql/column_codec.h"
 #include "query/sql/datetime.h"
+#include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
 
 namespace redoguard::sql {
 namespace {
-
-std::string_view strip_whitespace(std::string_view text) {
-  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
-  return {stripped.data(), stripped.size()};
-}
 
 int64_t parse_integer(TypeId type, std::string_view text) {
   std::string_view digits = strip_whitespace(text);
@@ -97,7 +94,14 @@ Bytes parse_bytea(std::string_view text) {
   return bytes;
 }
 
+}  // namespace
+
 Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena) {
+  if (is_array_type(type)) return parse_binary_array(get_element_type(type), input, arena);
+  if (is_string_type(type) || type == TypeId::kName || type == TypeId::kInternalChar) {
+    validate_utf8(input);
+    return parse_text_value(type, input, {}, arena);
+  }
   if (type == TypeId::kNumeric) return arena.copy_bytes(parse_binary_numeric(input));
   const int16_t length = get_type_length(type);
   if (length < 0) check_value_size(input.size());
@@ -109,6 +113,7 @@ Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena) {
   }
   if (!is_stored_as_integer(type)) return Value::make_bytes(input);
   if (type == TypeId::kBoolean) return Value::make_boolean(input[0] != 0);
+  if (type == TypeId::kOid) return Value::make_integer(load_big_endian<uint32_t>(input.data()));
   const int64_t integer = length == 8   ? load_big_endian<int64_t>(input.data())
                           : length == 4 ? load_big_endian<int32_t>(input.data())
                                         : load_big_endian<int16_t>(input.data());
@@ -116,13 +121,14 @@ Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena) {
   return Value::make_integer(integer);
 }
 
-}  // namespace
-
 Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena,
                        TimeZoneResolver* resolver) {
-  if (is_integer_type(type)) return Value::make_integer(parse_integer(type, text));
+  if (is_integer_type(type) || type == TypeId::kOid) return Value::make_integer(parse_integer(type, text));
   if (is_datetime_type(type)) return Value::make_integer(parse_datetime(type, text, time_zone, resolver));
+  if (is_array_type(type)) return parse_text_array(get_element_type(type), text, time_zone, arena, resolver);
   switch (type) {
+    case TypeId::kInterval:
+      return arena.copy_bytes(encode_interval(parse_interval(text)));
     case TypeId::kBoolean:
       return Value::make_boolean(parse_boolean(text));
     case TypeId::kNumeric:

@@ -2,8 +2,10 @@
 
 #include <absl/strings/escaping.h>
 
+#include "query/sql/array.h"
 #include "query/sql/byte_order.h"
 #include "query/sql/datetime.h"
+#include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/value_codec.h"
 
@@ -15,7 +17,7 @@ void append_hexadecimal(ByteSpan bytes, Bytes& output) {
 }
 
 void append_text_value(TypeId type, Value value, TimeZone time_zone, Bytes& output) {
-  if (is_integer_type(type)) {
+  if (is_integer_type(type) || type == TypeId::kOid) {
     const fmt::format_int digits(value.get_integer());
     output.append(digits.data(), digits.size());
   } else if (is_datetime_type(type)) {
@@ -30,6 +32,10 @@ void append_text_value(TypeId type, Value value, TimeZone time_zone, Bytes& outp
     const size_t offset = output.size();
     append_hexadecimal(value.get_bytes(), output);
     for (const size_t position : {8, 13, 18, 23}) output.insert(offset + position, 1, '-');
+  } else if (type == TypeId::kInterval) {
+    append_interval_text(decode_interval(value.get_bytes()), output);
+  } else if (is_array_type(type)) {
+    append_text_array(get_element_type(type), value, time_zone, output);
   } else {
     output.append(value.get_bytes());
   }
@@ -45,6 +51,8 @@ void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone tim
     output.append(get_object_bytes(big_endian).substr(sizeof(big_endian) - get_type_length(type)));
   } else if (type == TypeId::kNumeric) {
     append_binary_numeric(value.get_bytes(), output);
+  } else if (is_array_type(type)) {
+    append_binary_array(get_element_type(type), value, output);
   } else {
     output.append(value.get_bytes());
   }

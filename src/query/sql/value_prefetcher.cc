@@ -16,6 +16,7 @@ class FilterProbe final : public ValueLoader {
  public:
   explicit FilterProbe(Execution& execution) : execution_(execution), context_(execution.context) {
     context_.session = nullptr;  // The answers of session functions are logged.
+    context_.random = nullptr;   // Otherwise the values that the scan gets would depend on prefetching.
   }
 
   bool may_qualify(const std::optional<Expression>& filter, std::span<const Value> row, Arena& arena) try {

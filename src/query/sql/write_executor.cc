@@ -1,9 +1,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "query/sql/execution.h"
+#include "query/sql/index_entry.h"
 #include "query/sql/row_codec.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
+#include "query/tree/node.h"
 #include "query/tree/stored_value.h"
 
 namespace redoguard::sql {
@@ -11,23 +13,48 @@ namespace {
 
 // After a group of rows that share their leaves, this many groups are inserted without a leaf request.
 constexpr size_t kUnrequestedGroupCount = 8;
+// From either of these, an insert fills so many leaves that it can afford two partly empty ones.
+constexpr size_t kMinBulkInsertSize = 256 * kKibibyte;
+constexpr size_t kMinBulkInsertRowCount = 2000;
 
-void check_not_null(const Table& table, const Value* row, size_t index) {
-  if (!row[index].is_null() || !table.columns[index].is_not_null) return;
+[[noreturn]] void throw_null_value(const Table& table, const std::string& column_name) {
   throw SqlError(sqlstate::kNotNullViolation,
                  fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-                             table.columns[index].name, table.name),
-                 {}, {.table = table.name, .column = table.columns[index].name});
+                             column_name, table.name),
+                 {}, {.table = table.name, .column = column_name});
+}
+
+void check_not_null(const Table& table, const Value* row, size_t index) {
+  if (row[index].is_null() && table.columns[index].is_not_null)
+    throw_null_value(table, table.columns[index].name);
 }
 
 void check_constraint(const Execution& execution, const Value* row, const CheckConstraint& check) {
   const Table& table = *execution.body.table;
   const Evaluator evaluator{execution.context, execution.buffers.row_arena, {}, {row, table.columns.size()}};
   if (!evaluator.evaluate_expression(check.condition).is_false()) return;
+  if (!check.not_null_column.empty()) throw_null_value(table, check.not_null_column);
   throw SqlError(
       sqlstate::kCheckViolation,
       fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.name, check.name), {},
       {.table = table.name, .constraint = check.name});
+}
+
+SqlError make_unique_violation(const Table& table, const Index& index, const Value* row, TimeZone time_zone) {
+  return {sqlstate::kUniqueViolation,
+          fmt::format("duplicate key value violates unique constraint \"{}\"", index.name),
+          describe_key(table, index.columns, row, time_zone) + " already exists.",
+          {.table = table.name, .constraint = index.name}};
+}
+
+ProposedRow take_proposed_row(const Table& table, ByteSpan& rows) {
+  return {take_byte_string(rows), take_byte_string(rows),
+          table.indexes.empty() ? ByteSpan() : take_byte_string(rows)};
+}
+
+bool is_bulk_insert(const Execution& execution, const InsertPlan& insert, ByteSpan encoded_rows) {
+  return (encoded_rows.size() >= kMinBulkInsertSize || insert.rows.size() >= kMinBulkInsertRowCount) &&
+         !execution.body.table->key_columns.empty();
 }
 
 // Stores the rows of one statement, and emits RETURNING.
@@ -36,11 +63,15 @@ class RowWriter {
   explicit RowWriter(Execution& execution)
       : execution_(execution), buffers_(execution.buffers), table_(*execution.body.table) {}
 
-  // `key` and `value` are from encode_proposed_rows.
-  void insert_row(const InsertPlan& insert, ByteSpan key, ByteSpan value) {
-    ByteSpan stored_value = value;
+  void insert_row(const InsertPlan& insert, const ProposedRow& row) {
+    if (!insert.arbiter_indexes.empty()) {
+      if (const std::optional<Bytes> existing_key = find_conflicting_row(insert, row))
+        return resolve_conflict(insert, *existing_key, row);
+    }
+    ByteSpan key = row.key;
+    ByteSpan stored_value = row.value;
     const auto make_value = [&] {
-      return stored_value = buffers_.large_values.replace_values(table_, {}, value);
+      return stored_value = buffers_.large_values.replace_values(table_, {}, row.value);
     };
     if (table_.key_columns.empty()) {
       // Another transaction may have the same origin and time.
@@ -50,12 +81,27 @@ class RowWriter {
         key = buffers_.new_key;
       } while (!buffers_.store.insert_row(table_.tree, key, make_value) &&
                !buffers_.store.get_run().control.is_incomplete());
-    } else if (buffers_.store.insert_row(table_.tree, key, make_value)) {
-      record_affected_key(insert, key);
-    } else {
-      return resolve_conflict(insert, key, value);
+    } else if (!buffers_.store.insert_row(table_.tree, key, make_value)) {
+      if (!insert.is_primary_key_arbiter)
+        throw make_duplicate_key_error(table_, key, execution_.context.time_zone);
+      return resolve_conflict(insert, key, row);
     }
+    record_affected_key(insert, key);
+    if (!row.index_entries.empty()) insert_entries(row.index_entries, key, stored_value);
     finish_row(key, stored_value);
+  }
+
+  // Inserts those first `rows` that continue the last inserted one in key order, and returns their number.
+  size_t append_rows(const InsertPlan& insert, std::span<const Entry> rows) {
+    if (rows.empty() || table_.key_columns.empty() || !table_.indexes.empty() ||
+        execution_.plan.returns_rows || insert.conflict_action == ConflictAction::kUpdate) {
+      return 0;
+    }
+    const size_t count = buffers_.store.append_rows(table_.tree, rows, [this](ByteSpan value) {
+      return !buffers_.large_values.has_large_values(table_, value);
+    });
+    row_count_ += count;
+    return count;
   }
 
   // Changes the loaded row, which has the key `key`. Returns its new key.
@@ -68,6 +114,8 @@ class RowWriter {
     for (const size_t index : update.check_indexes)
       check_constraint(execution_, new_row, table_.checks[index]);
     if (update.assigns_key) encode_row_key(table_, new_row, buffers_.new_key);
+    const ByteSpan old_key = key;
+    if (!update.indexes.empty()) encode_changed_entries(update, old_key);
     const ByteSpan value = encode_updated_value(update, new_row);
     if (!update.assigns_key || buffers_.new_key == key) {
       buffers_.store.put_row(table_.tree, key, value);
@@ -77,20 +125,87 @@ class RowWriter {
       if (!buffers_.store.insert_row(table_.tree, key, value))
         throw make_duplicate_key_error(table_, key, execution_.context.time_zone);
     }
+    if (!update.indexes.empty()) replace_entries(update, old_key, key, value);
     finish_row(key, value);
     return key;
   }
 
   void delete_row(ByteSpan key) {
     if (execution_.plan.returns_rows) emit_loaded_row();
+    buffers_.old_entries.clear();
+    for (const Index& index : table_.indexes)
+      append_index_entry(table_, index, buffers_.row.data(), key, buffers_.old_entries);
     buffers_.large_values.replace_values(table_, buffers_.row_value, {});
     buffers_.store.erase_row(table_.tree, key);
+    ByteSpan entries = buffers_.old_entries;
+    for (const Index& index : table_.indexes)
+      erase_index_entry(buffers_.store, index, take_index_entry(entries), key);
     ++row_count_;
   }
 
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
  private:
+  // The key of the first row that has the values of `row` in an arbiter index.
+  std::optional<Bytes> find_conflicting_row(const InsertPlan& insert, const ProposedRow& row) {
+    ByteSpan entries = row.index_entries;
+    for (size_t position = 0; position < table_.indexes.size(); ++position) {
+      const Index& index = table_.indexes[position];
+      const IndexEntry entry = take_index_entry(entries);
+      if (entry.ends_with_row_key || std::ranges::count(insert.arbiter_indexes, &index) == 0) continue;
+      set_index_hint(position);
+      if (const std::optional<ByteSpan> key = find_indexed_row_key(buffers_.store, index.tree, entry.key))
+        return Bytes(*key);
+    }
+    return std::nullopt;
+  }
+
+  void set_index_hint(size_t position) {
+    if (position < execution_.index_addresses.size())
+      buffers_.store.set_leaf_hint(execution_.index_addresses[position].leaf);
+  }
+
+  // `key` and `value` are those of the stored row.
+  void insert_entry(const Index& index, const IndexEntry& entry, ByteSpan key, ByteSpan value) {
+    if (insert_index_entry(buffers_.store, index, entry, key, buffers_.entry_value)) return;
+    execution_.load_row(table_, key, value);
+    throw make_unique_violation(table_, index, buffers_.row.data(), execution_.context.time_zone);
+  }
+
+  void insert_entries(ByteSpan entries, ByteSpan key, ByteSpan value) {
+    for (size_t position = 0; position < table_.indexes.size(); ++position) {
+      IndexEntry entry = take_index_entry(entries);
+      // A hidden key was unknown when the entry was encoded.
+      if (table_.key_columns.empty() && entry.ends_with_row_key)
+        entry.key = buffers_.entry_key.assign(entry.key).append(key);
+      set_index_hint(position);
+      insert_entry(table_.indexes[position], entry, key, value);
+    }
+  }
+
+  // Called before the first write, which invalidates the loaded values.
+  void encode_changed_entries(const RowUpdate& update, ByteSpan old_key) {
+    const ByteSpan new_key = update.assigns_key ? ByteSpan(buffers_.new_key) : old_key;
+    buffers_.old_entries.clear();
+    buffers_.new_entries.clear();
+    for (const Index* index : update.indexes) {
+      append_index_entry(table_, *index, buffers_.row.data(), old_key, buffers_.old_entries);
+      append_index_entry(table_, *index, buffers_.new_row.data(), new_key, buffers_.new_entries);
+    }
+  }
+
+  void replace_entries(const RowUpdate& update, ByteSpan old_key, ByteSpan new_key, ByteSpan new_value) {
+    ByteSpan old_entries = buffers_.old_entries;
+    ByteSpan new_entries = buffers_.new_entries;
+    for (const Index* index : update.indexes) {
+      const IndexEntry old_entry = take_index_entry(old_entries);
+      const IndexEntry new_entry = take_index_entry(new_entries);
+      if (old_entry.key == new_entry.key && old_key == new_key) continue;
+      erase_index_entry(buffers_.store, *index, old_entry, old_key);
+      insert_entry(*index, new_entry, new_key, new_value);
+    }
+  }
+
   ByteSpan encode_updated_value(const RowUpdate& update, const Value* new_row) {
     buffers_.new_value.clear();
     // A longer row may have format 1, and its large values should move out of it.
@@ -108,10 +223,9 @@ class RowWriter {
       affected_keys_.emplace(key);
   }
 
-  void resolve_conflict(const InsertPlan& insert, ByteSpan key, ByteSpan proposed_value) {
+  // `key` is that of the existing row.
+  void resolve_conflict(const InsertPlan& insert, ByteSpan key, const ProposedRow& proposed) {
     if (insert.conflict_action == ConflictAction::kSkip) return;
-    if (insert.conflict_action == ConflictAction::kFail)
-      throw make_duplicate_key_error(table_, key, execution_.context.time_zone);
     if (!affected_keys_.empty() && affected_keys_.contains(Bytes(key))) {
       throw_error(sqlstate::kCardinalityViolation,
                   "ON CONFLICT DO UPDATE command cannot affect row a second time");
@@ -120,8 +234,8 @@ class RowWriter {
     if (!value) return;  // An overflow page is missing.
     execution_.load_row(table_, key, *value);
     Value* proposed_row = buffers_.row.data() + table_.columns.size();
-    decode_row_key(table_, key, buffers_.row_arena, proposed_row);
-    decode_row_value(table_, proposed_value, buffers_.row_arena, buffers_.large_values, proposed_row);
+    decode_row_key(table_, proposed.key, buffers_.row_arena, proposed_row);
+    decode_row_value(table_, proposed.value, buffers_.row_arena, buffers_.large_values, proposed_row);
     if (execution_.satisfies_condition(insert.conflict_filter))
       record_affected_key(insert, update_row(insert.conflict_update, key));
   }
@@ -165,13 +279,13 @@ void evaluate_columns(Execution& execution, const InsertPlan& insert, size_t row
   }
 }
 
-// A row that moves could be met again by the scan, so the keys are collected first.
+// A row that moves in the scanned tree could be met again by the scan, so the keys are collected first.
 void update_keys(Execution& execution, const ModifyPlan& modify, RowWriter& writer) {
   const Table& table = *execution.body.table;
   Bytes keys;
   scan_rows(execution, modify.source, [&keys](ByteSpan key) {
     append_byte_string(key, keys);
-    check_work_memory(keys.size(), "an UPDATE of the primary key");
+    check_work_memory(keys.size(), "an UPDATE of the key that it scans");
     return true;
   });
   for (ByteSpan remaining_keys = keys; !remaining_keys.empty();) {
@@ -190,21 +304,13 @@ SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone tim
   Arena arena;
   std::vector<Value> row(table.columns.size());
   decode_row_key(table, key, arena, row.data());
-  std::vector<std::string> names;
-  std::vector<std::string> values;
-  for (const size_t index : table.key_columns) {
-    names.push_back(table.columns[index].name);
-    values.push_back(format_value(table.columns[index].type.id, row[index], time_zone));
-  }
-  return {sqlstate::kUniqueViolation,
-          fmt::format("duplicate key value violates unique constraint \"{}\"", table.key_name),
-          fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", ")),
-          {.table = table.name, .constraint = table.key_name}};
+  Index primary_key{.name = table.key_name};
+  for (const size_t column_index : table.key_columns) primary_key.columns.push_back({column_index});
+  return make_unique_violation(table, primary_key, row.data(), time_zone);
 }
 
 void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch,
-                          Bytes* request_values,
-                          absl::FunctionRef<void(ByteSpan key, ByteSpan value)> consume_row) {
+                          Bytes* request_values, absl::FunctionRef<void(const ProposedRow&)> consume_row) {
   const Table& table = *execution.body.table;
   ExecutionBuffers& buffers = execution.buffers;
   const bool is_copy = execution.plan.kind == StatementKind::kCopyFrom;
@@ -224,14 +330,21 @@ void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSp
     for (const CheckConstraint& check : table.checks) check_constraint(execution, row, check);
     encode_row_value(table, row, buffers.proposed_value, request_values);
     encode_row_key(table, row, buffers.key);
-    consume_row(buffers.key, buffers.proposed_value);
+    buffers.proposed_entries.clear();
+    for (const Index& index : table.indexes)
+      append_index_entry(table, index, row, buffers.key, buffers.proposed_entries);
+    consume_row({buffers.key, buffers.proposed_value, buffers.proposed_entries});
   }
 }
 
 uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch) {
   RowWriter writer(execution);
-  encode_proposed_rows(execution, insert, copy_batch, nullptr,
-                       [&](ByteSpan key, ByteSpan value) { writer.insert_row(insert, key, value); });
+  bool starts_bulk_insert = is_bulk_insert(execution, insert, copy_batch);
+  encode_proposed_rows(execution, insert, copy_batch, nullptr, [&](const ProposedRow& row) {
+    if (std::exchange(starts_bulk_insert, false))
+      execution.buffers.store.prepare_bulk_insert(execution.body.table->tree, row.key);
+    writer.insert_row(insert, row);
+  });
   return writer.get_row_count();
 }
 
@@ -239,12 +352,20 @@ uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& inse
   const Table& table = *execution.body.table;
   TreeStore& store = execution.buffers.store;
   std::vector<RowAddress>& group = execution.buffers.row_addresses;
+  std::vector<Entry>& entries = execution.buffers.row_entries;
+  std::vector<ByteSpan>& index_entries = execution.buffers.row_index_entries;
   RowWriter writer(execution);
+  if (ByteSpan input = rows; is_bulk_insert(execution, insert, rows))
+    store.prepare_bulk_insert(table.tree, take_proposed_row(table, input).key);
   for (size_t group_index = 0, next_request_index = 0; !rows.empty(); ++group_index) {
     group.clear();
-    for (ByteSpan input = rows; !input.empty() && group.size() < kLeafRequestGroupSize;) {
-      group.push_back({table.tree, take_byte_string(input), true});
-      std::ignore = take_byte_string(input);
+    entries.clear();
+    index_entries.clear();
+    while (!rows.empty() && group.size() < kLeafRequestGroupSize) {
+      const ProposedRow row = take_proposed_row(table, rows);
+      group.push_back({table.tree, row.key, true});
+      entries.push_back({row.key, row.value});
+      index_entries.push_back(row.index_entries);
     }
     const bool requests_leaves =
         group.size() > 1 && !table.key_columns.empty() && group_index >= next_request_index;
@@ -254,12 +375,13 @@ uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& inse
         next_request_index = group_index + 1 + kUnrequestedGroupCount;
     }
     PageId previous_leaf;
-    for (const RowAddress& row : group) {
+    for (size_t index = 0; index < group.size(); ++index) {
+      const RowAddress& row = group[index];
       // Once that leaf has split, the leaf of the previous row is the better hint.
       if (std::exchange(previous_leaf, row.leaf.page_id) != row.leaf.page_id) store.set_leaf_hint(row.leaf);
       execution.start_row();
-      const ByteSpan key = take_byte_string(rows);
-      writer.insert_row(insert, key, take_byte_string(rows));
+      writer.insert_row(insert, {entries[index].key, entries[index].value, index_entries[index]});
+      index += writer.append_rows(insert, std::span(entries).subspan(index + 1));
     }
   }
   return writer.get_row_count();
@@ -267,7 +389,8 @@ uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& inse
 
 uint64_t execute_modification(Execution& execution, const ModifyPlan& modify) {
   RowWriter writer(execution);
-  if (modify.update && modify.update->assigns_key) {
+  if (modify.update &&
+      (modify.update->assigns_key || std::ranges::count(modify.update->indexes, modify.source.index) > 0)) {
     update_keys(execution, modify, writer);
   } else {
     scan_rows(execution, modify.source, [&](ByteSpan key) {

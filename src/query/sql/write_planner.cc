@@ -34,7 +34,7 @@ void select_checks(const Table& table, RowUpdate& update) {
   for (size_t index = 0; index < table.checks.size(); ++index) {
     std::vector<bool> is_used(table.columns.size());
     mark_used_columns(table.checks[index].condition, is_used);
-    if (has_stable_node(table.checks[index].condition) ||
+    if (!table.checks[index].is_valid || has_stable_node(table.checks[index].condition) ||
         std::ranges::any_of(update.assignments,
                             [&](const auto& assignment) -> bool { return is_used[assignment.first]; })) {
       update.check_indexes.push_back(index);
@@ -68,6 +68,13 @@ RowUpdate bind_assignments(Binder& binder, const Table& table, NodeList targets)
     update.in_place_columns.assign(assigned_columns.begin(), assigned_columns.end());
   }
   select_checks(table, update);
+  for (const Index& index : table.indexes) {
+    const auto is_assigned = [&](const IndexColumn& column) {
+      return assigned_columns.contains(column.column_index);
+    };
+    if (update.assigns_key || std::ranges::any_of(index.columns, is_assigned))
+      update.indexes.push_back(&index);
+  }
   return update;
 }
 
@@ -107,25 +114,39 @@ void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt
   }
 }
 
-// The only constraint that can conflict is the primary key.
-void check_conflict_target(const Table& table, const PgQuery__InferClause& target) {
-  require_only_fields(target.base, {"index_elems", "conname"});
-  if (*target.conname != '\0') {
-    if (target.conname == table.key_name) return;
-    if (std::ranges::count(table.checks, target.conname, &CheckConstraint::name) > 0)
-      throw_unsupported("ON CONFLICT with a CHECK constraint");
-    throw_error(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)",
-                target.conname, table.name);
-  }
+// `target` is nullptr for all keys. A pending index is no arbiter, or a row could be skipped because of a
+// constraint whose build then fails.
+void select_arbiters(const Table& table, const PgQuery__InferClause* target, InsertPlan& insert) {
+  std::string_view name;
   std::set<size_t> columns;
-  for (const Node* element : NodeList(target.index_elems, target.n_index_elems)) {
-    require_only_fields(element->index_elem->base, {"name"});
-    columns.insert(table.get_column_index(element->index_elem->name));
+  if (target != nullptr) {
+    require_only_fields(target->base, {"index_elems", "conname"});
+    name = target->conname;
+    for (const Node* element : NodeList(target->index_elems, target->n_index_elems)) {
+      require_only_fields(element->index_elem->base, {"name"});
+      columns.insert(table.get_column_index(element->index_elem->name));
+    }
   }
-  if (columns != std::set(table.key_columns.begin(), table.key_columns.end())) {
+  const auto is_target = [&](std::string_view constraint_name, const std::set<size_t>& key_columns) {
+    return target == nullptr || (name.empty() ? columns == key_columns : name == constraint_name);
+  };
+  insert.is_primary_key_arbiter =
+      is_target(table.key_name, {table.key_columns.begin(), table.key_columns.end()});
+  for (const Index& index : table.indexes) {
+    std::set<size_t> key_columns;
+    for (const IndexColumn& column : index.columns) key_columns.insert(column.column_index);
+    if (index.is_unique && !index.is_pending && is_target(index.is_constraint ? index.name : "", key_columns))
+      insert.arbiter_indexes.push_back(&index);
+  }
+  if (insert.is_primary_key_arbiter || !insert.arbiter_indexes.empty()) return;
+  if (name.empty()) {
     throw_error(sqlstate::kInvalidColumnReference,
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification");
   }
+  if (std::ranges::count(table.checks, name, &CheckConstraint::name) > 0)
+    throw_error(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
+  throw_error(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", name,
+              table.name);
 }
 
 void bind_conflict_clause(Binder& binder, const Table& table, const PgQuery__OnConflictClause& clause,
@@ -142,7 +163,7 @@ void bind_conflict_clause(Binder& binder, const Table& table, const PgQuery__OnC
       insert.conflict_filter = binder.bind_condition(*clause.where_clause, "WHERE");
     binder.remove_last_table();
   }
-  if (clause.infer != nullptr) check_conflict_target(table, *clause.infer);
+  select_arbiters(table, clause.infer, insert);
 }
 
 // A default that no row needs is not evaluated, since it might fail.

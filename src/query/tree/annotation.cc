@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include "query/tree/node.h"
 #include "query/tree/stored_value.h"
@@ -34,7 +35,7 @@ class WrittenPages {
   explicit WrittenPages(const Record& record) {
     for (ByteSpan changes = record.changes; !changes.empty();) {
       const PageChange change = take_page_change(changes);
-      changes_[change.header.page_id] = change;
+      changes_[change.header.page_id].push_back(change);
     }
   }
 
@@ -44,8 +45,10 @@ class WrittenPages {
     std::unique_ptr<Page>& page = pages_[page_id];
     if (page == nullptr) {
       page = std::make_unique<Page>();
-      found->second.header.is_format = 1;
-      std::ignore = apply_page_change(*page, found->second, Scn{});
+      for (PageChange& change : found->second) {
+        change.header.previous_scn = {};
+        std::ignore = apply_page_change(*page, change, Scn{});
+      }
     }
     return page.get();
   }
@@ -97,7 +100,8 @@ class WrittenPages {
 
   absl::flat_hash_map<std::pair<uint64_t, ByteSpan>, ByteSpan> rows_;
   bool has_collected_rows_ = false;
-  absl::flat_hash_map<PageId, PageChange> changes_;
+  // A page has two changes if a part has formatted it and the final record changes it again.
+  absl::flat_hash_map<PageId, absl::InlinedVector<PageChange, 1>> changes_;
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> pages_;
 };
 
@@ -143,9 +147,10 @@ void annotate_row_change(const RunContext& run, RowOperation operation, const Tr
   run.changes.append_annotation({encoded, end});
 }
 
-void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf,
-                             size_t index) {
+void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index,
+                             bool is_new_page) {
   const Entry entry = leaf.get_entry(index);
+  if (is_new_page) return annotate_row_change(run, RowOperation::kInsert, tree, entry.key);
   const EntryPosition position{.offset = static_cast<uint16_t>(leaf.get_entry_offset(index)),
                                .page = leaf.get_page_id().value};
   annotate_row_change(run, RowOperation::kInsert, tree, entry.key,

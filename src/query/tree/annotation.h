@@ -35,6 +35,8 @@ struct RowChange {
 void annotate_row_change(const RunContext& run, RowOperation operation, const TreeId& tree, ByteSpan key = {},
                          ByteSpan stored_value = {});
 // Annotates the insert that has just written the entry at `index`, without repeating a long value.
-void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index);
+// `is_new_page` is the result of ChangeReporter::is_new_page for `leaf`.
+void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index,
+                             bool is_new_page);
 
 }  // namespace redoguard

@@ -18,5 +18,8 @@ struct NodeLocation {
 // Finds the node at `level` that covers `search`, reading its ancestors as hints unless they prove outdated.
 [[nodiscard]] NodeLocation find_node(const RunContext& run, const TreeId& tree, const SearchKey& search,
                                      uint8_t level = 0);
+// Like find_node for level 1, but it reads only hints. `page` is nullptr if they lead to no such node.
+[[nodiscard]] NodeLocation find_parent_hint(const RunContext& run, const TreeId& tree,
+                                            const SearchKey& search);
 
 }  // namespace redoguard

@@ -89,11 +89,34 @@ std::optional<ByteSpan> Node::get_upper_fence() const {
   return offset == 0 ? std::nullopt : std::optional(load_entry(offset).key);
 }
 
+NodeContent Node::get_content_without_entries() const {
+  return {load_field<uint64_t>(*page_, kTreeStampOffset), get_level(), get_lower_fence(), get_upper_fence()};
+}
+
+size_t Node::get_content_size() const {
+  size_t size = get_content_without_entries().get_size();
+  for (size_t position = 0; position < get_entry_count(); ++position)
+    size += load_entry(load_size(get_slot_offset(position))).get_total_size();
+  return size;
+}
+
 NodeContent Node::get_content() const {
-  NodeContent content{load_field<uint64_t>(*page_, kTreeStampOffset), get_level(), get_lower_fence(),
-                      get_upper_fence(), std::vector<Entry>(get_entry_count())};
+  NodeContent content = get_content_without_entries();
+  content.entries.resize(get_entry_count());
   for (size_t index = 0; index < content.entries.size(); ++index) content.entries[index] = get_entry(index);
   return content;
+}
+
+void Node::list_entry_offsets(std::vector<uint16_t>& offsets) const {
+  const RecentSlots recent = get_recent_slots();
+  offsets.resize(get_entry_count());
+  size_t index = 0;
+  for (size_t earlier_count = 0; earlier_count <= recent.count; ++earlier_count) {
+    const size_t end = earlier_count < recent.count ? recent.indexes[earlier_count] : offsets.size();
+    for (; index < end; ++index) offsets[index] = load_size(get_slot_offset(index - earlier_count));
+    if (index < offsets.size())
+      offsets[index++] = load_size(get_slot_offset(offsets.size() - recent.count + earlier_count));
+  }
 }
 
 bool Node::are_entries_in_bounds() const {
@@ -158,6 +181,10 @@ SearchResult Node::find_lower_bound(ByteSpan key) const {
 
 void Node::prefetch_slots() const { prefetch_bytes({page_->body, kPrefetchedNodeSize}); }
 
+void Node::prefetch_heap() const {
+  prefetch_bytes(ByteSpan(page_->body, kPageBodySize).substr(get_heap_offset()));
+}
+
 SlotSearch Node::start_search(ByteSpan key) const {
   const size_t begin = get_first_key_index();
   return {page_->body + get_slot_offset(0), make_slot(key, get_prefix().size(), 0), begin,
@@ -216,6 +243,29 @@ void NodeEditor::insert_entry(size_t index, const Entry& entry) {
   const Slot slot = make_slot(entry.key, get_prefix().size(), offset);
   if (!insert_recent_slot(index, slot)) splice_slots(index, 0, get_object_bytes(slot));
   write_sizes(count + 1, offset);
+}
+
+bool NodeEditor::can_append_key(ByteSpan last_key, ByteSpan key) const {
+  if (get_recent_count() != 0 || key <= last_key || !key.starts_with(get_prefix())) return false;
+  const std::optional<ByteSpan> fence = get_upper_fence();
+  return !fence || key < *fence;
+}
+
+void NodeEditor::append_entries(std::span<const Entry> entries) {
+  char body[kPageBodySize];
+  const size_t first_slot_offset = get_slot_offset(get_entry_count());
+  size_t slot_offset = first_slot_offset;
+  size_t heap_offset = get_heap_offset();
+  for (const Entry& entry : entries) {
+    REDOGUARD_CHECK(slot_offset + entry.get_total_size() <= heap_offset);
+    heap_offset -= entry.get_heap_size();
+    encode_entry(body + heap_offset, entry);
+    store_unaligned(body + slot_offset, make_slot(entry.key, get_prefix().size(), heap_offset));
+    slot_offset += sizeof(Slot);
+  }
+  pages_->write_bytes(page_id_, heap_offset, {body + heap_offset, body + get_heap_offset()});
+  pages_->write_bytes(page_id_, first_slot_offset, {body + first_slot_offset, body + slot_offset});
+  write_sizes(get_entry_count() + entries.size(), heap_offset);
 }
 
 void NodeEditor::erase_entry(size_t index) {

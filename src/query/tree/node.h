@@ -100,6 +100,13 @@ class Node {
   [[nodiscard]] uint8_t get_level() const { return load_field<uint8_t>(*page_, offsetof(NodeHeader, level)); }
   [[nodiscard]] size_t get_entry_count() const { return load_size(offsetof(NodeHeader, entry_count)); }
   [[nodiscard]] size_t get_entry_offset(size_t index) const { return load_size(find_slot_offset(index)); }
+  // Replaces `offsets` with get_entry_offset of every index.
+  void list_entry_offsets(std::vector<uint16_t>& offsets) const;
+  [[nodiscard]] Entry load_entry(size_t offset) const {
+    const auto header = load_field<EntryHeader>(*page_, offset);
+    const char* key = page_->body + offset + sizeof(header);
+    return {{key, header.key_size}, {key + header.key_size, header.value_size}};
+  }
   [[nodiscard]] Entry get_entry(size_t index) const { return load_entry(get_entry_offset(index)); }
   [[nodiscard]] PageId get_child(size_t index) const {
     return load_unaligned<PageId>(get_entry(index).value.data());
@@ -110,11 +117,15 @@ class Node {
   [[nodiscard]] size_t get_free_size() const {
     return get_heap_offset() - get_slot_offset(get_entry_count());
   }
+  [[nodiscard]] NodeContent get_content_without_entries() const;
   [[nodiscard]] NodeContent get_content() const;
+  // Equals get_content().get_size().
+  [[nodiscard]] size_t get_content_size() const;
   [[nodiscard]] bool are_entries_in_bounds() const;
   [[nodiscard]] SearchResult search_key(const SearchKey& search) const;
   // Starts the cache misses of a search for any key.
   void prefetch_slots() const;
+  void prefetch_heap() const;
 
   // The steps of a search that only yields hints. The last two methods need the finished search.
   [[nodiscard]] SlotSearch start_search(ByteSpan key) const;
@@ -140,11 +151,6 @@ class Node {
     return {page_->body + offsetof(NodeHeader, prefix),
             load_field<uint8_t>(*page_, offsetof(NodeHeader, prefix_size))};
   }
-  [[nodiscard]] Entry load_entry(size_t offset) const {
-    const auto header = load_field<EntryHeader>(*page_, offset);
-    const char* key = page_->body + offset + sizeof(header);
-    return {{key, header.key_size}, {key + header.key_size, header.value_size}};
-  }
 
  private:
   [[nodiscard]] size_t find_slot_position(size_t index) const;
@@ -166,6 +172,10 @@ class NodeEditor : public Node {
   [[nodiscard]] PageId get_page_id() const { return page_id_; }
   // Needs get_free_size() >= entry.get_total_size().
   void insert_entry(size_t index, const Entry& entry);
+  // Whether append_entries allows `key` after `last_key`, which is the greatest key of the leaf by then.
+  [[nodiscard]] bool can_append_key(ByteSpan last_key, ByteSpan key) const;
+  // Like insert_entry at the end for each of `entries`, with one write of each range.
+  void append_entries(std::span<const Entry> entries);
   void erase_entry(size_t index);
   // Returns false, and changes nothing, if a longer value does not fit.
   [[nodiscard]] bool replace_value(size_t index, ByteSpan value);

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "query/tree/sliced_state.h"
+
 namespace redoguard {
 namespace {
 
@@ -87,8 +89,9 @@ constexpr size_t kFreePagesOffset = 48;
 constexpr size_t kOwnedExtentsOffset = kFreePagesOffset + PageStack::kSize;
 static_assert(kOwnedExtentsOffset + PageStack::kSize <= kPageBodySize);
 
-// The spare extents of a stream are a ring on two pages: one has the entries and how many were added, the
-// other how many were taken.
+// The spare extents of a stream are in rings of two pages each: one has the entries and how many were added,
+// the other how many were taken. Together they hold the extents of the largest transaction.
+constexpr size_t kSpareRingCount = 4;
 constexpr size_t kSpareCountOffset = 16;
 constexpr size_t kSpareExtentsOffset = 24;
 constexpr size_t kMaxSpareExtentCount = (kPageBodySize - kSpareExtentsOffset) / sizeof(PageId);
@@ -97,12 +100,12 @@ size_t get_spare_offset(uint64_t index) {
   return kSpareExtentsOffset + index % kMaxSpareExtentCount * sizeof(PageId);
 }
 
-PageId get_added_spares_page(StreamIndex stream) {
-  return {get_guard_page(stream).value + kExtentPageCount - 2};
+PageId get_added_spares_page(StreamIndex stream, size_t ring_index) {
+  return {get_guard_page(stream).value + kExtentPageCount - 2 * (ring_index + 1)};
 }
 
-PageId get_taken_spares_page(StreamIndex stream) {
-  return {get_guard_page(stream).value + kExtentPageCount - 1};
+PageId get_taken_spares_page(StreamIndex stream, size_t ring_index) {
+  return {get_added_spares_page(stream, ring_index).value + 1};
 }
 
 PageId get_stream_allocation_page(StreamIndex stream) { return {get_guard_page(stream).value + 1}; }
@@ -125,10 +128,10 @@ std::optional<PageId> take_unused_extent(const RunContext& run) {
 
 // Returns the spare extent with the sequence number `index`, and adds it if it is the next one. Empty if the
 // ring is full.
-std::optional<PageId> provide_spare_extent(const RunContext& run, uint64_t index) {
-  const PageId added_id = get_added_spares_page(run.stream);
+std::optional<PageId> provide_spare_extent(const RunContext& run, size_t ring_index, uint64_t index) {
+  const PageId added_id = get_added_spares_page(run.stream, ring_index);
   const Page* added = run.pages.open_page_for_write(added_id);
-  const Page* taken = run.pages.read_page(get_taken_spares_page(run.stream));
+  const Page* taken = run.pages.read_page(get_taken_spares_page(run.stream, ring_index));
   if (added == nullptr || taken == nullptr) return std::nullopt;
   const size_t offset = get_spare_offset(index);
   if (index < load_field<uint64_t>(*added, kSpareCountOffset)) return load_field<PageId>(*added, offset);
@@ -144,17 +147,55 @@ std::optional<PageId> provide_spare_extent(const RunContext& run, uint64_t index
 // transaction makes the extent a spare one, and if this one rolls back, the next sliced one takes it.
 std::optional<PageId> allocate_extent(const RunContext& run) {
   if (!run.control.is_sliced()) return take_unused_extent(run);
-  const PageId taken_id = get_taken_spares_page(run.stream);
-  const Page* taken = run.pages.open_page_for_write(taken_id);
-  if (taken == nullptr) return std::nullopt;
-  const auto index = load_field<uint64_t>(*taken, kSpareCountOffset);
-  std::optional<PageId> extent;
-  const bool is_committed = run.control.commit_separately(
-      [&](const RunContext& current) { extent = provide_spare_extent(current, index); });
-  if (!is_committed && run.control.is_incomplete()) return std::nullopt;
-  if (!is_committed || !extent) return take_unused_extent(run);
-  write_field(run.pages, taken_id, kSpareCountOffset, index + 1);
-  return extent;
+  for (size_t ring_index = 0; ring_index < kSpareRingCount; ++ring_index) {
+    const PageId taken_id = get_taken_spares_page(run.stream, ring_index);
+    const Page* taken = run.pages.open_page_for_write(taken_id);
+    if (taken == nullptr) return std::nullopt;
+    const auto index = load_field<uint64_t>(*taken, kSpareCountOffset);
+    std::optional<PageId> extent;
+    const bool is_committed = run.control.commit_separately(
+        [&](const RunContext& current) { extent = provide_spare_extent(current, ring_index, index); });
+    if (!is_committed && run.control.is_incomplete()) return std::nullopt;
+    if (!is_committed) break;
+    if (!extent) continue;
+    write_field(run.pages, taken_id, kSpareCountOffset, index + 1);
+    return extent;
+  }
+  provide_sliced_state(run).has_free_extent = true;
+  return take_unused_extent(run);
+}
+
+std::vector<PageId> list_spare_extents(const RunContext& run) {
+  std::vector<PageId> extents;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+    for (size_t ring_index = 0; ring_index < kSpareRingCount; ++ring_index) {
+      const Page& added = *run.pages.read_page(get_added_spares_page(stream, ring_index));
+      const Page& taken = *run.pages.read_page(get_taken_spares_page(stream, ring_index));
+      for (auto index = load_field<uint64_t>(taken, kSpareCountOffset);
+           index < load_field<uint64_t>(added, kSpareCountOffset); ++index) {
+        extents.push_back(load_field<PageId>(added, get_spare_offset(index)));
+      }
+    }
+  }
+  return extents;
+}
+
+// The pages of `extents` and of the streams' free extents, except for trunks.
+std::vector<PageRange> list_unused_pages(const RunContext& run, std::vector<PageId> extents) {
+  std::vector<PageId> trunk_ids;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+    const PageId state_id = get_stream_allocation_page(stream);
+    const PageStack free_extents(run.pages, state_id, *run.pages.read_page(state_id), kFreeExtentsOffset);
+    std::ranges::copy(free_extents.list_pages(&trunk_ids), std::back_inserter(extents));
+  }
+  std::ranges::sort(extents);
+  std::ranges::sort(trunk_ids);
+  std::vector<PageRange> ranges;
+  for (const PageId extent : extents) {
+    const uint64_t trunk_count = std::ranges::binary_search(trunk_ids, extent) ? 1 : 0;
+    append_page_range(ranges, {{extent.value + trunk_count}, {extent.value + kExtentPageCount}});
+  }
+  return ranges;
 }
 
 void release_extents(const RunContext& run, const TreeId& tree) {
@@ -210,28 +251,10 @@ bool is_tree_dropped(const RunContext& run, const TreeId& tree) {
 }
 
 std::vector<PageRange> list_free_extent_pages(const RunContext& run) {
-  std::vector<PageId> extents;
-  std::vector<PageId> trunk_ids;
-  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
-    const PageId state_id = get_stream_allocation_page(stream);
-    const PageStack free_extents(run.pages, state_id, *run.pages.read_page(state_id), kFreeExtentsOffset);
-    std::ranges::copy(free_extents.list_pages(&trunk_ids), std::back_inserter(extents));
-    const Page& added = *run.pages.read_page(get_added_spares_page(stream));
-    const Page& taken = *run.pages.read_page(get_taken_spares_page(stream));
-    for (auto index = load_field<uint64_t>(taken, kSpareCountOffset);
-         index < load_field<uint64_t>(added, kSpareCountOffset); ++index) {
-      extents.push_back(load_field<PageId>(added, get_spare_offset(index)));
-    }
-  }
-  std::ranges::sort(extents);
-  std::ranges::sort(trunk_ids);
-  std::vector<PageRange> ranges;
-  for (const PageId extent : extents) {
-    const uint64_t trunk_count = std::ranges::binary_search(trunk_ids, extent) ? 1 : 0;
-    append_page_range(ranges, {{extent.value + trunk_count}, {extent.value + kExtentPageCount}});
-  }
-  return ranges;
+  return list_unused_pages(run, list_spare_extents(run));
 }
+
+std::vector<PageRange> list_deletable_pages(const RunContext& run) { return list_unused_pages(run, {}); }
 
 bool is_page_of_earlier_tree(const RunContext& run, PageId page_id) {
   // The owner formats an extent's first page, and the second one too if it makes a trunk of the first.
@@ -269,9 +292,20 @@ std::optional<PageAllocator> PageAllocator::open_state(const RunContext& run, co
   return PageAllocator(run, page_id, *page);
 }
 
-std::optional<PageId> PageAllocator::allocate_page() {
+std::optional<PageId> PageAllocator::allocate_page(bool is_node) {
   PageStack free_pages(run_->pages, page_id_, *page_, kFreePagesOffset);
-  if (!free_pages.is_empty()) return free_pages.pop_page();
+  const bool is_reused = !free_pages.is_empty();
+  const std::optional<PageId> page_id = is_reused ? free_pages.pop_page() : take_next_page();
+  const SlicedTreeState* state = find_sliced_state(*run_);
+  // An outdated hint can lead to a reused page, and any stored version of an inner node can become a hint.
+  // Without its type, neither is taken for a node. A hint adds no dependency, so the commit must also change
+  // each new leaf; otherwise a later transaction on it would not wait until this one is protected.
+  if (page_id && (state == nullptr || !state->has_free_extent))
+    run_->changes.report_unused_page(*page_id, is_reused || is_node ? sizeof(PageType) : 0);
+  return page_id;
+}
+
+std::optional<PageId> PageAllocator::take_next_page() {
   auto allocated = load_field<PageId>(*page_, kNextPageOffset);
   if (allocated.value % kExtentPageCount == 0) {
     const std::optional<PageId> extent = allocate_extent(*run_);

@@ -23,6 +23,8 @@ void free_tree(const RunContext& run, const TreeId& tree);
 // These require that no page is missing. An unused page is formatted before its next use, so each site may
 // delete it at its own time. The unused pages of the extents that belong to no tree, ascending.
 [[nodiscard]] std::vector<PageRange> list_free_extent_pages(const RunContext& run);
+// The same without the spare extents, to which a sliced transaction may be writing.
+[[nodiscard]] std::vector<PageRange> list_deletable_pages(const RunContext& run);
 // Whether `page_id`, in an extent that a tree owns, is unused and left from an earlier owner.
 [[nodiscard]] bool is_page_of_earlier_tree(const RunContext& run, PageId page_id);
 
@@ -46,8 +48,8 @@ class PageAllocator {
   [[nodiscard]] static std::optional<PageAllocator> open_state(const RunContext& run, const TreeId& tree,
                                                                StreamIndex stream);
 
-  // The caller formats the page.
-  [[nodiscard]] std::optional<PageId> allocate_page();
+  // The caller formats the page next.
+  [[nodiscard]] std::optional<PageId> allocate_page(bool is_node = false);
   void free_page(PageId page_id);
   [[nodiscard]] PackingPosition get_packing_position() const;
   void set_packing_position(const PackingPosition& position);
@@ -55,6 +57,8 @@ class PageAllocator {
  private:
   PageAllocator(const RunContext& run, PageId page_id, const Page& page)
       : run_(&run), page_id_(page_id), page_(&page) {}
+
+  [[nodiscard]] std::optional<PageId> take_next_page();
 
   const RunContext* run_;
   PageId page_id_;

@@ -9,7 +9,7 @@
 namespace redoguard {
 namespace {
 
-// The ring holds 1,017 extents, so each commit overflows it, and the second one wraps around.
+// A ring holds 1,017 extents, so each commit overflows the first, and the second one wraps around.
 TEST(SpareExtentTest, SlicedTransactionsNeitherLeakNorShareExtents) {
   struct RolledBack {};
   constexpr size_t kTreeCount = 1100;
@@ -22,6 +22,8 @@ TEST(SpareExtentTest, SlicedTransactionsNeitherLeakNorShareExtents) {
   for (int round = 0; round < 2; ++round) {
     EXPECT_THROW(pages.run_transaction(0, allocate_and_roll_back), RolledBack);
     pages.run_transaction(0, [&] {
+      EXPECT_FALSE(list_free_extent_pages(pages.get_context()).empty());
+      EXPECT_TRUE(list_deletable_pages(pages.get_context()).empty());
       for (size_t index = 0; index < kTreeCount; ++index)
         extents.insert(allocate_tree(pages.get_context()).value().root);
     });

@@ -1,7 +1,9 @@
 #include "query/tree/restructuring.h"
 
+#include "common/base/check.h"
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
+#include "query/tree/sliced_state.h"
 
 namespace redoguard {
 namespace {
@@ -10,6 +12,7 @@ constexpr size_t kMaxReservedFenceSize = 64;
 // A compaction logs the whole node, so it must free this much more than the next entry needs.
 constexpr size_t kMinCompactionGain = kPageBodySize / 8;
 constexpr size_t kAscendingRunLength = 5;
+constexpr size_t kMergeWorkCount = 8;
 
 struct OpenNode {
   NodeEditor editor;
@@ -53,6 +56,11 @@ std::pair<NodeContent, NodeContent> divide_content(const NodeContent& content, c
   return {std::move(left), std::move(right)};
 }
 
+bool do_halves_fit(const NodeContent& content, const SplitPoint& point) {
+  const auto [left, right] = divide_content(content, point);
+  return std::max(left.get_size(), right.get_size()) <= kPageBodySize;
+}
+
 size_t find_middle_index(const NodeContent& content) {
   size_t total_size = 0;
   for (const Entry& entry : content.entries) total_size += entry.get_total_size();
@@ -72,8 +80,7 @@ SplitPoint choose_leaf_split(const Node& leaf, const NodeContent& content, ByteS
     // leaf.
     SplitPoint point{index, index == entries.size() ? Bytes(entries.back().key) + '\0'
                                                     : make_separator(key, entries[index].key)};
-    const auto [left, right] = divide_content(content, point);
-    if (std::max(left.get_size(), right.get_size()) <= kPageBodySize) return point;
+    if (do_halves_fit(content, point)) return point;
   }
   // A separator between two entries is no larger than either, so both halves fit.
   const size_t middle = find_middle_index(content);
@@ -88,14 +95,49 @@ SplitPoint choose_inner_split(const NodeContent& content, size_t child_index) {
   return {index, Bytes(content.entries[index].key)};
 }
 
+struct SplitPlan {
+  NodeContent content;  // Without entries if all of them stay where they are.
+  SplitPoint point;
+};
+
+SplitPlan plan_split(const OpenNode& node, ByteSpan key) {
+  const NodeEditor& editor = node.editor;
+  if (editor.get_level() == 0 && node.index == editor.get_entry_count() &&
+      is_ascending_run(editor, node.index)) {
+    Bytes separator = Bytes(editor.get_entry(node.index - 1).key) + '\0';
+    if (Entry{separator}.get_heap_size() <= editor.get_free_size())
+      return {editor.get_content_without_entries(), {0, std::move(separator)}};
+  }
+  SplitPlan plan{editor.get_content()};
+  plan.point = editor.get_level() == 0 ? choose_leaf_split(editor, plan.content, key, node.index)
+                                       : choose_inner_split(plan.content, node.index);
+  return plan;
+}
+
 // Compacts `node` if that is what it takes to get `required_size` free bytes. Returns whether it has them.
 bool make_room(NodeEditor& node, size_t required_size) {
   if (required_size <= node.get_free_size()) return true;
-  const NodeContent content = node.get_content();
-  const bool can_split = content.entries.size() > (content.level == 0 ? 0 : 2);
-  if (can_split && content.get_size() + required_size + kMinCompactionGain > kPageBodySize) return false;
-  node.write_content(content);
+  const bool can_split = node.get_entry_count() > (node.get_level() == 0 ? 0 : 2);
+  if (can_split && node.get_content_size() + required_size + kMinCompactionGain > kPageBodySize) return false;
+  node.write_content(node.get_content());
   return true;
+}
+
+void finish_tree_restructuring(const RunContext& run, uint64_t tree_stamp);
+
+bool should_defer_restructuring(const RunContext& run, const TreeId& tree) {
+  return run.control.is_sliced() &&
+         std::ranges::count(provide_sliced_state(run).private_tree_stamps, tree.stamp) == 0;
+}
+
+DeferredRestructuring& provide_deferred_restructuring(const RunContext& run, const TreeId& tree) {
+  const auto [entry, is_new] =
+      provide_sliced_state(run).restructurings.try_emplace(tree.stamp, DeferredRestructuring{tree});
+  if (is_new) {
+    run.control.defer_action(
+        std::nullopt, [tree](const RunContext& current) { finish_tree_restructuring(current, tree.stamp); });
+  }
+  return entry->second;
 }
 
 // The nodes on the path to one key. Methods return false or nothing if a page is missing.
@@ -113,31 +155,51 @@ class PathEditor {
   // Splits `node`, or first an ancestor that has no room for the separator.
   bool split_node(OpenNode& node) {
     if (node.editor.get_page_id() == tree_.root) return grow_root(node.editor);
+    return split_child(node, plan_split(node, key_));
+  }
+
+  // The same for a node other than the root.
+  bool split_child(OpenNode& node, const SplitPlan& plan) {
     std::optional<OpenNode> parent = open_parent(node);
     if (!parent) return false;
-    const NodeContent content = node.editor.get_content();
-    const SplitPoint point = content.level == 0 ? choose_leaf_split(node.editor, content, key_, node.index)
-                                                : choose_inner_split(content, node.index);
-    if (!make_room(parent->editor, Entry{point.separator}.get_total_size() + sizeof(PageId))) {
-      return split_node(*parent);
-    }
-    std::optional<NodeEditor> sibling = allocate_node();
-    if (!sibling) return false;
-
-    const auto [left, right] = divide_content(content, point);
-    sibling->write_content(right);
-    if (!right.entries.empty() || !node.editor.replace_upper_fence(point.separator)) {
-      node.editor.write_content(left);
-    }
-    const PageId sibling_id = sibling->get_page_id();
-    parent->editor.insert_entry(parent->index + 1, {point.separator, get_object_bytes(sibling_id)});
-    run_.changes.report_split(node.editor.get_page_id(), sibling_id);
-    run_.changes.report_changed_hint(parent->editor.get_page_id());
+    const auto& [content, point] = plan;
+    if (!make_room_for_child(*parent, point.separator)) return split_node(*parent);
+    const std::optional<PageId> sibling_id = move_to_new_sibling(node.editor, content, point);
+    if (!sibling_id) return false;
+    insert_child(*parent, point.separator, *sibling_id);
     if (content.level != 0) {
       run_.changes.report_changed_hint(node.editor.get_page_id());
-      run_.changes.report_changed_hint(sibling_id);
+      run_.changes.report_changed_hint(*sibling_id);
     }
     return true;
+  }
+
+  bool split_leaf(OpenNode& leaf) {
+    if (leaf.editor.get_page_id() == tree_.root || !should_defer_restructuring(run_, tree_))
+      return split_node(leaf);
+    auto [content, point] = plan_split(leaf, key_);
+    const std::optional<PageId> sibling_id = move_to_new_sibling(leaf.editor, content, point);
+    if (!sibling_id) return false;
+    const bool is_new = provide_deferred_restructuring(run_, tree_)
+                            .unlinked_leaves.emplace(std::move(point.separator), *sibling_id)
+                            .second;
+    REDOGUARD_CHECK(is_new, "page_id={}", *sibling_id);
+    return true;
+  }
+
+  // Adds the leaf whose lower fence is the key to the parent of its left neighbor.
+  void link_leaf(PageId leaf_id) {
+    while (std::optional<OpenNode> parent = open_node(1)) {
+      if (make_room_for_child(*parent, key_)) return insert_child(*parent, key_, leaf_id);
+      if (!split_node(*parent)) return;
+    }
+  }
+
+  void merge_empty_leaf() {
+    while (const std::optional<OpenNode> leaf = open_node(0)) {
+      if (leaf->editor.get_entry_count() != 0 || !merge_node(*leaf)) return;
+      if (run_.control.is_sliced()) run_.control.count_work(kMergeWorkCount);
+    }
   }
 
   // Merges `node` with a sibling, or first its parent if it has none. Also returns false if they do not fit.
@@ -172,6 +234,26 @@ class PathEditor {
   }
 
  private:
+  static bool make_room_for_child(OpenNode& parent, ByteSpan separator) {
+    return make_room(parent.editor, Entry{separator}.get_total_size() + sizeof(PageId));
+  }
+
+  void insert_child(OpenNode& parent, ByteSpan separator, PageId child_id) {
+    parent.editor.insert_entry(parent.index + 1, {separator, get_object_bytes(child_id)});
+    run_.changes.report_changed_hint(parent.editor.get_page_id());
+  }
+
+  // `content` is that of `node`.
+  std::optional<PageId> move_to_new_sibling(NodeEditor& node, const NodeContent& content,
+                                            const SplitPoint& point) {
+    std::optional<NodeEditor> sibling = allocate_node();
+    if (!sibling) return std::nullopt;
+    const auto [left, right] = divide_content(content, point);
+    sibling->write_content(right);
+    if (!right.entries.empty() || !node.replace_upper_fence(point.separator)) node.write_content(left);
+    return sibling->get_page_id();
+  }
+
   std::optional<OpenNode> open_parent(const OpenNode& node) {
     std::optional<OpenNode> parent = open_node(node.editor.get_level() + 1);
     if (!parent || parent->editor.get_child(parent->index) == node.editor.get_page_id()) return parent;
@@ -188,7 +270,7 @@ class PathEditor {
 
   std::optional<NodeEditor> allocate_node() {
     auto allocator = PageAllocator::open_state(run_, tree_, run_.stream);
-    const std::optional<PageId> page_id = allocator ? allocator->allocate_page() : std::nullopt;
+    const std::optional<PageId> page_id = allocator ? allocator->allocate_page(true) : std::nullopt;
     const Page* page = page_id ? run_.pages.format_page(*page_id) : nullptr;
     if (page == nullptr) return std::nullopt;
     return NodeEditor(run_.pages, *page_id, *page);
@@ -207,7 +289,8 @@ class PathEditor {
     run_.pages.write_bytes(child_id, 0, {root.get_page().body, kPageBodySize});
     write_field(run_.pages, child_id, 0, PageType::kNode);
     root.write_content({tree_.stamp, level, {}, std::nullopt, {{{}, get_object_bytes(child_id)}}});
-    run_.changes.report_split(tree_.root, child_id);
+    if (level == 1 && run_.control.is_sliced())
+      provide_sliced_state(run_).private_tree_stamps.push_back(tree_.stamp);
     run_.changes.report_changed_hint(tree_.root);
     return true;
   }
@@ -216,6 +299,17 @@ class PathEditor {
   TreeId tree_;
   ByteSpan key_;
 };
+
+void finish_tree_restructuring(const RunContext& run, uint64_t tree_stamp) {
+  const auto entry = provide_sliced_state(run).restructurings.extract(tree_stamp);
+  if (entry.empty()) return;
+  const auto& [tree, unlinked_leaves, empty_leaf_keys] = entry.mapped();
+  for (const auto& [lower_fence, leaf_id] : unlinked_leaves) {
+    PathEditor(run, tree, lower_fence).link_leaf(leaf_id);
+    run.control.count_work(1);
+  }
+  for (const Bytes& key : empty_leaf_keys) PathEditor(run, tree, key).merge_empty_leaf();
+}
 
 }  // namespace
 
@@ -230,15 +324,37 @@ void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& 
     if (make_room(leaf->editor, get_required_free_size(leaf->editor, entry))) {
       return leaf->editor.insert_entry(leaf->index, entry);
     }
-    if (!path.split_node(*leaf)) return;
+    if (!path.split_leaf(*leaf)) return;
+  }
+}
+
+void isolate_key_gap(const RunContext& run, const TreeId& tree, ByteSpan key) {
+  PathEditor path(run, tree, key);
+  while (std::optional<OpenNode> leaf = path.open_node(0)) {
+    const size_t entry_count = leaf->editor.get_entry_count();
+    if (entry_count == 0 || leaf->editor.get_page_id() == tree.root) return;
+    // The rows after the gap move out first, and then the gap itself.
+    const bool has_later_row = leaf->index < entry_count;
+    const ByteSpan separator = has_later_row ? leaf->editor.get_entry(leaf->index).key : key;
+    if (has_later_row && separator == key) return;
+    const SplitPlan plan{leaf->editor.get_content(), {leaf->index, Bytes(separator)}};
+    if (!do_halves_fit(plan.content, plan.point) || !path.split_child(*leaf, plan)) return;
   }
 }
 
 void remove_empty_leaf(const RunContext& run, const TreeId& tree, ByteSpan key) {
-  PathEditor path(run, tree, key);
-  while (const std::optional<OpenNode> leaf = path.open_node(0)) {
-    if (leaf->editor.get_entry_count() != 0 || !path.merge_node(*leaf)) return;
-  }
+  if (!should_defer_restructuring(run, tree)) return PathEditor(run, tree, key).merge_empty_leaf();
+  provide_deferred_restructuring(run, tree).empty_leaf_keys.emplace_back(key);
+}
+
+void finish_restructuring(const RunContext& run) {
+  const SlicedTreeState* state = find_sliced_state(run);
+  while (state != nullptr && !state->restructurings.empty())
+    finish_tree_restructuring(run, state->restructurings.begin()->first);
+}
+
+void cancel_restructuring(const RunContext& run, const TreeId& tree) {
+  if (SlicedTreeState* state = find_sliced_state(run)) state->restructurings.erase(tree.stamp);
 }
 
 }  // namespace redoguard

@@ -1,7 +1,8 @@
 #pragma once
 
 // Splits and merges. Each step opens all its pages before its first write to a node, so a missing page leaves
-// a valid tree. Pointers to nodes of the tree are outdated afterwards.
+// a valid tree. Pointers to nodes of the tree are outdated afterwards. A sliced run changes inner nodes only
+// at its end, unless the tree was a single leaf.
 
 #include "query/tree/node.h"
 
@@ -13,7 +14,16 @@ namespace redoguard {
 // Inserts `entry`, whose key is absent, and compacts or splits nodes as needed.
 void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry);
 
+// Splits the leaf that covers the absent `key`, so that an empty leaf covers the keys from it up to the next
+// row.
+void isolate_key_gap(const RunContext& run, const TreeId& tree, ByteSpan key);
+
 // Merges the leaf that covers `key` into a sibling while it is empty.
 void remove_empty_leaf(const RunContext& run, const TreeId& tree, ByteSpan key);
+
+// Does now what a sliced run has postponed. Afterwards its pages alone are valid trees.
+void finish_restructuring(const RunContext& run);
+// For a tree that the run drops.
+void cancel_restructuring(const RunContext& run, const TreeId& tree);
 
 }  // namespace redoguard

@@ -9,7 +9,12 @@ SnapshotPageAccess::SnapshotPageAccess(PageFetcher fetcher, StreamIndex stream_c
     : fetcher_(std::move(fetcher)),
       value_fetcher_(std::move(value_fetcher)),
       context_{*this, *this, *this, *this, 0, stream_count},
-      random_state_(random_seed) {}
+      random_state_(random_seed) {
+  // release_memory would drop prefetched pages in `recent_pages_` before a scan reaches them.
+  page_read_ahead_.set_starter([fetch_pages = fetcher_](std::span<const PageId> page_ids) {
+    return [pages = fetch_pages(page_ids)]() mutable { return std::move(pages); };
+  });
+}
 
 const Page* SnapshotPageAccess::read_page(PageId page_id) {
   if (const Page* page = find_private_page(page_id)) return page;
@@ -60,7 +65,6 @@ void SnapshotPageAccess::prefetch_pages(std::span<const PageId> page_ids) {
   if (absent_ids.empty()) return;
   std::ranges::sort(absent_ids);
   absent_ids.erase(std::unique(absent_ids.begin(), absent_ids.end()), absent_ids.end());
-  if (!page_read_ahead_.is_enabled()) return fetch_shared_pages(absent_ids);
   const uint64_t size = absent_ids.size() * kPageSize;
   page_read_ahead_.start_fetch(std::move(absent_ids), size);
 }
@@ -142,21 +146,12 @@ const SnapshotPage* SnapshotPageAccess::find_shared_page(PageId page_id) {
 const SnapshotPage* SnapshotPageAccess::load_shared_page(PageId page_id) {
   if (const SnapshotPage* page = find_shared_page(page_id)) return page;
   if (missing_page_set_.contains(page_id)) return nullptr;
-  if (std::optional<SnapshotPagePointer> prefetched = page_read_ahead_.take_value(page_id))
-    return (recent_pages_[page_id] = std::move(*prefetched)).get();
-  fetch_shared_pages({&page_id, 1});
-  if (const SnapshotPage* page = find_shared_page(page_id)) return page;
+  SnapshotPagePointer page = page_read_ahead_.take_value(page_id).value_or(nullptr);
+  if (page == nullptr) page = fetcher_({&page_id, 1}).at(0);
+  if (page != nullptr) return (recent_pages_[page_id] = std::move(page)).get();
   missing_page_set_.insert(page_id);
   missing_pages_.push_back(page_id);
   return nullptr;
-}
-
-void SnapshotPageAccess::fetch_shared_pages(std::span<const PageId> page_ids) {
-  std::vector<SnapshotPagePointer> pages = fetcher_(page_ids);
-  REDOGUARD_CHECK(pages.size() == page_ids.size(), "fetched={} requested={}", pages.size(), page_ids.size());
-  for (size_t index = 0; index < pages.size(); ++index) {
-    if (pages[index] != nullptr) recent_pages_.emplace(page_ids[index], std::move(pages[index]));
-  }
 }
 
 }  // namespace redoguard

@@ -67,7 +67,6 @@ class SnapshotPageAccess final : public PageAccess,
   const Page* find_private_page(PageId page_id) const;
   const SnapshotPage* find_shared_page(PageId page_id);
   const SnapshotPage* load_shared_page(PageId page_id);
-  void fetch_shared_pages(std::span<const PageId> page_ids);
   void fetch_values(std::span<const ValueReference> references);
   void add_value(const ValueReference& reference, const SharedBytes& value);
   std::optional<ByteSpan> find_value(const ValueReference& reference);

@@ -16,6 +16,11 @@ namespace redoguard {
 inline constexpr size_t kMaxInlineValueSize = 1024;
 
 [[nodiscard]] inline bool is_inline_value(ByteSpan stored_value) { return stored_value.front() == 0; }
+// Writes the stored form of a value of at most kMaxInlineValueSize bytes, and returns its end.
+inline char* encode_inline_value(ByteSpan value, char* output) {
+  *output = 0;
+  return output + 1 + value.copy(output + 1, value.size());
+}
 
 // Appends the stored form of `value` to `output`, with a payload of at most `max_payload_size` bytes. Returns
 // false if a page is missing.

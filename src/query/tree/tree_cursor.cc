@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMinMissingNodeLimit = 8;
 constexpr size_t kReadAheadFactor = 8;
 constexpr size_t kMaxPrefetchCount = 256;
+// A scan waits for whole batches, so several are on their way while it reads one.
+constexpr size_t kMaxLeafBatchSize = kMaxPrefetchCount / 4;
 
 // Greater than every key and separator.
 constexpr auto kEndKey = [] {
@@ -43,7 +45,11 @@ bool TreeCursor::advance_row() {
     const Node leaf(*leaf_);
     if (begin_index_ < end_index_) {
       row_index_ = is_forward() ? begin_index_++ : --end_index_;
-      key_.assign(leaf.get_entry(row_index_).key);
+      const auto [key, stored_value] = leaf.load_entry(
+          entry_offsets_.empty() ? leaf.get_entry_offset(row_index_) : entry_offsets_[row_index_]);
+      if (key_.size() != key.size()) key_.resize(key.size());
+      std::memcpy(key_.data(), key.data(), key.size());
+      stored_value_ = stored_value;
       is_key_in_range_ = true;
       return true;
     }
@@ -55,14 +61,14 @@ bool TreeCursor::advance_row() {
 
 std::optional<ByteSpan> TreeCursor::read_value() {
   if (is_leaf_current()) {
-    const ByteSpan stored_value = Node(*leaf_).get_entry(row_index_).value;
-    if (is_inline_value(stored_value)) return stored_value.substr(1);
+    if (is_inline_value(stored_value_)) return stored_value_.substr(1);
     if (++overflow_read_count_ >= next_overflow_prefetch_) prefetch_overflow_pages();
   }
   return store_.find_value(tree_, key_);
 }
 
 void TreeCursor::seek_leaf() {
+  const bool has_left_leaf = leaf_ == nullptr && finished_leaf_count_ > 0;
   leaf_ = nullptr;
   if (std::exchange(is_key_in_range_, false)) {
     // If the caller erased the last row, the leaf is gone and advance_row never sees its end.
@@ -88,13 +94,16 @@ void TreeCursor::seek_leaf() {
   if (!position.is_within_fences) {
     const NodeLocation location = find_node(store_.get_run(), tree_, search);
     if (location.page == nullptr) return skip_missing_node(location);
-    if (location.parent != nullptr && is_prefetch_due) prefetch_leaves(location);
+    if (has_left_leaf) Node(*location.page).prefetch_heap();
+    if (is_prefetch_due) prefetch_leaves(Node(*location.page));
     store_.leaf_ = {tree_, location.page_id, location.page};
     position = location.position;
   }
 
   leaf_ = store_.leaf_.page;
   store_version_ = store_.version_;
+  entry_offsets_.clear();
+  if (has_left_leaf) Node(*leaf_).list_entry_offsets(entry_offsets_);
   begin_index_ = is_forward() ? position.index : Node(*leaf_).search_key({range_.lower}).index;
   end_index_ = is_forward() ? Node(*leaf_).search_key({upper}).index : position.index;
 }
@@ -119,19 +128,42 @@ void TreeCursor::skip_missing_node(const NodeLocation& location) {
   exclude_visited_range(lower_fence, upper_fence);
 }
 
-void TreeCursor::prefetch_leaves(const NodeLocation& location) {
-  const Node parent(*location.parent);
-  std::vector<PageId> page_ids;
-  for (size_t index = location.child_index; page_ids.size() < get_prefetch_count(finished_leaf_count_);) {
-    if (is_forward() ? ++index == parent.get_entry_count() : index-- == 0) break;
-    const auto [lower_fence, upper_fence] = get_child_fences(parent, index);
-    if ((range_.upper && lower_fence >= *range_.upper) || (upper_fence && *upper_fence <= range_.lower))
-      break;
-    page_ids.push_back(parent.get_child(index));
+void TreeCursor::prefetch_leaves(const Node& leaf) {
+  if (prefetched_leaf_count_ <= finished_leaf_count_) {
+    prefetched_leaf_count_ = finished_leaf_count_;
+    prefetch_fence_ = is_forward() ? leaf.get_upper_fence() : leaf.get_lower_fence();
   }
-  // The next pages are requested while half of these are still unused.
-  next_leaf_prefetch_ = finished_leaf_count_ + std::max<size_t>(page_ids.size() / 2, 1);
+  const size_t distance = get_prefetch_count(finished_leaf_count_);
+  while (prefetched_leaf_count_ < finished_leaf_count_ + distance) {
+    const size_t count = prefetch_leaf_batch(
+        std::min(finished_leaf_count_ + distance - prefetched_leaf_count_, kMaxLeafBatchSize));
+    if (count == 0) break;
+    prefetched_leaf_count_ += count;
+  }
+  next_leaf_prefetch_ = finished_leaf_count_ + std::min(distance / 2, kMaxLeafBatchSize);
+}
+
+size_t TreeCursor::prefetch_leaf_batch(size_t max_count) {
+  const auto has_leaves_beyond = [this](std::optional<ByteSpan> fence) {
+    return fence && (is_forward() ? !range_.upper || *fence < *range_.upper : *fence > range_.lower);
+  };
+  std::optional<ByteSpan> fence = prefetch_fence_;
+  if (!has_leaves_beyond(fence)) return 0;
+  const NodeLocation location = find_parent_hint(store_.get_run(), tree_, {*fence, !is_forward()});
+  if (location.page == nullptr) return 0;
+  const Node parent(*location.page);
+  std::vector<PageId> page_ids;
+  // Before the first child, the index wraps around.
+  for (size_t index = location.position.index;
+       index < parent.get_entry_count() && page_ids.size() < max_count && has_leaves_beyond(fence);
+       is_forward() ? ++index : --index) {
+    page_ids.push_back(parent.get_child(index));
+    const auto [lower_fence, upper_fence] = get_child_fences(parent, index);
+    fence = is_forward() ? upper_fence : lower_fence;
+  }
+  prefetch_fence_ = fence;
   store_.get_run().pages.prefetch_pages(page_ids);
+  return page_ids.size();
 }
 
 void TreeCursor::prefetch_overflow_pages() {

@@ -4,6 +4,7 @@
 
 namespace redoguard {
 
+class Node;
 struct NodeLocation;
 
 // The keys with lower <= key < upper. The successor of a key is that key followed by a zero byte.
@@ -35,7 +36,9 @@ class TreeCursor {
   void seek_leaf();
   void exclude_visited_range(ByteSpan lower_fence, std::optional<ByteSpan> upper_fence);
   void skip_missing_node(const NodeLocation& location);
-  void prefetch_leaves(const NodeLocation& location);
+  void prefetch_leaves(const Node& leaf);
+  // Requests up to `max_count` leaves of one parent, from `prefetch_fence_` on. Returns their number.
+  size_t prefetch_leaf_batch(size_t max_count);
   void prefetch_overflow_pages();
 
   TreeStore& store_;
@@ -51,11 +54,16 @@ class TreeCursor {
   size_t begin_index_ = 0;
   size_t end_index_ = 0;
   size_t row_index_ = 0;
+  ByteSpan stored_value_;  // Of that row.
+  std::vector<uint16_t>
+      entry_offsets_;  // Of `leaf_`, if the scan has finished the previous one. Otherwise empty.
   size_t finished_leaf_count_ = 0;
   size_t missing_node_count_ = 0;
   size_t overflow_read_count_ = 0;
-  size_t next_leaf_prefetch_ = 1;      // The finished_leaf_count_ at which the next prefetch is due.
-  size_t next_overflow_prefetch_ = 2;  // The same for overflow_read_count_.
+  size_t prefetched_leaf_count_ = 0;     // Includes the finished ones.
+  std::optional<Bytes> prefetch_fence_;  // Where those end; empty at the end of the range.
+  size_t next_leaf_prefetch_ = 1;        // The finished_leaf_count_ at which the next prefetch is due.
+  size_t next_overflow_prefetch_ = 2;    // The same for overflow_read_count_.
 };
 
 }  // namespace redoguard

@@ -1,5 +1,7 @@
 #include "query/tree/tree_store.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "query/tree/annotation.h"
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
@@ -10,6 +12,7 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kCatalogStampOffset = 16;
+constexpr size_t kMaxAppendedRowCount = 64;
 
 void check_row_size(ByteSpan key, ByteSpan value) {
   if (key.size() <= kMaxKeySize && value.size() <= kMaxValueSize) return;
@@ -53,6 +56,52 @@ bool TreeStore::insert_row(const TreeId& tree, ByteSpan key, absl::FunctionRef<B
   return !position->is_found;
 }
 
+size_t TreeStore::append_rows(const TreeId& tree, std::span<const Entry> rows,
+                              absl::FunctionRef<bool(ByteSpan)> is_allowed) {
+  if (!leaf_.is_writable || leaf_.tree != tree || run_->row_observer != nullptr) return 0;
+  NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
+  const size_t first_index = leaf.get_entry_count();
+  if (first_index == 0 || leaf_.row_index != first_index - 1) return 0;
+  absl::InlinedVector<Entry, kMaxAppendedRowCount> entries;
+  char stored_values[kPageBodySize];
+  char* next_value = stored_values;
+  size_t used_size = 0;
+  ByteSpan last_key = leaf.get_entry(leaf_.row_index).key;
+  for (const auto& [key, value] : rows.first(std::min(rows.size(), kMaxAppendedRowCount))) {
+    if (key.size() > kMaxKeySize || value.size() > kMaxInlineValueSize) break;
+    const Entry entry{key, {next_value, 1 + value.size()}};
+    if (used_size + get_required_free_size(leaf, entry) > leaf.get_free_size() ||
+        !leaf.can_append_key(last_key, key) || !is_allowed(value)) {
+      break;
+    }
+    next_value = encode_inline_value(value, next_value);
+    used_size += entry.get_total_size();
+    last_key = key;
+    entries.push_back(entry);
+  }
+  if (entries.empty()) return 0;
+  ++version_;
+  leaf.append_entries(entries);
+  leaf_.row_index += entries.size();
+  const bool is_new_page = run_->changes.is_new_page(leaf_.page_id);
+  for (size_t index = first_index; index <= leaf_.row_index; ++index)
+    annotate_inserted_entry(*run_, tree, leaf, index, is_new_page);
+  run_->control.count_work(entries.size() / 2);
+  return entries.size();
+}
+
+void TreeStore::prepare_bulk_insert(const TreeId& tree, ByteSpan key) {
+  if (!run_->control.is_sliced() || key.size() > kMaxKeySize || run_->changes.is_new_page(tree.root)) return;
+  invalidate_pointers();
+  run_->control.commit_separately([&](const RunContext& current) {
+    try {
+      isolate_key_gap(current, tree, key);
+    } catch (const TreeError&) {
+      return;  // The insert itself reports the damage.
+    }
+  });
+}
+
 void TreeStore::put_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
   if (const std::optional<RowPosition> position = locate_row(tree, key))
     write_row(tree, key, value, *position);
@@ -63,12 +112,18 @@ void TreeStore::reencode_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
     write_row(tree, key, value, *position, false);
 }
 
-bool TreeStore::erase_row(const TreeId& tree, ByteSpan key) {
+bool TreeStore::insert_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
+  const std::optional<RowPosition> position = locate_row(tree, key);
+  if (position && !position->is_found) write_row(tree, key, value, *position, false);
+  return !position || !position->is_found;
+}
+
+bool TreeStore::remove_row(const TreeId& tree, ByteSpan key, bool is_annotated) {
   const std::optional<RowPosition> position = locate_row(tree, key);
   if (!position || !position->is_found || !open_leaf_for_write()) return false;
   row_buffer_.assign(key);
   NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
-  annotate_row_change(*run_, RowOperation::kDelete, tree, row_buffer_);
+  if (is_annotated) annotate_row_change(*run_, RowOperation::kDelete, tree, row_buffer_);
   free_value(*run_, tree, leaf.get_entry(position->index).value);
   leaf.erase_entry(position->index);
   if (leaf.get_entry_count() == 0) {
@@ -91,6 +146,7 @@ void TreeStore::drop_tree(const TreeId& tree) {
   if (tree == kCatalogTree)
     throw TreeError(ErrorCode::kInvalidArgument, "the catalog tree cannot be dropped");
   invalidate_pointers();
+  cancel_restructuring(*run_, tree);
   free_tree(*run_, tree);
   annotate_row_change(*run_, RowOperation::kDropTree, tree);
 }
@@ -169,13 +225,13 @@ void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowP
   }
   const bool needs_room = get_required_free_size(leaf, entry) > leaf.get_free_size();
   if (!needs_room) leaf.insert_entry(position.index, entry);
-  if (!position.is_found) {
-    if (run_->changes.is_new_page(leaf_.page_id)) {
-      annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key);
-    } else if (needs_room) {
-      annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key, entry.value);
+  if (!position.is_found && is_annotated) {
+    const bool is_new_page = run_->changes.is_new_page(leaf_.page_id);
+    if (needs_room) {
+      annotate_row_change(*run_, RowOperation::kInsert, tree, entry.key,
+                          is_new_page ? ByteSpan() : entry.value);
     } else {
-      annotate_inserted_entry(*run_, tree, leaf, position.index);
+      annotate_inserted_entry(*run_, tree, leaf, position.index, is_new_page);
     }
   }
   if (!needs_room) return;

@@ -8,6 +8,8 @@
 
 namespace redoguard {
 
+struct Entry;
+
 // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
 // of a new database is 0. Empty if the guard page is missing.
 [[nodiscard]] std::optional<uint64_t> read_catalog_stamp(const RunContext& run);
@@ -39,12 +41,22 @@ class TreeStore {
   [[nodiscard]] bool insert_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // The same, but calls `make_value` only if `key` is absent. That function must not use the store.
   [[nodiscard]] bool insert_row(const TreeId& tree, ByteSpan key, absl::FunctionRef<ByteSpan()> make_value);
+  // Inserts the first of `rows` for as long as each follows the last changed row at the end of its leaf, fits
+  // there, and satisfies `is_allowed`, and returns their number. `rows` must not borrow from the store.
+  [[nodiscard]] size_t append_rows(const TreeId& tree, std::span<const Entry> rows,
+                                   absl::FunctionRef<bool(ByteSpan value)> is_allowed);
+  // A hint that many rows will be inserted from `key` on. A sliced run then starts in a leaf of its own, so
+  // that it does not lock the rows on either side, next to which other transactions may be inserting.
+  void prepare_bulk_insert(const TreeId& tree, ByteSpan key);
   // Inserts or replaces. A value of unchanged size logs only the bytes that differ.
   void put_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // Like put_row for another encoding of an existing row. That is no change of data, so it has no annotation.
   void reencode_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // Returns whether `key` existed.
-  bool erase_row(const TreeId& tree, ByteSpan key);
+  bool erase_row(const TreeId& tree, ByteSpan key) { return remove_row(tree, key, true); }
+  // For a row that other rows determine, such as an index entry. These changes have no annotation.
+  [[nodiscard]] bool insert_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value);
+  void erase_derived_row(const TreeId& tree, ByteSpan key) { remove_row(tree, key, false); }
 
   // If a page is missing, returns an identifier on which every operation does nothing.
   [[nodiscard]] TreeId create_tree();
@@ -78,6 +90,7 @@ class TreeStore {
   bool open_leaf_for_write();
   void write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position,
                  bool is_annotated = true);
+  bool remove_row(const TreeId& tree, ByteSpan key, bool is_annotated);
   // May suspend the run and invalidate page pointers.
   void start_row_operation();
   void invalidate_pointers();

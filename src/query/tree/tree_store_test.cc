@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "query/tree/annotation.h"
@@ -106,6 +107,45 @@ TEST_F(TreeStoreTest, RandomInsertsLogFewSlotsAndEachValueOnce) {
   // Half of the slots of an average leaf alone are 370 bytes.
   EXPECT_LT(redo_size / kRowCount, 370);
   EXPECT_LT(annotation_size / kRowCount, 40);
+}
+
+TEST_F(TreeStoreTest, AppendedRowsEqualSingleInserts) {
+  constexpr size_t kRejectedValueSize = 7;
+  std::mt19937_64 random(1);
+  std::map<Bytes, Bytes> expected_rows;
+  size_t appended_count = 0;
+  for (int round = 0; round < 60; ++round) {
+    pages_.get_settings().is_sliced = round % 2 == 0;
+    // Ascending keys with duplicates and with jumps past the prefix or the fence of a leaf.
+    std::vector<std::pair<Bytes, Bytes>> rows(400);
+    std::vector<Entry> entries;
+    const size_t previous_count = expected_rows.size();
+    for (uint64_t number = random() % 30'000; auto& [key, value] : rows) {
+      number += random() % 200 == 0 ? uint64_t{1} << 50 : std::min<uint64_t>(random() % 30, 1);
+      key = make_key(number);
+      value.assign(random() % (random() % 50 == 0 ? 3000 : 60), static_cast<char>('A' + round));
+      entries.push_back({key, value});
+      expected_rows.emplace(key, value);
+    }
+    const Bytes record = run_transaction([&] {
+      for (size_t index = 0; index < entries.size(); ++index) {
+        std::ignore = store_.insert_row(tree_, entries[index].key, entries[index].value);
+        size_t count = store_.append_rows(tree_, std::span(entries).subspan(index + 1),
+                                          [](ByteSpan value) { return value.size() != kRejectedValueSize; });
+        for (appended_count += count; count > 0; --count)
+          EXPECT_NE(entries[++index].value.size(), kRejectedValueSize);
+      }
+    });
+    ByteSpan records = record;
+    const std::vector<RowChange> changes = decode_row_changes(take_record(records)).value();
+    ASSERT_EQ(changes.size(), expected_rows.size() - previous_count);
+    for (const RowChange& change : changes) ASSERT_EQ(change.value, expected_rows.at(change.key));
+  }
+  EXPECT_GT(appended_count, expected_rows.size() / 2);
+  run_transaction([&] {
+    EXPECT_EQ(count_rows(pages_.get_context()), expected_rows.size());
+    for (const auto& [key, value] : expected_rows) ASSERT_EQ(store_.find_value(tree_, key), value);
+  });
 }
 
 TEST_F(TreeStoreTest, FindsARowWithAnyLeafHint) {

@@ -74,7 +74,7 @@ std::optional<TreeId> find_counter_tree(const RunContext& run, StreamIndex strea
   return tree == kMissingTree ? std::nullopt : std::optional(tree);
 }
 
-std::optional<TreeId> provide_counter_tree(const RunContext& run) {
+std::optional<TreeId> get_or_create_counter_tree(const RunContext& run) {
   if (const std::optional<TreeId> tree = find_counter_tree(run, run.stream)) return tree;
   if (run.pages.open_page_for_write(get_directory_page(run.stream)) == nullptr) return std::nullopt;
   const std::optional<TreeId> tree = allocate_tree(run);
@@ -118,7 +118,7 @@ void add_to_cache(const RunContext& run, const UsageKey& key, int64_t size) {
   }
   write_field(run.pages, page_id, offset, slot);
   if (old_slot.size == 0) return;
-  if (const std::optional<TreeId> tree = provide_counter_tree(run))
+  if (const std::optional<TreeId> tree = get_or_create_counter_tree(run))
     add_to_tree(run, *tree, get_object_bytes(old_slot.key), old_slot.size);
 }
 

@@ -11,7 +11,7 @@
 #include <fstream>
 
 #include "cluster/shipping/messages.h"
-#include "common/protocol/storage_messages.h"
+#include "common/protocol/value_messages.h"
 #include "common/runtime/client_connection.h"
 #include "testing/fault_injection/loop_stall.h"
 
@@ -45,6 +45,14 @@ std::string_view get_request_name(uint16_t type) {
       return "ReadCheckpoint";
     case WriteCheckpoint::kType:
       return "WriteCheckpoint";
+    case ReadSegment::kType:
+      return "ReadSegment";
+    case WriteSegment::kType:
+      return "WriteSegment";
+    case StoreBackupClaim::kType:
+      return "StoreBackupClaim";
+    case RemoveBackupClaim::kType:
+      return "RemoveBackupClaim";
     default:
       return {};
   }

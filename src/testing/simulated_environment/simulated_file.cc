@@ -57,7 +57,8 @@ void SimulatedFile::deallocate_range(uint64_t offset, uint64_t size) {
 void SimulatedFile::read_range(uint64_t offset, std::span<char> output) const {
   for (auto entry = blocks_.lower_bound(offset / kDiskBlockSize);
        entry != blocks_.end() && entry->first * kDiskBlockSize < offset + output.size(); ++entry) {
-    if (entry->second) std::ranges::copy(*entry->second, &output[entry->first * kDiskBlockSize - offset]);
+    if (entry->second)
+      std::memcpy(&output[entry->first * kDiskBlockSize - offset], entry->second->data(), kDiskBlockSize);
   }
 }
 

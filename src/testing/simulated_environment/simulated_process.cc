@@ -36,6 +36,12 @@ void SimulatedProcess::resume_process() {
   for (SimulatedLoop& loop : loops_) loop.wake_up();
 }
 
+void SimulatedProcess::set_clock_rate(double rate) {
+  const TimePoint time = get_time();
+  clock_rate_ = rate;
+  clock_offset_ += time - get_time();
+}
+
 TimePoint SimulatedProcess::get_time() const {
   return TimePoint(std::chrono::floor<Duration>(environment_.get_scheduler().get_time() * clock_rate_) +
                    clock_offset_);

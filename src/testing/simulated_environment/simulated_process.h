@@ -29,6 +29,8 @@ class SimulatedProcess final : public Runtime {
   void pause_process() { is_paused_ = true; }
   void resume_process();
   void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
+  // Of the monotonic clock, which does not jump. Timers that have started keep their simulated times.
+  void set_clock_rate(double rate);
   // `handler` runs as its own event after terminate_process.
   void handle_termination(std::function<void(const std::string& reason)> handler) {
     termination_handler_ = std::move(handler);

@@ -55,11 +55,13 @@ void FaultInjector::check_reported_readiness() {
 
 // A lost response of the store costs a whole timeout here, because no request is hedged.
 bool FaultInjector::prepare_timed_check() {
-  if (!restore_cluster()) return false;
+  if (!restore_cluster(true)) return false;
   cluster_.get_store().disable_anomalies();
   scheduler_.run_for(1s);
-  restore_cluster();
+  restore_cluster(true);
   operator_.set_repair_percent(0);
+  configuration_before_return_ =
+      operator_.is_complete_since({}) ? std::nullopt : std::optional(operator_.get_configuration());
   return true;
 }
 
@@ -72,6 +74,12 @@ void FaultInjector::finish_timed_check() {
 void FaultInjector::require_commit(Duration timeout, const std::string& failure) {
   if (!cluster_.get_settings().has_production_timing) timeout += kSlowTimingMargin;
   if (workload_.wait_for_commit(timeout)) return;
+  // A fault that was drawn for the asynchronous standby may have hit the synchronous one.
+  const ClusterConfiguration& configuration = operator_.get_configuration();
+  if (configuration_before_return_ && configuration.epoch == configuration_before_return_->epoch &&
+      configuration.protection_term != configuration_before_return_->protection_term) {
+    return;
+  }
   throw Violation("{}: timeout_ms={} {}", failure, timeout / 1ms, operator_.describe_status());
 }
 

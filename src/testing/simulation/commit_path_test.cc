@@ -123,6 +123,22 @@ TEST(CommitPathTest, ValuesThatDieWithTheirOriginAreNotReferenced) {
       {.adjust_settings = use_forwarding});
 }
 
+TEST(CommitPathTest, PaymentOnItsExecutorWaitsForOneRoundTripToStorage) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        scenario.run_for(100ms);
+        Link& link = scenario.environment.get_network().get_link(kExecutor, {"a"});
+        link.extra_delay = 80ms;
+        const size_t first_index = scenario.history.attempts.size();
+        payments.submit_payment(kExecutor);
+        scenario.run_for(300ms);
+        payments.expect_commits(first_index, kExecutor, 2 * link.extra_delay);
+        link.extra_delay = {};
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 TEST(CommitPathTest, LateOriginDelaysOnlyItsOwnPayments) {
   check_scenario(
       [](Scenario& scenario) {
@@ -134,7 +150,7 @@ TEST(CommitPathTest, LateOriginDelaysOnlyItsOwnPayments) {
         for (const Host& host : {kExecutor, kOtherOrigin}) payments.expect_commits(first_index, host, 100ms);
         delay_origin(scenario, 0s);
         scenario.run_for(1s);
-        payments.expect_commits(first_index, kOrigin, 2500ms);
+        payments.expect_commits(first_index, kOrigin, 1s);
       },
       {.adjust_settings = use_forwarding});
 }

@@ -19,13 +19,25 @@ size_t EpochTracker::find_epoch_index(uint64_t epoch_id) const {
   return std::ranges::find(epochs_, epoch_id, get_id) - epochs_.begin();
 }
 
-size_t EpochTracker::find_epoch_index(const CommitPoint& point) const {
+size_t EpochTracker::find_epoch_index(const std::string& site, const CommitPoint& point) const {
   const auto get_distance = [&](const OpenedEpoch& epoch) {
     const uint64_t distance =
         std::max(point.scn, epoch.first_scn).value - std::min(point.scn, epoch.last_scn).value;
     return std::pair(distance, epoch.number != point.epoch);
   };
-  return std::ranges::min_element(epochs_, {}, get_distance) - epochs_.begin();
+  const size_t issuer_index = std::ranges::min_element(epochs_, {}, get_distance) - epochs_.begin();
+  const auto adopted = adopted_epoch_ids_.find({site, point.epoch});
+  const size_t reader_index =
+      adopted == adopted_epoch_ids_.end() ? epochs_.size() : find_epoch_index(adopted->second);
+  if (reader_index == epochs_.size()) return issuer_index;
+  // The merge passes the SCNs of void records, whose commits may survive in another fork.
+  const std::vector<uint64_t>& epoch_ids = epochs_[reader_index].epoch_ids;
+  const auto issuer_id = std::ranges::find(epoch_ids, epochs_[issuer_index].epoch_ids.back());
+  if (issuer_id == epoch_ids.end()) return issuer_index;
+  for (auto id = std::next(issuer_id); id != epoch_ids.end(); ++id) {
+    if (last_kept_scns_.contains(*id) && last_kept_scns_.at(*id) < point.scn) return find_epoch_index(*id);
+  }
+  return issuer_index;
 }
 
 void EpochTracker::check_scn_ranges() const {
@@ -48,6 +60,7 @@ void EpochTracker::observe_site_record(const std::string& site, const SiteRecord
   const SiteControlState control = decode_control_state(record).value();
   const std::vector<uint64_t>& epoch_ids = control.epoch_ids;
   if (epoch_ids.empty() || !control.newest_record) return;
+  adopted_epoch_ids_[{site, record.configuration.epoch}] = epoch_ids.back();
   // A request for an ancestor is outdated, and storage refuses it.
   if (const auto current = primary_indexes_.find(site); current != primary_indexes_.end()) {
     if (std::ranges::count(epochs_[current->second].epoch_ids, epoch_ids.back()) != 0) return;
@@ -62,6 +75,11 @@ void EpochTracker::observe_site_record(const std::string& site, const SiteRecord
   epoch.site = site;
   for (const EpochRecord& ancestor : control.newest_record->history) {
     if (!ancestor.promotion.is_lossless) epoch.forced_epoch_id = ancestor.promotion.id;
+  }
+  for (const EpochCut& cut : control.newest_record->configuration.cuts) {
+    const Promotion& promotion = control.newest_record->get_epoch({cut.epoch.value + 1}).promotion;
+    if (!promotion.is_lossless)
+      last_kept_scns_.try_emplace(promotion.id, cut.kept.get_minimum(cut.ends.size()));
   }
 }
 

@@ -23,8 +23,9 @@ class EpochTracker {
   [[nodiscard]] const std::vector<OpenedEpoch>& get_epochs() const { return epochs_; }
   // The number of epochs if `epoch_id` is unknown.
   [[nodiscard]] size_t find_epoch_index(uint64_t epoch_id) const;
-  // The epoch that issued the SCN of `point`.
-  [[nodiscard]] size_t find_epoch_index(const CommitPoint& point) const;
+  // The epoch that issued the SCN of `point`, or the first later one of `site` whose promotion dropped
+  // commits up to that SCN.
+  [[nodiscard]] size_t find_epoch_index(const std::string& site, const CommitPoint& point) const;
   // The last epoch in which `site` wrote redo as the primary.
   [[nodiscard]] size_t get_written_epoch_index(const std::string& site) { return written_indexes_[site]; }
   // Throws Violation if two epochs issued the same SCN, or if an epoch started below an earlier one that no
@@ -38,6 +39,9 @@ class EpochTracker {
   std::vector<OpenedEpoch> epochs_;
   std::map<std::string, size_t> primary_indexes_;  // Of each site that has followed no other site since.
   std::map<std::string, size_t> written_indexes_;
+  std::map<std::pair<std::string, Epoch>, uint64_t> adopted_epoch_ids_;
+  std::map<uint64_t, Scn>
+      last_kept_scns_;  // By the identifier of an epoch whose promotion accepted data loss.
 };
 
 }  // namespace redoguard

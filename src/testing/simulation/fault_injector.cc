@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRecoveryTimeout = 40s;
 // The operator waits this long before forcing a promotion.
 constexpr Duration kForcedRecoveryDelay = 10s;
+// The operator stops the load after this many seeds have failed because of it.
+constexpr uint64_t kMaxOverloadFailureCount = 3;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"restart-without-one-site", &Self::restart_without_one_site, 1},
       {"form-outdated-majority", &Self::form_outdated_majority, 2},
       {"restore-old-disks", &Self::restore_old_disks, 3},
+      {"lose-unflushed-redo", &Self::lose_unflushed_redo, 4},
       {"restart-standby-during-takeover", &Self::restart_standby_during_takeover, 2},
       {"check-progress-during-fault", &Self::check_progress_during_fault, 3},
       {"check-reported-readiness", &Self::check_reported_readiness, 2},
@@ -157,11 +160,14 @@ void FaultInjector::end_all_faults() {
   if (expiry_time_ > scheduler_.get_time()) scheduler_.run_for(expiry_time_ - scheduler_.get_time());
 }
 
-void FaultInjector::wait_for_complete_cluster() {
+void FaultInjector::wait_for_complete_cluster(bool allows_pending_return) {
   const Duration start_time = scheduler_.get_time();
-  while (!operator_.is_complete_since(start_time)) {
+  const uint64_t failure_count_limit = operator_.get_overload_failure_count() + kMaxOverloadFailureCount;
+  Duration timeout = kRecoveryTimeout;
+  while (allows_pending_return ? !operator_.are_all_sites_following_since(start_time)
+                               : !operator_.is_complete_since(start_time)) {
     const Duration wait_time = scheduler_.get_time() - start_time;
-    if (wait_time > kRecoveryTimeout)
+    if (wait_time > timeout)
       throw Violation("no progress: waiting for all sites: {}", operator_.describe_status());
     if (wait_time > kForcedRecoveryDelay && !operator_.is_primary_open() &&
         (has_lost_disk_ || operator_.is_synchronous_standby_empty() ||
@@ -169,18 +175,21 @@ void FaultInjector::wait_for_complete_cluster() {
       operator_.start_forced_recovery();
     }
     // With a tiny retention limit, a seed cannot outrun a heavy load.
-    if (wait_time > kRecoveryTimeout / 2) workload_.stop_clients();
+    if (wait_time > kRecoveryTimeout / 2 || operator_.get_overload_failure_count() >= failure_count_limit) {
+      workload_.stop_clients();
+      timeout = std::min(timeout, wait_time + kRecoveryTimeout / 2);
+    }
     scheduler_.run_for(20ms);
   }
 }
 
-bool FaultInjector::restore_cluster() {
+bool FaultInjector::restore_cluster(bool allows_pending_return) {
   if (damaged_site_) return false;
   crash_triggers_.clear();
   scheduler_.run_for(10ms);
   end_all_faults();
   operator_.set_repair_percent(100);
-  wait_for_complete_cluster();
+  wait_for_complete_cluster(allows_pending_return);
   if (!workload_.is_running()) workload_.start_clients();
   return true;
 }
@@ -274,7 +283,7 @@ bool FaultInjector::is_writable(const std::string& site) const {
 
 bool FaultInjector::may_lose_disk() const {
   return operator_.get_configuration().protection_mode == ProtectionMode::kMaximumProtection &&
-         allows_disk_loss_ && !damaged_site_ && operator_.is_complete_since(disk_return_time_);
+         allows_disk_loss_ && !damaged_site_ && operator_.are_all_sites_following_since(disk_return_time_);
 }
 
 void FaultInjector::stop_hosts(const std::vector<Host>& hosts) {
@@ -338,8 +347,8 @@ void FaultInjector::cut_power(const std::string& site) {
 
 void FaultInjector::replace_disk(const std::string& site, bool may_be_old_copy) {
   const std::vector<SimulatedDisk::Image>& images = disk_images_[site];
-  const bool is_wiped = !may_be_old_copy || images.empty() || scheduler_.draw_percent(40);
-  restore_disk(site, is_wiped ? SimulatedDisk::Image{} : scheduler_.draw_element(images));
+  const bool is_erased = !may_be_old_copy || images.empty() || scheduler_.draw_percent(40);
+  restore_disk(site, is_erased ? SimulatedDisk::Image{} : scheduler_.draw_element(images));
 }
 
 void FaultInjector::restore_disk(const std::string& site, const SimulatedDisk::Image& image) {

@@ -19,8 +19,9 @@ class FaultInjector {
   // A short power loss on all sites, after which they have only their disks.
   void restart_all_sites();
   // Runs the simulation until all sites follow one primary. The operator forces a promotion only if a fault
-  // has left no site that is known to hold every commit.
-  void wait_for_complete_cluster();
+  // has left no site that is known to hold every commit. With `allows_pending_return`, an old primary need
+  // not be the synchronous standby again.
+  void wait_for_complete_cluster(bool allows_pending_return = false);
 
  private:
   using Fault = void (FaultInjector::*)();
@@ -39,7 +40,7 @@ class FaultInjector {
   void end_fault(uint64_t fault_id);
   void end_all_faults();
   // Ends all faults and waits for a complete cluster. Returns false instead while a disk is damaged.
-  bool restore_cluster();
+  bool restore_cluster(bool allows_pending_return = false);
   void run_load();
   void observe_message(const Host& source, const Host& destination, const Message& message);
 
@@ -109,6 +110,7 @@ class FaultInjector {
   void restart_without_one_site();
   void form_outdated_majority();
   void restore_old_disks();
+  void lose_unflushed_redo();
   void restart_standby_during_takeover();
   void begin_lossless_epoch();
   void miss_epochs(const std::string& site);
@@ -149,7 +151,9 @@ class FaultInjector {
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
   bool has_lost_disk_ = false;
   std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.
-  Duration disk_return_time_{};              // When the site that last lost its disk runs again.
+  // At the start of a timed check, if the return of an old primary was then pending.
+  std::optional<ClusterConfiguration> configuration_before_return_;
+  Duration disk_return_time_{};  // When the site that last lost its disk runs again.
   // The message type and the number of its deliveries after which a process crashes.
   std::map<uint16_t, uint64_t> crash_triggers_;
   // By site, the sender of the last handoff segment that has changes.

@@ -1,17 +1,18 @@
 #include "testing/simulation/frame_checker.h"
 
 #include "common/protocol/storage_messages.h"
+#include "common/redo/record_compression.h"
 
 namespace redoguard {
 namespace {
 
-void check_frame(const Host& writer, Frame frame, const FrameHeader& previous) {
+void check_frame(const Host& writer, const Frame& frame, ByteSpan records, const FrameHeader& previous) {
   if (frame.header.values_size > 0 && frame.header.previous_checksum == previous.checksum &&
       frame.header.last_scn == previous.last_scn) {
     throw Violation("values without a new SCN: host={} scn={}", writer.get_name(), previous.last_scn);
   }
-  while (!frame.records.empty()) {
-    const RecordHeader record = take_record(frame.records).header;
+  while (!records.empty()) {
+    const RecordHeader record = take_record(records).header;
     if (record.dependencies.get_maximum() <= record.scn) continue;
     throw Violation("record below its dependency: host={} scn={} dependency_scn={}", writer.get_name(),
                     record.scn, record.dependencies.get_maximum());
@@ -26,7 +27,7 @@ void check_appended_frames(Network& network) {
     if (message.type != AppendFrames::kType) return;
     for (ByteSpan frames = message.payload.get_span(); !frames.empty();) {
       const Frame frame = take_frame(frames);
-      check_frame(source, frame,
+      check_frame(source, frame, extract_records(frame, message.payload).value().get_span(),
                   std::exchange(last_headers[{source.site, frame.header.stream}], frame.header));
     }
   });

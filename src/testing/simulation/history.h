@@ -29,7 +29,7 @@ struct CompletedRead {
   Duration start_time{};
   Duration end_time{};
   CommitPoint snapshot;
-  size_t epoch_index = 0;  // Of the epoch that issued the SCN of `snapshot`.
+  size_t epoch_index = 0;  // See EpochTracker::find_epoch_index.
   Query query;
   QueryResult result;
 };

@@ -55,6 +55,7 @@ int run_simulator(int argument_count, char** arguments) {
       "--trace",
       [&](int64_t count) { options.trace_level = static_cast<TraceLevel>(std::clamp<int64_t>(count, 0, 3)); },
       "Print faults and logs; twice, also client operations; three times, also messages");
+  app.add_flag("--indexes", options.has_index_workload, "Also write an indexed table and rebuild its index");
   app.add_flag("--branches", prints_branches, "Print how often each fault and logged branch occurred");
   app.add_flag("--no-fork", is_forkless, "Run one seed in this process, for a debugger or profiler");
   CLI11_PARSE(app, argument_count, arguments);

@@ -97,6 +97,27 @@ INSTANTIATE_TEST_SUITE_P(PartialFailure, StalledLoopTest,
                                          std::pair("b", "receiver"), std::pair("b", "apply"),
                                          std::pair("b", "apply-1")));
 
+TEST(PartialFailureTest, StallsThatFollowTheApplierRoleStopCausingEvictions) {
+  check_scenario(
+      [](Scenario& scenario) {
+        // Returns whether the role has moved.
+        const auto stall_applier = [&](Duration duration) {
+          const Host applier = MembershipObserver(scenario, "b").get_initial_applier();
+          stall_loop(scenario, applier, "apply-1", duration);
+          scenario.run_for(duration);
+          return MembershipObserver(scenario, "b").get_initial_applier() != applier;
+        };
+        scenario.workload.stop_clients();
+        for (int index = 0; index < failure_timing::kMaxApplierEvictionCount + 2; ++index)
+          EXPECT_EQ(stall_applier(1500ms), index < failure_timing::kMaxApplierEvictionCount)
+              << "index=" << index;
+        EXPECT_TRUE(stall_applier(failure_timing::kRepeatedStallTimeout + 1500ms));
+        scenario.run_for(failure_timing::kApplierStallWindow);
+        EXPECT_TRUE(stall_applier(1500ms));
+      },
+      {.adjust_settings = use_three_instances});
+}
+
 TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
   check_scenario(
       [](Scenario& scenario) {
@@ -220,6 +241,27 @@ TEST(PartialFailureTest, MaximumAvailabilityFailsOverFromAHangingDisk) {
   });
 }
 
+// Site b needs frames that the shipper must read through the stalled loop.
+TEST(PartialFailureTest, MaximumAvailabilityFailsOverFromStorageThatAnswersNoRead) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.run_for(scenario.environment.get_scheduler().draw_duration(2s, 3s));
+        scenario.set_shipping_cut(true, {"b"});
+        scenario.run_load(20ms);
+        stall_loop(scenario, {"a"}, "storage-pages", kFaultDuration);
+        scenario.environment.get_network().reset_connections({"a", {1}}, {"b"});
+        scenario.set_shipping_cut(false, {"b"});
+        scenario.run_until_primary("b", failure_timing::kMaxTakeoverTime);
+        scenario.run_for(kFaultDuration);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        use_one_instance(settings);
+        settings.instance.shipping.recent_frames_size = 0;
+      }});
+}
+
 TEST(PartialFailureTest, MaximumAvailabilityTakesOverInTimeWithoutAThirdSite) {
   check_scenario(
       [](Scenario& scenario) {
@@ -236,6 +278,52 @@ TEST(PartialFailureTest, MaximumAvailabilityTakesOverInTimeWithoutAThirdSite) {
       {.adjust_settings = use_three_instances});
 }
 
+// The margin covers clocks that slew in opposite directions.
+TEST(PartialFailureTest, NewPrimaryIsWritableOnlyAfterTheClockMarginOfTheOldLeases) {
+  check_scenario([](Scenario& scenario) {
+    using failure_timing::kWriteLeaseDuration;
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(2s);
+    const auto has_writable_instance = [&](const std::string& site) {
+      return std::ranges::any_of(scenario.cluster.list_instances(site), [&](const Host& host) {
+        return scenario.workload.get_access_mode(host) == AccessMode::kReadWrite;
+      });
+    };
+    Scheduler& scheduler = scenario.environment.get_scheduler();
+    set_isolation(scenario, "a", true);
+    EXPECT_TRUE(scheduler.run_until([&] { return !has_writable_instance("a"); }, 2 * kWriteLeaseDuration));
+    const auto is_promoted = [&] { return has_writable_instance("b"); };
+    EXPECT_FALSE(scheduler.run_until(
+        is_promoted, failure_timing::add_clock_margin(kWriteLeaseDuration) - kWriteLeaseDuration));
+    EXPECT_TRUE(scheduler.run_until(is_promoted, 500ms));
+    set_isolation(scenario, "a", false);
+  });
+}
+
+TEST(PartialFailureTest, StallOfThePrimaryCausesNoFailoverWithinTheClockMargin) {
+  for (const Duration standby_stall_time : {0ms, 400ms}) {
+    check_scenario([standby_stall_time](Scenario& scenario) {
+      scenario.cluster.get_store().disable_anomalies();
+      for (const Host& host : scenario.cluster.list_instances())
+        scenario.cluster.get_node(host).process->set_clock_rate(1);
+      scenario.run_for(2s);
+      const auto change_sites = [&](const std::vector<std::string>& sites, auto change_host) {
+        for (const std::string& site : sites) {
+          for (const Host& host : scenario.cluster.list_processes(site))
+            (scenario.cluster.*change_host)(host);
+        }
+      };
+      change_sites({"a", "b", "c"}, &SimulatedCluster::pause_host);
+      scenario.run_for(standby_stall_time);
+      change_sites({"b", "c"}, &SimulatedCluster::resume_host);
+      scenario.run_for(1s - standby_stall_time);
+      change_sites({"a"}, &SimulatedCluster::resume_host);
+      EXPECT_FALSE(
+          scenario.environment.get_scheduler().run_until([&] { return is_writable(scenario, "b"); }, 2s));
+    });
+  }
+}
+
 // The status took the exhausted credit for a short pause, although no further credit could come.
 TEST(PartialFailureTest, StatusReportsTheFirstCommitThatWaitsForStalledApply) {
   check_scenario(
@@ -249,6 +337,27 @@ TEST(PartialFailureTest, StatusReportsTheFirstCommitThatWaitsForStalledApply) {
         while (commit_count < 20 && scenario.workload.wait_for_commit(200ms)) ++commit_count;
         scenario.cluster_operator.wait_for_status();
         scenario.expect_primary("a", false);
+      },
+      {.adjust_settings = use_one_instance});
+}
+
+// The primary counted the stall from the start of its epoch, and reported pacing for 1.5 s.
+TEST(PartialFailureTest, StatusPromisesNoCommitsAfterAFailoverToAStalledStandby) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.run_for(1s);
+        stall_loop(scenario, {"c", {1}}, "apply-1", 2 * kFaultDuration);
+        scenario.run_for(1s);
+        scenario.stop_site("a");
+        scenario.run_until_primary("b");
+        scenario.workload.start_burst(200ms);
+        const auto is_commit_promised = [&] {
+          const ClusterStatus& status = scenario.cluster_operator.get_status();
+          return status.accepts_commits == true && status.state.record->configuration.primary_site == "b";
+        };
+        EXPECT_FALSE(scenario.environment.get_scheduler().run_until(is_commit_promised, 3s));
+        scenario.start_site("a");
       },
       {.adjust_settings = use_one_instance});
 }

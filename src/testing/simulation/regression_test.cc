@@ -23,7 +23,18 @@ TEST(RegressionTest, StatusReportsCommitsThatWaitForAStalledApplier) {
         scenario.run_load(10s);
         scenario.expect_primary("a", false);
         scenario.cluster.get_disk("b").set_hanging(false);
-        scenario.run_for(3s);
+        // The queued commits may then overload the tiny caches again, which the status must report too.
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        const auto is_new_commit = [start_time = scheduler.get_time()](const CommitAttempt& attempt) {
+          return attempt.outcome == CommitOutcome::kCommitted && attempt.scn != Scn{} &&
+                 attempt.end_time > start_time;
+        };
+        const auto has_resumed = [&] {
+          return scenario.cluster_operator.get_status().accepts_commits == true &&
+                 std::ranges::any_of(scenario.history.attempts, is_new_commit);
+        };
+        scenario.workload.start_burst(20ms);
+        EXPECT_TRUE(scheduler.run_until(has_resumed, 3s));
         scenario.expect_primary("a", true);
       },
       {.adjust_settings = [](ClusterSettings& settings) {
@@ -457,6 +468,66 @@ TEST(RegressionTest, SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip) {
       }});
 }
 
+void use_small_retention(ClusterSettings& settings) {
+  // The parts of a transaction that rolls back would hold back all recycling.
+  settings.instance.writer.max_undivided_size = UINT32_MAX;
+  settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+  settings.storage.segment_size = settings.storage.max_retained_redo_size = 64 * kKibibyte;
+  settings.instance.applier.checkpoint_interval = settings.instance.applier.idle_checkpoint_interval = 200ms;
+  settings.instance.shipping.window_size = 4 * kMebibyte;
+}
+
+// The redo in transit to site c exceeds the retention limit of site b.
+TEST(RegressionTest, RetentionLimitLeavesAStandbyThatKeepsUpWithoutAGap) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.run_for(1s);
+        scenario.cluster_operator.set_repair_percent(0);
+        scenario.set_shipping_cut(true, {"c"});
+        scenario.run_load(700ms);
+        scenario.stop_site("a");
+        scenario.run_for(4s);
+        scenario.expect_primary("b", true);
+        scenario.set_shipping_cut(false, {"c"});
+        scenario.cluster_operator.set_repair_percent(100);
+        scenario.start_site("a");
+      },
+      {.adjust_settings = use_small_retention});
+}
+
+TEST(RegressionTest, SeedFailsBeforeTheEndOfItsCopyOnceItsRedoIsRecycled) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster_operator.set_repair_percent(0);
+        scenario.stop_site("c");
+        scenario.cluster.get_disk("c").restore_image({});
+        scenario.start_site("c");
+        scenario.run_load(1s);
+        scenario.cluster.get_disk("c").set_extra_latency(50ms);
+        OperatorClient client(
+            scenario.cluster_operator.get_loop(), scenario.cluster.get_settings().sites,
+            [&](EventLoop& loop) { return scenario.cluster.get_store().create_client(loop); },
+            {.copy_batch_page_count = 1, .copy_progress_page_count = 1});
+        uint64_t remaining_size = 0;
+        std::optional<std::string> message;
+        client.seed_site(
+            "c",
+            {.on_progress = [&](uint64_t copied_size,
+                                uint64_t total_size) { remaining_size = total_size - copied_size; }},
+            [&](const Result<std::string>& result) { message = result ? *result : result.error().message; });
+        scenario.run_load(2s);
+        ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return message.has_value(); }, 3s));
+        EXPECT_NE(message.value_or("").find("the primary recycled redo"), std::string::npos);
+        EXPECT_GT(remaining_size, 0);
+        scenario.cluster.get_disk("c").set_extra_latency({});
+        scenario.workload.stop_clients();
+        scenario.cluster_operator.set_repair_percent(100);
+      },
+      {.adjust_settings = use_small_retention});
+}
+
 // The last frames of site a carry times an hour ahead, so site c seems to lag behind it for that long.
 TEST(RegressionTest, SeedEndsWhenItsSourceIsDeposed) {
   check_scenario([](Scenario& scenario) {
@@ -477,6 +548,51 @@ TEST(RegressionTest, SeedEndsWhenItsSourceIsDeposed) {
     scenario.set_shipping_cut(false);
     for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.start_host(host);
   });
+}
+
+// Returns the number of changed blocks.
+size_t invalidate_stored_pages(SimulatedDisk& disk) {
+  size_t block_count = 0;
+  for (const auto& [name, file] : disk.copy_image()) {
+    if (!name.starts_with("data-")) continue;
+    for (const uint64_t offset : file.list_nonzero_blocks()) {
+      disk.flip_bit(name, offset + kDiskBlockSize - 1);
+      ++block_count;
+    }
+  }
+  return block_count;
+}
+
+// The primary rewrites the page only after the standby has protected its last change, and the seed of that
+// standby failed on the page.
+TEST(RegressionTest, TornPrimaryPageDoesNotBlockTheSeedOfTheSynchronousStandby) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        scenario.run_for(2500ms);
+        scenario.set_shipping_cut(true);
+        scenario.workload.start_clients();
+        scenario.run_load(50ms);
+        scenario.workload.stop_clients();
+        scenario.stop_site("a");
+        ASSERT_GT(invalidate_stored_pages(scenario.cluster.get_disk("a")), 0);
+        scenario.start_site("a");
+        scenario.run_until_primary("a");
+        scenario.stop_site("b");
+        scenario.cluster.get_disk("b").restore_image({});
+        scenario.start_site("b");
+        scenario.set_shipping_cut(false);
+        EXPECT_TRUE(scenario.workload.wait_for_commit(10s));
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.agent.is_automatic_failover_enabled = false;
+        // The checkpoint stays before the formats, and only formatted pages are written, within 2 s.
+        ApplierSettings& applier = settings.instance.applier;
+        applier.checkpoint_interval = applier.idle_checkpoint_interval = 128s;
+        applier.checkpoint_redo_size = 512 * kMebibyte;
+        applier.cache_size = applier.handoff_log_size = 8 * kMebibyte;
+        applier.min_bulk_format_size = 2 * kKibibyte;
+      }});
 }
 
 // Its renewals kept arriving, so it remained a member and kept its roles.

@@ -17,6 +17,7 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
   applier.worker_count = scheduler.draw_element({1, 2, 3});
   applier.cache_size = scheduler.draw_element({96, 256, 4096}) * kPageSize;
   applier.version_history_size = scheduler.draw_element({64, 1024, 8192}) * kKibibyte;
+  applier.long_snapshot_age = 200ms;
   applier.frame_queue_size = scheduler.draw_element({128, 4096}) * kKibibyte;
   applier.redo_read_size = scheduler.draw_element({16, 256}) * kKibibyte;
   applier.batch_size = scheduler.draw_element({2, 64}) * kKibibyte;
@@ -87,6 +88,8 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   // A payment does about 40 units of work. With the lower limits, many or all programs run in slices.
   writer.max_unsliced_work_count = scheduler.draw_element({0, 40, 100, 200, 2048});
   writer.slice_work_count = scheduler.draw_element({1, 32, 256});
+  writer.max_undivided_size = scheduler.draw_element({0, 8191, 1 << 21});
+  writer.record_part_size = scheduler.draw_element({1 << 13, 1 << 18});
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);
@@ -100,6 +103,7 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   settings.instance.snapshot.idle_timeout = scheduler.draw_element({300ms, 10000ms});
   draw_collector_settings(scheduler, settings.collector);
   settings.set_reference_horizon(scheduler.draw_element({128, 1024, 16384}), 1s);
+  settings.instance.agent.standby_stability_duration = scheduler.draw_element({200ms, 500ms, 2000ms});
   settings.has_production_timing = has_production_timing;
   if (!has_production_timing) draw_slow_timing(scheduler, settings.instance);
   return settings;
@@ -157,6 +161,8 @@ void SimulatedCluster::stop_host(const Host& host) {
   node.collector.reset();
   node.is_collecting = false;
   node.instance.reset();
+  node.rejoiner.reset();
+  node.process_server.reset();
   node.ingest.reset();
   node.storage.reset();
 }
@@ -213,7 +219,7 @@ void SimulatedCluster::create_process(Node& node) {
     node.storage = std::make_unique<StorageService>(process, get_disk(node.host.site), storage);
     node.ingest =
         std::make_unique<RedoIngest>(node.storage->get_loop(), node.host.site, settings_.instance.shipping);
-    return;
+    return create_rejoiner(node);
   }
   node.session_loop = &process.create_loop("session");
   node.executor = create_sql_executor();
@@ -229,6 +235,25 @@ void SimulatedCluster::create_process(Node& node) {
         node.is_collecting = !are_collectors_stopped_;
         return node.is_collecting ? node.instance->get_view() : std::nullopt;
       });
+}
+
+// The history does not record these exports, so its check fails if one replaces the export of an acknowledged
+// commit.
+void SimulatedCluster::create_rejoiner(Node& node) {
+  const auto export_transactions = [this, &node](const ExportRequest& request) -> Result<ExportReport> {
+    if (is_export_failing_ ||
+        (sites_with_disk_errors_.contains(node.host.site) && environment_.get_scheduler().draw_percent(25))) {
+      return make_error(ErrorCode::kIoError, "injected export failure");
+    }
+    spdlog::info("automatic export: site={} epoch={}", node.host.site, request.new_epoch);
+    if (request.is_limit_adopted) exported_cuts_[node.host.site] = request.limit.value();
+    return ExportReport{"exported", fmt::format("epoch-{}", request.new_epoch)};
+  };
+  node.process_server = std::make_unique<RpcServer>(node.storage->get_loop(), Service::kProcess);
+  node.rejoiner = std::make_unique<AutomaticRejoiner>(
+      *node.process, settings_.sites, node.host.site,
+      [this](EventLoop& loop) { return store_.create_client(loop); }, export_transactions,
+      *node.process_server);
 }
 
 bool SimulatedCluster::has_published(const Host& host, Scn scn) {

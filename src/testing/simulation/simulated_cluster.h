@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/instance/instance.h"
+#include "cluster/operator/automatic_rejoiner.h"
 #include "cluster/shipping/redo_ingest.h"
 #include "cluster/storage/storage_service.h"
 #include "query/collector/value_collector.h"
@@ -42,6 +43,8 @@ class SimulatedCluster {
     bool is_collecting = false;
     std::unique_ptr<StorageService> storage;
     std::unique_ptr<RedoIngest> ingest;
+    std::unique_ptr<RpcServer> process_server;
+    std::unique_ptr<AutomaticRejoiner> rejoiner;
     int stop_count = 0;
     int pause_count = 0;
   };
@@ -75,10 +78,14 @@ class SimulatedCluster {
   bool has_published(const Host& host, Scn scn);
   // From now on the site's storage process may terminate itself. Any other termination is a Violation.
   void allow_storage_termination(const std::string& site) { sites_with_disk_errors_.insert(site); }
+  void set_export_failure(bool is_failing) { is_export_failing_ = is_failing; }
+  // By site, the last cut of its own forced promotion whose void transactions it has exported.
+  [[nodiscard]] const std::map<std::string, EpochCut>& get_exported_cuts() const { return exported_cuts_; }
 
  private:
   void set_link_delays();
   void create_process(Node& node);
+  void create_rejoiner(Node& node);
   void restart_host(const Host& host);
   void restart_after_termination(const Host& host, const std::string& reason);
 
@@ -89,7 +96,9 @@ class SimulatedCluster {
   std::map<Host, Node> nodes_;
   EpochTracker epoch_tracker_;
   std::set<std::string> sites_with_disk_errors_;
+  std::map<std::string, EpochCut> exported_cuts_;
   bool are_collectors_stopped_ = false;
+  bool is_export_failing_ = false;
 };
 
 }  // namespace redoguard

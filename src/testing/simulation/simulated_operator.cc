@@ -123,6 +123,10 @@ bool SimulatedOperator::is_synchronous_standby_empty() const {
 }
 
 bool SimulatedOperator::is_complete_since(Duration time) const {
+  return are_all_sites_following_since(time) && !is_standby_return_pending(record_);
+}
+
+bool SimulatedOperator::are_all_sites_following_since(Duration time) const {
   const ClusterConfiguration& configuration = record_.configuration;
   if (!commands_.empty() || record_.is_detached || status_time_ <= std::max(time, command_end_time_) ||
       status_.accepts_commits != true ||
@@ -204,6 +208,8 @@ void SimulatedOperator::start_command(const std::string& name, const std::string
                  result ? *result : result.error().message);
     if (!result && result.error().message.find("--discard-data") != std::string::npos)
       sites_to_discard_.insert(site);
+    if (!result && result.error().message.find("under less load") != std::string::npos)
+      ++overload_failure_count_;
     command_end_time_ = scheduler_.get_time();
   });
 }
@@ -241,7 +247,7 @@ void SimulatedOperator::record_lags() {
                                       status_time_,
                                       scheduler_.get_time(),
                                       point,
-                                      cluster_.get_epoch_tracker().find_epoch_index(point)});
+                                      cluster_.get_epoch_tracker().find_epoch_index(report.name, point)});
   }
 }
 
@@ -257,21 +263,24 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
   const auto export_transactions = [this, site = report.name,
                                     last_scn = status->get_durable_vector().get_maximum()](
-                                       const std::optional<EpochCut>& limit, Epoch) {
+                                       const ExportRequest& request) {
+    const std::optional<EpochCut>& limit = request.limit;
     history_.removed_tails.push_back(
         {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}, last_scn});
     spdlog::info("operator exports transactions: site={} last_kept_scn={}", site,
                  history_.removed_tails.back().last_kept_scn);
-    return Result<std::string>("exported");
+    return Result<ExportReport>(ExportReport{"exported"});
   };
-  if (!discards_data && is_advised("`redoguard rejoin")) {
+  // An operator need not wait for the automatic rejoin.
+  const bool races_with_site = report.role == "deposed" && scheduler_.draw_percent(25);
+  if (!discards_data && (races_with_site || is_advised("`redoguard rejoin"))) {
     start_command("rejoin", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
       client.rejoin_site(report.name,
                          {.export_transactions = export_transactions,
                           .on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
                          std::move(callback));
     });
-  } else if (discards_data || is_advised("`redoguard seed")) {
+  } else if (report.name != unseeded_site_ && (discards_data || is_advised("`redoguard seed"))) {
     start_command("seed", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
       client.seed_site(report.name, {discards_data, export_transactions}, std::move(callback));
     });

@@ -32,6 +32,8 @@ class SimulatedOperator {
   // A site may apply redo that is not protected, so check_rewinds does not apply.
   void expect_rewind() { is_rewind_expected_ = true; }
   void set_repair_percent(uint64_t percent) { repair_percent_ = percent; }
+  // No seed of `site` starts, until the next call.
+  void set_unseeded_site(std::optional<std::string> site) { unseeded_site_ = std::move(site); }
 
   // These run the simulation: until no command runs, and until a status has been collected after the call.
   void wait_for_commands();
@@ -41,12 +43,16 @@ class SimulatedOperator {
   [[nodiscard]] const ClusterStatus& get_status() const { return status_; }
   // The newest that was seen. Requires a status with a record.
   [[nodiscard]] const ClusterConfiguration& get_configuration() const { return record_.configuration; }
-  [[nodiscard]] bool is_record_detached() const { return record_.is_detached; }
   // Whether a site other than `site` could be promoted.
   [[nodiscard]] bool has_copy_outside(const std::string& site) const;
+  // The number of commands that failed with the advice to repeat them under less load.
+  [[nodiscard]] uint64_t get_overload_failure_count() const { return overload_failure_count_; }
   [[nodiscard]] bool is_primary_open() const;
   [[nodiscard]] bool is_synchronous_standby_empty() const;
-  // A status from after `time` and the last command shows all sites following one primary with all instances.
+  // A status from after `time` and the last command shows all sites following one primary with all instances,
+  // and no change of the standby to come.
+  [[nodiscard]] bool are_all_sites_following_since(Duration time) const;
+  // Also, no automatic change of the synchronous standby is pending.
   [[nodiscard]] bool is_complete_since(Duration time) const;
   // One of the `redoguard failover` commands that the status advises.
   [[nodiscard]] std::optional<AdvisedFailover> find_advised_failover() const;
@@ -82,6 +88,8 @@ class SimulatedOperator {
   uint64_t last_command_id_ = 0;
   Duration command_end_time_{};
   uint64_t repair_percent_ = 100;  // The chance per status that a due repair starts.
+  std::optional<std::string> unseeded_site_;
+  uint64_t overload_failure_count_ = 0;
   bool is_rewind_expected_ = false;
   bool has_rewound_site_ = false;
   std::set<std::string> sites_accepting_loss_;

@@ -9,6 +9,7 @@
 #include "testing/simulation/fault_injector.h"
 #include "testing/simulation/frame_checker.h"
 #include "testing/simulation/history_checker.h"
+#include "testing/simulation/index_workload.h"
 #include "testing/simulation/simulation_log.h"
 #include "testing/simulation/value_checker.h"
 
@@ -19,12 +20,23 @@ constexpr Duration kProgressTimeout = 40s;
 // Per request. A long run can have more than kMaxRequestPageCount pages.
 constexpr uint64_t kDigestPageCount = 16384;
 
+bool uses_index_workload(const SimulationOptions& options) {
+  return options.has_index_workload || (!options.run_scenario && options.seed % 10 == 9);
+}
+
 ClusterSettings draw_settings(Environment& environment, const SimulationOptions& options) {
   Scheduler& scheduler = environment.get_scheduler();
   ClusterSettings settings =
       ClusterSettings::draw_settings(scheduler, !options.run_scenario && scheduler.draw_percent(10));
   if (!options.run_scenario && !settings.has_production_timing && scheduler.draw_percent(20))
     environment.set_clock_slew(failure_timing::kClockSlewDivisor);
+  settings.collector.pending_change_timeout = 500ms;
+  // With the smallest slices or cache, the scans of the index workload arrive faster than they finish.
+  if (uses_index_workload(options)) {
+    WriterSettings& writer = settings.instance.writer;
+    if (writer.slice_work_count == 1) writer.slice_work_count = 32;
+    writer.cache_size = std::max<uint64_t>(writer.cache_size, 64 * kPageSize);
+  }
   if (options.adjust_settings) options.adjust_settings(settings);
   return settings;
 }
@@ -37,7 +49,7 @@ class Simulation {
         log_(environment_, options.trace_level),
         cluster_(environment_, draw_settings(environment_, options)),
         operator_(environment_, cluster_, history_),
-        workload_(scheduler_, cluster_, history_),
+        workload_(environment_, cluster_, history_),
         faults_(environment_, cluster_, operator_, workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
@@ -55,6 +67,7 @@ class Simulation {
     create_schema();
 
     workload_.start_clients();
+    if (uses_index_workload(options)) index_workload_.start_clients();
     if (options.run_scenario) {
       options.run_scenario({environment_, cluster_, operator_, workload_, history_});
     } else {
@@ -62,11 +75,14 @@ class Simulation {
     }
     faults_.wait_for_complete_cluster();
     workload_.stop_clients();
+    index_workload_.stop_clients();
 
     if (scheduler_.draw_percent(25)) {
       faults_.restart_all_sites();
       faults_.wait_for_complete_cluster();
     }
+    if (uses_index_workload(options))
+      wait_for("the end of all index builds", [&] { return index_workload_.confirm_no_pending_change(); });
     wait_for("the collectors to stop", [&] { return cluster_.stop_collectors(); });
     // A role change that was under way may take the primary away again.
     std::optional<QueryResult> final_state;
@@ -142,14 +158,15 @@ class Simulation {
 
   // Commits on every instance of the primary, then reads those commits on every instance of every site.
   std::optional<QueryResult> read_final_state() {
-    const bool has_pending_attempts =
-        std::ranges::any_of(history_.attempts, [&](const CommitAttempt& attempt) {
-          // A running instance must answer; what a stopped one forwarded may still commit for a moment.
-          return attempt.end_time == Duration::zero() &&
-                 (cluster_.get_node(attempt.host).process == attempt.process ||
-                  scheduler_.get_time() < attempt.start_time + 1s);
-        });
-    if (has_pending_attempts) return std::nullopt;
+    const auto is_pending = [&](const CommitAttempt& attempt) {
+      // A running instance must answer; what a stopped one forwarded may still commit for a moment.
+      return attempt.end_time == Duration::zero() &&
+             (cluster_.get_node(attempt.host).process == attempt.process ||
+              scheduler_.get_time() < attempt.start_time + 1s);
+    };
+    if (std::ranges::any_of(history_.attempts, is_pending) ||
+        std::ranges::any_of(index_workload_.get_attempts(), is_pending))
+      return std::nullopt;
     for (const Host& host : cluster_.list_instances(operator_.get_configuration().primary_site)) {
       const std::optional<Scn> scn = try_program(host, workload_.draw_payment(0));
       if (!scn) return std::nullopt;
@@ -202,6 +219,7 @@ class Simulation {
     });
     check_values(site, snapshot.get_context(),
                  [&](const ReadValues& request) { return send_request({site}, request); });
+    check_indexes(site, snapshot.get_context());
     return true;
   } catch (const TreeError& error) {
     spdlog::info("the value check is repeated: {}", error.what());
@@ -289,6 +307,7 @@ class Simulation {
   SimulatedCluster cluster_;
   SimulatedOperator operator_;
   Workload workload_;
+  IndexWorkload index_workload_{scheduler_, cluster_, workload_};
   FaultInjector faults_;
   RpcPool clients_;
   Scn final_scn_;

@@ -37,6 +37,7 @@ struct SimulationOptions {
   std::vector<std::string> fault_names;  // The kinds of random faults. If empty, the seed picks them.
   // Replaces the random faults. It ends its own faults, and may throw Violation.
   std::function<void(const ScenarioContext&)> run_scenario;
+  bool has_index_workload = false;  // An IndexWorkload runs beside the payments.
 };
 
 struct BranchCount {

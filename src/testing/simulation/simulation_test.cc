@@ -25,6 +25,7 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
                            "operator seed finished",
                            "starting an automatic failover",
                            "rewinding a site",
+                           "copying redo that only the synchronous standby holds",
                            "shipping route changed",
                            "member evicted because it stopped renewing its lease",
                            "storage terminated",

@@ -7,12 +7,13 @@ namespace {
 
 class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
  public:
-  SnapshotQuery(Engine& engine, EventLoop& loop, SqlReader reader, Query query,
+  SnapshotQuery(Engine& engine, EventLoop& loop, SqlReader reader, Query query, QueryHooks hooks,
                 std::function<void(Result<CompletedRead>)> callback)
       : engine_(engine),
         loop_(loop),
         reader_(std::move(reader)),
         access_(engine.get_access()),
+        hooks_(std::move(hooks)),
         callback_(std::move(callback)) {
     read_.query = std::move(query);
     read_.is_on_primary = access_.mode == AccessMode::kReadWrite;
@@ -24,7 +25,9 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
     }
     engine_.open_snapshot(continue_with<CommitPoint>([this](const Result<CommitPoint>& snapshot) {
       read_.snapshot = *snapshot;
-      run_query();
+      registration_ = engine_.get_snapshot_source().register_snapshot(*snapshot);
+      hooks_.delay_statements(
+          std::bind_front(continue_with<void>([this](const Result<>&) { run_query(); }), Result<>()));
     }));
   }
 
@@ -56,6 +59,8 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
     return values;
   }
 
+  [[nodiscard]] bool is_session_open() const { return engine_.get_access().generation == access_.generation; }
+
   void run_query() {
     SnapshotPageAccess pages([this](std::span<const PageId> page_ids) { return find_pages(page_ids); },
                              access_.stream_count, 0, std::bind_front(&SnapshotQuery::find_values, this));
@@ -65,12 +70,14 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
     if (pages.is_incomplete()) return fetch_values();
     // Storage deletes only the pages of dropped trees, and the workload replaces no other table.
     if (result.error.starts_with("72000") &&
-        statements.at(result.statement_rows.size()).text.find("FROM scratch") != std::string::npos)
+        statements.at(result.statement_rows.size()).text.find("FROM scratch") != std::string::npos) {
+      if (is_session_open()) hooks_.check_deleted_pages(read_.snapshot.scn);
       return callback_(make_error(ErrorCode::kSnapshotTooOld, "{}", result.error));
+    }
     read_.result = parse_query_result(read_.query, result);
     engine_.confirm_read(read_.snapshot, pages.get_dependencies(),
                          continue_with<void>([this](const Result<>&) {
-                           if (engine_.get_access().generation == access_.generation) return callback_(read_);
+                           if (is_session_open()) return callback_(read_);
                            callback_(make_error(ErrorCode::kUnavailable, "the session was closed"));
                          }));
   }
@@ -102,17 +109,20 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
   EventLoop& loop_;
   SqlReader reader_;
   Engine::Access access_;
+  QueryHooks hooks_;
   std::function<void(Result<CompletedRead>)> callback_;
   CompletedRead read_;
+  std::shared_ptr<const void> registration_;
   std::map<PageId, SnapshotPagePointer> pages_;
   std::map<ValueReference, SharedBytes> values_;
 };
 
 }  // namespace
 
-void start_snapshot_query(Engine& engine, EventLoop& loop, SqlReader reader, Query query,
+void start_snapshot_query(Engine& engine, EventLoop& loop, SqlReader reader, Query query, QueryHooks hooks,
                           std::function<void(Result<CompletedRead>)> callback) {
-  std::make_shared<SnapshotQuery>(engine, loop, std::move(reader), std::move(query), std::move(callback))
+  std::make_shared<SnapshotQuery>(engine, loop, std::move(reader), std::move(query), std::move(hooks),
+                                  std::move(callback))
       ->open_snapshot();
 }
 

@@ -105,7 +105,8 @@ SqlSubmitter create_sql_submitter() {
                              .statement = parser.parse_prepared_statement(statement.text),
                              .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
                              .parameters = builder.append_parameters(
-                                 [&](Bytes& block) { append_parameters(statement, block); })});
+                                 [&](Bytes& block) { append_parameters(statement, block); }),
+                             .allows_pending_change = transaction.allows_pending_change});
     }
     send_next_request(pending);
   };
@@ -117,7 +118,9 @@ SqlResult decode_sql_output(ByteSpan output) {
   decoder.read_value(header);
   SqlResult result{.is_queued = header.status == ProgramStatus::kQueued};
   for (uint32_t index = 0; index < header.result_count; ++index) {
-    result.statement_rows.push_back(parse_data_rows(read_statement_result(decoder).messages));
+    const StatementResult statement_result = read_statement_result(decoder);
+    result.statement_rows.push_back(parse_data_rows(statement_result.messages));
+    result.last_row_count = statement_result.row_count;
   }
   if (header.status == ProgramStatus::kStatementFailed) {
     StatementFailure failure;

@@ -19,6 +19,7 @@ struct SqlTransaction {
   bool is_preview = false;        // Reserves the rows that it reads, and rolls back.
   bool has_reservations = false;  // It is or follows a preview.
   bool is_short_read = false;
+  bool allows_pending_change = false;  // See sql::ExecutionContext.
 };
 
 using SqlRow = std::vector<std::string>;  // In text format.
@@ -27,6 +28,7 @@ struct SqlResult {
   std::vector<std::vector<SqlRow>> statement_rows;  // Of each statement that succeeded.
   std::string error;                                // The SQLSTATE and the message.
   bool is_queued = false;                           // The program did not run, because of a reservation.
+  uint64_t last_row_count = 0;
 };
 
 [[nodiscard]] std::unique_ptr<ProgramExecutor> create_sql_executor();

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/mutation.h"
+#include "common/protocol/early_shipping_messages.h"
 #include "testing/simulation/fault_injector.h"
 
 namespace redoguard {
@@ -13,11 +14,14 @@ void FaultInjector::lose_city() {
   if (!restore_cluster()) return;
   std::string survivor = get_asynchronous_site();
   spdlog::info("fault lost city: survivor={}", survivor);
+  // An isolated site receives no redo, so its seed could not finish and no copy would be left to promote.
+  operator_.set_unseeded_site(survivor);
   if (scheduler_.draw_percent(60)) miss_epochs(survivor);
   if (scheduler_.draw_percent(15)) attempt_false_statement(survivor);
   if (!force_promotion(survivor, list_other_sites(survivor))) {
     throw Violation("no progress: failover with --sites-off: {}", operator_.describe_status());
   }
+  operator_.set_unseeded_site(std::nullopt);
   return_other_sites(survivor);
   for (int count = scheduler_.draw_element({0, 0, 1, 2}); count > 0; --count) {
     survivor = scheduler_.draw_element(cluster_.list_sites());
@@ -125,6 +129,31 @@ void FaultInjector::restore_old_disks() {
   for (const auto& [site, image] : images) {
     fault_duration_ = draw_fault_duration();
     restore_disk(site, image);
+  }
+}
+
+// The primary and its synchronous standby each lose frames that the other has flushed. One disk may be old
+// too.
+void FaultInjector::lose_unflushed_redo() {
+  const bool has_old_disk =
+      allows_disk_loss_ && scheduler_.draw_percent(40) && restore_cluster() &&
+      operator_.get_configuration().protection_mode == ProtectionMode::kMaximumProtection;
+  const ClusterConfiguration configuration = operator_.get_configuration();
+  const std::vector sites{configuration.primary_site, configuration.synchronous_site};
+  spdlog::info("fault unflushed redo: has_old_disk={}", has_old_disk);
+  const std::string restored_site = scheduler_.draw_element(sites);
+  const SimulatedDisk::Image image = cluster_.get_disk(restored_site).copy_image();
+  if (scheduler_.draw_percent(50)) cut_site_link(configuration.primary_site, get_asynchronous_site());
+  run_load();
+  for (const std::string& site : sites)
+    cluster_.get_disk(site).delay_requests(1 + scheduler_.draw_below(8), 400ms);
+  if (!has_old_disk && scheduler_.draw_percent(30)) request_synchronous_standby();
+  run_load();
+  if (scheduler_.draw_percent(40)) crash_triggers_[ExtendStream::kType] = 1 + scheduler_.draw_below(2);
+  for (const std::string& site : sites) {
+    fault_duration_ = draw_fault_duration();
+    cut_power(site);
+    if (has_old_disk && site == restored_site) restore_disk(site, image);
   }
 }
 

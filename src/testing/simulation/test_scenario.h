@@ -48,10 +48,11 @@ class Scenario : public ScenarioContext {
     set_one_way_cut(second_site, first_site, is_cut);
   }
 
-  // From the instances of site a to the instances and the ingests of `sites`.
-  void set_shipping_cut(bool is_cut, const std::vector<std::string>& sites = {"b", "c"}) {
+  // From the instances of `source_site` to the instances and the ingests of `sites`.
+  void set_shipping_cut(bool is_cut, const std::vector<std::string>& sites = {"b", "c"},
+                        const std::string& source_site = "a") {
     const auto change_link = is_cut ? &Network::cut_link : &Network::heal_link;
-    for (const Host& source : cluster.list_instances("a")) {
+    for (const Host& source : cluster.list_instances(source_site)) {
       for (const std::string& site : sites) {
         environment.get_network().set_service_cut(source, {site}, Service::kIngest, is_cut);
         for (const Host& destination : cluster.list_instances(site))

@@ -126,6 +126,34 @@ TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
   });
 }
 
+TEST(ValuesTest, ALongReadKeepsADroppedTableUnlessTheDiskIsNearlyFull) {
+  for (const bool is_space_low : {false, true}) {
+    check_scenario(
+        [=](Scenario& context) {
+          ValueScenario scenario(context);
+          scenario.run_for(200ms);
+          const Program fill{.kind = Program::Kind::kWriteScratch, .argument = Program::kScratchBatch};
+          scenario.commit_transaction(make_transaction(fill).statements);
+          scenario.run_for(500ms);
+          const auto has_rows = std::make_shared<std::optional<bool>>();
+          scenario.workload.submit_query(
+              {"b", {1}}, {.scans_scratch = true},
+              [has_rows](const CompletedRead* read) { *has_rows = read != nullptr; }, 3s);
+          scenario.run_for(300ms);
+          scenario.workload.submit_program({"a", {1}}, {Program::Kind::kReplaceScratch},
+                                           [](const CommitAttempt&) {});
+          scenario.wait_until("the read", [&] { return has_rows->has_value(); });
+          EXPECT_EQ(*has_rows, !is_space_low);
+        },
+        {.adjust_settings = [=](ClusterSettings& settings) {
+          shorten_life_cycle(settings);
+          // Like the default, it must outlast the registration of a snapshot.
+          settings.collector.release_delay = 300ms;
+          if (is_space_low) settings.collector.min_free_disk_size = UINT64_MAX;
+        }});
+  }
+}
+
 // With a low retention limit, the redo of the relocation made each seed fail, also without any client.
 TEST(ValuesTest, RelocationPausesDuringASeed) {
   check_value_scenario(
@@ -145,7 +173,8 @@ TEST(ValuesTest, RelocationPausesDuringASeed) {
         scenario.wait_until("a seed", [&] { return *is_copying; });
         scenario.cluster_operator.set_repair_percent(0);
         scenario.cluster_operator.interrupt_commands();
-        scenario.run_for(1s);
+        // A status request that site c lost in its crash delays the next one.
+        scenario.run_for(failure_timing::kSiteRequestTimeout + 500ms);
         const uint64_t paused_row_count = get_row_count();
         scenario.run_for(1s);
         EXPECT_EQ(get_row_count(), paused_row_count);

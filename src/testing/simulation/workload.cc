@@ -12,19 +12,23 @@ constexpr uint32_t kHotAccountCount = 3;
 
 }  // namespace
 
-Workload::Workload(Scheduler& scheduler, SimulatedCluster& cluster, History& history)
-    : scheduler_(scheduler),
+Workload::Workload(Environment& environment, SimulatedCluster& cluster, History& history)
+    : scheduler_(environment.get_scheduler()),
       cluster_(cluster),
       history_(history),
+      retention_checker_(
+          environment, history,
+          cluster.get_settings().collector.min_free_disk_size > SimulatedDisk::kDefaultCapacity),
       instances_(cluster.list_instances()),
-      clients_(scheduler.draw_element({4, 8, 12})),
+      clients_(scheduler_.draw_element({4, 8, 12})),
       account_count_(clients_.size() * kAccountsPerClient),
-      hot_account_percent_(scheduler.draw_element({0, 5, 20, 60})),
-      large_message_percent_(scheduler.draw_element({0, 0, 10, 80})),
-      scratch_percent_(scheduler.draw_element({0, 3, 20})),
-      revision_percent_(scheduler.draw_element({0, 5, 30})),
-      preview_percent_(scheduler.draw_element({0, 0, 5, 30})),
-      max_idle_time_(scheduler.draw_element({20ms, 100ms, 300ms, 300ms, 3000ms})) {
+      hot_account_percent_(scheduler_.draw_element({0, 5, 20, 60})),
+      large_message_percent_(scheduler_.draw_element({0, 0, 10, 80})),
+      scratch_percent_(scheduler_.draw_element({0, 3, 20})),
+      revision_percent_(scheduler_.draw_element({0, 5, 30})),
+      preview_percent_(scheduler_.draw_element({0, 0, 5, 30})),
+      long_read_percent_(scheduler_.draw_element({0, 0, 1, 10})),
+      max_idle_time_(scheduler_.draw_element({20ms, 100ms, 300ms, 300ms, 3000ms})) {
   for (size_t index = 0; index < clients_.size(); ++index) clients_[index].index = index;
 }
 
@@ -88,31 +92,37 @@ void Workload::submit_program(const Host& host, Program program,
   });
 }
 
-void Workload::submit_query(const Host& host, Query query,
-                            std::function<void(const CompletedRead*)> callback) {
+void Workload::submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback,
+                            Duration idle_time) {
   SimulatedCluster::Node& node = cluster_.get_node(host);
-  node.session_loop->post_task([this, &node, query = std::move(query), callback = std::move(callback)] {
-    Scn& floor = snapshot_floors_[{node.process, node.instance->get_access().generation}];
-    const auto record_result = [this, &node, &floor, callback, initial_floor = floor,
-                                start_time = scheduler_.get_time()](Result<CompletedRead> read) {
-      if (!read) {
-        spdlog::debug("read failed: {}", read.error().message);
-        return callback(nullptr);
-      }
-      spdlog::debug("read answered: epoch={} scn={}", read->snapshot.epoch, read->snapshot.scn);
-      if (read->snapshot.scn < initial_floor) {
-        throw Violation("snapshot went backwards: host={} scn={} earlier_scn={}", node.host.get_name(),
-                        read->snapshot.scn, initial_floor);
-      }
-      floor = std::max(floor, read->snapshot.scn);
-      read->host = node.host;
-      read->epoch_index = cluster_.get_epoch_tracker().find_epoch_index(read->snapshot);
-      read->start_time = start_time;
-      read->end_time = scheduler_.get_time();
-      callback(&history_.reads.emplace_back(std::move(*read)));
-    };
-    start_snapshot_query(*node.instance, *node.session_loop, node.reader, query, record_result);
-  });
+  node.session_loop->post_task(
+      [this, &node, idle_time, query = std::move(query), callback = std::move(callback)] {
+        Scn& floor = snapshot_floors_[{node.process, node.instance->get_access().generation}];
+        const auto record_result = [this, &node, &floor, callback, initial_floor = floor,
+                                    start_time = scheduler_.get_time()](Result<CompletedRead> read) {
+          if (!read) {
+            spdlog::debug("read failed: {}", read.error().message);
+            return callback(nullptr);
+          }
+          spdlog::debug("read answered: epoch={} scn={}", read->snapshot.epoch, read->snapshot.scn);
+          if (read->snapshot.scn < initial_floor) {
+            throw Violation("snapshot went backwards: host={} scn={} earlier_scn={}", node.host.get_name(),
+                            read->snapshot.scn, initial_floor);
+          }
+          floor = std::max(floor, read->snapshot.scn);
+          read->host = node.host;
+          read->epoch_index = cluster_.get_epoch_tracker().find_epoch_index(node.host.site, read->snapshot);
+          read->start_time = start_time;
+          read->end_time = scheduler_.get_time();
+          callback(&history_.reads.emplace_back(std::move(*read)));
+        };
+        const QueryHooks hooks{
+            [this, idle_time](std::function<void()> step) {
+              scheduler_.schedule_after(idle_time, std::move(step));
+            },
+            [this, &node](Scn scn) { retention_checker_.check_deleted_pages(node.host, scn); }};
+        start_snapshot_query(*node.instance, *node.session_loop, node.reader, query, hooks, record_result);
+      });
 }
 
 bool Workload::wait_for_commit(Duration timeout) {
@@ -239,8 +249,11 @@ void Workload::start_read(Client& client) {
   if (!host) return;
   if (!payments_.empty() && get_access_mode(*host) == AccessMode::kReadWrite && scheduler_.draw_percent(30))
     return submit_write(client, client.step, *host, {Program::Kind::kLookUp, draw_recent_payment()});
-  submit_query(*host, draw_query(),
-               [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); });
+  const Duration idle_time =
+      scheduler_.draw_percent(long_read_percent_) ? scheduler_.draw_duration(0s, 3s) : 0s;
+  submit_query(
+      *host, draw_query(),
+      [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); }, idle_time);
 }
 
 // Writers mostly keep to one instance, so that some of their transactions depend on no other stream.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "testing/simulation/history.h"
+#include "testing/simulation/retention_checker.h"
 #include "testing/simulation/simulated_cluster.h"
 
 namespace redoguard {
@@ -9,7 +9,7 @@ namespace redoguard {
 // instances, so a site that is cut off keeps its clients.
 class Workload {
  public:
-  Workload(Scheduler& scheduler, SimulatedCluster& cluster, History& history);
+  Workload(Environment& environment, SimulatedCluster& cluster, History& history);
 
   [[nodiscard]] uint32_t get_account_count() const { return account_count_; }
   void start_clients();
@@ -20,8 +20,10 @@ class Workload {
 
   // `callback` runs when the answer has been recorded, and never if the process ends first.
   void submit_program(const Host& host, Program program, std::function<void(const CommitAttempt&)> callback);
-  // `callback` gets nullptr after an error. `host` is running.
-  void submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback);
+  // `callback` gets nullptr after an error. `host` is running. The snapshot stays open for `idle_time` before
+  // the first statement.
+  void submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback,
+                    Duration idle_time = {});
   // Runs the simulation, and repeats payments between two accounts on every writable instance. Returns
   // whether one was acknowledged within `timeout`.
   bool wait_for_commit(Duration timeout);
@@ -53,6 +55,7 @@ class Workload {
   Scheduler& scheduler_;
   SimulatedCluster& cluster_;
   History& history_;
+  RetentionChecker retention_checker_;
   std::vector<Host> instances_;
   std::deque<Client> clients_;
   uint32_t account_count_;
@@ -61,6 +64,7 @@ class Workload {
   uint64_t scratch_percent_;
   uint64_t revision_percent_;
   uint64_t preview_percent_;
+  uint64_t long_read_percent_;
   Duration max_idle_time_;  // Between two operations of a client, outside bursts.
   bool is_running_ = false;
   Duration burst_end_time_{};

@@ -18,9 +18,12 @@ Bytes MemoryPages::run_transaction(StreamIndex stream, const std::function<void(
     replaced_hints_.clear();
     annotation_.clear();
     deferred_actions_.clear();
+    get_tree_state().reset();
     ++execution_count_;
     program();
-    for (const Action& action : std::exchange(deferred_actions_, {})) action(context_);
+    while (!deferred_actions_.empty()) {
+      for (const Action& action : std::exchange(deferred_actions_, {})) action(context_);
+    }
     acquired_pages_.insert(missing_pages_.begin(), missing_pages_.end());
     acquired_values_.insert(missing_values_.begin(), missing_values_.end());
   } while (is_incomplete());

@@ -1,0 +1,113 @@
+#include "cluster/control/standby_return_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/control/standby_selection.h"
+#include "common/protocol/probe_messages.h"
+#include "common/protocol/status_messages.h"
+
+namespace redoguard {
+namespace {
+
+// Commits wait for about the transport lag when the standby changes, and are paced by the apply backlog.
+constexpr Duration kMaxTransportLag = 100ms;
+constexpr Duration kMaxApplyBacklogTime = 200ms;
+constexpr Duration kMaxSampleAge = 500ms;
+constexpr Duration kBarrierTimeout = 1s;
+// The required stable period doubles after each return in which the site did not pass its barrier.
+constexpr int kMaxDoublingCount = 7;
+
+static_assert(kBarrierTimeout < failure_timing::kOutageTimeout);
+
+// A distant site that keeps up can exceed kMaxTransportLag, and would then never count as stable.
+Duration get_max_transport_lag(Duration round_trip) {
+  return std::clamp(5 * round_trip, kMaxTransportLag, 2 * kMaxTransportLag);
+}
+
+}  // namespace
+
+void StandbyReturnMonitor::observe_step(const RoleInputs& inputs) {
+  const ClusterRecord& record = inputs.record;
+  if (std::exchange(epoch_id_, record.get_epoch_id()) != record.get_epoch_id()) {
+    return_count_ = 0;
+    barrier_deadline_ = {};
+    is_return_pending_ = false;
+  }
+  const bool was_return_pending = std::exchange(is_return_pending_, is_standby_return_pending(record));
+  if (is_return_pending_) {
+    if (!std::exchange(is_sampling_, true)) tasks_.start_task(sample_standby(inputs));
+  } else if (was_return_pending && record.configuration.synchronous_site == record.preferred_standby) {
+    spdlog::info("the old primary is the synchronous standby: site={}", record.preferred_standby);
+    barrier_deadline_ = context_.loop.get_time() + kBarrierTimeout;
+    ++return_count_;
+  }
+}
+
+std::optional<ClusterRecord> StandbyReturnMonitor::plan_return(const RoleInputs& inputs) const {
+  const Duration required_duration =
+      context_.settings.standby_stability_duration * (1 << std::min(return_count_, kMaxDoublingCount));
+  if (!has_recent_sample() || period_->protection_term != inputs.record.configuration.protection_term ||
+      period_->end_time - period_->start_time < required_duration) {
+    return std::nullopt;
+  }
+  return plan_standby_return(inputs.record, inputs.statuses);
+}
+
+bool StandbyReturnMonitor::has_recent_sample() const {
+  return period_ && context_.loop.get_time() - period_->end_time <= kMaxSampleAge;
+}
+
+Task<> StandbyReturnMonitor::sample_standby(RoleInputs inputs) {
+  std::optional<SiteView> view = co_await fetch_view_if_current(inputs);
+  const bool is_healthy = co_await is_primary_healthy();
+  is_sampling_ = false;
+  const TimePoint now = context_.loop.get_time();
+  const uint64_t protection_term = inputs.record.configuration.protection_term;
+  if (!view || !is_healthy) {
+    period_.reset();
+  } else if (has_recent_sample() && period_->protection_term == protection_term &&
+             period_->view.storage_start_id == view->storage_start_id &&
+             period_->view.membership_id == view->membership_id) {
+    period_->end_time = now;
+  } else {
+    period_ = StablePeriod{protection_term, std::move(*view), now, now};
+  }
+}
+
+Task<bool> StandbyReturnMonitor::is_primary_healthy() {
+  const InstanceIdentity& identity = context_.identity;
+  const auto probe = context_.clients.send_storage_request(identity.site, ProbeDataFiles{}, kMaxSampleAge);
+  const Result<WriterStatus> writer = co_await context_.clients.send_request(
+      identity.site, identity.instance, Service::kLog, GetWriterStatus{}, kMaxSampleAge);
+  const Result<EmptyResponse> page_read = co_await probe;
+  if (!page_read || !writer) co_return false;
+  co_return writer->is_open && writer->oldest_append_age <= kMaxTransportLag;
+}
+
+Task<std::optional<SiteView>> StandbyReturnMonitor::fetch_view_if_current(RoleInputs& inputs) {
+  const std::string& site = inputs.record.preferred_standby;
+  const SiteStatus* last_status = find_site_status(inputs.statuses, site);
+  const Duration round_trip = last_status ? last_status->round_trip : Duration{};
+  co_await timer_.wait_for(get_max_transport_lag(round_trip));
+  if (last_status == nullptr) co_return std::nullopt;
+  Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, kMaxSampleAge);
+  if (!status || !status->is_in_epoch_of(inputs.record)) co_return std::nullopt;
+  inputs.statuses[site] = *status;
+  const SiteView& view = status->storage.view;
+  if (!check_standby_candidate(inputs.record, site, inputs.statuses) ||
+      view.verification.protection_term != inputs.record.configuration.protection_term ||
+      !inputs.get_own_status().get_durable_vector().is_covered_by(status->get_durable_vector())) {
+    co_return std::nullopt;
+  }
+  const Result<ApplierStatus> applier = co_await context_.clients.send_request(
+      site, view.applier.instance, Service::kApplier, GetApplierStatus{}, kMaxSampleAge);
+  if (!applier || !applier->failure.empty() || applier->progress.published_scn == Scn{} ||
+      applier->progress.credit.is_backlog_full() || applier->backlog_time > kMaxApplyBacklogTime) {
+    co_return std::nullopt;
+  }
+  co_return view;
+}
+
+}  // namespace redoguard

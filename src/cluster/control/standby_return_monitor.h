@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/control/role_context.h"
+
+namespace redoguard {
+
+// On the primary's coordinator: decides when ClusterRecord::preferred_standby becomes the synchronous
+// standby.
+class StandbyReturnMonitor {
+ public:
+  explicit StandbyReturnMonitor(RoleContext& context) : context_(context), timer_(context.loop) {}
+
+  // Must be called at every step, before the other methods. No step waits for the preferred standby.
+  void observe_step(const RoleInputs& inputs);
+  // Returns the changed record for as long as the preferred standby is stable.
+  [[nodiscard]] std::optional<ClusterRecord> plan_return(const RoleInputs& inputs) const;
+  // The preferred standby has just become synchronous, and may need more time to pass its barrier.
+  [[nodiscard]] bool is_barrier_expected() const { return context_.loop.get_time() < barrier_deadline_; }
+
+ private:
+  // Consecutive samples in which the site was current, with the same storage process and the same members.
+  struct StablePeriod {
+    uint64_t protection_term = 0;
+    SiteView view;
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
+  Task<> sample_standby(RoleInputs inputs);
+  // Returns nothing unless the preferred standby stores and applies redo with little lag.
+  Task<std::optional<SiteView>> fetch_view_if_current(RoleInputs& inputs);
+  // No site can take over between the change and the barrier, which a failing primary would never complete.
+  Task<bool> is_primary_healthy();
+  [[nodiscard]] bool has_recent_sample() const;
+
+  RoleContext& context_;
+  uint64_t epoch_id_ = 0;
+  int return_count_ = 0;  // In that epoch.
+  std::optional<StablePeriod> period_;
+  TimePoint barrier_deadline_;
+  bool is_return_pending_ = false;
+  bool is_sampling_ = false;
+  InterruptibleTimer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard

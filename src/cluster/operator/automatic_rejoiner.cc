@@ -1,0 +1,94 @@
+#include "cluster/operator/automatic_rejoiner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/operator/rejoin_messages.h"
+#include "common/protocol/failure_timing.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRetryInterval = 2s;
+// Commits may be waiting for this site, so a third site that is silent must cost little time.
+constexpr OperatorSettings kOperatorSettings{.timeout = 2s, .status_timeout = 400ms, .poll_interval = 100ms};
+
+}  // namespace
+
+AutomaticRejoiner::AutomaticRejoiner(Runtime& runtime, std::vector<SiteTopology> sites, std::string site,
+                                     ConfigurationStoreFactory create_store,
+                                     TransactionExporter export_transactions, RpcServer& server)
+    : loop_(runtime.create_loop("rejoiner")),
+      sites_(std::move(sites)),
+      site_(std::move(site)),
+      create_store_(std::move(create_store)),
+      export_transactions_(std::move(export_transactions)),
+      clients_(loop_),
+      timer_(loop_) {
+  server.handle_request<GetRejoinStatus>([this, &server](GetRejoinStatus, auto responder) {
+    const std::lock_guard lock(failure_mutex_);
+    server.send_response(responder, RejoinStatus{failure_});
+  });
+  tasks_.start_task(run_monitor_loop());
+}
+
+Task<> AutomaticRejoiner::run_monitor_loop() {
+  while (true) {
+    co_await timer_.wait_for(kPollInterval);
+    const Result<SiteStatus> status =
+        co_await clients_.fetch_site_status(site_, failure_timing::kStorageRequestTimeout);
+    if (!status) continue;
+    const std::optional<ClusterRecord>& record = status->control.newest_record;
+    if (record && record->configuration.primary_site == site_) {
+      const Result<> result = export_void_transactions(*record, *status);
+      // The site record changes a few times after a promotion, and each change interrupts an export.
+      const bool has_failed = !result && result.error().code != ErrorCode::kUnavailable;
+      report_failure(
+          has_failed ? fmt::format("site {} cannot export the transactions that its promotion dropped: {}",
+                                   site_, result.error().message)
+                     : "");
+      if (!result) co_await timer_.wait_for(kRetryInterval);
+      continue;
+    }
+    Result<std::string> outcome;
+    if (record && is_automatic_export_due(*record, site_, *status)) outcome = co_await rejoin_site();
+    if (outcome) {
+      report_failure({});
+    } else if (outcome.error().code == ErrorCode::kTimeout) {
+      report_failure(fmt::format("site {} cannot rejoin yet: {}", site_, outcome.error().message));
+    } else {
+      report_failure(
+          fmt::format("site {0} drops nothing until its export or `redoguard rejoin {0}` succeeds: {1}",
+                      site_, outcome.error().message));
+      co_await timer_.wait_for(kRetryInterval);
+    }
+  }
+}
+
+Task<Result<std::string>> AutomaticRejoiner::rejoin_site() {
+  OperatorClient client(loop_, sites_, create_store_, kOperatorSettings);
+  const Future<Result<std::string>> outcome;
+  client.rejoin_site(site_, {.export_transactions = export_transactions_, .is_automatic = true},
+                     [outcome](Result<std::string> result) { outcome.set_value(std::move(result)); });
+  co_return co_await outcome;
+}
+
+Result<> AutomaticRejoiner::export_void_transactions(const ClusterRecord& record, const SiteStatus& status) {
+  for (const EpochCut& cut : list_cuts_with_void_redo(record, site_, status)) {
+    const Epoch new_epoch{cut.epoch.value + 1};
+    const uint64_t epoch_id = record.get_epoch(new_epoch).promotion.id;
+    if (exported_epoch_ids_.contains(epoch_id)) continue;
+    const Result<ExportReport> report =
+        export_transactions_({cut, new_epoch, status.storage.view.record.revision, true});
+    if (!report) return get_outcome(report);
+    exported_epoch_ids_.insert(epoch_id);
+  }
+  return {};
+}
+
+void AutomaticRejoiner::report_failure(const std::string& failure) {
+  const std::lock_guard lock(failure_mutex_);
+  if (std::exchange(failure_, failure) != failure && !failure.empty()) spdlog::warn("{}", failure);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/operator/status_collector.h"
+
+namespace redoguard {
+
+[[nodiscard]] bool retains_claimed_redo(const SiteStatus& status, const BackupClaim& claim);
+// Ascending by directory.
+[[nodiscard]] std::vector<BackupReport> summarize_backups(const ClusterState& state, WallTime now);
+
+}  // namespace redoguard

@@ -1,0 +1,162 @@
+#include "cluster/operator/site_copy.h"
+
+#include "cluster/control/record_order.h"
+#include "cluster/operator/page_transfer.h"
+
+namespace redoguard {
+namespace {
+
+bool has_unresolved_fork(const ClusterRecord& record, const SiteStatuses& statuses) {
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const SiteStatus& status = entry.second;
+    return !status.is_empty() && !status.is_foreign_to(record) &&
+           compare_records(*status.control.newest_record, record) == RecordOrder::kForked;
+  });
+}
+
+}  // namespace
+
+// The redo also needs the pages that it changes, even if a later transaction frees them.
+bool is_redo_retained(const SiteStatus& source, const Checkpoint& checkpoint) {
+  return source.storage.page_deletion_scn <= checkpoint.scn &&
+         std::ranges::equal(
+             checkpoint.starts, source.storage.streams,
+             [](const auto& start, const auto& stream) { return start.offset >= stream.start.offset; });
+}
+
+// A write that is refused because the site record has changed is retried from the new state.
+Result<> make_retryable(Result<> outcome) {
+  if (!outcome &&
+      (outcome.error().code == ErrorCode::kConflict || outcome.error().code == ErrorCode::kFenced)) {
+    outcome.error().code = ErrorCode::kUnavailable;
+  }
+  return outcome;
+}
+
+Task<Result<>> fetch_sites(SiteCopy& copy) {
+  Result<ClusterState> state = co_await copy.context.fetch_state();
+  if (!state) co_return tl::unexpected(state.error());
+  copy.record = std::move(*state->record);
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  if (copy.site == configuration.primary_site ||
+      (copy.record.promotion && copy.record.promotion->target == copy.site)) {
+    co_return make_error(ErrorCode::kConflict, "site {} is the primary of epoch {}; it is never overwritten",
+                         copy.site, configuration.epoch);
+  }
+  const SiteStatus* source = find_site_status(state->statuses, configuration.primary_site);
+  const SiteStatus* target = find_site_status(state->statuses, copy.site);
+  if (source == nullptr || !source->is_open_primary_of(copy.record)) {
+    co_return make_error(ErrorCode::kUnavailable, "the primary, site {}, is not open",
+                         configuration.primary_site);
+  }
+  if (target == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the storage of site {} is unreachable", copy.site);
+  }
+  const ClusterConfiguration& own = target->get_configuration();
+  if (own.database_id != DatabaseId{} && own.database_id != configuration.database_id) {
+    co_return make_error(ErrorCode::kConflict,
+                         "site {} holds another database: database_id={} expected_database_id={}", copy.site,
+                         own.database_id, configuration.database_id);
+  }
+  if (copy.options.is_automatic && has_unresolved_fork(copy.record, state->statuses)) {
+    co_return make_error(ErrorCode::kUnavailable, "the configuration record has forked");
+  }
+  copy.source = *source;
+  copy.target = *target;
+  co_await copy.context.clients.fetch_apply_failure(copy.site, copy.target,
+                                                    copy.context.settings.status_timeout);
+  co_return Result<>();
+}
+
+Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfiguration& configuration,
+                             const SiteControlState& control) {
+  Result<SiteStatus> status = co_await copy.context.clients.update_site_record(
+      copy.site, copy.target, role, configuration, control, copy.context.get_request_timeout());
+  if (!status) co_return make_retryable(get_outcome(status));
+  copy.target = std::move(*status);
+  co_return Result<>();
+}
+
+Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<EpochCut>& limit) {
+  if (!copy.options.export_transactions) return {};
+  Result<ExportReport> report = copy.options.export_transactions(
+      {limit, copy.record.configuration.epoch, copy.target.storage.view.record.revision});
+  if (!report) return report;
+  copy.summary = report->summary + "\n";
+  copy.has_exported = true;
+  copy.context.restart_timeout();
+  return report;
+}
+
+Result<> download_from_target(SiteCopy& copy) {
+  const std::string& stored_file = copy.target.control.export_file;
+  if (!copy.options.download_export || stored_file.empty() || copy.has_exported) return {};
+  return copy.options.download_export(stored_file).map([&](const std::string& summary) {
+    copy.summary = summary + "\n";
+    copy.has_exported = true;
+    copy.context.restart_timeout();
+  });
+}
+
+Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_ids) {
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  const bool is_rewind = copy.target.control.copy->is_rewind;
+  const PageTransfer transfer{configuration.primary_site, configuration.database_id, !is_rewind};
+  const PageSink sink =
+      make_site_page_sink(copy.context, copy.site, {copy.target.storage.view.record.revision});
+  Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
+  // A lost write of a rewind leaves a newer page, which storage detects only until it restarts.
+  if (outcome && is_rewind)
+    outcome = co_await check_transferred_pages(copy.context, copy.site, transfer.database_id, page_ids);
+  co_return make_retryable(outcome);
+}
+
+Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy, const CopyProgress& progress) {
+  Result<SiteStatus> source = co_await copy.context.clients.fetch_site_status(
+      copy.record.configuration.primary_site, copy.context.get_request_timeout());
+  if (!source) co_return tl::unexpected(source.error());
+  if (!source->is_open_primary_of(copy.record) ||
+      source->storage.view.storage_start_id != progress.source_start_id) {
+    co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
+  }
+  // The primary may not have known of the copy yet, so the next attempt can succeed.
+  if (source->storage.page_deletion_scn > progress.checkpoint.scn) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the primary deleted pages during the copy: page_deletion_scn={}",
+                         source->storage.page_deletion_scn);
+  }
+  if (!is_redo_retained(*source, progress.checkpoint)) {
+    co_return make_error(
+        ErrorCode::kLimitExceeded,
+        "the primary recycled redo that site {} needs during the copy; free disk space, raise redo_retention "
+        "or repeat the command under less load",
+        copy.site);
+  }
+  co_return source;
+}
+
+// Stores that the target's pages belong to the source's history, which must not have changed during the copy.
+Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress) {
+  const Result<SiteStatus> source = co_await fetch_valid_source(copy, progress);
+  if (!source) co_return get_outcome(source);
+  progress.checkpoint.page_scn_limit =
+      std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
+  if (!progress.is_rewind) progress.deletion_scn = source->storage.deletion_scn;
+  progress.are_pages_copied = true;
+  const SiteControlState control{copy.record, copy.record.get_epoch_ids(), 0, 0, std::move(progress)};
+  co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+}
+
+Task<Result<>> open_standby(SiteCopy& copy) {
+  SiteControlState control = copy.target.control;
+  const ResetStreams request{copy.target.storage.view.record.revision, control.copy->checkpoint, false,
+                             control.copy->deletion_scn};
+  const auto response = co_await copy.context.clients.send_storage_request(
+      copy.site, request, copy.context.get_request_timeout());
+  if (!response) co_return make_retryable(get_outcome(response));
+  control.copy.reset();
+  const ClusterConfiguration configuration = copy.target.get_configuration();
+  co_return co_await update_target(copy, SiteRole::kStandby, configuration, control);
+}
+
+}  // namespace redoguard

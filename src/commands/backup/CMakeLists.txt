@@ -1,0 +1,1 @@
+redoguard_add_component(backup DEPENDS redoguard_admin redoguard_tools)

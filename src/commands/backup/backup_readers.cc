@@ -1,0 +1,69 @@
+#include "commands/backup/backup_readers.h"
+
+namespace redoguard::backup {
+namespace {
+
+using Block = BlockReader::Block;
+
+ValuePosition get_end_position(const StreamRange& range) { return {range.stream, range.end}; }
+
+bool contains_position(const StreamRange& range, const ValuePosition& position) {
+  return range.stream == position.stream && range.start <= position.offset && position.offset < range.end;
+}
+
+BlockReader& open_cached_file(const BackupDirectory& directory, const FileReference& reference,
+                              std::optional<BlockReader>& file) {
+  if (!file || !file->covers_reference(reference)) file = directory.open_file(reference);
+  return *file;
+}
+
+}  // namespace
+
+RangeReader::RangeReader(const BackupDirectory& directory, const std::vector<StreamFile>& files)
+    : directory_(directory) {
+  for (const StreamFile& entry : files) {
+    for (const StreamRange& range : entry.ranges) extents_.push_back({range, entry.file});
+  }
+  std::ranges::sort(extents_, {}, &Extent::range);
+}
+
+std::vector<StreamRange> RangeReader::list_ranges() const {
+  std::vector<StreamRange> ranges(extents_.size());
+  std::ranges::transform(extents_, ranges.begin(), &Extent::range);
+  return ranges;
+}
+
+SharedBytes RangeReader::read_bytes(const ValuePosition& position) {
+  const auto extent = std::ranges::upper_bound(
+      extents_, position, {}, [](const Extent& other) { return get_end_position(other.range); });
+  if (extent == extents_.end() || !contains_position(extent->range, position)) return {};
+  BlockReader& file = open_cached_file(directory_, extent->file, open_files_[position.stream]);
+  const auto block = std::ranges::upper_bound(file.get_blocks(), position, {}, [](const Block& other) {
+    return get_end_position(other.header.range);
+  });
+  if (block == file.get_blocks().end() || !contains_position(block->header.range, position)) {
+    throw BackupError(ErrorCode::kCorruption,
+                      "a file lacks bytes that the catalog lists: file_number={} thread={} offset={}",
+                      extent->file.number, position.stream + 1, position.offset);
+  }
+  return file.read_payload(*block).get_slice(position.offset.value - block->header.range.start.value,
+                                             extent->range.end.value - position.offset.value);
+}
+
+ByteSpan PageReader::read_page(PageId page_id) {
+  for (size_t layer = layers_.size(); layer-- > 0;) {
+    const auto entry = std::ranges::upper_bound(layers_[layer], page_id, {}, &PageFile::end);
+    if (entry == layers_[layer].end()) break;
+    BlockReader& file = open_cached_file(directory_, entry->file, open_files_[layer]);
+    const Block& block = *std::ranges::upper_bound(
+        file.get_blocks(), page_id, {}, [](const Block& other) { return other.header.get_page_end(); });
+    const std::vector<PageId>& page_ids = block.header.page_ids;
+    if (const auto found = std::ranges::lower_bound(page_ids, page_id);
+        found != page_ids.end() && *found == page_id)
+      return file.read_payload(block).get_span().substr((found - page_ids.begin()) * kPageSize, kPageSize);
+    if (!contains_page(block.header.unchanged_pages, page_id)) break;
+  }
+  return {};
+}
+
+}  // namespace redoguard::backup

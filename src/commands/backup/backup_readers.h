@@ -1,0 +1,44 @@
+#pragma once
+
+#include "commands/backup/backup_directory.h"
+
+namespace redoguard::backup {
+
+// Reads bytes of the streams from files whose ranges are disjoint.
+class RangeReader {
+ public:
+  RangeReader(const BackupDirectory& directory, const std::vector<StreamFile>& files);
+
+  // Ascending.
+  [[nodiscard]] std::vector<StreamRange> list_ranges() const;
+  // The bytes from `position` to the end of its block or range; empty if no range has it. Redo from a frame
+  // boundary consists of whole frames.
+  [[nodiscard]] SharedBytes read_bytes(const ValuePosition& position);
+
+ private:
+  struct Extent {
+    StreamRange range;
+    FileReference file;
+  };
+
+  const BackupDirectory& directory_;
+  std::vector<Extent> extents_;
+  std::array<std::optional<BlockReader>, kMaxStreamCount> open_files_;
+};
+
+// Reads the pages of a base backup through its layers. Ascending page identifiers are the fastest.
+class PageReader {
+ public:
+  PageReader(const BackupDirectory& directory, const BaseBackup& base)
+      : directory_(directory), layers_(base.page_layers), open_files_(layers_.size()) {}
+
+  // Empty for a page that is all zero. Valid until the next call.
+  [[nodiscard]] ByteSpan read_page(PageId page_id);
+
+ private:
+  const BackupDirectory& directory_;
+  const std::vector<PageLayer>& layers_;
+  std::vector<std::optional<BlockReader>> open_files_;  // Per layer.
+};
+
+}  // namespace redoguard::backup

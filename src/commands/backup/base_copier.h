@@ -1,0 +1,44 @@
+#pragma once
+
+#include "commands/admin/progress_bar.h"
+#include "commands/backup/backup_directory.h"
+#include "commands/backup/frame_checker.h"
+#include "commands/backup/throttle.h"
+
+namespace redoguard::backup {
+
+// Continues the newest base backup of a directory from one site. It must be replaced when the site changes or
+// the directory discards its changes.
+class BaseCopier {
+ public:
+  using ValueBatch = std::vector<std::pair<ValuePosition, SharedBytes>>;
+
+  // `other_sites` are in the same epoch as `site`, and replace its damaged values.
+  BaseCopier(ClusterConnection& cluster, BackupDirectory& directory, Throttle& throttle, std::string site,
+             std::vector<std::string> other_sites);
+
+  // Returns whether it has advanced. The caller checks the source afterwards, and commits the changes.
+  bool copy_until(TimePoint deadline);
+
+ private:
+  [[nodiscard]] BaseBackup& get_base() { return directory_.get_catalog().series.back().bases.back(); }
+  void copy_pages(TimePoint deadline);
+  void copy_values(TimePoint deadline);
+  void replace_damaged_values(ValueBatch& batch);
+  void report_progress();
+
+  ClusterConnection& cluster_;
+  BackupDirectory& directory_;
+  Throttle& throttle_;
+  std::string site_;
+  std::vector<std::string> other_sites_;
+  std::optional<std::vector<StreamRange>> missing_ranges_;
+  std::span<const StreamRange> remaining_ranges_;
+  uint64_t value_size_ = 0;
+  uint64_t remaining_value_size_ = 0;
+  std::vector<StreamFile> new_value_files_;  // These are also the last value files of the base backup.
+  FrameChecker checker_;
+  ProgressCallback on_progress_ = make_progress_bar();
+};
+
+}  // namespace redoguard::backup

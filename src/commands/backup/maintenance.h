@@ -1,0 +1,21 @@
+#pragma once
+
+// Each function returns the text for the operator, or throws BackupError.
+
+#include "commands/admin/progress_bar.h"
+#include "commands/backup/backup_directory.h"
+#include "platform/config/config.h"
+
+namespace redoguard::backup {
+
+[[nodiscard]] std::string format_listing_text(const Catalog& catalog);
+[[nodiscard]] std::string format_listing_json(const Catalog& catalog);
+// Reads every referenced byte. The error names each damaged or missing file.
+[[nodiscard]] std::string verify_directory(const BackupDirectory& directory,
+                                           const ProgressCallback& on_progress = {});
+// Keeps what a restore to any time within the last `age` needs.
+[[nodiscard]] std::string expire_directory(BackupDirectory& directory, Duration age);
+// Removes the claim of the directory `path`, which need not exist any more, from all sites.
+[[nodiscard]] std::string release_claim(const Config& config, const std::filesystem::path& path);
+
+}  // namespace redoguard::backup

@@ -1,0 +1,76 @@
+#include "commands/backup/restore_plan.h"
+
+#include "cluster/control/agent_settings.h"
+#include "cluster/control/epoch_history.h"
+#include "commands/backup/archived_redo.h"
+#include "common/base/checksum.h"
+#include "common/protocol/stream_positions.h"
+
+namespace redoguard::backup {
+namespace {
+
+RestorePlan make_plan(const Catalog& catalog, const Series& series, const BaseBackup& base, Scn scn) {
+  const ClusterRecord record = series.decode_record();
+  const std::vector<EpochCut>& cuts = record.configuration.cuts;
+  const auto cut = std::ranges::find_if(
+      cuts, [&](const EpochCut& candidate) { return get_lowest_scn(candidate.ends) >= scn; });
+  const Epoch epoch = cut == cuts.end() ? record.configuration.epoch : cut->epoch;
+  // A later cut can void commits up to `scn`, and thereby change the result.
+  uint32_t checksum = compute_crc32c(get_object_bytes(catalog.backup_id));
+  for (const EpochCut& other : cuts) {
+    if (get_kept_scn(other) < scn) checksum = compute_crc32c(encode_value(other), checksum);
+  }
+  const uint64_t target_id = scn.value ^ (uint64_t{checksum} << 32);
+  const uint32_t base_checksum =
+      compute_crc32c(encode_value(base) + encode_value(record.get_epoch(epoch).promotion.id));
+  return {series, base, scn, epoch, target_id, target_id ^ (uint64_t{base_checksum} << 32)};
+}
+
+}  // namespace
+
+RestorePlan plan_restore(const BackupDirectory& directory, const RestoreTarget& target) {
+  const Catalog& catalog = directory.get_catalog();
+  const std::vector<const Series*> candidates = select_series(catalog, target.series_number);
+  for (const Series* series : candidates) {
+    const std::optional<Scn> scn =
+        target.time ? find_scn_at_time(directory, *series, *target.time) : target.scn;
+    if (const BaseBackup* base = scn ? series->find_base(*scn) : nullptr)
+      return make_plan(catalog, *series, *base, *scn);
+  }
+  throw BackupError(ErrorCode::kNotFound, "cannot restore to {}: {}",
+                    target.time ? format_wall_time(*target.time) : fmt::format("SCN {}", target.scn),
+                    target.series_number == 0 ? describe_coverage(catalog)
+                                              : "the series covers " + describe_range(*candidates.front()));
+}
+
+ClusterRecord make_restored_record(const RestorePlan& plan, const Config& config, const SiteStatus& copy,
+                                   WallTime now) {
+  const ClusterRecord original = plan.series.decode_record();
+  ClusterRecord record{copy.get_configuration()};
+  ClusterConfiguration& configuration = record.configuration;
+  const EpochCut last_cut{plan.last_epoch, copy.get_tails(),
+                          ScnVector::make_uniform(plan.scn, configuration.stream_count)};
+  for (Epoch epoch = original.get_first_epoch(); epoch <= plan.last_epoch; ++epoch.value) {
+    // No site of the original may find its own epoch in this history.
+    record.history.emplace_back(original.get_epoch(epoch)).promotion.id ^= configuration.database_id.value;
+    const EpochCut* cut = original.configuration.find_cut(epoch);
+    clamp_cut(configuration.cuts.emplace_back(cut == nullptr ? last_cut : *cut), last_cut);
+  }
+  // The copied frames have other checksums, even where the original cut has the same offsets.
+  configuration.cuts.back().ends = last_cut.ends;
+  configuration.version = configuration.protection_term =
+      (std::max(last_cut.get_last_scn(), plan.scn).value / kEpochScnGap + 2) * kEpochScnGap;
+  configuration.primary_site = config.initial_primary;
+  configuration.synchronous_site = config.initial_synchronous_standby;
+  if (configuration.synchronous_site.empty())
+    configuration.protection_mode = ProtectionMode::kMaximumPerformance;
+  const Promotion promotion{.id = get_restored_epoch_id(plan, configuration.database_id),
+                            .target = configuration.primary_site,
+                            .protection_mode = configuration.protection_mode,
+                            .requested_time = now};
+  record.history.push_back({promotion, plan.scn, get_oldest_time(last_cut.ends), now, now});
+  trim_history(record, copy, AgentSettings().max_epoch_count);
+  return record;
+}
+
+}  // namespace redoguard::backup

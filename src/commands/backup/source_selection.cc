@@ -1,0 +1,50 @@
+#include "commands/backup/source_selection.h"
+
+#include "cluster/operator/backup_status.h"
+#include "common/protocol/stream_positions.h"
+
+namespace redoguard::backup {
+namespace {
+
+constexpr Duration kMaxSourceLag = 5s;
+
+}  // namespace
+
+bool is_possible_source(const SiteStatus& status, const ClusterRecord& record) {
+  return !status.is_empty() && status.get_role() != SiteRole::kEmpty && status.is_in_epoch_of(record);
+}
+
+WallTime get_newest_redo_time(const ClusterState& state) {
+  WallTime time{};
+  for (const auto& [site, status] : state.statuses) {
+    if (is_possible_source(status, *state.record)) time = std::max(time, get_newest_time(status.get_tails()));
+  }
+  return time;
+}
+
+std::optional<std::string> select_source(const ClusterState& state, const SourcePreferences& preferences) {
+  const ClusterConfiguration& configuration = state.record->configuration;
+  const WallTime newest_time = get_newest_redo_time(state);
+  std::optional<std::pair<std::array<bool, 6>, std::string>> best;
+  for (const auto& [site, status] : state.statuses) {
+    if (!is_possible_source(status, *state.record)) continue;
+    const std::vector<StreamPosition> tails = status.get_tails();
+    const bool lags = newest_time - get_oldest_time(tails) > kMaxSourceLag;
+    if (const std::optional<BackupClaim>& claim = preferences.claim) {
+      const bool has_new_redo =
+          !std::ranges::equal(tails, claim->offsets, std::less_equal(), &StreamPosition::offset);
+      // Waiting for a site that needs a seed would hide a gap.
+      const bool has_stopped = newest_time - get_newest_time(tails) > kMaxSourceLag;
+      if (!retains_claimed_redo(status, *claim) || (has_stopped && !has_new_redo)) continue;
+    }
+    const std::pair candidate(
+        std::array{preferences.failed_sites.contains(site), lags, !status.storage.damage.empty(),
+                   site != preferences.preferred_site, site == configuration.primary_site,
+                   site == configuration.synchronous_site},
+        site);
+    if (!best || candidate < *best) best = candidate;
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+}  // namespace redoguard::backup

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/operator/status_collector.h"
+
+namespace redoguard::backup {
+
+struct SourcePreferences {
+  std::optional<BackupClaim> claim;  // The source must be able to continue this redo.
+  std::set<std::string> failed_sites;
+  std::string preferred_site;
+};
+
+// Whether the site has a complete database in the epoch of `record`.
+[[nodiscard]] bool is_possible_source(const SiteStatus& status, const ClusterRecord& record);
+// The time of the newest frame of any site in the current epoch.
+[[nodiscard]] WallTime get_newest_redo_time(const ClusterState& state);
+// Prefers, in this order, a site that has not failed, does not lag, is undamaged, is the preferred one, is
+// not the primary, and is not the synchronous standby.
+[[nodiscard]] std::optional<std::string> select_source(const ClusterState& state,
+                                                       const SourcePreferences& preferences);
+
+}  // namespace redoguard::backup

@@ -1,0 +1,65 @@
+#include "commands/server/export_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "cluster/operator/rejoin_messages.h"
+#include "commands/admin/transaction_export.h"
+#include "commands/tools/export_file.h"
+#include "platform/config/files.h"
+
+namespace redoguard {
+namespace {
+
+constexpr std::streamsize kChunkSize = 256 * kKibibyte;
+
+Result<ExportChunk> read_chunk(const std::filesystem::path& directory, const ReadExportFile& request) {
+  const std::filesystem::path file = directory / std::filesystem::path(request.file_name).filename();
+  std::ifstream input(file, std::ios::binary);
+  Bytes content(kChunkSize, '\0');
+  input.seekg(static_cast<std::streamoff>(request.offset)).read(content.data(), kChunkSize);
+  if (input.bad() || (input.fail() && !input.eof())) {
+    const int error_number = errno;
+    return make_error(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError,
+                      "cannot read file={}: {}", file.string(), std::system_category().message(error_number));
+  }
+  content.resize(input.gcount());
+  return ExportChunk{std::move(content)};
+}
+
+}  // namespace
+
+ExportDirectory::ExportDirectory(const Config& config, const SiteConfig& site, RpcServer& server)
+    : config_(config), site_(site.name), directory_(site.storage.data_directory / "exports") {
+  server.handle_request<ReadExportFile>([this, &server](const ReadExportFile& request, auto responder) {
+    server.send_response(responder, read_chunk(directory_, request));
+  });
+}
+
+void ExportDirectory::stop_exports() {
+  const std::lock_guard lock(export_mutex_);
+  is_stopped_ = true;
+}
+
+Result<> ExportDirectory::prepare_directory() const {
+  if (Result<> result = create_private_directory(directory_); !result) return result;
+  ExportFile::remove_temporary_files(directory_);
+  // Otherwise a power loss could remove the new directory together with a synchronized export.
+  return sync_path(directory_.parent_path());
+}
+
+Result<ExportReport> ExportDirectory::write_export(const ExportRequest& request) {
+  const std::lock_guard lock(export_mutex_);
+  if (is_stopped_) return make_error(ErrorCode::kUnavailable, "the storage of site {} is stopping", site_);
+  const ExportOptions options{site_, directory_ / make_export_file_name(site_, request.new_epoch)};
+  // After a restart, a part of the redo of a finished export may have been recycled.
+  if (std::error_code error; request.is_limit_adopted && std::filesystem::exists(options.file, error))
+    return ExportReport{.file = options.file};
+  Result<ExportReport> report =
+      prepare_directory().and_then([&] { return export_transactions(config_, options, request); });
+  if (report) spdlog::warn("automatic export: {}", report->summary);
+  return report;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/operator/site_copier.h"
+#include "platform/config/config.h"
+
+namespace redoguard {
+
+// The files of a site's automatic exports, in `exports` under the data directory of its storage.
+class ExportDirectory {
+ public:
+  // Answers ReadExportFile on `server`.
+  ExportDirectory(const Config& config, const SiteConfig& site, RpcServer& server);
+
+  // A TransactionExporter.
+  [[nodiscard]] Result<ExportReport> write_export(const ExportRequest& request);
+  // Waits for a running export, which needs the storage service, and refuses later ones.
+  void stop_exports();
+
+ private:
+  [[nodiscard]] Result<> prepare_directory() const;
+
+  const Config& config_;
+  const std::string site_;
+  const std::filesystem::path directory_;
+  std::mutex export_mutex_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace redoguard

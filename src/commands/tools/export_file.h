@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+
+#include "common/base/result.h"
+
+namespace redoguard {
+
+// An export that is being written. It has a temporary name until publish_file succeeds, and mode 0600 because
+// it holds row data.
+class ExportFile {
+ public:
+  explicit ExportFile(std::filesystem::path file) : file_(std::move(file)) {}
+  ~ExportFile();
+  ExportFile(const ExportFile&) = delete;
+  ExportFile& operator=(const ExportFile&) = delete;
+
+  // Removes what killed processes have left. No export to `directory` may be running.
+  static void remove_temporary_files(const std::filesystem::path& directory);
+
+  [[nodiscard]] Result<> open_file();
+  [[nodiscard]] std::ostream& get_stream() { return stream_; }
+  // Atomic and durable. Fails with kConflict if the file exists with other content.
+  [[nodiscard]] Result<> publish_file();
+
+ private:
+  std::filesystem::path file_;
+  std::string temporary_file_;
+  std::ofstream stream_;
+};
+
+}  // namespace redoguard

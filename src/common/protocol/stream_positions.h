@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "common/protocol/cluster.h"
+
+// Each `positions` has one element per stream, such as a site's tails or the ends of a cut, and is not empty.
+namespace redoguard {
+
+[[nodiscard]] inline Scn get_lowest_scn(std::span<const StreamPosition> positions) {
+  return std::ranges::min(positions, {}, &StreamPosition::scn).scn;
+}
+
+[[nodiscard]] inline WallTime get_oldest_time(std::span<const StreamPosition> positions) {
+  return std::ranges::min(positions, {}, &StreamPosition::time).time;
+}
+
+[[nodiscard]] inline WallTime get_newest_time(std::span<const StreamPosition> positions) {
+  return std::ranges::max(positions, {}, &StreamPosition::time).time;
+}
+
+// Whether every stream is at or beyond its offset in `targets`.
+[[nodiscard]] inline bool has_reached_offsets(std::span<const StreamPosition> positions,
+                                              std::span<const StreamPosition> targets) {
+  return std::ranges::equal(positions, targets, std::greater_equal(), &StreamPosition::offset,
+                            &StreamPosition::offset);
+}
+
+// The SCN up to which `cut` keeps every record.
+[[nodiscard]] inline Scn get_kept_scn(const EpochCut& cut) { return cut.kept.get_minimum(cut.ends.size()); }
+
+}  // namespace redoguard

@@ -1,0 +1,45 @@
+#pragma once
+
+// A large transaction can precede its record with parts: records of the same stream that fill pages to which
+// nothing refers yet, and carry pieces of its annotation. Apply treats them like any record. A stream has the
+// parts of one transaction at a time, and the final record is absent if that transaction did not commit.
+
+#include <optional>
+
+#include "common/redo/record.h"
+
+namespace redoguard {
+
+// Starts the annotation of each part and of the final record.
+struct PartMarker {
+  // No row change starts with these bytes.
+  enum class Kind : uint8_t { kPart = 0x80, kFinal = 0x81 };
+  static constexpr size_t kSize = sizeof(Kind) + sizeof(Scn);
+
+  Kind kind = Kind::kPart;
+  Scn first_scn;  // Of the transaction's first part.
+};
+
+void append_part_marker(const PartMarker& marker, Bytes& record);
+[[nodiscard]] inline std::optional<PartMarker> find_part_marker(const Record& record) {
+  if (record.annotation.size() < PartMarker::kSize) return std::nullopt;
+  const auto kind = load_unaligned<PartMarker::Kind>(record.annotation.data());
+  if (kind != PartMarker::Kind::kPart && kind != PartMarker::Kind::kFinal) return std::nullopt;
+  return PartMarker{kind, load_unaligned<Scn>(record.annotation.data() + sizeof(kind))};
+}
+
+// Combines the parts in one stream with their final record.
+class RecordAssembler {
+ public:
+  // Takes the stream's next record. Returns nothing for a part, and otherwise the whole transaction as a
+  // record, which can have several changes per page and is valid until the next call. If the first part was
+  // not seen, it returns `bytes`, which still has its marker.
+  [[nodiscard]] std::optional<ByteSpan> add_record(ByteSpan bytes);
+
+ private:
+  Scn first_scn_;  // 0 between transactions.
+  Bytes record_;   // Room for the header, then the changes.
+  Bytes annotation_;
+};
+
+}  // namespace redoguard

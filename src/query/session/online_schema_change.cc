@@ -1,0 +1,129 @@
+#include "query/session/online_schema_change.h"
+
+#include <algorithm>
+
+#include "query/program/service_program.h"
+#include "query/session/errors.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+// Hours of work should outlast the restart of an instance or of a standby.
+constexpr Duration kMaxRefusalDuration = 60s;
+
+bool is_blocked_by_other_change(const CommitResult& result) {
+  return has_status(result, ProgramStatus::kStatementFailed) &&
+         decode_service_output<StatementFailure>(result.output).code == sqlstate::kLockNotAvailable;
+}
+
+// 0 unless the statement has left a pending change.
+uint64_t get_change_id(const CommitResult& result) {
+  if (!has_status(result, ProgramStatus::kCompleted)) return 0;
+  Decoder decoder(result.output);
+  OutputHeader header;
+  decoder.read_value(header);
+  return read_statement_result(decoder).row_count;
+}
+
+class OnlineSchemaChange {
+ public:
+  OnlineSchemaChange(SessionContext& context, ProgramSubmitter& submitter)
+      : context_(context), submitter_(submitter) {}
+
+  CommitResult start_change(ProgramBuilder& builder, WallTime transaction_time) {
+    while (true) {
+      CommitResult result = submitter_.submit_commit(builder, transaction_time);
+      if (!is_blocked_by_other_change(result)) return result;
+      wait_before_retry();
+    }
+  }
+
+  // Returns the result of the step that has completed the change, or why none has.
+  CommitResult complete_change(ChangeStepArguments step) {
+    CommitResult result = run_steps(step);
+    if (status_.state == sql::ChangeState::kCompleted) return result;
+    // The abort must run although the statement is cancelled. If it fails, the collector repeats it.
+    step.action = sql::ChangeAction::kAbort;
+    const auto abort_result = await_callback<CommitResult>(
+        [&](auto callback) {
+          context_.environment.engine.submit_commit(build_change_step_request(step), std::move(callback));
+        },
+        [] { return kNoDeadline; });
+    const bool is_aborted = abort_result.outcome == CommitOutcome::kCommitted && abort_result.scn != Scn{};
+    if (may_be_completed_ && !is_aborted)
+      return {CommitOutcome::kUnknown, {}, "the last step of the schema change has an unknown outcome"};
+    if (has_status(result, ProgramStatus::kAborted))
+      return make_failure(decode_service_output<StatementFailure>(result.output));
+    if (status_.state == sql::ChangeState::kPending) return result;
+    return make_failure({std::string(sqlstate::kSerializationFailure), "the schema change was aborted",
+                         "Its table was dropped or truncated, or it made no progress. It can be retried."});
+  }
+
+ private:
+  static CommitResult make_failure(const StatementFailure& failure) {
+    return {CommitOutcome::kRolledBack,
+            {},
+            encode_value(OutputHeader{ProgramStatus::kStatementFailed}) + encode_value(failure)};
+  }
+
+  CommitResult run_steps(const ChangeStepArguments& step) {
+    for (TimePoint progress_time = TimePoint::clock::now();;) {
+      context_.check_user();
+      if (const char* reason = context_.find_cancellation_reason())
+        return {CommitOutcome::kCancelled, {}, reason};
+      CommitResult result = submitter_.submit_request(build_change_step_request(step, status_));
+      if (has_status(result, ProgramStatus::kCompleted)) {
+        status_ = decode_service_output<sql::ChangeStatus>(result.output);
+        if (status_.state != sql::ChangeState::kPending) return result;
+        progress_time = TimePoint::clock::now();
+        continue;
+      }
+      may_be_completed_ |= result.outcome == CommitOutcome::kUnknown;
+      if ((result.outcome != CommitOutcome::kUnknown && result.outcome != CommitOutcome::kUnavailable) ||
+          !context_.refresh_access() || TimePoint::clock::now() - progress_time > kMaxRefusalDuration) {
+        return result;
+      }
+      wait_before_retry();
+    }
+  }
+
+  void wait_before_retry() const {
+    Fiber::get_current().wait_for_wake(
+        std::min(TimePoint::clock::now() + kRetryInterval, context_.get_deadline()));
+  }
+
+  SessionContext& context_;
+  ProgramSubmitter& submitter_;
+  sql::ChangeStatus status_;
+  bool may_be_completed_ = false;  // By a step whose outcome is unknown.
+};
+
+}  // namespace
+
+bool can_change_online(const ProgramBuilder& builder) {
+  const std::span<const LoggedStatement> statements = builder.get_statements();
+  const auto is_executed = [](const LoggedStatement& logged) {
+    return logged.action != StatementAction::kDescribe;
+  };
+  if (std::ranges::count_if(statements, is_executed) != 1) return false;
+  const sql::StatementKind kind = statements.back().statement->kind;
+  return statements.back().action == StatementAction::kReport && kind >= sql::StatementKind::kAlterTable &&
+         kind <= sql::StatementKind::kDropIndex;
+}
+
+CommitResult run_online_schema_change(SessionContext& context, ProgramSubmitter& submitter,
+                                      ProgramBuilder& builder, WallTime transaction_time) {
+  LoggedStatement& logged = builder.get_statement(builder.get_statement_count() - 1);
+  logged.allows_pending_change = true;
+  OnlineSchemaChange change(context, submitter);
+  CommitResult start_result = change.start_change(builder, transaction_time);
+  const uint64_t change_id = get_change_id(start_result);
+  if (change_id == 0) return start_result;
+  CommitResult result = change.complete_change({change_id, sql::ChangeAction::kAdvance, transaction_time,
+                                                logged.time_zone.name, logged.time_zone.checksum});
+  if (has_status(result, ProgramStatus::kCompleted)) result.output = std::move(start_result.output);
+  return result;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/base/result.h"
+#include "query/sql/session_description.h"
+
+namespace redoguard {
+
+// A process ID divided by this is the number of its instance.
+inline constexpr uint32_t kProcessIdsPerInstance = 100'000'000;
+
+struct SignalRequest {
+  uint32_t process_id = 0;
+  sql::SessionSignal signal = sql::SessionSignal::kCancel;
+  // The session must match each of these that is set.
+  std::optional<std::string> user_name;
+  std::optional<uint32_t> secret;
+};
+
+enum class SignalOutcome : uint8_t { kDelivered, kNotFound, kDenied };
+
+// The sessions of all instances of a site. Thread-safe. A callback runs once, on any thread, and within a
+// timeout also if an instance does not answer.
+class SiteSessions {
+ public:
+  using Listing = std::shared_ptr<const std::vector<sql::InstanceSessions>>;
+
+  virtual ~SiteSessions() = default;
+  virtual void list_sessions(std::function<void(Listing)> callback) = 0;
+  virtual void send_signal(SignalRequest request, std::function<void(Result<SignalOutcome>)> callback) = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,49 @@
+#pragma once
+
+// A change of the schema that must read all rows, in transactions that are small enough not to delay others.
+//
+// 1. The statement stores the new definition beside the current one. Every later write maintains its pending
+//    indexes and enforces its pending constraints, and no read uses them.
+// 2. Each kAdvance verifies and indexes the next rows.
+// 3. The last one makes the new definition the current one.
+//
+// Functions throw SqlError and TreeError.
+
+#include "query/sql/catalog.h"
+
+namespace redoguard::sql {
+
+// Checks the first rows of `progress` against the pending constraints of `table`, inserts their entries into
+// its pending indexes, and advances `progress`. Returns whether no row remains.
+[[nodiscard]] bool verify_next_rows(TreeStore& store, const Table& table, const ExecutionContext& context,
+                                    ChangeProgress& progress);
+
+[[nodiscard]] SqlError make_null_rows_error(const std::string& table_name, const std::string& column_name);
+
+// The numeric values are part of the transaction program format.
+enum class ChangeAction : uint8_t {
+  kAdvance,
+  kAbort,
+  // The collector removes a change whose session has not advanced it between these two actions.
+  kMark,
+  kAbortIfMarked,
+};
+
+enum class ChangeState : uint8_t {
+  kPending,
+  kCompleted,  // By this step.
+  kAbsent,     // Aborted, or completed by an earlier step.
+};
+
+struct ChangeStatus {
+  ChangeState state = ChangeState::kPending;
+  // Where the next step starts.
+  uint64_t tree_stamp = 0;
+  Bytes next_key;
+};
+
+// A step may be repeated, because the progress is stored in the same transaction.
+[[nodiscard]] ChangeStatus run_change_step(const RunContext& run, uint64_t change_id, ChangeAction action,
+                                           const ExecutionContext& context);
+
+}  // namespace redoguard::sql

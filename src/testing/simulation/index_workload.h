@@ -1,0 +1,48 @@
+#pragma once
+
+#include "query/program/service_program.h"
+#include "testing/simulation/workload.h"
+
+namespace redoguard {
+
+// Clients that write an indexed table, compare reads through its indexes with scans, and keep rebuilding one
+// index online. They abandon some builds, which the collector must then abort.
+class IndexWorkload {
+ public:
+  // The clients pause while those of `workload` are stopped.
+  IndexWorkload(Scheduler& scheduler, SimulatedCluster& cluster, const Workload& workload)
+      : scheduler_(scheduler), cluster_(cluster), workload_(workload) {}
+
+  void start_clients();
+  void stop_clients() { is_running_ = false; }
+  // Runs the simulation briefly. Returns true if the primary has confirmed that no change is pending.
+  [[nodiscard]] bool confirm_no_pending_change();
+  // All requests, with only their hosts, processes and times.
+  [[nodiscard]] const std::deque<CommitAttempt>& get_attempts() const { return attempts_; }
+
+ private:
+  using ResultCallback = std::function<void(const SqlResult&)>;
+
+  void run_client_step();
+  void write_rows();
+  void compare_reads();
+  void start_change();
+  void advance_change(uint64_t change_id, const sql::ChangeStatus& status);
+  // `callback` runs only if all statements have succeeded.
+  void submit_transaction(SqlTransaction transaction, const ResultCallback& callback = {});
+  // Returns a callback that records the answer and then calls `callback`.
+  CommitCallback record_attempt(const SimulatedCluster::Node& node, CommitCallback callback);
+  // nullptr if no instance is writable.
+  SimulatedCluster::Node* draw_writable_node();
+
+  Scheduler& scheduler_;
+  SimulatedCluster& cluster_;
+  const Workload& workload_;
+  bool is_running_ = false;
+  std::deque<CommitAttempt> attempts_;
+};
+
+// Throws Violation if an index in `run` differs from its table.
+void check_indexes(const std::string& site, const RunContext& run);
+
+}  // namespace redoguard

@@ -1,0 +1,46 @@
+#include <gmock/gmock.h>
+
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+TEST(IndexWorkloadTest, IndexesMatchTheirTablesUnderRandomFaults) {
+  std::vector<std::string> branch_names;
+  run_seeds({.has_index_workload = true}, kScenarioSeedCount, 2, [&](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    for (const BranchCount& branch : result.branch_counts) branch_names.push_back(branch.name);
+    return true;
+  });
+  for (const char* expected : {"an online index build completed", "aborted a schema change"})
+    EXPECT_THAT(branch_names, testing::Contains(testing::HasSubstr(expected)));
+}
+
+// Random seeds omit these settings, because the overload would fail their timed checks.
+TEST(IndexWorkloadTest, ScansAndBuildsFinishWithTheSmallestSlicesAndWriterCache) {
+  const auto adjust_settings = [](ClusterSettings& settings) {
+    settings.instance.writer.slice_work_count = 1;
+    settings.instance.writer.cache_size = 12 * kPageSize;
+  };
+  // A continuous load would queue requests for seconds.
+  const auto run_with_pauses = [](Scenario& scenario) {
+    for (int round = 0; round < 10; ++round) {
+      scenario.run_for(200ms);
+      scenario.workload.stop_clients();
+      scenario.run_for(1500ms);
+      scenario.workload.start_clients();
+    }
+  };
+  run_scenario_seeds(run_with_pauses, {.adjust_settings = adjust_settings, .has_index_workload = true},
+                     [](const SimulationResult& result) {
+                       EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+                       for (const char* expected :
+                            {"an online index build completed", "a read through an index equals a scan"})
+                         EXPECT_EQ(std::ranges::count(result.branch_counts, expected, &BranchCount::name), 1)
+                             << "seed=" << result.seed << " expected=" << expected;
+                       return true;
+                     });
+}
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,240 @@
+// Scripted scenarios for the automatic rejoin and the return of the synchronous standby.
+
+#include "common/protocol/early_shipping_messages.h"
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kStabilityDuration = 2s;
+// Long enough for a rejoin and a change of the standby.
+constexpr Duration kObservationDuration = 5s;
+
+void check_without_repairs(const ScenarioScript& script) {
+  check_scenario(
+      [&](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster_operator.set_repair_percent(0);
+        scenario.run_for(2s);
+        script(scenario);
+        scenario.cluster_operator.set_repair_percent(100);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.agent.standby_stability_duration = kStabilityDuration;
+        settings.storage.max_retained_redo_size = 256 * kMebibyte;
+      }});
+}
+
+void run_until_standby(Scenario& scenario, const std::string& site) {
+  const auto holds_all_commits = [&] {
+    return std::ranges::find(scenario.cluster_operator.get_status().sites, site, &SiteReport::name)
+        ->holds_all_commits;
+  };
+  if (!scenario.environment.get_scheduler().run_until(holds_all_commits, 20s)) {
+    throw Violation("site {} is not the synchronous standby: {}", site,
+                    scenario.cluster_operator.describe_status());
+  }
+}
+
+// Leaves site a off, with redo that no other site has.
+void depose_site_a(Scenario& scenario) {
+  scenario.set_shipping_cut(true);
+  scenario.run_load(50ms);
+  scenario.stop_site("a");
+  scenario.run_until_primary("b");
+  scenario.set_shipping_cut(false);
+}
+
+const SiteStatus& get_status_of_a(Scenario& scenario) {
+  return scenario.cluster_operator.get_status().state.statuses.at("a");
+}
+
+// The result becomes true when a coordinator announces site a as the synchronous standby.
+std::shared_ptr<bool> observe_return(Scenario& scenario) {
+  auto has_returned = std::make_shared<bool>();
+  scenario.environment.get_network().add_observer(
+      [has_returned](const Host&, const Host&, const Message& message) {
+        *has_returned |=
+            message.type == RecordChanged::kType &&
+            decode_value<RecordChanged>(message.header)->record.configuration.synchronous_site == "a";
+      });
+  return has_returned;
+}
+
+TEST(RejoinTest, OldPrimaryExportsAndBecomesTheSynchronousStandby) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    scenario.run_load(100ms);
+    scenario.start_site("a");
+    scenario.run_for(kStabilityDuration);
+    EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "c");
+    run_until_standby(scenario, "a");
+    EXPECT_EQ(get_status_of_a(scenario).control.export_file, "epoch-2");
+    scenario.run_switchovers(1);
+    run_until_standby(scenario, "b");
+    EXPECT_EQ(get_status_of_a(scenario).control.export_file, "");
+  });
+}
+
+TEST(RejoinTest, NothingIsTruncatedUntilTheExportSucceeds) {
+  for (const bool is_needed_as_standby : {false, true}) {
+    check_without_repairs([is_needed_as_standby](Scenario& scenario) {
+      if (is_needed_as_standby) scenario.stop_site("c");
+      depose_site_a(scenario);
+      scenario.run_for(2s);
+      scenario.cluster.set_export_failure(true);
+      const auto is_truncated = scenario.observe_message(TruncateStreams::kType);
+      scenario.start_site("a");
+      expect_no_service(scenario, {"a"}, kObservationDuration);
+      EXPECT_FALSE(*is_truncated);
+      EXPECT_NE(scenario.cluster_operator.describe_status().find("injected export failure"),
+                std::string::npos);
+      scenario.cluster.set_export_failure(false);
+      run_until_standby(scenario, "a");
+      if (is_needed_as_standby) scenario.start_site("c");
+    });
+  }
+}
+
+TEST(RejoinTest, ResumesAfterACrashAtEachWrite) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    Scheduler& scheduler = scenario.environment.get_scheduler();
+    const auto write_count = std::make_shared<int>();
+    scenario.environment.get_network().add_observer(
+        [write_count](const Host&, const Host& destination, const Message& message) {
+          *write_count += destination == Host{"a"} &&
+                          (message.type == UpdateSiteRecord::kType || message.type == TruncateStreams::kType);
+        });
+    scenario.start_site("a");
+    // Each start completes one write, and crashes during the next.
+    int crash_count = 0;
+    for (; crash_count < 6 && scheduler.run_until([&] { return *write_count >= 2; }, kStabilityDuration);
+         ++crash_count) {
+      scenario.stop_site("a");
+      *write_count = 0;
+      scenario.start_site("a");
+    }
+    EXPECT_GE(crash_count, 3);
+    run_until_standby(scenario, "a");
+    EXPECT_EQ(get_status_of_a(scenario).control.export_file, "epoch-2");
+  });
+}
+
+TEST(RejoinTest, SiteWaitsForTheOperatorAfterALossyFailover) {
+  check_without_repairs([](Scenario& scenario) {
+    scenario.set_shipping_cut(true, {"c"});
+    scenario.run_load(50ms);
+    set_site_power(scenario, {"a", "b"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    scenario.set_shipping_cut(false, {"c"});
+    set_site_power(scenario, {"a", "b"}, true);
+    expect_no_service(scenario, {"a"}, kObservationDuration);
+    EXPECT_EQ(get_status_of_a(scenario).control.exported_epoch_id, 0);
+  });
+}
+
+TEST(RejoinTest, StandbyThatTheOperatorChoseStays) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumProtection, "c");
+    scenario.cluster_operator.wait_for_commands();
+    scenario.start_site("a");
+    scenario.run_for(kObservationDuration);
+    EXPECT_TRUE(get_status_of_a(scenario).is_verified());
+    EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "c");
+  });
+}
+
+TEST(RejoinTest, SiteThatKeepsRestartingDoesNotBecomeSynchronous) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    const uint64_t protection_term = scenario.cluster_operator.get_configuration().protection_term;
+    scenario.start_site("a");
+    for (int restart_count = 0; restart_count < 4; ++restart_count) {
+      scenario.run_for(kStabilityDuration * 3 / 4);
+      scenario.cluster.stop_host({"a"});
+      scenario.cluster.start_host({"a"});
+    }
+    EXPECT_EQ(scenario.cluster_operator.get_configuration().protection_term, protection_term);
+    run_until_standby(scenario, "a");
+  });
+}
+
+TEST(RejoinTest, PreviousStandbyReplacesASiteThatFailsDuringItsReturn) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    const auto has_returned = observe_return(scenario);
+    scenario.start_site("a");
+    ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *has_returned; }, 20s));
+    scenario.stop_site("a");
+    scenario.run_load(100ms);
+    scenario.run_for(2s);
+    EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "c");
+    scenario.expect_primary("b", true);
+    scenario.start_site("a");
+    run_until_standby(scenario, "a");
+  });
+}
+
+TEST(RejoinTest, ReturningStandbyTakesOverOnlyWithAllRedoOfThePreviousOne) {
+  enum class Redo : uint8_t { kComplete, kMissing, kUnreachable };
+  for (const Redo redo : {Redo::kComplete, Redo::kMissing, Redo::kUnreachable}) {
+    check_without_repairs([redo](Scenario& scenario) {
+      depose_site_a(scenario);
+      run_until_standby(scenario, "c");
+      const bool is_behind = redo != Redo::kComplete;
+      const std::string lagging_site = is_behind ? "a" : "c";
+      scenario.start_site("a");
+      scenario.run_load(100ms);
+      scenario.run_for(1500ms);
+      ASSERT_TRUE(get_status_of_a(scenario).is_verified());
+      scenario.set_shipping_cut(true, {lagging_site}, "b");
+      if (is_behind) scenario.run_until_next_commit_is_published("c");
+      scenario.run_for(100ms);
+      // The primary's last action is to store the change.
+      scenario.stop_site("b");
+      const ClusterState state = scenario.cluster_operator.get_status().state;
+      ClusterRecord next = plan_standby_return(*state.record, state.statuses).value();
+      advance_version(*state.record, next);
+      const auto store = scenario.cluster.get_store().create_client(scenario.cluster_operator.get_loop());
+      store->execute_transaction({{}, {{kRecordKey, encode_control_value(next)}}}, 1s, [](const auto&) {});
+      if (redo == Redo::kUnreachable) {
+        const auto is_copying = scenario.observe_message(ExtendStream::kType);
+        ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *is_copying; }, 2s));
+        scenario.cluster.stop_host({"c"});
+        scenario.run_for(kObservationDuration);
+        scenario.expect_primary("b", false);
+        scenario.cluster.start_host({"c"});
+      } else {
+        scenario.run_until_primary("a", 2s);
+        scenario.run_for(kObservationDuration);
+        scenario.expect_primary("a", true);
+      }
+      scenario.set_shipping_cut(false, {lagging_site}, "b");
+      scenario.start_site("b");
+    });
+  }
+}
+
+TEST(RejoinTest, DistantOldPrimaryStaysAsynchronous) {
+  check_without_repairs([](Scenario& scenario) {
+    scenario.cluster_operator.start_switchover("c");
+    run_until_standby(scenario, "a");
+    scenario.run_for(2s);
+    scenario.stop_site("c");
+    run_until_standby(scenario, "b");
+    scenario.start_site("c");
+    scenario.run_for(kObservationDuration);
+    EXPECT_EQ(scenario.cluster_operator.get_status().state.record->preferred_standby, "");
+    EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "b");
+  });
+}
+
+}  // namespace
+}  // namespace redoguard
