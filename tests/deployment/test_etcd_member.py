@@ -6,24 +6,10 @@ import pytest
 
 from faults.disk_images import restore_image, save_image
 from harness import run_redoguard, wait_until
-from harness.etcd import EtcdMember
+from harness.etcd import EtcdMember, start_members
 from harness.ports import reserve_ports
 
 WAITS_FOR_COMPARISON = "may be an old copy"
-
-
-def start_members(start_cluster, witness_count=0):
-    """Returns a cluster in which only the proxy and etcd run, and its members."""
-    cluster = start_cluster(instance_count=1, arguments=["--witnesses", witness_count])
-    names = []
-    for process in cluster.list_processes():
-        if process.endswith(".etcd"):
-            names.append(process.removesuffix(".etcd"))
-        elif process != "proxy":
-            cluster.run_dev("kill", process)
-    members = {name: EtcdMember(cluster, name) for name in names}
-    assert not any(member.has_marker() for member in members.values())
-    return cluster, members
 
 
 def change_membership(member, action, body, expected_names):
@@ -42,14 +28,18 @@ def test_a_client_without_the_certificate_is_refused(shared_cluster):
         member.post_request("/v3/cluster/member/list", {}, presents_certificate=False)
 
 
-def test_an_unknown_etcd_version_is_refused(output_directory):
+@pytest.mark.parametrize(
+    "version, expected_error",
+    [("3.7.0", "supported versions of etcd are 3.4, 3.5"), ("3.5.2", "can lose a committed write")],
+)
+def test_an_unknown_etcd_version_is_refused(output_directory, version, expected_error):
     program = output_directory / "etcd"
-    program.write_text("#!/bin/sh\necho 'etcd Version: 3.7.0'\n")
+    program.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
     program.chmod(0o700)
     with reserve_ports() as base_port:
         arguments = ["dev", "up", "--directory", output_directory / "cluster", "--base-port", base_port]
         result = run_redoguard(*arguments, environment={"PATH": str(output_directory)}, check=False)
-    assert result.returncode == 1 and "supported versions of etcd are 3.4, 3.5" in result.stderr
+    assert result.returncode == 1 and expected_error in result.stderr
 
 
 def test_a_restarted_member_is_replaced_only_if_its_data_is_old_or_lost(start_cluster):
@@ -97,6 +87,22 @@ def test_a_replacement_continues_after_a_change_whose_response_was_lost(start_cl
         member_ids = members["c"].get_member_ids()
         assert set(member_ids) == {"a", "b", "c"}
         assert (member_ids["c"] == learner_id) == is_learner_added
+
+
+def test_a_dead_learner_does_not_keep_another_member_out(start_cluster):
+    cluster, members = start_members(start_cluster, witness_count=2)
+    peer = members["a"]
+    peer.write_marker()
+    entries = peer.repeat_request("/v3/cluster/member/list", {})["members"]
+    entry = next(entry for entry in entries if entry.get("name") == "w2")
+    cluster.run_dev("destroy", "w2.etcd")
+    change_membership(peer, "remove", {"ID": entry["ID"]}, expected_names={"a", "b", "c", "w1"})
+    body = {"peerURLs": entry["peerURLs"], "isLearner": True}
+    change_membership(peer, "add", body, expected_names={"a", "b", "c", "w1", None})
+    cluster.run_dev("destroy", "c.etcd")
+    for name in ("c", "w2"):
+        members[name].start_process()
+        assert members[name].has_marker()
 
 
 @pytest.mark.parametrize("witness_count, old_names", [(0, ["a", "b"]), (2, ["a", "b", "w1", "w2"])])

@@ -1,12 +1,13 @@
 """Requests and faults for the etcd members of a `redoguard dev` cluster."""
 
 import base64
+import contextlib
 import http.client
 import json
 import os
 import signal
 import ssl
-from typing import Any, Mapping
+from typing import Any, Callable, Collection, Mapping
 
 from harness.cluster import Cluster
 from harness.waiting import wait_until
@@ -56,6 +57,17 @@ class EtcdMember:
         members = self.repeat_request("/v3/cluster/member/list", {})["members"]
         return {entry.get("name"): entry["ID"] for entry in members}
 
+    def take_leadership(self, members: Collection["EtcdMember"]) -> None:
+        def is_leader() -> bool:
+            status = self.post_request("/v3/maintenance/status", {})
+            member_id = status["header"]["member_id"]
+            for member in members:  # Only the leader accepts the request.
+                with contextlib.suppress(OSError):
+                    member.post_request("/v3/maintenance/transfer-leadership", {"targetID": member_id})
+            return bool(status.get("leader") == member_id)
+
+        wait_until(is_leader, f"the leadership of {self.process}", ignored=(OSError,))
+
     def cut_power(self) -> None:
         """Kills etcd together with its monitor process, so that the member leaves no exit record."""
         process_group = self.cluster.list_processes()[self.process]["pid"]
@@ -72,3 +84,19 @@ class EtcdMember:
             lambda: text in self.cluster.read_log(self.process)[self.log_offset:],
             f"{text!r} in {self.process}.log",
         )
+
+
+def start_members(
+    start_cluster: Callable[..., Cluster], witness_count: int = 0
+) -> tuple[Cluster, dict[str, EtcdMember]]:
+    """Returns a cluster in which only the proxy and etcd run, and its members."""
+    cluster = start_cluster(instance_count=1, arguments=["--witnesses", witness_count])
+    names = []
+    for process in cluster.list_processes():
+        if process.endswith(".etcd"):
+            names.append(process.removesuffix(".etcd"))
+        elif process != "proxy":
+            cluster.run_dev("kill", process)
+    members = {name: EtcdMember(cluster, name) for name in names}
+    assert not any(member.has_marker() for member in members.values())
+    return cluster, members

@@ -5,6 +5,7 @@
 
 #include "commands/admin/cluster_session.h"
 #include "commands/admin/initialize.h"
+#include "commands/etcd_launcher/bootstrap_rules.h"
 #include "commands/etcd_launcher/etcd_member.h"
 #include "commands/etcd_launcher/etcd_process.h"
 #include "commands/server/site_credentials.h"
@@ -87,8 +88,9 @@ Result<> prepare_processes(const DevCluster& cluster) {
     store_state_file(files.links_file, encode_value(make_link_table(*layout)));
   }
   if (std::filesystem::exists(files.password_file)) return {};
+  const std::string cluster_token = generate_etcd_cluster_token();
   for (const EtcdMemberConfig& member : config.etcd_members) {
-    if (auto result = allow_etcd_bootstrap(member); !result) return result;
+    if (auto result = allow_etcd_bootstrap(member, cluster_token); !result) return result;
   }
   return create_site_credentials(config).and_then(
       [&](const std::string& password) { return write_private_file(files.password_file, password); });

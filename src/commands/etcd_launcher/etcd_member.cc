@@ -1,5 +1,6 @@
 #include "commands/etcd_launcher/etcd_member.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -9,10 +10,12 @@
 #include <asio/ip/tcp.hpp>
 #include <thread>
 
+#include "commands/etcd_launcher/bootstrap_rules.h"
 #include "commands/etcd_launcher/etcd_process.h"
 #include "commands/etcd_launcher/exit_record.h"
 #include "commands/etcd_launcher/launcher_server.h"
 #include "commands/etcd_launcher/member_client.h"
+#include "commands/etcd_launcher/member_files.h"
 #include "platform/config/files.h"
 
 namespace redoguard {
@@ -24,7 +27,8 @@ using Arguments = std::vector<std::string>;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kLockTimeout = 10s;
 constexpr int kAttemptsPerWarning = 50;
-constexpr const char* kBootstrapMarker = "bootstrap";
+// A learner is also unreachable between the end of its launcher and the start of etcd.
+constexpr Duration kLearnerTimeout = 10s;
 
 // etcd listens only on IP addresses.
 Result<std::string> resolve_host(const std::string& host) {
@@ -64,12 +68,10 @@ class Launcher {
 
   // Waits until the member may start. Returns the arguments that tell etcd how.
   Result<Arguments> prepare_membership() {
-    const std::filesystem::path marker = self_.data_directory / kBootstrapMarker;
+    if (auto result = read_member_files(); !result) return tl::unexpected(result.error());
     while (true) {
       facts_.peers = client_.query_peers();
-      if (!facts_.log && std::filesystem::exists(marker) && is_bootstrap_expected(facts_)) {
-        set_arguments(list_configured_members(), "new");
-      } else if (is_log_current_ && is_log_known_to_all_peers(facts_)) {
+      if (is_log_current_ && is_log_known_to_all_peers(facts_)) {
         start_from_data("its log matches the exit record");
       } else if (auto result = consult_peers(); !result) {
         return tl::unexpected(result.error());
@@ -77,19 +79,42 @@ class Launcher {
       if (!arguments_.empty()) break;
       std::this_thread::sleep_for(kRetryInterval);
     }
-    std::filesystem::remove(marker);
-    return arguments_;
+    return update_member_files().map([&] { return arguments_; });
   }
 
  private:
+  Result<> read_member_files() {
+    facts_.is_learner = std::filesystem::exists(self_.data_directory / kLearnerMarker);
+    const std::filesystem::path file =
+        self_.data_directory / (facts_.log ? kLogCreationTimeFile : kBootstrapMarker);
+    if (!std::filesystem::exists(file)) return {};
+    const Result<std::string> content = read_small_file(file);
+    if (!content) return tl::unexpected(content.error());
+    if (!facts_.log) {
+      facts_.bootstrap_token = *content;
+    } else if (!absl::SimpleAtoi(*content, &facts_.log_creation_time_ms)) {
+      return make_error(ErrorCode::kCorruption, "{} holds no integer; empty the data directory",
+                        file.string());
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<> update_member_files() const {
+    std::filesystem::remove(self_.data_directory / kBootstrapMarker);
+    if (facts_.log) return {};
+    const auto time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    return write_private_file(self_.data_directory / kLogCreationTimeFile, std::to_string(time_ms));
+  }
+
   Result<> consult_peers() {
     if (!server_) {
-      server_.emplace(config_.credentials,
-                      facts_.log && !facts_.is_removed ? facts_.log->last_entry : RaftPosition{});
+      server_.emplace(config_.credentials, facts_);
       if (auto result = server_->start_listening({address_, self_.peer_port}); !result) return result;
     }
     server_->set_peers(facts_.peers);
     facts_.members_off = server_->get_members_off();
+    if (const auto decision = decide_bootstrap(facts_, generate_etcd_cluster_token()))
+      return apply_decision(*decision, {});
     std::vector<std::string> running_names;
     for (const EtcdPeer& peer : facts_.peers) {
       if (peer.state == EtcdPeer::State::kRunning) running_names.push_back(peer.name);
@@ -103,8 +128,25 @@ class Launcher {
 
   // Fails only if another attempt cannot help.
   Result<> apply_decision(const EtcdStartDecision& decision, const EtcdLeader& leader) {
+    const auto now = std::chrono::steady_clock::now();
+    const uint64_t learner_id = decision.action == Action::kRemoveUnreachableLearner ? decision.entry.id : 0;
+    if (std::exchange(unreachable_learner_id_, learner_id) != learner_id)
+      learner_deadline_ = now + kLearnerTimeout;
     Result<> change;
     switch (decision.action) {
+      case Action::kAdoptToken:
+        facts_.bootstrap_token = decision.token;
+        server_.reset();  // It reports the previous token.
+        return write_private_file(self_.data_directory / kBootstrapMarker, decision.token);
+      case Action::kBootstrap:
+        spdlog::info("etcd member {} starts a new cluster: {}", self_.name, decision.reason);
+        set_arguments(list_configured_members(), "new");
+        arguments_.push_back("--initial-cluster-token=" + decision.token);
+        break;
+      case Action::kRemoveUnreachableLearner:
+        log_wait_reason(decision.reason);
+        if (now >= learner_deadline_) change = client_.remove_entry(leader, decision.entry.id);
+        break;
       case Action::kWait:
         log_wait_reason(decision.reason);
         break;
@@ -122,7 +164,7 @@ class Launcher {
         break;
       case Action::kRemoveEntry:
         // Otherwise a replaced machine that boots with its old configuration file would remove its successor.
-        if (client_.get_membership(decision.entry.peer_url)) {
+        if (client_.query_running_member(self_.name, decision.entry.peer_url)) {
           return make_error(ErrorCode::kConflict,
                             "etcd member {} is running at {}; stop it before it moves to {}", self_.name,
                             decision.entry.peer_url, facts_.peer_url);
@@ -139,7 +181,7 @@ class Launcher {
         spdlog::info("etcd member {} starts as a learner: {}", self_.name, decision.reason);
         discard_data();
         set_arguments(leader.membership, "existing");
-        break;
+        return write_private_file(self_.data_directory / kLearnerMarker, "");
     }
     if (!change) log_wait_reason(change.error().message);
     return {};
@@ -196,6 +238,8 @@ class Launcher {
   Arguments arguments_;  // Empty until the member may start.
   std::string wait_reason_;
   int wait_count_ = 0;
+  uint64_t unreachable_learner_id_ = 0;
+  std::chrono::steady_clock::time_point learner_deadline_;
 };
 
 }  // namespace
@@ -215,13 +259,13 @@ Result<> run_etcd_member(const Config& config, const EtcdMemberConfig& member) {
   return execute_etcd_command(config, member, std::move(*command));
 }
 
-Result<> allow_etcd_bootstrap(const EtcdMemberConfig& member) {
+Result<> allow_etcd_bootstrap(const EtcdMemberConfig& member, const std::string& token) {
   if (std::filesystem::exists(member.data_directory / kEtcdStateDirectory)) {
     return make_error(ErrorCode::kConflict, "{} already holds an etcd member",
                       member.data_directory.string());
   }
   return create_private_directory(member.data_directory).and_then([&] {
-    return write_private_file(member.data_directory / kBootstrapMarker, "");
+    return write_private_file(member.data_directory / kBootstrapMarker, token);
   });
 }
 

@@ -8,8 +8,9 @@ namespace redoguard {
 
 // Waits until `member` may start, then replaces this process with etcd. Returns only on failure.
 [[nodiscard]] Result<> run_etcd_member(const Config& config, const EtcdMemberConfig& member);
-// Lets `member` start once with an empty data directory and without the others, to form a new cluster.
-[[nodiscard]] Result<> allow_etcd_bootstrap(const EtcdMemberConfig& member);
+// Lets `member` start once with an empty data directory to form a new cluster. Without a `token`, the members
+// agree on one.
+[[nodiscard]] Result<> allow_etcd_bootstrap(const EtcdMemberConfig& member, const std::string& token = {});
 // Lets the waiting `member` start without comparing its log with those of the members `names`.
 [[nodiscard]] Result<> declare_etcd_members_off(const Config& config, const EtcdMemberConfig& member,
                                                 const std::vector<std::string>& names);

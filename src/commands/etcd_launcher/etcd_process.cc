@@ -13,6 +13,7 @@
 
 #include "commands/etcd_launcher/exit_record.h"
 #include "commands/etcd_launcher/member_client.h"
+#include "commands/etcd_launcher/member_files.h"
 #include "common/base/check.h"
 
 namespace redoguard {
@@ -20,7 +21,10 @@ namespace {
 
 // The launcher depends on the log format, the peer API and the flags of these releases.
 constexpr std::array<std::string_view, 2> kSupportedVersions = {"3.4", "3.5"};
+// After a crash these releases can skip a committed write, so that the members hold different data.
+constexpr std::array<std::string_view, 3> kUnsafeVersions = {"3.5.0", "3.5.1", "3.5.2"};
 constexpr Duration kPromotionRetryInterval = 100ms;
+constexpr Duration kClusterCheckInterval = 2s;
 
 tl::unexpected<Error> make_execution_error(const std::string& program, int error_number) {
   return make_error(ErrorCode::kIoError, "cannot run {}: {}", program,
@@ -104,17 +108,36 @@ std::vector<std::string> make_etcd_arguments(const Config& config, const EtcdMem
 void promote_until_voter(const Config& config, const EtcdMemberConfig& member) {
   const EtcdMemberClient client(config, member);
   for (; !client.is_voter(); std::this_thread::sleep_for(kPromotionRetryInterval)) {
-    if (client.promote_learner())
-      return spdlog::info("etcd member {} has caught up and rejoins as a new member", member.name);
+    if (!client.promote_learner()) continue;
+    spdlog::info("etcd member {} has caught up and rejoins as a new member", member.name);
+    break;
   }
+  ::unlink(kLearnerMarker);
+}
+
+// etcd keeps running while the others refuse its messages. The next launcher replaces the member.
+void stop_member_of_replaced_cluster(const Config& config, const EtcdMemberConfig& member, pid_t etcd_pid) {
+  const EtcdMemberClient client(config, member);
+  while (true) {
+    std::this_thread::sleep_for(kClusterCheckInterval);
+    const EtcdStartFacts facts{.peers = client.query_peers()};
+    const Result<EtcdPeer> self = client.query_running_member(member.name, member.get_peer_url());
+    if (self && has_foreign_majority(facts, self->cluster_id)) break;
+  }
+  spdlog::warn(
+      "etcd member {} stops: most members belong to another etcd cluster, which it joins at its next start",
+      member.name);
+  if (::getppid() == etcd_pid) ::kill(etcd_pid, SIGKILL);
 }
 
 // `etcd_pipe` closes when etcd has exited. This process shares etcd's lock on the data directory, so the next
 // launcher waits for the record.
-[[noreturn]] void run_monitor_process(const Config& config, const EtcdMemberConfig& member, int etcd_pipe) {
+[[noreturn]] void run_monitor_process(const Config& config, const EtcdMemberConfig& member, pid_t etcd_pid,
+                                      int etcd_pipe) {
   // systemd and a terminal signal both processes.
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) std::signal(signal_number, SIG_IGN);
   std::thread([&] { promote_until_voter(config, member); }).detach();
+  std::thread([&] { stop_member_of_replaced_cluster(config, member, etcd_pid); }).detach();
   read_until_closed(etcd_pipe);
   try {
     // The working directory stays the one that etcd used, also if a copy has replaced it at its path.
@@ -139,6 +162,13 @@ Result<std::filesystem::path> find_etcd_program() {
     if (::access(program.c_str(), X_OK) != 0 || std::filesystem::is_directory(program)) continue;
     const Result<std::string> line = query_version({program});
     if (!line) return tl::unexpected(line.error());
+    for (const std::string_view version : kUnsafeVersions) {
+      if (*line != fmt::format("etcd Version: {}", version)) continue;
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "{} is etcd {}, which can lose a committed write; install 3.5.3 or a later 3.5 release",
+          program.string(), version);
+    }
     for (const std::string_view version : kSupportedVersions) {
       if (line->starts_with(fmt::format("etcd Version: {}.", version))) return program;
     }
@@ -168,10 +198,11 @@ Result<> execute_etcd_command(const Config& config, const EtcdMemberConfig& memb
   std::filesystem::current_path(member.data_directory);
   std::array<int, 2> pipe{};
   if (::pipe(pipe.data()) != 0) return make_execution_error(command[0], errno);
+  const pid_t etcd_pid = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) return make_execution_error(command[0], errno);
   ::close(pipe[pid == 0 ? 1 : 0]);
-  if (pid == 0) run_monitor_process(config, member, pipe[0]);
+  if (pid == 0) run_monitor_process(config, member, etcd_pid, pipe[0]);
   ::setenv("NO_PROXY", "*", 1);
   // The load is a few dozen small requests per second, so idle Go threads and collections are most of the
   // cost.

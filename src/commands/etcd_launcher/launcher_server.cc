@@ -8,7 +8,7 @@ namespace redoguard {
 
 using Json = nlohmann::json;
 
-EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, RaftPosition last_entry)
+EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts)
     : server_(std::make_unique<httplib::SSLServer>(credentials.certificate.c_str(), credentials.key.c_str(),
                                                    credentials.authority_certificate.c_str())) {
   // Running members also connect to this port, and an idle connection would occupy a thread.
@@ -21,9 +21,14 @@ EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, RaftP
     const int is_enabled = 1;
     ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   });
-  server_->Get(kLastEntryPath, [last_entry](const httplib::Request&, httplib::Response& response) {
-    response.set_content(Json{{"term", last_entry.term}, {"index", last_entry.index}}.dump(),
-                         "application/json");
+  const RaftLogSummary log = facts.log && !facts.is_removed ? *facts.log : RaftLogSummary{};
+  Json report = {{"term", log.last_entry.term},
+                 {"index", log.last_entry.index},
+                 {"cluster_id", log.cluster_id},
+                 {"log_creation_time_ms", facts.log_creation_time_ms}};
+  if (facts.bootstrap_token) report["bootstrap_token"] = *facts.bootstrap_token;
+  server_->Get(kLastEntryPath, [body = report.dump()](const httplib::Request&, httplib::Response& response) {
+    response.set_content(body, "application/json");
   });
   server_->Post(kMembersOffPath, [this](const httplib::Request& request, httplib::Response& response) {
     const Result<> result = accept_members_off(Json::parse(request.body));

@@ -12,11 +12,11 @@ class SSLServer;
 
 namespace redoguard {
 
-// Answers on the peer port while the member waits to start: it tells other launchers the end of the own log,
-// and takes the operator's statement that members are off. Thread-safe.
+// Answers on the peer port while the member waits to start: it tells other launchers the own log or token, as
+// of its construction, and takes the operator's statement that members are off. Thread-safe.
 class EtcdLauncherServer {
  public:
-  EtcdLauncherServer(const CredentialFiles& credentials, RaftPosition last_entry);
+  EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts);
   ~EtcdLauncherServer();
   EtcdLauncherServer(const EtcdLauncherServer&) = delete;
   EtcdLauncherServer& operator=(const EtcdLauncherServer&) = delete;

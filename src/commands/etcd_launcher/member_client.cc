@@ -11,6 +11,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* kProbeKey = "redoguard-launcher-probe";
+constexpr const char* kClusterIdHeader = "X-Etcd-Cluster-ID";
 
 httplib::Client create_client(const std::string& url, const CredentialFiles& credentials) {
   httplib::Client client(url, credentials.certificate, credentials.key);
@@ -30,6 +31,16 @@ EtcdMembershipEntry parse_entry(uint64_t id, const Json& entry) {
           entry.contains("clientURLs")};
 }
 
+Result<Json> parse_response(const std::string& url, const std::string& path,
+                            const httplib::Result& response) {
+  if (!response)
+    return make_error(ErrorCode::kUnavailable, "{}{}: error={}", url, path,
+                      httplib::to_string(response.error()));
+  Json body = Json::parse(response->body, nullptr, false);
+  if (response->status == 200 && body.is_structured()) return body;
+  return make_error(ErrorCode::kConflict, "{}{}: status={} {}", url, path, response->status, response->body);
+}
+
 void ignore_response(const Json& /*response*/) {}
 
 }  // namespace
@@ -37,14 +48,9 @@ void ignore_response(const Json& /*response*/) {}
 Result<Json> EtcdMemberClient::send_request(const std::string& url, const std::string& path,
                                             const Json& request) const {
   httplib::Client client = create_client(url, config_.credentials);
-  const httplib::Result response =
-      request.is_null() ? client.Get(path) : client.Post(path, request.dump(), "application/json");
-  if (!response)
-    return make_error(ErrorCode::kUnavailable, "{}{}: error={}", url, path,
-                      httplib::to_string(response.error()));
-  Json body = Json::parse(response->body, nullptr, false);
-  if (response->status == 200 && body.is_structured()) return body;
-  return make_error(ErrorCode::kConflict, "{}{}: status={} {}", url, path, response->status, response->body);
+  return parse_response(
+      url, path,
+      request.is_null() ? client.Get(path) : client.Post(path, request.dump(), "application/json"));
 }
 
 std::string EtcdMemberClient::get_client_url(const std::string& name) const {
@@ -57,11 +63,15 @@ Result<Json> EtcdMemberClient::get_raft_status(const std::string& name) const {
   return variables->at("raft.status");
 }
 
-Result<EtcdMembership> EtcdMemberClient::get_membership(const std::string& peer_url) const {
-  return send_request(peer_url, "/members").map([](const Json& entries) {
-    EtcdMembership membership;
-    for (const Json& entry : entries) membership.push_back(parse_entry(entry.at("id"), entry));
-    return membership;
+Result<EtcdPeer> EtcdMemberClient::query_running_member(const std::string& name,
+                                                        const std::string& peer_url) const {
+  const std::string path = "/members";
+  const httplib::Result response = create_client(peer_url, config_.credentials).Get(path);
+  return parse_response(peer_url, path, response).map([&](const Json& entries) {
+    EtcdPeer peer{name, peer_url, EtcdPeer::State::kRunning};
+    for (const Json& entry : entries) peer.membership.push_back(parse_entry(entry.at("id"), entry));
+    peer.cluster_id = std::stoull(response->get_header_value(kClusterIdHeader), nullptr, 16);
+    return peer;
   });
 }
 
@@ -77,14 +87,16 @@ Result<EtcdMembership> EtcdMemberClient::list_members(const std::string& name) c
 
 EtcdPeer EtcdMemberClient::query_peer(const EtcdMemberConfig& member) const {
   EtcdPeer peer{member.name, member.get_peer_url()};
-  if (Result<EtcdMembership> membership = get_membership(peer.peer_url)) {
-    peer.state = EtcdPeer::State::kRunning;
-    peer.membership = std::move(*membership);
-  } else if (membership.error().code == ErrorCode::kUnavailable) {
-    return peer;
-  } else if (const Result<Json> entry = send_request(peer.peer_url, kLastEntryPath)) {
+  const Result<EtcdPeer> running_peer = query_running_member(peer.name, peer.peer_url);
+  if (running_peer || running_peer.error().code == ErrorCode::kUnavailable)
+    return running_peer.value_or(peer);
+  if (const Result<Json> entry = send_request(peer.peer_url, kLastEntryPath)) {
     peer.state = EtcdPeer::State::kWaiting;
     peer.last_entry = {entry->at("term"), entry->at("index")};
+    peer.cluster_id = entry->at("cluster_id");
+    peer.log_creation_time_ms = entry->at("log_creation_time_ms");
+    if (entry->contains("bootstrap_token"))
+      peer.bootstrap_token = entry->at("bootstrap_token").get<std::string>();
   }
   return peer;
 }
@@ -176,7 +188,7 @@ bool EtcdMemberClient::promote_learner() const {
 bool EtcdMemberClient::is_member_removed(const RaftLogSummary& log,
                                          const std::vector<EtcdPeer>& peers) const {
   const std::string path = fmt::format("/raft/stream/message/{:x}", log.member_id);
-  const httplib::Headers headers = {{"X-Etcd-Cluster-ID", fmt::format("{:x}", log.cluster_id)},
+  const httplib::Headers headers = {{kClusterIdHeader, fmt::format("{:x}", log.cluster_id)},
                                     {"X-Server-Version", "3.4.0"}};
   return std::ranges::any_of(peers, [&](const EtcdPeer& peer) {
     if (peer.state != EtcdPeer::State::kRunning) return false;

@@ -20,8 +20,10 @@ class EtcdMemberClient {
   [[nodiscard]] std::vector<EtcdPeer> query_peers() const;
   // nullopt if none of the members `names` claims to lead. An error if one does, but cannot commit a write.
   [[nodiscard]] Result<std::optional<EtcdLeader>> find_leader(const std::vector<std::string>& names) const;
-  // As applied by the etcd process at `peer_url`. It answers also without a majority.
-  [[nodiscard]] Result<EtcdMembership> get_membership(const std::string& peer_url) const;
+  // The cluster and the applied membership of the etcd process at `peer_url`. It answers also without a
+  // majority.
+  [[nodiscard]] Result<EtcdPeer> query_running_member(const std::string& name,
+                                                      const std::string& peer_url) const;
   // Whether `self` serves clients and is no learner.
   [[nodiscard]] bool is_voter() const;
   // Whether one of `peers` has applied the removal of the member that wrote `log`. A membership without that

@@ -38,6 +38,38 @@ bool is_listed_by_all_peers(const EtcdStartFacts& facts, const auto& is_expected
   });
 }
 
+bool is_foreign_peer(const EtcdPeer& peer, uint64_t cluster_id) {
+  return peer.cluster_id != 0 && peer.cluster_id != cluster_id;
+}
+
+// Terms and indexes do not order the logs of different clusters. nullopt if `log` may be of the current one.
+std::optional<std::string> find_cluster_conflict(const EtcdStartFacts& facts, const RaftLogSummary& log) {
+  if (facts.is_majority(std::ranges::count_if(facts.peers, [&](const EtcdPeer& peer) {
+        return peer.bootstrap_token || is_foreign_peer(peer, log.cluster_id);
+      }))) {
+    return "most members belong to another etcd cluster; it waits for a majority of the others";
+  }
+  for (const EtcdPeer& peer : facts.peers) {
+    if (is_foreign_peer(peer, log.cluster_id) &&
+        (peer.state == State::kRunning || peer.log_creation_time_ms > facts.log_creation_time_ms)) {
+      return fmt::format(
+          "member {} may have the data of a later etcd cluster; it waits for a majority of the others",
+          peer.name);
+    }
+  }
+  return std::nullopt;
+}
+
+// etcd allows one learner at a time.
+EtcdStartDecision decide_addition(const EtcdStartFacts& facts, const EtcdLeader& leader) {
+  const auto learner = std::ranges::find(leader.membership, true, &EtcdMembershipEntry::is_learner);
+  if (learner == leader.membership.end()) return {Action::kAddLearner, "it is not a member"};
+  const auto peer = std::ranges::find(facts.peers, learner->peer_url, &EtcdPeer::peer_url);
+  const bool is_reachable = peer != facts.peers.end() && peer->state != State::kUnreachable;
+  return {is_reachable ? Action::kWait : Action::kRemoveUnreachableLearner,
+          fmt::format("the member at {} is joining", learner->peer_url), *learner};
+}
+
 bool is_entry_of_log(const EtcdMembershipEntry& entry, const EtcdStartFacts& facts) {
   return facts.log && entry.id == facts.log->member_id && entry.has_run && entry.peer_url == facts.peer_url;
 }
@@ -73,8 +105,14 @@ bool is_bootstrap_expected(const EtcdStartFacts& facts) {
       facts, [&](const auto& entry) { return entry.name == facts.name && !entry.has_run; });
 }
 
+bool has_foreign_majority(const EtcdStartFacts& facts, uint64_t cluster_id) {
+  return facts.is_majority(std::ranges::count_if(
+      facts.peers, [&](const EtcdPeer& peer) { return is_foreign_peer(peer, cluster_id); }));
+}
+
 bool is_log_known_to_all_peers(const EtcdStartFacts& facts) {
-  return is_listed_by_all_peers(facts, [&](const auto& entry) { return is_entry_of_log(entry, facts); });
+  return facts.log && !has_foreign_majority(facts, facts.log->cluster_id) &&
+         is_listed_by_all_peers(facts, [&](const auto& entry) { return is_entry_of_log(entry, facts); });
 }
 
 Result<> check_member_removal(const EtcdLeader& leader, uint64_t member_id) {
@@ -91,10 +129,11 @@ EtcdStartDecision decide_start_with_leader(const EtcdStartFacts& facts, const Et
   const auto entry =
       std::ranges::find_if(leader.membership, [&](const auto& other) { return is_own_entry(other, facts); });
   if (entry == leader.membership.end()) {
-    // A replacement discards the data before it removes the entry, so the operator removed this one.
-    if (facts.log)
+    // A replacement discards the data before it removes the entry, and other members remove only learners.
+    // So the operator removed this one.
+    if (facts.log && !facts.is_learner)
       return {Action::kRefuse, "it was removed from the cluster; empty its data directory to add it again"};
-    return {Action::kAddLearner, "it is not a member"};
+    return decide_addition(facts, leader);
   }
   if (facts.log && is_entry_of_log(*entry, facts)) return decide_start_from_log(*facts.log, leader, *entry);
   if (entry->peer_url != facts.peer_url) return {Action::kRemoveEntry, "its address has changed", *entry};
@@ -119,6 +158,7 @@ EtcdStartDecision decide_start_without_leader(const EtcdStartFacts& facts) {
   }
   if (facts.is_removed)
     return {Action::kWait, "its data is that of a removed member; it waits for a majority of the others"};
+  if (const auto conflict = find_cluster_conflict(facts, *facts.log)) return {Action::kWait, *conflict};
   std::vector<std::string> missing_names;
   for (const EtcdPeer& peer : facts.peers) {
     if (has_running_majority(peer.membership, facts.peers))
@@ -134,7 +174,7 @@ EtcdStartDecision decide_start_without_leader(const EtcdStartFacts& facts) {
                 facts.name, fmt::join(missing_names, ","))};
   }
   for (const EtcdPeer& peer : facts.peers) {
-    if (peer.state == State::kWaiting &&
+    if (peer.state == State::kWaiting && !is_foreign_peer(peer, facts.log->cluster_id) &&
         std::tie(peer.last_entry, facts.name) > std::tie(facts.log->last_entry, peer.name)) {
       return {Action::kWait,
               fmt::format("member {} starts first, because its log is at least as new", peer.name)};

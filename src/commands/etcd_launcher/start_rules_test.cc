@@ -123,6 +123,47 @@ TEST_F(StartRulesTest, DoesNotJoinTheElectionOfARunningMajority) {
   EXPECT_EQ(decide_without_leader(), Action::kStartFromData);
 }
 
+TEST_F(StartRulesTest, LogsOfDifferentClustersAreOrderedByTheirCreation) {
+  facts_.log = RaftLogSummary{.member_id = 1, .last_entry = {2, 10}, .cluster_id = 8};
+  facts_.log_creation_time_ms = 2000;
+  stop_peer("b", State::kWaiting, {2, 9});
+  stop_peer("c", State::kWaiting, {9, 900});
+  facts_.peers[0].cluster_id = 8;
+  facts_.peers[1].cluster_id = 7;
+  facts_.peers[1].log_creation_time_ms = 1000;
+  EXPECT_EQ(decide_without_leader(), Action::kStartFromData);
+  facts_.peers[1].log_creation_time_ms = 3000;
+  EXPECT_EQ(decide_without_leader(), Action::kWait);
+}
+
+TEST_F(StartRulesTest, WaitsIfMostMembersBelongToAnotherClusterOrStartOne) {
+  for (const char* name : {"b", "c"}) stop_peer(name, State::kWaiting);
+  facts_.peers[0].cluster_id = 8;
+  EXPECT_TRUE(is_log_known_to_all_peers(facts_));
+  EXPECT_EQ(decide_without_leader(), Action::kStartFromData);
+  facts_.peers[1].bootstrap_token = "";
+  EXPECT_EQ(decide_without_leader(), Action::kWait);
+  facts_.peers[1].cluster_id = 8;
+  EXPECT_FALSE(is_log_known_to_all_peers(facts_));
+}
+
+TEST_F(StartRulesTest, RemovesAnotherLearnerOnlyIfItIsUnreachable) {
+  facts_.log.reset();
+  add_peer("w1");
+  leader_.membership.erase(leader_.membership.begin());
+  leader_.membership.back().is_learner = true;
+  EXPECT_EQ(decide_with_leader(), Action::kWait);
+  stop_peer("w1", State::kUnreachable);
+  EXPECT_EQ(decide_with_leader(), Action::kRemoveUnreachableLearner);
+  EXPECT_EQ(decide_start_with_leader(facts_, leader_).entry.name, "w1");
+}
+
+TEST_F(StartRulesTest, RemovedLearnerAddsItselfAgain) {
+  leader_.membership.erase(leader_.membership.begin());
+  facts_.is_learner = true;
+  EXPECT_EQ(decide_with_leader(), Action::kAddLearner);
+}
+
 TEST_F(StartRulesTest, RefusesARemovalThatLosesTheMajority) {
   EXPECT_TRUE(check_member_removal(leader_, 1));
   EXPECT_FALSE(check_member_removal(leader_, 3));
