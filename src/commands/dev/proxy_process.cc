@@ -22,10 +22,13 @@ std::string identify_etcd_member(const DevCluster& cluster, const asio::ip::tcp:
                  client.port());
     return {};
   }
-  for (const ClusterProcess* entry : cluster.list_processes()) {
-    if (!entry->name.ends_with(".etcd")) continue;
-    if (const auto pid = entry->process.find_pid(); pid && has_open_file(*pid, *socket_name))
-      return entry->name;
+  // Nearly all connections are etcd's own. The others are those of its monitor process.
+  for (const auto owns_socket : {has_open_file, has_open_file_in_group}) {
+    for (const ClusterProcess* entry : cluster.list_processes()) {
+      if (!entry->name.ends_with(".etcd")) continue;
+      if (const auto pid = entry->process.find_pid(); pid && owns_socket(*pid, *socket_name))
+        return entry->name;
+    }
   }
   return {};
 }

@@ -1,9 +1,11 @@
 #include "commands/dev/socket_owner.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -43,6 +45,16 @@ bool has_open_file(pid_t pid, const std::string& name) {
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
        entry.increment(error)) {
     if (std::filesystem::read_symlink(entry->path(), error) == name) return true;
+  }
+  return false;
+}
+
+bool has_open_file_in_group(pid_t process_group, const std::string& name) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid) &&
+                       ::getpgid(pid) == process_group && has_open_file(pid, name))
+      return true;
   }
   return false;
 }

@@ -120,6 +120,7 @@ void stop_member_of_replaced_cluster(const Config& config, const EtcdMemberConfi
   const EtcdMemberClient client(config, member);
   while (true) {
     std::this_thread::sleep_for(kClusterCheckInterval);
+    if (client.has_leader()) continue;
     const EtcdStartFacts facts{.peers = client.query_peers()};
     const Result<EtcdPeer> self = client.query_running_member(member.name, member.get_peer_url());
     if (self && has_foreign_majority(facts, self->cluster_id)) break;

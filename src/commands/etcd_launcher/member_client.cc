@@ -172,6 +172,11 @@ bool EtcdMemberClient::is_voter() const {
   return status && !status->value("isLearner", false);
 }
 
+bool EtcdMemberClient::has_leader() const {
+  const Result<Json> status = get_raft_status(self_.name);
+  return status && status->at("lead") != "0";
+}
+
 // The learner itself is not asked, because it serves no client for 6 s after it has installed a snapshot.
 bool EtcdMemberClient::promote_learner() const {
   return std::ranges::any_of(config_.etcd_members, [&](const EtcdMemberConfig& member) {

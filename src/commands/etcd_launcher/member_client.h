@@ -26,6 +26,8 @@ class EtcdMemberClient {
                                                       const std::string& peer_url) const;
   // Whether `self` serves clients and is no learner.
   [[nodiscard]] bool is_voter() const;
+  // Whether `self` serves clients and knows a leader.
+  [[nodiscard]] bool has_leader() const;
   // Whether one of `peers` has applied the removal of the member that wrote `log`. A membership without that
   // member does not show this, because it may be older than `log`.
   [[nodiscard]] bool is_member_removed(const RaftLogSummary& log, const std::vector<EtcdPeer>& peers) const;
