@@ -102,10 +102,11 @@ def test_tables_of_an_application_are_kept(request, server_fixture):
 
         connection.execute((REPOSITORY_DIRECTORY / "workloads" / "schema.sql").read_bytes())
         connection.execute("INSERT INTO accounts VALUES (1, 5)")
-        result = load_tables("--reset")
-        assert result.returncode != 0
-        assert "table=accounts is not marked as created by bench" in result.stderr
-        assert connection.execute("SELECT * FROM accounts").fetchall() == [(1, 5)]
+        for arguments in (["--reset"], []):
+            result = load_tables(*arguments)
+            assert result.returncode != 0
+            assert "table=accounts is not marked as created by bench" in result.stderr
+            assert connection.execute("SELECT * FROM accounts").fetchall() == [(1, 5)]
 
         connection.execute("DROP TABLE accounts, payments; CREATE TABLE payments (reference text)")
         assert "table=payments exists with other columns" in load_tables().stderr

@@ -51,8 +51,7 @@ TableDefinition PaymentTables::make_definition(uint32_t table_index) const {
                                  "amount bigint NOT NULL CHECK (amount > 0), "
                                  "created_at timestamptz NOT NULL DEFAULT now(), message text NOT NULL",
                                  key_definition),
-          .key_columns = get_key_columns(),
-          .is_truncated = table_count_ > 1};
+          .key_columns = get_key_columns()};
 }
 
 std::string_view PaymentTables::get_key_columns() const {

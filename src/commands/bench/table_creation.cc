@@ -28,12 +28,12 @@ Result<> check_ownership(PrimarySession& session, const TableDefinition& table) 
   if (session.get_last_sqlstate() == "23502") return {};
   if (!result && session.get_last_sqlstate() != "42704") return tl::unexpected(result.error());
   return make_error(ErrorCode::kConflict,
-                    "table={} is not marked as created by bench, so bench does not drop or truncate it; "
+                    "table={} is not marked as created by bench, so bench does not change it; "
                     "run DROP TABLE {} if its rows are not needed",
                     table.name, table.name);
 }
 
-Result<> check_existing_table(PrimarySession& session, const TableDefinition& table, bool is_dropped) {
+Result<> check_existing_table(PrimarySession& session, const TableDefinition& table) {
   const auto result = session.execute(fmt::format("SELECT * FROM {} LIMIT 0", table.name));
   if (session.get_last_sqlstate() == "42P01") return {};
   if (!result) return tl::unexpected(result.error());
@@ -41,7 +41,7 @@ Result<> check_existing_table(PrimarySession& session, const TableDefinition& ta
     return make_error(ErrorCode::kConflict, "table={} exists with other columns than bench needs: {}",
                       table.name, table.columns);
   }
-  return is_dropped || table.is_truncated ? check_ownership(session, table) : Result<>();
+  return check_ownership(session, table);
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ Result<> create_tables(const BenchSettings& settings, std::span<const TableDefin
   std::vector<std::string> statements;
   for (const TableDefinition& table : tables) {
     const bool is_dropped = settings.resets_tables && table.is_dropped_by_reset;
-    if (auto result = check_existing_table(session, table, is_dropped); !result) return result;
+    if (auto result = check_existing_table(session, table); !result) return result;
     if (is_dropped) statements.push_back("DROP TABLE IF EXISTS " + table.name);
     statements.push_back(fmt::format("CREATE TABLE IF NOT EXISTS {} ({}, CONSTRAINT {} PRIMARY KEY ({}))",
                                      table.name, table.columns, format_key_name(table), table.key_columns));

@@ -12,7 +12,6 @@ struct TableDefinition {
   std::string columns;  // The column definitions, separated by ", ".
   std::string_view key_columns;
   bool is_dropped_by_reset = true;
-  bool is_truncated = false;  // During the run.
 };
 
 // Creates the missing tables, after dropping them for --reset. Changes nothing if an existing table has other
