@@ -14,8 +14,8 @@ public class PaymentClient {
   static final Duration RETRY_DELAY = Duration.ofMillis(100);
   static final String SERIALIZATION_FAILURE = "40001";
   // Class 08 is an unknown outcome or a lost connection. The others are no standby, a session closed by a
-  // role change, and not the primary.
-  static final String RECONNECT_STATES = "08...|57P03|57P01|25006";
+  // role change, not the primary, a lost snapshot, a shared memory limit, and too many connections.
+  static final String RECONNECT_STATES = "08...|57P03|57P01|25006|72000|53200|53300";
 
   record Payment(long paymentId, long debtorId, long creditorId, long amount) {}
 
@@ -29,18 +29,18 @@ public class PaymentClient {
   /** Returns once the payment is committed and protected, by this call or an earlier attempt. */
   void makePayment(Payment payment) throws SQLException, InterruptedException {
     Instant deadline = Instant.now().plus(RETRY_TIMEOUT);
+    boolean isConflict = false;
     while (true) {
       try {
+        if (isConflict) connection.rollback();
         runTransaction(payment);
         return;
       } catch (SQLException error) {
         String state = String.valueOf(error.getSQLState());
-        boolean isConflict = state.equals(SERIALIZATION_FAILURE);
+        isConflict = state.equals(SERIALIZATION_FAILURE);
         if (Instant.now().isAfter(deadline) || !(isConflict || state.matches(RECONNECT_STATES))) throw error;
         System.err.println("retrying payment_id=" + payment.paymentId + " sqlstate=" + state);
-        if (isConflict) {
-          connection.rollback();
-        } else {
+        if (!isConflict) {
           if (connection != null) connection.close();
           Thread.sleep(RETRY_DELAY.toMillis());
         }

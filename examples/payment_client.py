@@ -5,22 +5,42 @@ Usage: payment_client.py postgresql://HOST:PORT,HOST:PORT/redoguard, with PGUSER
 Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". The tables are those of workloads/schema.sql.
 """
 
+import contextlib
+import os
+import socket
 import sys
+import threading
 import time
-from typing import Any
+from typing import Any, Iterator
 
 import psycopg
+from psycopg.conninfo import conninfo_to_dict
 
 RETRY_TIMEOUT_SECONDS = 120
 RETRY_DELAY_SECONDS = 0.1
+RESPONSE_TIMEOUT_SECONDS = 30
 SERIALIZATION_FAILURE = "40001"
-# Outcome unknown, no standby, session closed by a role change, not the primary, and a lost connection.
-RECONNECT_STATES = ("08007", "57P03", "57P01", "25006", None)
+# Outcome unknown (08P01 through PgBouncer), no standby, session closed by a role change, not the primary,
+# a lost snapshot, a shared memory limit, and a lost or refused connection.
+RECONNECT_STATES = ("08007", "08P01", "57P03", "57P01", "25006", "72000", "53200", None)
+
+
+@contextlib.contextmanager
+def limit_response_time(connection: psycopg.Connection[Any]) -> Iterator[None]:
+    """Breaks the connection after RESPONSE_TIMEOUT_SECONDS. libpq waits forever for a paused server."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as server_socket:
+        timer = threading.Timer(RESPONSE_TIMEOUT_SECONDS, server_socket.shutdown, [socket.SHUT_RDWR])
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            timer.join()
 
 
 class PaymentClient:
     def __init__(self, address: str) -> None:
-        self.address = address
+        self.parameters = conninfo_to_dict(address, target_session_attrs="read-write", connect_timeout=2)
         self.connection: psycopg.Connection[Any] | None = None
 
     def make_payment(self, payment_id: int, debtor_id: int, creditor_id: int, amount: int) -> None:
@@ -39,12 +59,19 @@ class PaymentClient:
                         self.connection.close()
                     time.sleep(RETRY_DELAY_SECONDS)
 
+    def open_connection(self) -> psycopg.Connection[Any]:
+        try:
+            return psycopg.connect(autocommit=True, **self.parameters)
+        finally:
+            # psycopg does not move past a silent host, so the next attempt starts with another one.
+            for name in self.parameters.keys() & {"host", "hostaddr", "port"}:
+                first_value, *other_values = self.parameters[name].split(",")
+                self.parameters[name] = ",".join([*other_values, first_value])
+
     def run_transaction(self, payment_id: int, debtor_id: int, creditor_id: int, amount: int) -> None:
         if self.connection is None or self.connection.closed:
-            self.connection = psycopg.connect(
-                self.address, target_session_attrs="read-write", connect_timeout=2, autocommit=True
-            )
-        with self.connection.transaction():
+            self.connection = self.open_connection()
+        with limit_response_time(self.connection), self.connection.transaction():
             # The primary key resolves an unknown outcome: no row is inserted if an earlier attempt committed.
             inserted = self.connection.execute(
                 "INSERT INTO payments (payment_id, debtor_id, creditor_id, amount, message)"

@@ -3,18 +3,21 @@ HAProxy, PgBouncer and HikariCP.
 """
 
 import contextlib
+import os
 import subprocess
 import sys
 from pathlib import Path
 from typing import Callable
 
 import psycopg
+import pytest
 
 from drivers.clients import (
     JAVA_COMMAND, JDBC_DRIVER, check_balances_match_payments, create_payment_schema, get_client_environment,
 )
 from drivers.proxies import EXAMPLES_DIRECTORY, run_proxies
-from harness import Cluster, wait_until
+from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
+from harness.postgres import run_postgres
 
 
 def format_multi_host_address(cluster: Cluster) -> str:
@@ -49,6 +52,54 @@ def test_recipes_survive_failover(start_cluster: Callable[..., Cluster], output_
             ["java", "-cp", class_path, "PaymentClient", pgbouncer_address],
             ["java", "-cp", class_path, "PooledPaymentClient", "jdbc:" + format_multi_host_address(cluster)],
         ])
+
+
+def test_python_example_leaves_a_paused_instance(
+    start_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster(instance_count=2)
+    create_payment_schema(cluster, account_count=2)
+    monkeypatch.chdir(EXAMPLES_DIRECTORY)
+    program = "import payment_client as client; client.RESPONSE_TIMEOUT_SECONDS = 3; client.main()"
+    with subprocess.Popen(
+        [sys.executable, "-B", "-c", program, format_multi_host_address(cluster)], text=True,
+        env=get_client_environment(cluster, "a.1"), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+    ) as client:
+        try:
+            assert client.stdin and client.stdout
+            print("1 1 2 5", file=client.stdin, flush=True)
+            assert client.stdout.readline() == "paid 1\n"
+            cluster.run_dev("pause", "a.1")
+            assert client.communicate("2 1 2 5\n", timeout=90)[0] == "paid 2\n"
+        finally:
+            client.kill()
+
+
+def test_examples_retry_transient_errors() -> None:
+    with run_postgres() as (server,), server.connect() as connection:
+        connection.execute((REPOSITORY_DIRECTORY / "workloads" / "schema.sql").read_bytes())
+        connection.execute("""
+            CREATE SEQUENCE attempts;
+            CREATE FUNCTION fail_attempt() RETURNS trigger LANGUAGE plpgsql AS $$
+            DECLARE state text := (ARRAY['40001', '72000', '53200'])[nextval('attempts') % 4];
+            BEGIN
+              IF state IS NOT NULL THEN RAISE USING ERRCODE = state; END IF;
+              RETURN NEW;
+            END $$;
+            CREATE TRIGGER fail_attempt BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION fail_attempt()
+        """)
+        address = f"postgresql://{server.endpoint.address}/{server.environment['PGDATABASE']}"
+        commands: list[list[object]] = [
+            [sys.executable, EXAMPLES_DIRECTORY / "payment_client.py", address],
+            [*JAVA_COMMAND, EXAMPLES_DIRECTORY / "PaymentClient.java", "jdbc:" + address],
+        ]
+        for payment_id, command in enumerate(commands):
+            result = subprocess.run(
+                list(map(str, command)), input=f"{payment_id} 1 2 5\n", text=True, capture_output=True,
+                env={**os.environ, "PGPASSWORD": "", **server.environment}, timeout=300,
+            )
+            assert result.stdout == f"paid {payment_id}\n", result.stderr
+            assert "sqlstate=72000" in result.stderr and "sqlstate=53200" in result.stderr
 
 
 def check_cancellation_through_haproxy(cluster: Cluster, port: int) -> None:
