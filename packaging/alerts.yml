@@ -80,7 +80,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Clients got SQLSTATE 08007 and must resolve those commits."}
       - alert: RedoGuardInstanceDown
-        expr: up{job="redoguard"} == 0 or redoguard_instance_primary + redoguard_instance_standby == 0
+        expr: up{job=~"redoguard.*"} == 0 or redoguard_instance_primary + redoguard_instance_standby == 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} serves no clients."}

@@ -68,3 +68,13 @@ tests:
         exp_alerts:
           - exp_labels: {job: redoguard, directory: /srv, id: "1", severity: warning}
             exp_annotations: {summary: "The backup in /srv is 3m 0s behind."}
+  # Any job name that begins with "redoguard" works.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="redoguard-clearing",instance="a-2"}', values: 0x12}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: RedoGuardInstanceDown
+        exp_alerts:
+          - exp_labels: {job: redoguard-clearing, instance: a-2, severity: warning}
+            exp_annotations: {summary: "a-2 serves no clients."}

@@ -48,7 +48,9 @@ def test_health_checks_follow_the_role_and_the_lag(start_cluster):
     wait_until(lambda: get_status_code(cluster, "a.1", "/health") == 503)
     metrics = send_request(cluster, "b.1", "/metrics")[1]
     assert 'redoguard_site_role{site="a",role="unreachable"} 1' in metrics
-    assert 'redoguard_site_apply_lag_seconds{site="a"}' not in metrics
+    for name in ("apply_lag_seconds", "holds_all_commits", "needs_seed"):
+        assert f'redoguard_site_{name}{{site="a"}}' not in metrics
+    assert cluster.get_status()["sites"]["a"]["needs_seed"] is None
 
 
 def test_http_answers_while_descriptors_exceed_the_limit_of_select(shared_cluster):

@@ -42,6 +42,11 @@ struct SiteReport {
   std::optional<Duration> apply_lag;           // The age of the published commit point.
   std::optional<StreamIndex> limiting_stream;  // The stream that holds back the merge.
   std::vector<StreamReport> streams;
+
+  // For holds_all_commits and needs_seed, which are also false if the site cannot be asked.
+  [[nodiscard]] std::optional<bool> get_known_value(bool value) const {
+    return value || role != "unreachable" ? std::optional(value) : std::nullopt;
+  }
 };
 
 struct BackupReport {

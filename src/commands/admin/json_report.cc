@@ -32,9 +32,9 @@ Json describe_site(const SiteReport& site, const SiteStatus* status) {
   }
   Json json{{"role", site.role},
             {"failover_ready", make_json(site.is_failover_ready)},
-            {"holds_all_commits", status == nullptr ? Json() : Json(site.holds_all_commits)},
+            {"holds_all_commits", make_json(site.get_known_value(site.holds_all_commits))},
             {"reasons", site.reasons},
-            {"needs_seed", site.needs_seed},
+            {"needs_seed", make_json(site.get_known_value(site.needs_seed))},
             {"receiver", make_json(site.receiver)},
             {"watermark_scn", make_json(site.watermark_scn)},
             {"published_scn", make_json(site.published_scn)},

@@ -134,8 +134,9 @@ void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
   metrics.add_sample("site_failover_ready", "1 if the site would commit soon after a loss of the primary.",
                      site.is_failover_ready, labels);
   metrics.add_sample("site_holds_all_commits", "1 if promoting the site is known to lose nothing.",
-                     site.holds_all_commits, labels);
-  metrics.add_sample("site_needs_seed", "1 if the site must be seeded.", site.needs_seed, labels);
+                     site.get_known_value(site.holds_all_commits), labels);
+  metrics.add_sample("site_needs_seed", "1 if the site must be seeded.",
+                     site.get_known_value(site.needs_seed), labels);
   metrics.add_sample("site_watermark_scn", "SCN up to which all threads are durable.", site.watermark_scn,
                      labels);
   metrics.add_sample("site_published_scn", "SCN that reads see.", site.published_scn, labels);
