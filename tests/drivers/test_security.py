@@ -1,8 +1,12 @@
+import re
+import socket
+import struct
 from typing import Callable
 
 import psycopg
 import pytest
 
+from drivers.wire import encode_string, make_message
 from harness import Cluster, wait_until
 
 
@@ -48,6 +52,30 @@ def test_removing_a_user_ends_its_sessions_on_every_instance(shared_cluster: Clu
         assert session.closed
     with shared_cluster.connect() as connection:
         assert connection.execute("SELECT count(*) FROM clerk_notes").fetchone() == (0,)
+
+
+def read_salt(cluster: Cluster, instance: str, user_name: str) -> bytes:
+    endpoint = cluster.endpoints[instance]
+    parameters = ["user", user_name, "database", cluster.environment["PGDATABASE"], ""]
+    first_message = b"n,,n=,r=nonce"
+    requests = [
+        make_message(b"", struct.pack("!HH", 3, 0) + b"".join(map(encode_string, parameters))),
+        make_message(b"p", b"SCRAM-SHA-256\0" + struct.pack("!I", len(first_message)) + first_message),
+    ]
+    with socket.create_connection((endpoint.host, endpoint.port), 30) as peer, peer.makefile("rb") as file:
+        for request in requests:
+            peer.sendall(request)
+            _, size = struct.unpack("!cI", file.read(5))
+            response = file.read(size - 4)
+    match = re.search(rb",s=([^,]+)", response)
+    assert match, response
+    return match[1]
+
+
+def test_the_salt_of_an_unknown_user_is_the_same_on_every_instance(shared_cluster: Cluster) -> None:
+    user_names = [shared_cluster.environment["PGUSER"], "unknown", "also_unknown"]
+    salts = {read_salt(shared_cluster, instance, name) for instance in ("a.1", "b.1") for name in user_names}
+    assert len(salts) == len(user_names)
 
 
 def test_tls_with_verified_certificate(start_cluster: Callable[..., Cluster]) -> None:

@@ -11,6 +11,7 @@
 #include "commands/server/http_server.h"
 #include "commands/server/session_directory.h"
 #include "commands/server/signal_waiter.h"
+#include "platform/config/files.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/io/io_runtime.h"
 #include "query/program/program_executor.h"
@@ -33,6 +34,8 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   reserve_heap(config.cache_size / 4, kFixedThreadCount + config.session_threads + config.apply_threads);
   const auto runtime = IoRuntime::create_for_process(config, process);
   if (!runtime) return tl::unexpected(runtime.error());
+  const auto cluster_secret = read_private_file(config.credentials.cluster_secret);
+  if (!cluster_secret) return tl::unexpected(cluster_secret.error());
 
   const InstanceIdentity identity{config.get_topology(), process.site, process.instance};
   const ConfigurationStoreFactory create_store = make_etcd_store_factory(config, process);
@@ -44,6 +47,7 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
   SessionDirectory session_directory(describer, **config.find_site(process.site));
 
   PgwireSettings pgwire_settings = make_pgwire_settings(config, **instance_config, process.instance);
+  pgwire_settings.mock_salt_secret = *cluster_secret;
   pgwire_settings.session.fetch_replication_rows = [&monitor](auto callback) {
     monitor.collect_sample(
         [callback](const MonitorSample& sample) { callback(make_replication_rows(sample.cluster)); });

@@ -1,6 +1,7 @@
 #include "platform/config/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -28,6 +29,15 @@ Result<> write_and_sync(const std::filesystem::path& file, int flags, std::strin
     content.remove_prefix(written_size);
   }
   if (::fsync(descriptor.get_number()) != 0) return make_file_error("fsync", file);
+  return {};
+}
+
+// Lets root replace a file that the server's account reads.
+Result<> copy_owner(const std::filesystem::path& source, const std::filesystem::path& target) {
+  struct stat status {};
+  if (::stat(source.c_str(), &status) != 0 || status.st_uid == ::geteuid()) return {};
+  if (::chown(target.c_str(), status.st_uid, status.st_gid) != 0)
+    return make_file_error("keep the owner of", source);
   return {};
 }
 
@@ -61,7 +71,10 @@ Result<std::string> read_private_file(const std::filesystem::path& file) {
 
 Result<> write_private_file(const std::filesystem::path& file, std::string_view content) {
   const std::filesystem::path temporary_file = fmt::format("{}.{}.tmp", file.string(), ::getpid());
-  if (auto result = write_and_sync(temporary_file, O_WRONLY | O_CREAT | O_TRUNC, content); !result) {
+  Result<> result = write_and_sync(temporary_file, O_WRONLY | O_CREAT | O_TRUNC, content).and_then([&] {
+    return copy_owner(file, temporary_file);
+  });
+  if (!result) {
     ::unlink(temporary_file.c_str());
     return result;
   }

@@ -122,8 +122,22 @@ Result<> renew_certificate(const Config& config) {
   if (!authority) return tl::unexpected(authority.error());
   const auto authority_key = read_pem_file<KeyPointer>(files.authority_key, PEM_read_bio_PrivateKey);
   if (!authority_key) return tl::unexpected(authority_key.error());
+  if (X509_check_private_key(authority->get(), authority_key->get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not the key of {}", files.authority_key.string(),
+                      files.authority_certificate.string());
+  }
   const auto key = read_pem_file<KeyPointer>(files.key, PEM_read_bio_PrivateKey);
   if (!key) return tl::unexpected(key.error());
+  // The other machines keep their node.key and ca.crt. A missing or damaged certificate is replaced.
+  if (const auto previous = read_pem_file<CertificatePointer>(files.certificate, PEM_read_bio_X509)) {
+    if (X509_check_private_key(previous->get(), key->get()) != 1 ||
+        X509_verify(previous->get(), authority_key->get()) != 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} does not belong to {} and {}; restore the files of this cluster, or delete the "
+                        "certificate if it is the wrong one",
+                        files.certificate.string(), files.key.string(), files.authority_certificate.string());
+    }
+  }
   return write_certificate(files.certificate,
                            sign_certificate("RedoGuard node", key->get(), authority->get(),
                                             authority_key->get(), kCertificateValidityDays,

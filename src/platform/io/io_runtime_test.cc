@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <asio/read.hpp>
@@ -257,6 +259,55 @@ TEST_F(AuthenticationTest, RequiresTlsFromOtherHosts) {
   const Hello hello = make_hello(kServerProcess, Service::kWriter);
   EXPECT_TRUE(authenticator->check_hello(hello, kServerProcess, asio::ip::address_v4::loopback()));
   EXPECT_FALSE(authenticator->check_hello(hello, kServerProcess, asio::ip::make_address("192.0.2.1")));
+}
+
+TEST_F(AuthenticationTest, IdleConnectionsDoNotKeepAClientOut) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  limit.rlim_cur = limit.rlim_max;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  start_server();
+  asio::io_context context;
+  std::vector<TcpSocket> sockets;
+  while (sockets.size() < 1100) {
+    sockets.emplace_back(context).connect(
+        {asio::ip::address_v4::loopback(), cluster_.get_config().sites[0].instances[0].port});
+  }
+  EXPECT_TRUE(is_accepted(cluster_.get_config()));
+  // The client has not waited for the timeout of the idle connections.
+  TcpSocket& idle_socket = sockets[200];
+  idle_socket.non_blocking(true);
+  std::array<char, 1> buffer{};
+  std::error_code error;
+  idle_socket.read_some(asio::buffer(buffer), error);
+  EXPECT_EQ(error, asio::error::would_block);
+}
+
+TEST(CredentialsTest, RenewalRefusesTheFilesOfAnotherCluster) {
+  TestCluster cluster;
+  TestCluster other_cluster;
+  const CredentialFiles& foreign = other_cluster.get_config().credentials;
+  std::vector<Config> configs(3, cluster.get_config());
+  configs[0].credentials.key = foreign.key;
+  configs[1].credentials.authority_key = configs[2].credentials.authority_key = foreign.authority_key;
+  configs[2].credentials.authority_certificate = foreign.authority_certificate;
+  for (const Config& config : configs) {
+    const std::string certificate = read_small_file(config.credentials.certificate).value();
+    EXPECT_FALSE(renew_certificate(config));
+    EXPECT_EQ(read_small_file(config.credentials.certificate).value(), certificate);
+  }
+}
+
+TEST(CredentialsTest, RenewalByRootKeepsTheOwner) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing the owner needs root";
+  constexpr uid_t kOwnerId = 65534;
+  TestCluster cluster;
+  const char* certificate_file = cluster.get_config().credentials.certificate.c_str();
+  ASSERT_EQ(chown(certificate_file, kOwnerId, kOwnerId), 0);
+  ASSERT_TRUE(renew_certificate(cluster.get_config()));
+  struct stat status {};
+  ASSERT_EQ(stat(certificate_file, &status), 0);
+  EXPECT_EQ(status.st_uid, kOwnerId);
 }
 
 TEST(CredentialsTest, ArePrivateAndNeverReplaced) {

@@ -135,8 +135,18 @@ Result<> SocketNetwork::listen_on_endpoint(const Endpoint& endpoint, const Proce
   return {};
 }
 
+// Closes the oldest unauthenticated connection, because idle ones would otherwise keep the cluster's own out.
+bool SocketNetwork::limit_pending_clients() {
+  while (!accepted_setups_.empty() && accepted_setups_.front().expired()) accepted_setups_.pop_front();
+  if (pending_client_token_.use_count() <= kMaxPendingClientCount) return true;
+  if (accepted_setups_.empty()) return false;
+  accepted_setups_.front().lock()->end_setup(false);
+  accepted_setups_.pop_front();
+  return true;
+}
+
 void SocketNetwork::accept_next() {
-  if (pending_client_token_.use_count() > kMaxPendingClientCount) return retry_accept();
+  if (!limit_pending_clients()) return retry_accept();
   const auto setup = std::make_shared<Setup>(context_);
   setup->token = pending_client_token_;
   acceptor_->async_accept(setup->stream.socket, setup->address, [this, setup](std::error_code error) {
@@ -146,6 +156,7 @@ void SocketNetwork::accept_next() {
     }
     configure_socket(setup->stream.socket);
     setup->start_timeout();
+    accepted_setups_.push_back(setup);
     asio::async_read(setup->stream.socket, asio::buffer(&setup->hello, sizeof(Hello)),
                      [this, setup](std::error_code read_error, size_t) {
                        if (!read_error) authenticate_client(setup);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "platform/io/handshake.h"
 #include "platform/io/service_registry.h"
 #include "platform/io/socket_channel.h"
@@ -29,6 +31,8 @@ class SocketNetwork {
   void connect_socket(const SetupPointer& setup, const std::vector<asio::ip::tcp::endpoint>& addresses);
   void accept_next();
   void retry_accept();
+  // Returns false if all pending clients are authenticated and wait for a loop.
+  [[nodiscard]] bool limit_pending_clients();
   void authenticate_client(const SetupPointer& setup);
   void finish_setup(const SetupPointer& setup, const Result<>& result);
   // Logs at most one failure per second, and none that only means that the peer is down.
@@ -45,6 +49,7 @@ class SocketNetwork {
   std::optional<TcpAcceptor> acceptor_;
   // Each client holds a reference until a loop has taken it, so use_count bounds their number.
   std::shared_ptr<const void> pending_client_token_ = std::make_shared<char>();
+  std::deque<std::weak_ptr<Setup>> accepted_setups_;  // Oldest first.
 };
 
 }  // namespace redoguard

@@ -74,7 +74,8 @@ ScramVerifier ScramVerifier::derive_verifier(std::string_view password, ByteSpan
 }
 
 ScramVerifier ScramVerifier::make_mock_verifier(std::string_view user_name, ByteSpan secret) {
-  return {.salt = compute_hmac(secret, user_name).substr(0, kSaltSize),
+  // The derived key keeps a client from obtaining an HMAC under `secret`, which has other uses.
+  return {.salt = compute_hmac(compute_hmac(secret, "Mock Salt Key"), user_name).substr(0, kSaltSize),
           .stored_key = generate_random_bytes(kKeySize),
           .server_key = generate_random_bytes(kKeySize)};
 }

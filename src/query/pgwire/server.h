@@ -22,6 +22,8 @@ struct PgwireSettings {
   std::string database_name = "redoguard";
   // See pgwire/users.h and UserRegistry.
   std::filesystem::path users_file;
+  // The salts of unknown users derive from it. Like real salts, they must be the same on every instance.
+  std::string mock_salt_secret;
   // PEM files. Without them only loopback clients can connect.
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;

@@ -17,7 +17,6 @@ struct ServerState {
   const PgwireSettings settings;
   Engine& engine;
   const TlsContext tls_context;  // nullptr without a certificate.
-  const Bytes mock_salt_secret = generate_random_bytes(32);
   MemoryBudget input_budget{.limit = settings.large_input_memory_limit};
   MemoryBudget transaction_budget{.limit = settings.large_transaction_memory_limit};
   MemoryBudget portal_stack_budget{

@@ -195,9 +195,10 @@ class StartupExchange {
   void authenticate_user() {
     const std::string& user_name = client_.identity.user_name;
     const std::optional<UserRegistry::Login> login = find_login();
-    ScramExchange exchange(login ? *ScramVerifier::parse_verifier(login->user.verifier)
-                                 : ScramVerifier::make_mock_verifier(user_name, server_.mock_salt_secret),
-                           absl::Base64Escape(generate_random_bytes(18)));
+    ScramExchange exchange(
+        login ? *ScramVerifier::parse_verifier(login->user.verifier)
+              : ScramVerifier::make_mock_verifier(user_name, server_.settings.mock_salt_secret),
+        absl::Base64Escape(generate_random_bytes(18)));
     FieldReader fields(
         exchange_sasl_messages(AuthenticationStep::kSasl, Bytes(kScramMechanism).append(2, '\0')));
     if (fields.read_c_string() != kScramMechanism) {
