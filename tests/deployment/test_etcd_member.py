@@ -89,6 +89,14 @@ def test_a_replacement_continues_after_a_change_whose_response_was_lost(start_cl
         assert (member_ids["c"] == learner_id) == is_learner_added
 
 
+def test_a_removal_outlasts_an_election(start_cluster):
+    cluster, members = start_members(start_cluster)
+    members["c"].take_leadership(members.values())
+    cluster.run_dev("kill", "c.etcd")
+    cluster.run_command("etcd", "--site", "c", "--remove")
+    wait_until(lambda: set(members["a"].get_member_ids()) == {"a", "b"})
+
+
 def test_a_dead_learner_does_not_keep_another_member_out(start_cluster):
     cluster, members = start_members(start_cluster, witness_count=2)
     peer = members["a"]

@@ -26,6 +26,7 @@ using Arguments = std::vector<std::string>;
 
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kLockTimeout = 10s;
+constexpr Duration kRemovalTimeout = 5s;
 constexpr int kAttemptsPerWarning = 50;
 // A learner is also unreachable between the end of its launcher and the start of etcd.
 constexpr Duration kLearnerTimeout = 10s;
@@ -242,6 +243,24 @@ class Launcher {
   std::chrono::steady_clock::time_point learner_deadline_;
 };
 
+// It can fail during an election, or lose the response to a removal that took effect.
+Result<> try_remove_member(const Config& config, const EtcdMemberConfig& member) {
+  const EtcdMemberClient client(config, member);
+  std::vector<std::string> names(config.etcd_members.size());
+  std::ranges::transform(config.etcd_members, names.begin(), &EtcdMemberConfig::name);
+  const Result<std::optional<EtcdLeader>> response = client.find_leader(names);
+  if (!response) return tl::unexpected(response.error());
+  const std::optional<EtcdLeader>& leader = *response;
+  if (!leader) return make_error(ErrorCode::kUnavailable, "etcd has no reachable leader");
+  const auto entry = std::ranges::find_if(leader->membership, [&](const EtcdMembershipEntry& other) {
+    return other.name == member.name || other.peer_url == member.get_peer_url();
+  });
+  if (entry == leader->membership.end()) return {};
+  return check_member_removal(*leader, entry->id).and_then([&] {
+    return client.remove_entry(*leader, entry->id);
+  });
+}
+
 }  // namespace
 
 Result<> run_etcd_member(const Config& config, const EtcdMemberConfig& member) {
@@ -279,20 +298,11 @@ Result<> declare_etcd_members_off(const Config& config, const EtcdMemberConfig& 
 }
 
 Result<> remove_etcd_member(const Config& config, const EtcdMemberConfig& member) {
-  const EtcdMemberClient client(config, member);
-  std::vector<std::string> names(config.etcd_members.size());
-  std::ranges::transform(config.etcd_members, names.begin(), &EtcdMemberConfig::name);
-  const Result<std::optional<EtcdLeader>> response = client.find_leader(names);
-  if (!response) return tl::unexpected(response.error());
-  const std::optional<EtcdLeader>& leader = *response;
-  if (!leader) return make_error(ErrorCode::kUnavailable, "etcd has no reachable leader");
-  const auto entry = std::ranges::find_if(leader->membership, [&](const EtcdMembershipEntry& other) {
-    return other.name == member.name || other.peer_url == member.get_peer_url();
-  });
-  if (entry == leader->membership.end()) return {};
-  return check_member_removal(*leader, entry->id).and_then([&] {
-    return client.remove_entry(*leader, entry->id);
-  });
+  const auto deadline = std::chrono::steady_clock::now() + kRemovalTimeout;
+  for (;; std::this_thread::sleep_for(kRetryInterval)) {
+    Result<> result = try_remove_member(config, member);
+    if (result || std::chrono::steady_clock::now() >= deadline) return result;
+  }
 }
 
 Result<> wait_for_etcd_exit(const EtcdMemberConfig& member) {
