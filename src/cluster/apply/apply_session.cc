@@ -85,6 +85,7 @@ ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
             if (!failure_.empty()) return;
             failure_ = failure;
             has_newer_page_ = has_newer_page;
+            handoff_writer_.invalidate_log();
             spdlog::critical("apply has stopped: {}", failure);
             callbacks_.on_failure(failure);
           })};

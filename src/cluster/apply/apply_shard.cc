@@ -45,7 +45,8 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
 ApplyShard::~ApplyShard() { loop_.announce_bulk_work(context_.settings.get_worker_memory_size()); }
 
 WriteProgress ApplyShard::get_write_progress() const {
-  if (!handoff_reader_.is_complete()) return {context_.written_scn, context_.handoff_scn};
+  if (!handoff_reader_.is_complete() || writer_.get_skip_reporter().has_unrecorded_changes())
+    return {context_.written_scn, context_.handoff_scn};
   const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
   const Scn first_scn = std::min(
       {formatted_scn, writer_.get_first_unwritten_scn(DirtyState::kChanged), buffer_.get_first_scn()});
@@ -216,7 +217,7 @@ void ApplyShard::apply_buffered_changes(CachedPage& cached, ChangeBuffer::Entry&
   for (ByteSpan changes = entry.changes; is_applied && !changes.empty();) {
     const bool is_first = changes.size() == entry.changes.size();
     const auto [scn, change] = take_listed_change(changes);
-    is_applied = apply_change(cached, change, scn, nullptr, is_first && scn != entry.first_scn);
+    is_applied = apply_change(cached, change, scn, nullptr, is_first ? entry.combined_scn : kMaxScn);
   }
   if (entry.merge_state == MergeState::kNotStarted) return;
   writer_.remove_merging_page();
@@ -251,20 +252,27 @@ void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
 }
 
 bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies,
-                              bool may_be_combined) {
+                              Scn combined_scn) {
   const bool is_format = change.header.is_format != 0;
   const bool is_valid = cached.state == PageState::kValid;
   // No stored page is newer than recovery_end_scn, so beyond it a newer page is of another history.
   const bool is_recovering = scn <= context_.recovery_end_scn;
-  if (is_valid ? is_recovering && cached.page->header.scn >= scn : !is_format) return true;
+  if (is_valid && is_recovering && cached.page->header.scn >= scn) return true;
+  if (!is_valid && !is_format) {
+    // After a mismatch the stored page may be the intact one, and the checkpoint stays below the change.
+    if (has_failed_) return false;
+    writer_.get_skip_reporter().add_change(cached.page_id, scn);
+    return true;
+  }
   // During recovery the page may lack versions before this change, and a read must not skip them.
-  const bool may_skip_versions = is_recovering && (is_format || may_be_combined ||
+  const bool may_skip_versions = is_recovering && (is_format || combined_scn != kMaxScn ||
                                                    change.header.previous_scn != cached.page->header.scn);
   // A change from the handoff log may combine several, of which the stored page has the first.
-  if (scn <= context_.handoff_scn)
-    change.header.previous_scn = std::max(change.header.previous_scn, cached.page->header.scn);
+  if (is_valid && cached.page->header.scn >= combined_scn)
+    change.header.previous_scn = cached.page->header.scn;
 
   const bool was_damaged = is_format && loader_.clear_damage(cached.page_id);
+  if (was_damaged) writer_.get_skip_reporter().record_format(cached.page_id);
   const HistoryPosition history =
       may_skip_versions || was_damaged
           ? HistoryPosition{}

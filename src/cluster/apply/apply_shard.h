@@ -45,9 +45,9 @@ class ApplyShard {
   bool buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge);
   // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr.
   // Sets `stored_history` if it changes a clean page. Returns false if apply has failed.
-  // `may_be_combined`: the handoff log may have combined several changes into `change`.
+  // `combined_scn` as in HandoffPage.
   bool apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies,
-                    bool may_be_combined = false);
+                    Scn combined_scn = kMaxScn);
   // Returns whether it freed space in the buffer.
   bool merge_due_changes();
   void merge_group(PageId due_page_id);

@@ -38,6 +38,7 @@ void ChangeBuffer::add_inherited_changes(const HandoffPage& page, ByteSpan chang
   }
   entry.changes.insert(0, changes);
   entry.first_scn = page.first_scn;
+  entry.combined_scn = page.combined_scn;
   entry.first_clock = 0;
   get_page_order(entry).emplace(entry.first_scn, page.page_id);
   size_ += entry.changes.capacity();

@@ -21,7 +21,8 @@ class ChangeBuffer {
   struct Entry {
     Bytes changes;  // A change list.
     Scn first_scn;
-    double first_clock = 0;  // PageWriter's clock at the first change.
+    Scn combined_scn = kMaxScn;  // See HandoffPage.
+    double first_clock = 0;      // PageWriter's clock at the first change.
     MergeState merge_state = MergeState::kNotStarted;
   };
 

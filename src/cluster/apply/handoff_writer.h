@@ -21,6 +21,7 @@ class HandoffWriter {
   // must follow for each worker.
   [[nodiscard]] bool start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit);
   void add_part(HandoffPart part);
+  void invalidate_log() { storage_.send_notification(InvalidateHandoffLog{token_}); }
 
  private:
   const ApplierSettings& settings_;

@@ -30,6 +30,11 @@ PageWriter::PageWriter(EventLoop& loop, const ShardContext& context, PageCache& 
       max_write_count_(compute_max_write_count(context.settings, get_target_page_count())),
       on_progress_(std::move(on_progress)),
       storage_(loop, context.get_page_storage_address()),
+      skip_reporter_(loop, context,
+                     [this] {
+                       send_covered_writes();
+                       report_if_drained();
+                     }),
       timer_(loop.create_timer([this] { handle_timer(); })),
       page_scn_limit_(context.recovery_end_scn) {}
 
@@ -205,6 +210,8 @@ void PageWriter::set_page_scn_limit(Scn limit) {
 }
 
 void PageWriter::send_covered_writes() {
+  // A report that arrived after the write of a later format would invalidate the new page.
+  if (skip_reporter_.has_unrecorded_changes()) return;
   for (auto write = writes_.begin(); write != writes_.end() && !is_draining_; ++write) {
     if (write->is_in_flight || write->is_reading_replaced_pages) continue;
     if (!write->archive_sequence) write->archive_sequence = archiver_.get_end_sequence();
@@ -248,12 +255,14 @@ Scn PageWriter::get_first_unwritten_scn(DirtyState state) const {
 
 void PageWriter::drain_writes(std::function<void()> on_drained) {
   is_draining_ = true;
+  skip_reporter_.stop_requests();
   on_drained_ = std::move(on_drained);
   report_if_drained();
 }
 
 void PageWriter::report_if_drained() {
-  if (on_drained_ && std::ranges::none_of(writes_, &PendingWrite::is_in_flight))
+  if (on_drained_ && !skip_reporter_.is_request_in_flight() &&
+      std::ranges::none_of(writes_, &PendingWrite::is_in_flight))
     std::exchange(on_drained_, {})();
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/apply/page_cache.h"
 #include "cluster/apply/shard_protocol.h"
+#include "cluster/apply/skip_reporter.h"
 #include "cluster/apply/version_archiver.h"
 #include "common/protocol/storage_messages.h"
 
@@ -42,6 +43,8 @@ class PageWriter {
   // While set, a stored page that a format has replaced unread goes to `on_replaced_page` before it is
   // overwritten.
   void set_keeps_replaced_pages(bool keeps_pages) { keeps_replaced_pages_ = keeps_pages; }
+  [[nodiscard]] SkipReporter& get_skip_reporter() { return skip_reporter_; }
+  [[nodiscard]] const SkipReporter& get_skip_reporter() const { return skip_reporter_; }
   void write_due_pages();
   // Lets time advance the clock for one more timer interval.
   void start_timer();
@@ -95,6 +98,7 @@ class PageWriter {
   const size_t max_write_count_;  // Limits `writes_`.
   std::function<void()> on_progress_;
   RpcClient storage_;
+  SkipReporter skip_reporter_;
   std::unique_ptr<Timer> timer_;
   // A formatted page is usually filled once and never changed again, so keeping it dirty gains nothing,
   // and a successor has to read the redo since its format.

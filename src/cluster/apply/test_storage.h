@@ -27,6 +27,7 @@ class MemoryStorage {
     serve_request<WriteCheckpoint>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
+    serve_request<RecordSkippedChanges>(page_server_);
     serve_request<OpenVersions>(page_server_);
     serve_request<WriteVersions>(page_server_);
     serve_request<ReadVersions>(page_server_);
@@ -40,6 +41,8 @@ class MemoryStorage {
           message.checksum ^= damages_handoff_segments ? 1 : 0;
           handoff_log.append_segment(message);
         });
+    page_server_.handle_notification<InvalidateHandoffLog>(
+        [this](InvalidateHandoffLog /*message*/, PeerId /*peer*/) { handoff_log.invalidate_log(); });
   }
 
   SharedBytes append_frame(StreamIndex stream, ByteSpan records, Scn last_scn, Epoch epoch, WallTime time) {
@@ -67,6 +70,7 @@ class MemoryStorage {
   std::atomic<uint64_t> written_size = 0;  // Of pages and of the lines that are copied against tearing.
   bool fails_requests = false;
   bool fails_page_writes = false;
+  bool fails_skip_reports = false;
   bool fails_page_reads = false;
   bool fails_bucket_reads = false;
   storage::PageHandoffLog handoff_log{kGibibyte};
@@ -190,6 +194,13 @@ class MemoryStorage {
       if (page != pages.end()) store_unaligned(&images[index * kPageSize], page->second);
     }
     return PageImages{SharedBytes(std::move(images)), request.page_ids};
+  }
+
+  Result<EmptyResponse> execute_request(const RecordSkippedChanges& request) {
+    if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
+    if (fails_skip_reports) return make_error(ErrorCode::kDiskFull, "injected failure");
+    for (const SkippedChange& change : request.changes) pages[change.page_id].header.database_id = {1};
+    return EmptyResponse{};
   }
 
   Result<EmptyResponse> execute_request(const WritePages& request) {

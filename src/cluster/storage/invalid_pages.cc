@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/base/serialization.h"
+
 namespace redoguard::storage {
 namespace {
 
@@ -9,7 +11,32 @@ namespace {
 constexpr size_t kMaxEntryCount = 8192;
 constexpr size_t kMaxLoggedEntryCount = 16;
 
+struct StoredPages {
+  std::vector<PageId> page_ids;
+  PageRange overflow_range;
+};
+
 }  // namespace
+
+InvalidPages::InvalidPages(DiskClient& disk, std::function<void()> on_change)
+    : on_change_(std::move(on_change)),
+      file_(disk, "damaged-pages", encode_value(StoredPages{}).size() + kMaxEntryCount * sizeof(PageId),
+            [this] { return encode_pages(); }),
+      search_finished_(disk.get_loop()) {}
+
+Bytes InvalidPages::encode_pages() const {
+  StoredPages stored{.overflow_range = overflow_range_};
+  for (const auto& [page_id, entry] : entries_) stored.page_ids.push_back(page_id);
+  return encode_value(stored);
+}
+
+Task<std::vector<PageId>> InvalidPages::load_pages() {
+  const Bytes body = co_await file_.load_body();
+  StoredPages stored = decode_value<StoredPages>(body).value();
+  overflow_range_ = stored.overflow_range;
+  for (const PageId page_id : stored.page_ids) entries_.try_emplace(page_id);
+  co_return std::move(stored.page_ids);
+}
 
 void InvalidPages::enable_format_search(Scn recovery_end_scn, FormatSearch search_formats) {
   recovery_end_scn_ = recovery_end_scn;
@@ -22,12 +49,53 @@ void InvalidPages::set_checkpoint_scn(Scn scn) {
 }
 
 void InvalidPages::add_page(PageId page_id, std::string message, bool may_be_torn) {
-  if (entries_.size() == kMaxEntryCount || entries_.contains(page_id)) return;
+  if (!entries_.contains(page_id)) {
+    if (entries_.size() == kMaxEntryCount) return extend_overflow_range(page_id);
+    entries_.try_emplace(page_id);
+    file_.schedule_write();
+  }
+  if (entries_[page_id].search_state != SearchState::kUnread) return;
   if (entries_.size() < kMaxLoggedEntryCount) spdlog::warn("{}", message);
   const bool needs_search = may_be_torn && checkpoint_scn_ < recovery_end_scn_;
   entries_[page_id] = {std::move(message), needs_search ? SearchState::kPending : SearchState::kFinished};
   if (!needs_search) return on_change_();
   if (!is_searching_) tasks_.start_task(run_searches());
+}
+
+void InvalidPages::extend_overflow_range(PageId page_id) {
+  const auto [start, end] = overflow_range_;
+  PageRange range{page_id, {page_id.value + 1}};
+  if (start < end) range = {std::min(start, range.start), std::max(end, range.end)};
+  if (std::exchange(overflow_range_, range) != range) file_.schedule_write();
+}
+
+void InvalidPages::record_scan(PageRange range) {
+  if (get_range_to_scan().start != range.start || get_range_to_scan().end < range.end) return;
+  overflow_range_.start = range.end;
+  if (overflow_range_.start == overflow_range_.end) file_.schedule_write();
+}
+
+void InvalidPages::pin_page(PageId page_id) {
+  if (const auto entry = entries_.find(page_id); entry != entries_.end()) entry->second.is_pinned = true;
+}
+
+void InvalidPages::unpin_all_pages() {
+  for (auto& [page_id, entry] : entries_) entry.is_pinned = false;
+}
+
+void InvalidPages::record_valid_read(PageId page_id) {
+  const auto entry = entries_.find(page_id);
+  if (entry != entries_.end() && !entry->second.is_pinned) remove_page(page_id);
+}
+
+void InvalidPages::remove_page(PageId page_id) {
+  if (entries_.erase(page_id) != 0) file_.schedule_write();
+}
+
+void InvalidPages::remove_all_pages() {
+  entries_.clear();
+  overflow_range_ = {};
+  file_.schedule_write();
 }
 
 Task<> InvalidPages::run_searches() {
@@ -75,7 +143,9 @@ std::string InvalidPages::describe_damage() const {
   for (const auto& [page_id, entry] : entries_) {
     if (entry.search_state == SearchState::kFinished && !is_torn(entry)) return entry.message;
   }
-  return {};
+  if (overflow_range_.start == overflow_range_.end) return {};
+  return fmt::format("damaged pages: start_page_id={} end_page_id={}", overflow_range_.start,
+                     overflow_range_.end);
 }
 
 }  // namespace redoguard::storage

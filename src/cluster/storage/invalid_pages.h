@@ -1,28 +1,43 @@
 #pragma once
 
+#include "cluster/storage/damage_file.h"
 #include "cluster/storage/page_files.h"
 
 namespace redoguard::storage {
 
-// The stored pages that a read found invalid, until they are written again. A page that redo after the
-// checkpoint formats is *torn*: a crash interrupted its write, and recovery rewrites it. Any other is
-// damaged.
+// The durable set of stored pages that a read found invalid, until they are rewritten or read intact. A page
+// that redo after the checkpoint formats is *torn*: a crash interrupted its write, and recovery rewrites it.
+// Any other is damaged.
 class InvalidPages {
  public:
   // Returns the version that a format made, for those of the pages that are torn.
   using FormatSearch = std::function<Future<PageBatch>(std::vector<PageId>)>;
 
   // `on_change` runs when the result of describe_damage may have changed, except after a removal.
-  InvalidPages(EventLoop& loop, std::function<void()> on_change)
-      : on_change_(std::move(on_change)), search_finished_(loop) {}
+  InvalidPages(DiskClient& disk, std::function<void()> on_change);
+
+  // Returns the pages of the stored set. The caller reads each, which restores or removes its entry.
+  Task<std::vector<PageId>> load_pages();
+  Task<> wait_until_durable() { return file_.wait_until_durable(); }
 
   // Earlier processes wrote no page above `recovery_end_scn`, so none is torn once the checkpoint reaches it.
   void enable_format_search(Scn recovery_end_scn, FormatSearch search_formats);
   void set_checkpoint_scn(Scn scn);
   // Does nothing if the page is already known.
   void add_page(PageId page_id, std::string message, bool may_be_torn);
-  void remove_page(PageId page_id) { entries_.erase(page_id); }
-  void remove_all_pages() { entries_.clear(); }
+  // An applier treats a page as damaged for the rest of its session, so a valid read keeps a pinned entry.
+  void pin_page(PageId page_id);
+  void unpin_all_pages();
+  void record_valid_read(PageId page_id);
+  void remove_page(PageId page_id);
+  void remove_all_pages();
+
+  // Contains the invalid pages that exceeded the capacity of the set. Empty while the set has entries.
+  [[nodiscard]] PageRange get_range_to_scan() const {
+    return entries_.empty() ? overflow_range_ : PageRange{};
+  }
+  // The pages of `range`, a prefix of get_range_to_scan, have been read.
+  void record_scan(PageRange range);
 
   // Returns a version between the checkpoint and its page_scn_limit; empty unless the page is torn.
   Task<SharedBytes> find_formatted_version(PageId page_id);
@@ -30,14 +45,17 @@ class InvalidPages {
   [[nodiscard]] std::string describe_damage() const;
 
  private:
-  enum class SearchState : uint8_t { kPending, kRunning, kFinished };
+  enum class SearchState : uint8_t { kUnread, kPending, kRunning, kFinished };
   struct Entry {
     std::string message;
-    SearchState search_state = SearchState::kPending;
+    SearchState search_state = SearchState::kUnread;
     SharedBytes formatted_version;
+    bool is_pinned = false;
   };
 
   [[nodiscard]] bool is_torn(const Entry& entry) const;
+  [[nodiscard]] Bytes encode_pages() const;
+  void extend_overflow_range(PageId page_id);
   Task<> run_searches();
 
   std::function<void()> on_change_;
@@ -45,6 +63,8 @@ class InvalidPages {
   Scn recovery_end_scn_;
   Scn checkpoint_scn_;
   absl::btree_map<PageId, Entry> entries_;
+  PageRange overflow_range_;
+  DamageFile file_;
   bool is_searching_ = false;
   Condition search_finished_;
   TaskScope tasks_;

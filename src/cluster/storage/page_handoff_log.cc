@@ -46,12 +46,15 @@ Bytes combine_changes(ByteSpan changes) {
 std::pair<ByteSpan, Scn> PageHandoffLog::PageEntry::get_unwritten_changes(Scn written_scn) const {
   ByteSpan unwritten = changes;
   while (load_unaligned<Scn>(unwritten.data()) <= written_scn) take_listed_change(unwritten);
-  return {unwritten, unwritten.size() < changes.size() ? load_unaligned<Scn>(unwritten.data())
-                                                       : std::max(first_scn, Scn{written_scn.value + 1})};
+  const Scn scn = unwritten.size() < changes.size()
+                      ? std::min(load_unaligned<Scn>(unwritten.data()), format_scn)
+                      : first_scn;
+  return {unwritten, std::max(scn, Scn{written_scn.value + 1})};
 }
 
 std::vector<HandoffSegment> PageHandoffLog::open_log(Epoch epoch, Scn checkpoint_scn) {
   is_open_ = true;
+  if (std::exchange(is_invalid_, false)) discard_segments();
   if (!segments_.empty() &&
       !is_handoff_log_usable(segments_.front(), segments_.back(), epoch, checkpoint_scn))
     discard_segments();
@@ -86,7 +89,8 @@ Result<HandoffChanges> PageHandoffLog::read_changes(const ReadHandoffChanges& re
     const auto entry = bucket.find(page_id);
     if (entry == bucket.end() || entry->second.last_scn <= request.written_scn) continue;
     const auto [unwritten, first_scn] = entry->second.get_unwritten_changes(request.written_scn);
-    response.pages.push_back({page_id, first_scn, static_cast<uint32_t>(unwritten.size())});
+    response.pages.push_back({page_id, first_scn, static_cast<uint32_t>(unwritten.size()),
+                              entry->second.get_combined_scn(unwritten)});
     changes += unwritten;
   }
   response.checksum = compute_crc32c(changes);
@@ -106,13 +110,13 @@ void PageHandoffLog::append_segment(const AppendHandoffSegment& message) {
   }
   segments_.push_back(std::move(segment));
   while (segments_.size() > 1 && segments_.front().scn <= segments_.back().written_scn) segments_.pop_front();
-  add_changes(changes);
+  if (!add_changes(changes)) return discard_segments();
   drop_written_changes(size_ > max_size_ ? kHandoffBucketCount : kPrunedBucketsPerSegment);
   if (size_ > max_size_) discard_segments();
 }
 
 // The entry and the end of its list are usually processor cache misses, so those of a group overlap.
-void PageHandoffLog::add_changes(ByteSpan changes) {
+bool PageHandoffLog::add_changes(ByteSpan changes) {
   constexpr size_t kGroupSize = 16;
   std::array<ListedChange, kGroupSize> group;
   while (!changes.empty()) {
@@ -121,11 +125,14 @@ void PageHandoffLog::add_changes(ByteSpan changes) {
       const PageId page_id = (group[count] = take_listed_change(changes)).change.header.page_id;
       buckets_[get_partition_index(page_id, kHandoffBucketCount)].prefetch(page_id);
     }
-    for (const ListedChange& listed : std::span(group).first(count)) add_change(listed);
+    for (const ListedChange& listed : std::span(group).first(count)) {
+      if (!add_change(listed)) return false;
+    }
   }
+  return true;
 }
 
-void PageHandoffLog::add_change(const ListedChange& listed) {
+bool PageHandoffLog::add_change(const ListedChange& listed) {
   const PageChangeHeader& header = listed.change.header;
   PageEntry& entry = buckets_[get_partition_index(header.page_id, kHandoffBucketCount)][header.page_id];
   if (entry.changes.empty()) {
@@ -133,12 +140,30 @@ void PageHandoffLog::add_change(const ListedChange& listed) {
     size_ += kIndexEntrySize;
   }
   size_ -= entry.changes.size();
-  // A gap means that the data files hold the version that the change continues.
-  if (header.is_format != 0 || header.previous_scn != entry.last_scn) entry.changes.clear();
+  size_t chain_offset = entry.changes.size() - entry.last_chain_size;
+  if (header.is_format != 0) {
+    // The first chain stays, because the applier may not have compared it with the stored page.
+    if (entry.format_scn != kMaxScn) entry.changes.resize(chain_offset);
+    chain_offset = entry.changes.size();
+    entry.format_scn = std::min(entry.format_scn, listed.scn);
+  } else if (header.previous_scn < entry.last_scn) {
+    return false;
+  } else if (header.previous_scn > entry.last_scn) {
+    // A gap means that the data files hold the version that the change continues.
+    entry = {.first_scn = entry.first_scn};
+    chain_offset = 0;
+  }
   append_listed_change(entry.changes, listed.scn, listed.change);
-  if (entry.changes.size() > kMaxChangesSize) entry.changes.assign(ByteSpan(combine_changes(entry.changes)));
+  if (entry.changes.size() - chain_offset > kMaxChangesSize) {
+    if (chain_offset == 0)
+      entry.combined_scn = std::min(entry.combined_scn, load_unaligned<Scn>(entry.changes.data()));
+    entry.changes.replace(chain_offset, Bytes::npos,
+                          combine_changes(ByteSpan(entry.changes).substr(chain_offset)));
+  }
+  entry.last_chain_size = entry.changes.size() - chain_offset;
   entry.last_scn = listed.scn;
   size_ += entry.changes.size();
+  return true;
 }
 
 void PageHandoffLog::drop_written_changes(uint32_t bucket_count) {
@@ -150,7 +175,9 @@ void PageHandoffLog::drop_written_changes(uint32_t bucket_count) {
       size_ -= entry.changes.size();
       if (entry.last_scn <= written_scn) continue;
       const auto [unwritten, first_scn] = entry.get_unwritten_changes(written_scn);
-      entry = {Bytes(unwritten), first_scn, entry.last_scn};
+      entry = {Bytes(unwritten), first_scn,
+               entry.last_scn,   entry.get_combined_scn(unwritten),
+               entry.format_scn, std::min<uint32_t>(entry.last_chain_size, unwritten.size())};
       size_ += entry.changes.size();
     }
     size_ -= kIndexEntrySize *

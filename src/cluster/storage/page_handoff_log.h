@@ -16,23 +16,33 @@ class PageHandoffLog {
   std::vector<HandoffSegment> open_log(Epoch epoch, Scn checkpoint_scn);
   // The page writer has changed.
   void close_log() { is_open_ = false; }
+  void invalidate_log() { is_invalid_ = true; }
   void discard_unless_open();
   [[nodiscard]] Result<HandoffChanges> read_changes(const ReadHandoffChanges& request) const;
   void append_segment(const AppendHandoffSegment& message);
 
  private:
   struct PageEntry {
-    Bytes changes;  // A change list without gaps. Only its first change can stand for several.
+    // A change list of up to two chains without gaps: one that continues a stored version, and one that
+    // starts with a format. Only the first change of a chain can stand for several.
+    Bytes changes;
     Scn first_scn;  // Of the oldest change for which the list stands.
     Scn last_scn;
+    Scn combined_scn = kMaxScn;  // See HandoffPage.
+    Scn format_scn = kMaxScn;    // Of the oldest format for which the second chain stands.
+    uint32_t last_chain_size = 0;
 
     // Returns the changes after `written_scn`, which is below `last_scn`, and a lower bound of their SCNs.
     [[nodiscard]] std::pair<ByteSpan, Scn> get_unwritten_changes(Scn written_scn) const;
+    [[nodiscard]] Scn get_combined_scn(ByteSpan suffix) const {
+      return suffix.size() == changes.size() ? combined_scn : kMaxScn;
+    }
   };
   using Bucket = absl::flat_hash_map<PageId, PageEntry>;
 
-  void add_changes(ByteSpan changes);
-  void add_change(const ListedChange& listed);
+  // These return false if a change continues an outdated version of its page.
+  bool add_changes(ByteSpan changes);
+  bool add_change(const ListedChange& listed);
   void drop_written_changes(uint32_t bucket_count);
   void discard_segments();
 
@@ -42,6 +52,7 @@ class PageHandoffLog {
   uint32_t next_pruned_bucket_ = 0;
   uint64_t size_ = 0;  // Of the entries.
   bool is_open_ = false;
+  bool is_invalid_ = false;
 };
 
 }  // namespace redoguard::storage

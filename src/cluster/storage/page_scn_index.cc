@@ -10,6 +10,12 @@ Task<> PageScnIndex::recover_index() {
   for (const PageVersion& version : content.current_file)
     current_entries_[{version.page_id.value, false}] = version.scn;
   recovered_max_scn_ = log_.get_max_scn();
+  recovered_page_limit_ = table_.get_page_limit();
+  for (const Entries* entries : {&current_entries_, &previous_entries_}) {
+    if (!entries->empty())
+      recovered_page_limit_ =
+          std::max(recovered_page_limit_, PageId{entries->rbegin()->first.page_id + uint64_t{1}});
+  }
   tasks_.start_task(run_merge());
 }
 
@@ -20,6 +26,7 @@ Task<> PageScnIndex::discard_index() {
   while (is_merging_ || is_flushing_) co_await task_finished_.wait_for_notification();
   is_previous_file_merged_ = true;
   recovered_max_scn_ = {};
+  recovered_page_limit_ = {};
   co_await table_.remove_file();
   co_await log_.replace_files();
 }
@@ -85,6 +92,7 @@ std::optional<PageScnIndex::Entry> PageScnIndex::find_entry(PageId page_id) cons
 }
 
 ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
+  if (entry.scn.value >= kSkippedChangeFlag) return {{entry.scn.value - kSkippedChangeFlag}, {}};
   if (entry.is_exact && entry.scn != Scn{}) return {entry.scn, entry.scn};
   // An applier that repeats a format writes an older version, and a crash can hide that write. The redo after
   // the checkpoint changes such a page, so the applier itself repairs or detects a lost write.

@@ -4,11 +4,13 @@
 
 namespace redoguard::storage {
 
-// The SCNs that a stored page can have if the disk has lost no write.
+// The SCNs that a stored page can have if the disk has lost no write. Empty if the page lacks a skipped
+// change.
 struct ScnRange {
   Scn minimum;
   Scn maximum = kMaxScn;
 
+  [[nodiscard]] bool is_empty() const { return maximum < minimum; }
   [[nodiscard]] bool contains_scn(Scn scn) const { return scn >= minimum && scn <= maximum; }
 };
 
@@ -32,6 +34,12 @@ class PageScnIndex {
   // Call this after the page is durable. With the SCN 0, which matches any page, call it before the page is
   // deleted.
   void record_write(PageVersion version);
+  // Counts as a record_write. No stored version matches until the next one.
+  void record_skipped_change(PageId page_id, Scn scn) {
+    record_write({page_id, {scn.value | kSkippedChangeFlag}});
+  }
+  // Earlier processes recorded no page at or above it.
+  [[nodiscard]] PageId get_recovered_page_limit() const { return recovered_page_limit_; }
   // Makes the earlier calls of record_write durable.
   Task<> flush_log(DatabaseId database_id);
 
@@ -69,6 +77,7 @@ class PageScnIndex {
   bool is_flushing_ = false;
   Scn checkpoint_scn_;
   Scn recovered_max_scn_;  // Higher SCNs were written by this process.
+  PageId recovered_page_limit_;
   Condition task_finished_;
   TaskScope tasks_;
 };

@@ -68,7 +68,9 @@ Task<> PageScnLog::replace_files() {
 }
 
 Task<> PageScnLog::append_record(DatabaseId database_id, std::vector<PageVersion> versions) {
-  for (const PageVersion& version : versions) max_scn_ = std::max(max_scn_, version.scn);
+  for (const PageVersion& version : versions) {
+    if (version.scn.value < kSkippedChangeFlag) max_scn_ = std::max(max_scn_, version.scn);
+  }
   const SharedBytes record = disk_.gather_bytes(
       seal_envelope(database_id, generation_, encode_value(LogRecord{max_scn_, std::move(versions)})));
   REDOGUARD_CHECK(kCopyCount * record.size() <= get_free_size(), "record_size={} free_size={}", record.size(),

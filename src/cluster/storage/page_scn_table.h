@@ -12,6 +12,9 @@ struct PageVersion {
   Scn scn;
 };
 
+// Set in a stored SCN if the page lacks the change with that SCN.
+inline constexpr uint64_t kSkippedChangeFlag = uint64_t{1} << 63;
+
 // A sparse file with one SCN per page, and a cache of its blocks. Each sector has its own checksum, so a torn
 // block is valid. The SCNs of an unwritten or damaged sector are 0.
 class PageScnTable {
@@ -24,6 +27,8 @@ class PageScnTable {
   PageScnTable(DiskClient& disk, const StorageSettings& settings);
 
   Task<> open_file();
+  // No page at or above it has an SCN.
+  [[nodiscard]] PageId get_page_limit() const { return {file_size_ / kDiskBlockSize * kBlockPageCount}; }
   // Calls of these two must not overlap. write_scns is durable, and returns false if the disk is full.
   Task<bool> write_scns(const std::vector<PageVersion>& ascending_versions);
   Task<> remove_file();

@@ -69,6 +69,10 @@ Task<> PageService::run_format_search(std::vector<PageId> page_ids, Future<PageB
   page_loop_.post_task([result, pages = std::move(pages)] { result.set_value(pages); });
 }
 
+Future<bool> PageService::check_known_damage() {
+  return run_on_page_loop([this] { return store_.check_known_damage(); });
+}
+
 Future<bool> PageService::wait_for_writes() {
   return run_on_page_loop([this] { return store_.wait_for_writes(); });
 }
@@ -120,6 +124,7 @@ void PageService::route_requests(RequestRouter& router) {
                          });
   });
   route_request<WritePages>(router, store_);
+  route_request<RecordSkippedChanges>(router, store_);
   route_request<ListStoredPages>(router, store_);
   route_request<ProbeDataFiles>(router, store_);
   route_request<OpenHandoffLog>(router, store_);
@@ -132,6 +137,10 @@ void PageService::route_requests(RequestRouter& router) {
     server.handle_notification<AppendHandoffSegment>(
         [this](const AppendHandoffSegment& message, PeerId /*peer*/) {
           store_.append_handoff_segment(message);
+        });
+    server.handle_notification<InvalidateHandoffLog>(
+        [this](const InvalidateHandoffLog& message, PeerId /*peer*/) {
+          store_.invalidate_handoff_log(message);
         });
   });
 }

@@ -16,6 +16,7 @@ class PageService {
   // See InvalidPages. `search_formats` runs on the main loop.
   void enable_format_search(Scn recovery_end_scn,
                             std::function<Task<PageBatch>(std::vector<PageId>)> search_formats);
+  Future<bool> check_known_damage();
   void route_requests(RequestRouter& router);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
   void set_checkpoint_scn(Scn scn);

@@ -6,6 +6,8 @@ namespace redoguard::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 4096;
+constexpr uint64_t kScanPageCount = 128;
+constexpr Duration kScanInterval = 1ms;
 
 Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
   if (page_ids.size() > kMaxStoredPagesPerRequest) {
@@ -21,6 +23,11 @@ Result<> validate_page_ids(const std::vector<PageId>& page_ids) {
 }
 
 Scn get_page_scn(ByteSpan page) { return load_unaligned<PageHeader>(page.data()).scn; }
+
+std::string describe_skipped_change(const SkippedChange& change) {
+  return fmt::format("page was unreadable when redo changed it: page_id={} record_scn={}", change.page_id,
+                     change.scn);
+}
 
 void remove_unused_pages(std::vector<PageId>& page_ids, Bytes& pages) {
   size_t kept_count = 0;
@@ -38,12 +45,13 @@ void remove_unused_pages(std::vector<PageId>& page_ids, Bytes& pages) {
 
 PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
                      std::function<void(PageStatus)> on_status)
-    : settings_(settings),
+    : loop_(disk.get_loop()),
+      settings_(settings),
       on_status_(std::move(on_status)),
       files_(disk, settings),
       scn_index_(disk, settings),
       handoff_log_(settings.max_handoff_log_size),
-      invalid_pages_(disk.get_loop(), [this] { report_status(); }),
+      invalid_pages_(disk, [this] { report_status(); }),
       write_finished_(disk.get_loop()) {}
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
@@ -52,12 +60,20 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id)
   unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
   co_await finish_batch();
+  // After that batch, whose pages may still be invalid.
+  recovered_invalid_page_ids_ = co_await invalid_pages_.load_pages();
+}
+
+Task<> PageStore::flush_page_scns() {
+  co_await invalid_pages_.wait_until_durable();
+  co_await scn_index_.flush_log(database_id_);
 }
 
 void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
   if (std::exchange(token_, token) != token) {
     ++writer_sequence_;
     handoff_log_.close_log();
+    invalid_pages_.unpin_all_pages();
   }
   database_id_ = database_id;
 }
@@ -87,11 +103,15 @@ Task<> PageStore::discard_pages() {
 }
 
 void PageStore::report_status() {
-  PageStatus status{files_.get_page_limit(), invalid_pages_.describe_damage()};
+  // A data file may have lost its end.
+  PageStatus status{std::max(files_.get_page_limit(), scn_index_.get_recovered_page_limit()),
+                    invalid_pages_.describe_damage()};
   if (!unfinished_batch_.empty()) {
     status.page_limit = std::max(status.page_limit, PageId{unfinished_batch_.rbegin()->first.value + 1});
   }
   if (std::exchange(reported_status_, status) != status) on_status_(std::move(status));
+  const PageRange range = invalid_pages_.get_range_to_scan();
+  if (range.start < range.end && !is_scanning_overflow_) tasks_.start_task(run_overflow_scan());
 }
 
 void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> callback) {
@@ -139,6 +159,11 @@ void PageStore::invalidate_outdated_pages(const std::vector<PageId>& page_ids,
       continue;
     }
     pages[index * kPageSize] ^= 1;
+    if (expected_scns[index].is_empty()) {
+      invalid_pages_.add_page(page_id, describe_skipped_change({page_id, expected_scns[index].minimum}),
+                              true);
+      continue;
+    }
     invalid_pages_.add_page(page_id,
                             fmt::format("{}: page_id={} page_scn={} expected_scn={}", kLostPageWriteDamage,
                                         page_id, page_scn, expected_scns[index].minimum),
@@ -157,31 +182,65 @@ Task<PageStore::StoredPages> PageStore::read_stored_pages(const std::vector<Page
   stored.expected_scns = co_await lookup;
   for (const auto& [index, page] : read->replacements) {
     std::memcpy(stored.pages.data() + index * kPageSize, page.data(), kPageSize);
-    stored.expected_scns[index] = {};
+    // The double-write file restores a page without the changes that were skipped since.
+    if (!is_batch_restored_ || !stored.expected_scns[index].is_empty()) stored.expected_scns[index] = {};
   }
-  if (read->overlaps_discard) std::ranges::fill(stored.expected_scns, ScnRange{});
+  stored.overlaps_discard = read->overlaps_discard;
   reads_.erase(read);
   co_return stored;
 }
 
-Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callback) {
-  StoredPages stored = co_await read_stored_pages(request.page_ids);
+Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids, bool is_for_applier) {
+  StoredPages stored = co_await read_stored_pages(page_ids);
   Bytes& pages = stored.pages;
-  invalidate_outdated_pages(request.page_ids, stored.expected_scns, pages);
+  if (stored.overlaps_discard) co_return std::move(pages);
+  invalidate_outdated_pages(page_ids, stored.expected_scns, pages);
   std::vector<size_t> invalid_indexes;
-  for (size_t index = 0; index < request.page_ids.size(); ++index) {
-    const PageId page_id = request.page_ids[index];
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const PageId page_id = page_ids[index];
     const Result<> validity =
         validate_page(ByteSpan(pages).substr(index * kPageSize, kPageSize), database_id_, page_id);
-    if (validity) continue;
+    if (validity) {
+      invalid_pages_.record_valid_read(page_id);
+      continue;
+    }
     invalid_pages_.add_page(page_id, validity.error().message, true);
-    // An applier that received a valid version would skip the format, and never rewrite the page.
-    if (!request.token) invalid_indexes.push_back(index);
+    if (is_for_applier) invalid_pages_.pin_page(page_id);
+    invalid_indexes.push_back(index);
   }
+  report_status();
+  if (!invalid_indexes.empty()) co_await invalid_pages_.wait_until_durable();
+  // An applier that received a valid version would skip the format, and never rewrite the page.
+  if (is_for_applier) co_return std::move(pages);
   for (const size_t index : invalid_indexes) {
-    const SharedBytes version = co_await invalid_pages_.find_formatted_version(request.page_ids[index]);
+    const SharedBytes version = co_await invalid_pages_.find_formatted_version(page_ids[index]);
     pages.replace(index * kPageSize, version.size(), version.get_span());
   }
+  co_return std::move(pages);
+}
+
+Task<> PageStore::check_known_damage() {
+  const std::vector<PageId> page_ids = std::exchange(recovered_invalid_page_ids_, {});
+  co_await read_checked_pages(page_ids, false);
+}
+
+Task<> PageStore::run_overflow_scan() {
+  is_scanning_overflow_ = true;
+  for (PageRange range = invalid_pages_.get_range_to_scan(); range.start < range.end;
+       range = invalid_pages_.get_range_to_scan()) {
+    range.end = std::min(range.end, PageId{range.start.value + kScanPageCount});
+    std::vector<PageId> page_ids;
+    for (PageId page_id = range.start; page_id < range.end; ++page_id.value) page_ids.push_back(page_id);
+    co_await sleep_until(loop_, loop_.get_time() + kScanInterval);
+    co_await read_checked_pages(page_ids, false);
+    invalid_pages_.record_scan(range);
+  }
+  is_scanning_overflow_ = false;
+  report_status();
+}
+
+Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callback) {
+  Bytes pages = co_await read_checked_pages(request.page_ids, request.token.has_value());
   if (request.omits_unused_pages) remove_unused_pages(request.page_ids, pages);
   callback(PageImages{SharedBytes(std::move(pages)), std::move(request.page_ids)});
 }
@@ -223,10 +282,10 @@ Task<> PageStore::delete_pages(std::vector<PageId> page_ids, Scn max_scn) {
   absl::btree_set<PageId> old_page_ids;
   for (size_t index = 0; index < page_ids.size(); ++index) {
     const ByteSpan page = ByteSpan(stored.pages).substr(index * kPageSize, kPageSize);
-    if (std::max(get_page_scn(page), stored.expected_scns[index].minimum) <= max_scn &&
-        validate_page(page, database_id_, page_ids[index])) {
+    // Only this process has written versions above `max_scn`, so the index suffices for a damaged page.
+    const Scn page_scn = validate_page(page, database_id_, page_ids[index]) ? get_page_scn(page) : Scn{};
+    if (std::max(page_scn, stored.expected_scns[index].minimum) <= max_scn)
       old_page_ids.insert(page_ids[index]);
-    }
   }
   for (const PendingWrite& write : writes_) {
     for (const PageId page_id : write.request.page_ids) old_page_ids.erase(page_id);
@@ -260,6 +319,10 @@ void PageStore::append_handoff_segment(const AppendHandoffSegment& message) {
   if (check_token(message.token)) handoff_log_.append_segment(message);
 }
 
+void PageStore::invalidate_handoff_log(const InvalidateHandoffLog& message) {
+  if (check_token(message.token)) handoff_log_.invalidate_log();
+}
+
 Result<> PageStore::validate_write(const WritePages& request) const {
   if (Result<> validity = check_token(request.token); !validity) return validity;
   if (Result<> validity = validate_page_ids(request.page_ids); !validity) return validity;
@@ -291,6 +354,31 @@ void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> 
   enqueue_write(std::move(request), std::move(callback));
 }
 
+void PageStore::serve_request(RecordSkippedChanges request, ResultCallback<EmptyResponse> callback) {
+  std::vector<PageId> page_ids;
+  for (const SkippedChange& change : request.changes) {
+    if (change.scn == Scn{} || change.scn.value >= kSkippedChangeFlag)
+      return callback(make_error(ErrorCode::kInvalidArgument, "invalid scn={}", change.scn));
+    page_ids.push_back(change.page_id);
+  }
+  const Result<> validity = check_token(request.token).and_then([&] { return validate_page_ids(page_ids); });
+  if (!validity) return callback(tl::unexpected(validity.error()));
+  writes_.push_back({.callback = std::move(callback), .skipped_changes = std::move(request.changes)});
+  if (!is_writing_) tasks_.start_task(run_writes());
+}
+
+Task<bool> PageStore::record_skipped_changes(std::vector<SkippedChange>& changes) {
+  for (; !changes.empty(); changes.pop_back()) {
+    const bool has_space = co_await scn_index_.reserve_space(1, database_id_);
+    if (!has_space) co_return false;
+    const SkippedChange change = changes.back();
+    scn_index_.record_skipped_change(change.page_id, change.scn);
+    invalid_pages_.add_page(change.page_id, describe_skipped_change(change), true);
+    invalid_pages_.pin_page(change.page_id);
+  }
+  co_return true;
+}
+
 void PageStore::enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback) {
   queued_size_ += request.pages.size();
   writes_.push_back({std::move(request), std::move(callback)});
@@ -306,7 +394,8 @@ Task<> PageStore::run_writes() {
     while (!writes_.empty()) {
       if (!is_written) {
         finish_write(make_error(ErrorCode::kDiskFull, "no space for pages"));
-      } else if (!is_retry && writes_.front().batched_count == writes_.front().request.page_ids.size()) {
+      } else if (!is_retry && writes_.front().skipped_changes.empty() &&
+                 writes_.front().batched_count == writes_.front().request.page_ids.size()) {
         finish_write(EmptyResponse{});
       } else {
         break;
@@ -326,6 +415,8 @@ Duration PageStore::get_batch_duration() const {
 }
 
 Task<bool> PageStore::write_batch() {
+  if (unfinished_batch_.empty() && !writes_.front().skipped_changes.empty())
+    co_return co_await record_skipped_changes(writes_.front().skipped_changes);
   bool has_space = co_await scn_index_.reserve_space(
       std::max<size_t>(settings_.page_batch_size / kPageSize, unfinished_batch_.size()), database_id_);
   if (has_space && unfinished_batch_.empty()) has_space = co_await start_batch();
@@ -350,6 +441,7 @@ Task<bool> PageStore::start_batch() {
   PageBatch batch;
   ChangedLines copies;
   for (PendingWrite& write : writes_) {
+    if (!write.skipped_changes.empty()) break;
     const WritePages& request = write.request;
     while (write.batched_count < request.page_ids.size() &&
            batch.size() < settings_.page_batch_size / kPageSize) {
@@ -385,8 +477,8 @@ Task<bool> PageStore::finish_batch() {
   const bool is_written = co_await files_.write_pages(unfinished_batch_, get_batch_duration());
   if (is_written) {
     for (const auto& [page_id, page] : unfinished_batch_) {
-      if (!is_batch_restored_ && !is_zero_page(page.get_span()))
-        scn_index_.record_write({page_id, get_page_scn(page.get_span())});
+      if (is_batch_restored_) break;
+      if (!is_zero_page(page.get_span())) scn_index_.record_write({page_id, get_page_scn(page.get_span())});
       invalid_pages_.remove_page(page_id);
     }
     unfinished_batch_.clear();

@@ -27,12 +27,15 @@ class PageStore {
   PageStore(DiskClient& disk, const StorageSettings& settings, std::function<void(PageStatus)> on_status);
 
   Task<> recover_pages(uint64_t data_file_size, DatabaseId database_id);
+  // Reads the pages that earlier processes found invalid. Call it once, after set_checkpoint_scn.
+  Task<> check_known_damage();
   // Writes need `token`; none is accepted if it is empty.
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
   // See PageScnIndex and InvalidPages.
   void set_checkpoint_scn(Scn scn);
-  // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart.
-  Task<> flush_page_scns() { return scn_index_.flush_log(database_id_); }
+  // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart,
+  // and likewise the skipped changes and the set of invalid pages.
+  Task<> flush_page_scns();
   // Returns when the writes that were accepted before the call have ended.
   Task<> wait_for_writes();
   // Requires that set_writer has cleared the token.
@@ -49,16 +52,19 @@ class PageStore {
   void serve_request(ProbeDataFiles request, ResultCallback<EmptyResponse> callback);
   void serve_request(ReadPages request, ResultCallback<PageImages> callback);
   void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
+  void serve_request(RecordSkippedChanges request, ResultCallback<EmptyResponse> callback);
   void serve_request(const OpenHandoffLog& request,
                      const ResultCallback<std::vector<HandoffSegment>>& callback);
   void serve_request(const ReadHandoffChanges& request, const ResultCallback<HandoffChanges>& callback);
   void append_handoff_segment(const AppendHandoffSegment& message);
+  void invalidate_handoff_log(const InvalidateHandoffLog& message);
 
  private:
   struct PendingWrite {
     WritePages request;
     ResultCallback<EmptyResponse> callback;
     size_t batched_count = 0;
+    std::vector<SkippedChange> skipped_changes;  // Not yet recorded. If there are any, `request` is empty.
   };
   struct PendingRead {
     std::vector<PageId> page_ids;
@@ -69,6 +75,7 @@ class PageStore {
   struct StoredPages {
     Bytes pages;
     std::vector<ScnRange> expected_scns;
+    bool overlaps_discard = false;
   };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
@@ -78,9 +85,12 @@ class PageStore {
   [[nodiscard]] Result<> check_read_capacity() const;
   Task<> run_listing(PageRange range, ResultCallback<PageRanges> callback);
   void enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback);
+  Task<Bytes> read_checked_pages(const std::vector<PageId>& page_ids, bool is_for_applier);
+  Task<> run_overflow_scan();
   Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);
   Task<> run_writes();
   // These return false if the disk is full.
+  Task<bool> record_skipped_changes(std::vector<SkippedChange>& changes);
   Task<bool> start_batch();
   Task<bool> forget_deleted_scns(const PageBatch& batch);
   [[nodiscard]] Duration get_batch_duration() const;
@@ -92,6 +102,7 @@ class PageStore {
                                  const std::vector<ScnRange>& expected_scns, Bytes& pages);
   void report_status();
 
+  EventLoop& loop_;
   const StorageSettings& settings_;
   std::function<void(PageStatus)> on_status_;
   PageFiles files_;
@@ -116,6 +127,8 @@ class PageStore {
 
   PageStatus reported_status_;
   InvalidPages invalid_pages_;
+  std::vector<PageId> recovered_invalid_page_ids_;
+  bool is_scanning_overflow_ = false;
   Condition write_finished_;
   TaskScope tasks_;
 };

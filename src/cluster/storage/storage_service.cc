@@ -44,6 +44,8 @@ class StorageServer {
 
   Task<> start_serving() {
     co_await store_.recover_site();
+    co_await pages_.check_known_damage();
+    co_await stream_reads_.check_known_damage();
     co_await backup_claims_.load_claims();
     server_.emplace(loop_, Service::kStorage);
     router_.emplace(loop_, page_loop_, *server_);
@@ -171,11 +173,12 @@ class StorageServer {
           if (control_queue_.get_task_count() >= kMaxQueuedRequestCount) {
             return respond(make_error(ErrorCode::kUnavailable, "control queue is full"));
           }
-          control_queue_.enqueue_task(forward_result<Response>(handler.execute_request(std::move(request)),
-                                                               [this, respond](Result<Response> response) {
-                                                                 if (response) complete_response(*response);
-                                                                 respond(std::move(response));
-                                                               }));
+          control_queue_.enqueue_task(forward_result<Response>(
+              handler.execute_request(std::move(request)), [this, respond](Result<Response> response) {
+                stream_reads_.get_damaged_frames().remove_erased_frames();
+                if (response) complete_response(*response);
+                respond(std::move(response));
+              }));
         });
   }
 

@@ -1,7 +1,5 @@
 #include "cluster/storage/stream_read_service.h"
 
-#include <spdlog/spdlog.h>
-
 namespace redoguard::storage {
 namespace {
 
@@ -21,7 +19,8 @@ StreamReadService::StreamReadService(SiteStore& store, DiskClient& page_disk, Se
       context_(store.get_redo_context()),
       map_(context_.segments.get_map()),
       page_disk_(page_disk),
-      repairer_(store, control_queue) {}
+      repairer_(store, control_queue),
+      damaged_frames_(store) {}
 
 template <typename Request>
 void StreamReadService::route_request(RequestRouter& router, EventLoop& loop, ReadScope& scope) {
@@ -47,15 +46,14 @@ void StreamReadService::route_requests(RequestRouter& router) {
   route_request<ReadValues>(router, page_disk_.get_loop(), page_scope_);
 }
 
-bool StreamReadService::has_damage() const {
-  if (!damage_) return false;
-  const RedoStream& stream = store_.get_stream(damage_->stream);
-  return stream.get_truncation_count() == damage_->truncation_count &&
-         stream.get_start().offset <= damage_->offset;
+Task<> StreamReadService::check_known_damage() {
+  co_await damaged_frames_.load_frames();
+  main_scope_.tasks.start_task(retry_repair());
 }
 
 void StreamReadService::add_status(StorageStatus& status) const {
-  if (has_damage()) status.damage = damage_->message;
+  if (std::string damage = damaged_frames_.describe_damage(); !damage.empty())
+    status.damage = std::move(damage);
   status.repair_count = repairer_.get_repair_count();
   status.failed_repair_count = repairer_.get_failed_repair_count();
 }
@@ -78,11 +76,10 @@ Task<Result<FrameRange>> StreamReadService::execute_request(ReadFrames request) 
       repaired_end.value = damage_start.offset.value + 1;
       continue;
     }
-    if (!has_damage()) {
-      damage_ = {range.error().message, request.stream, damage_start.offset, truncation_count};
-      spdlog::error("{}", damage_->message);
-      if (!is_retrying_repair_) main_scope_.tasks.start_task(retry_repair());
-    }
+    const ValuePosition position{request.stream, damage_start.offset};
+    if (truncation_count == store_.get_stream(request.stream).get_truncation_count())
+      co_await damaged_frames_.add_frame(position, range.error().message);
+    if (!is_retrying_repair_) main_scope_.tasks.start_task(retry_repair());
     co_return range;
   }
 }
@@ -90,11 +87,15 @@ Task<Result<FrameRange>> StreamReadService::execute_request(ReadFrames request) 
 // The only site with an intact copy may have been unreachable.
 Task<> StreamReadService::retry_repair() {
   is_retrying_repair_ = true;
-  while (has_damage()) {
-    const ReadFrames request{damage_->stream, damage_->offset, 1};
+  while (!damaged_frames_.list_frames().empty()) {
     co_await sleep_until(context_.loop, context_.loop.get_time() + kRepairRetryInterval);
-    const Result<FrameRange> range = co_await execute_request(request);
-    if (range && damage_->stream == request.stream && damage_->offset == request.offset) damage_.reset();
+    const std::vector<ValuePosition> positions = damaged_frames_.list_frames();
+    for (const ValuePosition& position : positions) {
+      const ReadFrames request{position.stream, position.offset, 1};
+      const Result<FrameRange> range = co_await execute_request(request);
+      if (range || range.error().code != ErrorCode::kCorruption)
+        co_await damaged_frames_.check_frame(position);
+    }
   }
   is_retrying_repair_ = false;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/storage/damage_repairer.h"
+#include "cluster/storage/damaged_frames.h"
 #include "cluster/storage/request_router.h"
 
 namespace redoguard::storage {
@@ -11,6 +12,9 @@ class StreamReadService {
   // `page_disk` belongs to the page loop, and `control_queue` runs the tasks of `store`.
   StreamReadService(SiteStore& store, DiskClient& page_disk, SerialQueue& control_queue);
 
+  // Reads the frames that earlier processes found damaged. Call it once, before route_requests.
+  Task<> check_known_damage();
+  [[nodiscard]] DamagedFrames& get_damaged_frames() { return damaged_frames_; }
   void route_requests(RequestRouter& router);
   // Adds the repair counts, and names a damaged frame that could not be repaired.
   void add_status(StorageStatus& status) const;
@@ -20,12 +24,6 @@ class StreamReadService {
   struct ReadScope {
     size_t read_count = 0;
     TaskScope tasks;
-  };
-  struct FrameDamage {
-    std::string message;
-    StreamIndex stream = 0;
-    RedoOffset offset;
-    uint64_t truncation_count = 0;
   };
 
   template <typename Request>
@@ -37,8 +35,6 @@ class StreamReadService {
   Task<Result<StreamBytes>> execute_request(ReadValues request);
   Task<Result<>> complete_failed_reads(std::vector<VerifiedRead> reads);
   [[nodiscard]] Result<> check_stored(const StreamRange& range) const;
-  // Whether `damage_` is set, and its frame is still part of the retained redo.
-  [[nodiscard]] bool has_damage() const;
   Task<> retry_repair();
 
   SiteStore& store_;
@@ -46,7 +42,7 @@ class StreamReadService {
   const SegmentMap& map_;
   DiskClient& page_disk_;
   DamageRepairer repairer_;
-  std::optional<FrameDamage> damage_;
+  DamagedFrames damaged_frames_;
   bool is_retrying_repair_ = false;
   ReadScope main_scope_;
   ReadScope page_scope_;

@@ -52,13 +52,15 @@ struct HandoffPage {
   PageId page_id;
   Scn first_scn;  // The data files hold the page's earlier changes.
   uint32_t changes_size = 0;
+  // If the first change combines several, the SCN of the oldest. It then also applies to the versions from
+  // that SCN on.
+  Scn combined_scn = kMaxScn;
 };
 
 struct HandoffChanges {
   std::vector<HandoffPage> pages;  // Only those with changes.
   uint32_t checksum = 0;           // CRC32C of `changes`.
-  // A change list for each page. One change may combine consecutive ones. It then also applies to the
-  // versions between them.
+  // A change list for each page. Its first change and a format may combine consecutive changes.
   SharedBytes changes;
 };
 
@@ -81,6 +83,13 @@ struct AppendHandoffSegment {
   HandoffSegment segment;
   uint32_t checksum = 0;  // CRC32C of `changes`.
   SharedBytes changes;    // A change list; each page's in SCN order.
+};
+
+// A notification. The next OpenHandoffLog discards the log, so that a successor checks all redo after the
+// checkpoint.
+struct InvalidateHandoffLog {
+  static constexpr uint16_t kType = 137;
+  FencingToken token;
 };
 
 }  // namespace redoguard

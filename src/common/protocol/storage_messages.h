@@ -71,7 +71,8 @@ struct StorageStatus {
   Checkpoint checkpoint;
   PageId page_limit;  // No page at or above it was written.
   uint64_t free_disk_size = 0;
-  std::string damage;  // Names a damaged frame or page that could not be repaired; empty if none.
+  // Names one of the known damaged frames and pages, whose set survives restarts; empty if there is none.
+  std::string damage;
   // The highest ReleaseValues::scn that has deleted a segment; durable before the deletion. Pages as of a
   // lower SCN may reference deleted values, so a rewind below it needs a seed.
   Scn deletion_scn;
@@ -229,6 +230,20 @@ struct WritePages {
   // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
   std::vector<LineMask> changed_lines;
   bool is_urgent = false;  // The sender waits for the write, so storage does not pace it.
+};
+
+struct SkippedChange {
+  PageId page_id;
+  Scn scn;
+};
+
+// The applier could not apply `changes`, because it found their pages invalid. Each of these pages reads as
+// invalid until it is written again. That is durable before a later WriteCheckpoint is.
+struct RecordSkippedChanges {
+  static constexpr uint16_t kType = 128;
+  using Response = EmptyResponse;
+  FencingToken token;
+  std::vector<SkippedChange> changes;
 };
 
 // `token` as in WritePages. Page writes of earlier appliers have ended before the response.

@@ -23,6 +23,8 @@ void use_two_streams(ClusterSettings& settings) {
              .version_history_size = 8 * kMebibyte,
              .change_buffer_size = 32 * kMebibyte,
              .handoff_log_size = 16 * kMebibyte};
+  // A page write would raise the page_scn_limit of the standby above a saved disk of the primary.
+  applier.min_bulk_format_size = UINT32_MAX;
   applier.checkpoint_redo_size = kGibibyte;
   applier.checkpoint_interval = applier.idle_checkpoint_interval = 1h;
 }

@@ -62,6 +62,8 @@ SimulationOptions make_options() {
     settings.sites = {{"a", 2}, {"b", 2}, {"c", 1}};
     settings.instance.log.min_placement_access_count = 1'000'000;
     settings.instance.log.heartbeat_delay = settings.instance.log.lazy_heartbeat_delay = 500ms;
+    // Recycling would start relocations, whose commits raise the watermark.
+    settings.storage.min_retained_redo_size = 64 * kMebibyte;
     settings.instance.shipping.is_assistance_enabled = false;
   }};
 }

@@ -1,0 +1,12 @@
+# A restart or one page write forgot damage
+
+**Found by** the storage and operations testers, both models. After a restart of storage, or the reuse of the first of two damaged pages, `status` called the standby ready
+and `seed` copied nothing.
+
+**Cause.** Known damage was in memory, with one slot for pages and one for frames.
+
+**Fix.** Both are sets in preallocated files. The files hold only positions: a new process reads them again before it serves, so an outdated entry causes no false report.
+
+**Tests.** `KnownDamageTest`, which also exceeds the capacity of the page set.
+
+**Cost.** Four small files, four more durable writes per start, and a start that first reads up to 64 MiB of known damaged pages.
