@@ -49,6 +49,8 @@ run_process_tests() {
   local max_job_count=$1
   shift
   # loadgroup distributes single tests in order; the default gives each job a long list in advance.
-  /usr/bin/python3 -m pytest -n "$(get_job_count 4 4000)" --maxprocesses "$max_job_count" --dist loadgroup \
+  # The lock keeps the clusters of the sanitizer stages, which niceness does not restrain, away from tests with latency limits.
+  flock --close build/process-tests.lock \
+    /usr/bin/python3 -m pytest -n "$(get_job_count 4 4000)" --maxprocesses "$max_job_count" --dist loadgroup \
     --durations 15 "$@"
 }

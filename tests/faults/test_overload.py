@@ -89,6 +89,7 @@ def test_overload_causes_no_eviction_or_failover(cluster):
             capacity = max(capacity, committed_rate)
 
 
+@pytest.mark.xdist_group("starved_core")
 @pytest.mark.parametrize("site", ["a", "b"])
 def test_cpu_starvation_causes_no_eviction_or_failover(scenario, site):
     with assert_no_eviction_or_failover(scenario.cluster):

@@ -53,15 +53,20 @@ class Volume:
 def volume(output_directory):
     if os.geteuid() != 0 or not shutil.which("mkfs.xfs"):
         pytest.skip("needs root and mkfs.xfs")
-    created_volume = Volume(output_directory / "volume.img")
-    try:
-        created_volume.mount_at(output_directory / "probe")
-    except subprocess.CalledProcessError:
-        pytest.skip("cannot mount XFS on a loop device")
-    created_volume.remove_mount()
-    yield created_volume
-    created_volume.remove_mount()
-    created_volume.image_file.unlink()
+    # The image is in memory, so that filling it does not delay the clusters of other tests.
+    image_directory = output_directory / "image"
+    image_directory.mkdir()
+    with contextlib.ExitStack() as stack:
+        try:
+            subprocess.run(["mount", "-t", "tmpfs", "tmpfs", image_directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", image_directory], check=True)
+            created_volume = Volume(image_directory / "volume.img")
+            created_volume.mount_at(output_directory / "probe")
+        except subprocess.CalledProcessError:
+            pytest.skip("cannot mount XFS on a loop device")
+        created_volume.remove_mount()
+        yield created_volume
+        created_volume.remove_mount()
 
 
 def test_storage_never_stays_underneath_its_volume(start_scenario, volume):

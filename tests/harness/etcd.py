@@ -22,13 +22,16 @@ class EtcdMember:
         self.client_port = cluster.list_processes()[self.process]["client_port"]
         self.log_offset = 0
 
-    def post_request(self, path: str, body: Mapping[str, Any], presents_certificate: bool = True) -> Any:
-        """The decoded response of the JSON gateway. Raises OSError if there is none with status 200."""
+    def open_connection(self, timeout: int, presents_certificate: bool = True) -> http.client.HTTPSConnection:
         credentials = self.cluster.directory / "credentials"
         context = ssl.create_default_context(cafile=credentials / "ca.crt")
         if presents_certificate:
             context.load_cert_chain(credentials / "node.crt", credentials / "node.key")
-        connection = http.client.HTTPSConnection("127.0.0.1", self.client_port, timeout=3, context=context)
+        return http.client.HTTPSConnection("127.0.0.1", self.client_port, timeout=timeout, context=context)
+
+    def post_request(self, path: str, body: Mapping[str, Any], presents_certificate: bool = True) -> Any:
+        """The decoded response of the JSON gateway. Raises OSError if there is none with status 200."""
+        connection = self.open_connection(3, presents_certificate)
         connection.request("POST", path, json.dumps(body))
         response = connection.getresponse()
         if response.status != 200:

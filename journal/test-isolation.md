@@ -1,0 +1,17 @@
+# Isolation of the process tests
+
+One run of `.ci/run` on the work for 0.5.0 failed in the `process` stage. Only the end of its output was kept, so the test is unknown. The same source then passed all 504 tests
+at a load average above 200. `.ci/run` now repeats the end of each failed stage's log before its summary.
+
+These possible causes come from reading. None of the changes alters a limit, a workload or a seed.
+
+| Cause | Change |
+|---|---|
+| Sanitizer clusters ran beside tests with limits of 100 and 150 ms. Each server has its own session, and Linux shares the CPU between sessions, so niceness does not restrain it | Runs of process tests exclude each other with a lock. Fuzzers run at low priority |
+| The two starvation tests could use the same core at once | They share one job |
+| The volume tests wrote up to 1,700 MiB more to the shared disk | Their image is in memory |
+| A `status` request that timed out gave null figures to four tests | They ask again, for at most 5 s, only while the site is `unreachable` |
+
+One intermittent failure did occur, and was a fault of the product: [bug-etcd-removal-during-election.md](bug-etcd-removal-during-election.md).
+
+The rewrite of the etcd launcher had dropped the test that loses the responses of membership changes. `test_etcd_lost_responses.py` restores it against real members, for the removal, the addition and the promotion.
