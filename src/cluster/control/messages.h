@@ -32,12 +32,26 @@ struct StartFailover {
   static constexpr uint16_t kType = 501;
   using Response = EmptyResponse;
   FailoverOptions options;
+  // The command may reach sites that the target does not. These are their records, and that of the store,
+  // which the target's record did not include.
+  std::vector<ClusterRecord> unknown_records;
+  std::vector<std::string> verified_sites;  // The sites whose storage has kept running.
+  uint64_t promotion_id = 0;              // The target's pending promotion as the command last saw it, or 0.
+  std::vector<std::string> fenced_sites;  // The command has stored that promotion on these.
+};
+
+// The dry run of `request`. The response is the epoch that it would begin.
+struct PlanFailover {
+  static constexpr uint16_t kType = 508;
+  using Response = EpochRecord;
+  StartFailover request;
 };
 
 // To the site that is to become the primary.
 struct StartSwitchover {
   static constexpr uint16_t kType = 502;
   using Response = EmptyResponse;
+  bool is_dry_run = false;
 };
 
 // To the primary.

@@ -4,7 +4,6 @@
 
 #include "cluster/control/early_shipping_rules.h"
 #include "cluster/control/tail_copier.h"
-#include "common/protocol/status_messages.h"
 
 namespace redoguard {
 namespace {
@@ -21,6 +20,12 @@ bool is_undecided(const Result<>& outcome) {
 bool can_take_over(const RoleInputs& inputs) {
   return check_eligibility(inputs.record, inputs.site, inputs.statuses) ||
          check_returning_standby(inputs.record, inputs.site, inputs.statuses);
+}
+
+void add_unknown_records(RoleInputs& inputs, const StartFailover& request) {
+  for (const ClusterRecord& record : request.unknown_records) {
+    if (is_record_valid(record) && !includes_record(inputs.record, record)) inputs.forks.push_back(record);
+  }
 }
 
 }  // namespace
@@ -40,48 +45,84 @@ bool PromotionDriver::is_promoted(const RoleInputs& inputs, const FailoverOption
                             : context_.has_store_majority();
 }
 
-tl::unexpected<Error> PromotionDriver::add_promotion_advice(const RoleInputs& inputs,
-                                                            const Error& error) const {
-  return make_error(error.code, "{}; {}", error.message,
-                    describe_forced_promotion(inputs.record, inputs.site, context_.identity.sites,
-                                              inputs.statuses, context_.has_store_majority()));
+PromotionEvidence PromotionDriver::collect_evidence(const RoleInputs& inputs, const SiteStatuses& statuses) {
+  return {inputs.record,
+          context_.identity.sites,
+          statuses,
+          inputs.forks,
+          confirmer_.collect_confirmations(inputs.record, statuses),
+          context_.has_store_majority()};
 }
 
-Task<StepResult> PromotionDriver::start_manual_failover(const RoleInputs& inputs,
-                                                        const FailoverOptions& options) {
-  const ClusterRecord& record = inputs.record;
-  if (is_promoted(inputs, options)) co_return Duration::zero();
+Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs& inputs,
+                                                               const StartFailover& request) {
   // An answer from before the operator switched a site off must not contradict the operator.
   const TimePoint now = context_.loop.get_time();
   if (!last_request_time_ || now - *last_request_time_ > context_.settings.peer_timeout)
     first_request_time_ = now;
   last_request_time_ = now;
   if (!context_.observer.are_peers_current() ||
-      (!options.sites_off.empty() && !context_.observer.are_peers_polled_since(first_request_time_))) {
-    co_return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
+      (!request.options.sites_off.empty() &&
+       !context_.observer.are_peers_polled_since(first_request_time_))) {
+    return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
+  }
+  for (const ClusterRecord& record : request.unknown_records) {
+    if (context_.has_store_majority() && !record.is_detached && record.get_id() != inputs.record.get_id() &&
+        record.is_in_lineage(inputs.record.get_id())) {
+      return make_error(ErrorCode::kUnavailable, "site {} has not read configuration version {} from etcd",
+                        inputs.site, record.configuration.version);
+    }
   }
   Result<ClusterRecord> next =
-      plan_failover(record, inputs.site, inputs.statuses, options, context_.has_store_majority());
-  if (!next) co_return tl::unexpected(next.error());
-  Result<> evidence;
-  if (next->promotion->is_lossless) evidence = confirmer_.confirm_record(inputs.record, inputs.statuses);
-  if (is_undecided(evidence)) co_return get_step_result(evidence);
-  for (const ClusterRecord& fork : inputs.forks) {
-    if (const auto primary = find_running_primary(fork, inputs.statuses); primary && primary != inputs.site) {
-      co_return make_error(ErrorCode::kConflict, "site {} is the open primary of a forked history", *primary);
+      plan_manual_failover(collect_evidence(inputs, inputs.statuses), inputs.site, request.options);
+  if (!next) return next;
+  for (const std::string& site : request.verified_sites) {
+    // The cut would not wait until this site is fenced.
+    if (next->is_detached && std::ranges::count(context_.identity.sites, site, &SiteTopology::name) == 0) {
+      return make_error(ErrorCode::kConflict,
+                        "the configuration of site {} does not list site {}; switch that site off and name "
+                        "it in --sites-off",
+                        inputs.site, site);
     }
-    evidence = make_error(ErrorCode::kConflict, "{}", describe_unresolved_fork(record, fork));
-    supersede_fork(*next, fork);
   }
-  if (!evidence && !options.accepts_data_loss) co_return add_promotion_advice(inputs, evidence.error());
-  if (!evidence) next->promotion->is_lossless = false;
   next->promotion->id = context_.loop.generate_random();
   next->promotion->requested_time = context_.loop.get_wall_time();
+  return next;
+}
+
+Task<StepResult> PromotionDriver::start_manual_failover(RoleInputs inputs, const StartFailover& request) {
+  add_unknown_records(inputs, request);
+  for (const std::string& site : request.fenced_sites) relayed_promotion_ids_[site] = request.promotion_id;
+  if (is_promoted(inputs, request.options)) co_return Duration::zero();
+  // The promotion was cancelled, which the command reports once it has read the site record again.
+  if (request.promotion_id != 0 && inputs.record.get_next_primary() != inputs.site)
+    co_return Duration::zero();
+  Result<ClusterRecord> next = plan_requested_failover(inputs, request);
+  if (!next) co_return tl::unexpected(next.error());
   auto task = context_.commit_record(inputs, std::move(*next));
   co_return co_await task;
 }
 
-Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs) {
+Task<Result<EpochRecord>> PromotionDriver::preview_manual_failover(RoleInputs inputs,
+                                                                   const StartFailover& request) {
+  add_unknown_records(inputs, request);
+  Result<ClusterRecord> next = inputs.record;
+  if (!is_promoted(inputs, request.options)) next = plan_requested_failover(inputs, request);
+  if (!next) co_return tl::unexpected(next.error());
+  if (!next->promotion) co_return next->history.back();
+  if (next->is_restart_pending())
+    co_return make_error(ErrorCode::kUnavailable, "site {} is restarting", inputs.site);
+  if (!next->is_detached) {
+    // has_store_majority stays true for a while after the store has failed.
+    StoreTransaction poll;
+    auto task = context_.observer.execute_transaction(std::move(poll));
+    const Result<bool> response = co_await task;
+    if (!response) co_return make_error(ErrorCode::kUnavailable, "{}", response.error().message);
+  }
+  co_return begin_epoch(*next, context_.identity.sites, inputs.statuses).history.back();
+}
+
+Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs, bool is_dry_run) {
   const ClusterConfiguration& configuration = inputs.record.configuration;
   if (configuration.primary_site == inputs.site || configuration.switchover_target == inputs.site) {
     co_return Duration::zero();
@@ -95,8 +136,10 @@ Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs) {
   }
   const Result<> readiness = check_switchover(inputs.record, inputs.site, statuses);
   if (!readiness) co_return tl::unexpected(readiness.error());
-  // Opens the connections to the primary's writers while they still commit.
-  std::ignore = co_await fetch_final_scn(inputs);
+  // fetch_final_scn needs every writer, and commits would wait for a silent one until the cancellation.
+  const Result<std::vector<WriterStatus>> writers =
+      co_await fetch_writer_statuses(configuration.primary_site, statuses.at(configuration.primary_site));
+  if (!writers || is_dry_run) co_return get_step_result(writers);
   ClusterRecord next = inputs.record;
   next.configuration.switchover_target = inputs.site;
   auto task = context_.commit_record(inputs, std::move(next));
@@ -125,9 +168,9 @@ Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
   }
   const Result<> disk = check_primary_disk(inputs.record, inputs.statuses);
   if (!disk) co_return tl::unexpected(disk.error());
-  Result<> evidence = check_primary_verification(inputs.record, inputs.statuses);
-  if (evidence) evidence = confirmer_.confirm_record(inputs.record, inputs.statuses);
-  if (!evidence) co_return add_promotion_advice(inputs, evidence.error());
+  const PromotionEvidence evidence = collect_evidence(inputs, inputs.statuses);
+  const Result<> verdict = check_lossless_promotion(evidence, inputs.site, PromotionReason::kRestart);
+  if (!verdict) co_return add_promotion_advice(evidence, inputs.site, verdict.error());
   spdlog::info("starting a new epoch after a storage restart");
   auto task = context_.commit_record(inputs, plan_lossless_promotion(inputs, PromotionReason::kRestart));
   co_return co_await task;
@@ -135,37 +178,34 @@ Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
 
 // The sites' own coordinators make the same change, but a site may have no running instance.
 Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& inputs) {
-  const ClusterRecord& record = inputs.record;
-  const Duration timeout = context_.settings.peer_timeout;
   SiteStatuses statuses;
   statuses.emplace(inputs.site, inputs.get_own_status());
   for (const auto& entry : inputs.statuses) {
     const std::string& site = entry.first;
     if (site == inputs.site) continue;
-    Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
-    if (!status) continue;
-    if (status->is_empty() || status->is_foreign_to(record)) {
-      statuses.emplace(site, std::move(*status));
-      continue;
-    }
-    const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
-    if (!includes_record(record, *status->control.newest_record)) {
-      co_return make_error(ErrorCode::kUnavailable, "site {} has a newer or forked configuration record",
-                           site);
-    }
-    if (status->control.newest_record->get_id() != record.get_id() || is_open) {
-      SiteControlState control = status->control;
-      control.newest_record = record;
-      status = co_await context_.clients.update_site_record(site, *status,
-                                                            is_open ? SiteRole::kClosed : status->get_role(),
-                                                            status->get_configuration(), control, timeout);
-      if (!status)
-        co_return make_error(ErrorCode::kUnavailable, "cannot close site {}: {}", site,
-                             status.error().message);
-    }
-    statuses.emplace(site, std::move(*status));
+    Result<std::optional<SiteStatus>> status =
+        co_await context_.clients.fence_site(site, inputs.record, context_.settings.peer_timeout);
+    if (!status) co_return tl::unexpected(status.error());
+    if (*status) statuses.emplace(site, std::move(**status));
   }
   co_return statuses;
+}
+
+Result<> PromotionDriver::check_all_sites_fenced(const Promotion& promotion,
+                                                 const SiteStatuses& statuses) const {
+  for (const SiteTopology& site : context_.identity.sites) {
+    const auto relayed = relayed_promotion_ids_.find(site.name);
+    if (statuses.contains(site.name) || std::ranges::count(promotion.sites_off, site.name) != 0 ||
+        (relayed != relayed_promotion_ids_.end() && relayed->second == promotion.id)) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::kUnavailable,
+        "site {0} has not learned of the promotion of site {1}; repeat the failover command on a "
+        "machine that reaches site {0}, or switch that site off and name it in --sites-off",
+        site.name, promotion.target);
+  }
+  return {};
 }
 
 // A restarted instance sees its predecessor's lease for the first time, and would wait a whole lease duration
@@ -216,8 +256,10 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   if (!inputs.get_own_status().is_verified() && !context_.observer.are_peers_polled_since(eligible_time)) {
     co_return context_.get_idle_delay();
   }
-  const Result<> evidence = confirmer_.confirm_record(inputs.record, inputs.statuses);
-  if (!evidence) co_return add_promotion_advice(inputs, evidence.error());
+  const PromotionEvidence evidence = collect_evidence(inputs, inputs.statuses);
+  const Result<> verdict =
+      check_lossless_promotion(evidence, inputs.site, PromotionReason::kAutomaticFailover);
+  if (!verdict) co_return add_promotion_advice(evidence, inputs.site, verdict.error());
 
   spdlog::warn("starting an automatic failover: site {} has no write lease",
                inputs.record.configuration.primary_site);
@@ -268,6 +310,27 @@ bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eli
   return !is_primary_running || now - activity_time >= kLivePrimaryLeaseCount * lease_duration;
 }
 
+Task<Result<std::vector<WriterStatus>>> PromotionDriver::fetch_writer_statuses(const std::string& site,
+                                                                               const SiteStatus& primary) {
+  std::map<InstanceId, Future<Result<WriterStatus>>> requests;
+  for (const Assignment& member : primary.storage.view.members) {
+    requests.emplace(member.instance,
+                     context_.clients.send_request(site, member.instance, Service::kLog, GetWriterStatus{},
+                                                   context_.settings.peer_timeout));
+  }
+  std::vector<WriterStatus> writers;
+  for (const auto& entry : requests) {
+    const auto& request = entry.second;
+    Result<WriterStatus> writer = co_await request;
+    if (!writer) {
+      co_return make_error(ErrorCode::kUnavailable, "site {} gets no status from instance {}.{}: {}",
+                           context_.identity.site, site, entry.first, writer.error().message);
+    }
+    writers.push_back(std::move(*writer));
+  }
+  co_return writers;
+}
+
 // Returns the highest SCN that the primary has issued, once it starts no further commit. The durable tails
 // are not enough: a commit that timed out with its append pending can still become durable and be read.
 Task<Result<Scn>> PromotionDriver::fetch_final_scn(const RoleInputs& inputs) {
@@ -280,20 +343,15 @@ Task<Result<Scn>> PromotionDriver::fetch_final_scn(const RoleInputs& inputs) {
       before->get_configuration().version != configuration.version) {
     co_return busy;
   }
-  std::vector<Future<Result<WriterStatus>>> requests;
-  for (const Assignment& member : before->storage.view.members) {
-    requests.push_back(context_.clients.send_request(configuration.primary_site, member.instance,
-                                                     Service::kLog, GetWriterStatus{}, timeout));
-  }
+  const Result<std::vector<WriterStatus>> writers =
+      co_await fetch_writer_statuses(configuration.primary_site, *before);
+  if (!writers) co_return tl::unexpected(writers.error());
   Scn final_scn;
-  for (const auto& request : requests) {
-    const Result<WriterStatus> writer = co_await request;
+  for (const WriterStatus& writer : *writers) {
     // A writer opens only after the pending appends of evicted members have ended.
-    if (!writer || writer->configuration_version != configuration.version || !writer->is_open ||
-        !writer->is_idle) {
+    if (writer.configuration_version != configuration.version || !writer.is_open || !writer.is_idle)
       co_return busy;
-    }
-    final_scn = std::max(final_scn, writer->last_commit_scn);
+    final_scn = std::max(final_scn, writer.last_commit_scn);
   }
   const Result<SiteStatus> after =
       co_await context_.clients.fetch_site_status(configuration.primary_site, timeout);
@@ -326,7 +384,8 @@ Task<StepResult> PromotionDriver::copy_tails(const RoleInputs& inputs, const Sit
       fmt::format("cannot copy the redo that only site {} holds: {}",
                   inputs.record.configuration.synchronous_site, outcome.error().message);
   if (inputs.record.is_restart_pending())
-    co_return add_promotion_advice(inputs, {ErrorCode::kUnavailable, failure});
+    co_return add_promotion_advice(collect_evidence(inputs, inputs.statuses), inputs.site,
+                                   {ErrorCode::kUnavailable, failure});
   spdlog::warn("{}", failure);
   uncopied_promotion_id_ = inputs.record.promotion->id;
   co_return Duration::zero();
@@ -351,13 +410,14 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
   if (record.is_restart_pending()) {
     statuses = co_await fence_other_sites(inputs);
     if (!statuses) co_return tl::unexpected(statuses.error());
-    validity = check_primary_verification(record, *statuses);
-    if (validity) validity = confirmer_.confirm_record(record, *statuses);
+    validity =
+        check_lossless_promotion(collect_evidence(inputs, *statuses), inputs.site, PromotionReason::kRestart);
     if (is_undecided(validity)) co_return get_step_result(validity);
   } else if (record.promotion->storage_start_id != status.storage.view.storage_start_id) {
     // The disk may be old, and another site may have been promoted since the operator's statement.
     validity = add_promotion_advice(
-        inputs, {ErrorCode::kConflict, fmt::format("the storage of site {} restarted", inputs.site)});
+        collect_evidence(inputs, inputs.statuses), inputs.site,
+        {ErrorCode::kConflict, fmt::format("the storage of site {} restarted", inputs.site)});
   } else if (record.promotion->reason == PromotionReason::kAutomaticFailover &&
              !has_passed_barrier(record.configuration, inputs.site, status)) {
     RoleInputs standby_inputs = inputs;
@@ -394,6 +454,8 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     // A running site that missed this promotion would later count as evidence that there was none.
     statuses = co_await fence_other_sites(inputs);
     if (!statuses) co_return tl::unexpected(statuses.error());
+    const Result<> fence = check_all_sites_fenced(*record.promotion, *statuses);
+    if (!fence) co_return get_step_result(fence);
   }
   // The leases of a silent site can end before its poll times out, and commits would then wait for that site.
   if (const std::string& primary = record.configuration.primary_site;

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "cluster/control/loss_verdict.h"
 #include "cluster/control/record_confirmer.h"
-#include "cluster/control/role_rules.h"
+#include "common/protocol/status_messages.h"
 
 namespace redoguard {
 
@@ -10,8 +11,10 @@ class PromotionDriver {
  public:
   explicit PromotionDriver(RoleContext& context) : context_(context) {}
 
-  Task<StepResult> start_manual_failover(const RoleInputs& inputs, const FailoverOptions& options);
-  Task<StepResult> start_switchover(const RoleInputs& inputs);
+  Task<StepResult> start_manual_failover(RoleInputs inputs, const StartFailover& request);
+  // Returns the epoch that start_manual_failover would begin, and changes nothing.
+  Task<Result<EpochRecord>> preview_manual_failover(RoleInputs inputs, const StartFailover& request);
+  Task<StepResult> start_switchover(const RoleInputs& inputs, bool is_dry_run);
   // On a primary whose storage has restarted: starts a new epoch, unless a comparison shows an old disk.
   Task<StepResult> start_restart(const RoleInputs& inputs);
   // On a standby: starts a failover if the primary has abandoned its write lease.
@@ -24,9 +27,10 @@ class PromotionDriver {
  private:
   // Whether the promotion that `options` asks for is in progress or complete.
   [[nodiscard]] bool is_promoted(const RoleInputs& inputs, const FailoverOptions& options) const;
-  // Adds the command that opens this site without the evidence that `error` misses.
-  [[nodiscard]] tl::unexpected<Error> add_promotion_advice(const RoleInputs& inputs,
-                                                           const Error& error) const;
+  // The result refers to its arguments.
+  [[nodiscard]] PromotionEvidence collect_evidence(const RoleInputs& inputs, const SiteStatuses& statuses);
+  [[nodiscard]] Result<ClusterRecord> plan_requested_failover(const RoleInputs& inputs,
+                                                              const StartFailover& request);
   // Has no writes unless a pending restart waits for leases that have all expired.
   [[nodiscard]] StoreTransaction plan_expired_lease_release(const ClusterRecord& record) const;
   [[nodiscard]] bool has_recent_poll(const std::string& site) const;
@@ -35,6 +39,12 @@ class PromotionDriver {
   // Stores the record on the reachable other sites. Returns their statuses, with final tails, and this
   // site's.
   Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
+  // Fails unless every site is in `statuses`, was fenced by the command, or is named as off.
+  [[nodiscard]] Result<> check_all_sites_fenced(const Promotion& promotion,
+                                                const SiteStatuses& statuses) const;
+  // Fails if the writer of one member of `primary` does not answer.
+  Task<Result<std::vector<WriterStatus>>> fetch_writer_statuses(const std::string& site,
+                                                                const SiteStatus& primary);
   Task<Result<Scn>> fetch_final_scn(const RoleInputs& inputs);
   // A restart needs the copy. A forced promotion continues without it if it fails.
   Task<StepResult> copy_tails(const RoleInputs& inputs, const SiteStatus& source);
@@ -47,6 +57,8 @@ class PromotionDriver {
   std::optional<uint64_t> uncopied_promotion_id_;
   uint64_t fenced_promotion_id_ = 0;
   WallTime fenced_time_{};
+  std::map<std::string, uint64_t>
+      relayed_promotion_ids_;  // By site, the last that a command has stored there.
 };
 
 }  // namespace redoguard

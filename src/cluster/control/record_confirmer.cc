@@ -2,19 +2,19 @@
 
 namespace redoguard {
 
-Result<> RecordConfirmer::confirm_record(const ClusterRecord& record, const SiteStatuses& statuses) {
+RecordConfirmations RecordConfirmer::collect_confirmations(const ClusterRecord& record,
+                                                           const SiteStatuses& statuses) {
   const std::vector<SiteTopology>& sites = context_.identity.sites;
   RecordConfirmations confirmations{.is_store_continuous = context_.observer.is_store_continuous()};
-  if (check_record_current(record, sites, statuses, confirmations)) return {};
+  if (check_record_current(record, sites, statuses, confirmations)) return confirmations;
 
   const TimePoint min_start_time = context_.loop.get_time() - 5 * context_.settings.peer_timeout / 2;
-  bool has_outstanding_answer = false;
   for (const SiteTopology& site : sites) {
     uint32_t confirmation_count = 0;
     for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
       const Poll& poll = poll_agent({site.name, {instance}, Service::kAgent});
       if (poll.start_time < min_start_time) {
-        has_outstanding_answer = true;
+        confirmations.has_outstanding_answer = true;
       } else if (poll.answer && record.is_in_lineage(poll.answer->id)) {
         ++confirmation_count;
         confirmations.is_store_continuous |= poll.answer->is_store_continuous;
@@ -24,9 +24,7 @@ Result<> RecordConfirmer::confirm_record(const ClusterRecord& record, const Site
     }
     if (confirmation_count == site.instance_count) confirmations.sites.push_back(site.name);
   }
-  Result<> outcome = check_record_current(record, sites, statuses, confirmations);
-  if (!outcome && has_outstanding_answer) outcome.error().code = ErrorCode::kUnavailable;
-  return outcome;
+  return confirmations;
 }
 
 const RecordConfirmer::Poll& RecordConfirmer::poll_agent(const Address& address) {

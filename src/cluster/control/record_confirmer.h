@@ -11,8 +11,9 @@ class RecordConfirmer {
  public:
   explicit RecordConfirmer(RoleContext& context) : context_(context) {}
 
-  // Fails with kUnavailable while answers are outstanding, and with kConflict if they do not suffice.
-  [[nodiscard]] Result<> confirm_record(const ClusterRecord& record, const SiteStatuses& statuses);
+  // Asks no agent if `statuses` suffice.
+  [[nodiscard]] RecordConfirmations collect_confirmations(const ClusterRecord& record,
+                                                          const SiteStatuses& statuses);
 
  private:
   struct Poll {

@@ -1,5 +1,6 @@
 #include "cluster/control/requests.h"
 
+#include "cluster/control/record_order.h"
 #include "common/protocol/applier_messages.h"
 
 namespace redoguard {
@@ -24,6 +25,26 @@ Task<Result<SiteStatus>> RpcPool::update_site_record(std::string site, const Sit
       {status.storage.view.record.revision, role, configuration, encode_control_value(control)}};
   Result<StorageStatus> storage = co_await send_storage_request(site, request, timeout);
   co_return decode_site_status(std::move(storage));
+}
+
+Task<Result<std::optional<SiteStatus>>> RpcPool::fence_site(std::string site, const ClusterRecord& record,
+                                                            Duration timeout) {
+  Result<SiteStatus> status = co_await fetch_site_status(site, timeout);
+  if (!status) co_return std::optional<SiteStatus>();
+  if (status->is_empty() || status->is_foreign_to(record)) co_return std::optional(std::move(*status));
+  if (!includes_record(record, *status->control.newest_record)) {
+    co_return make_error(ErrorCode::kConflict, "site {} has a newer or forked configuration record", site);
+  }
+  const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
+  if (status->control.newest_record->get_id() != record.get_id() || is_open) {
+    SiteControlState control = status->control;
+    control.newest_record = record;
+    status = co_await update_site_record(site, *status, is_open ? SiteRole::kClosed : status->get_role(),
+                                         status->get_configuration(), control, timeout);
+    if (!status)
+      co_return make_error(ErrorCode::kUnavailable, "cannot close site {}: {}", site, status.error().message);
+  }
+  co_return std::optional(std::move(*status));
 }
 
 InterruptibleTimer::InterruptibleTimer(EventLoop& loop)

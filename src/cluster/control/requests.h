@@ -37,6 +37,11 @@ class RpcPool {
   Task<Result<SiteStatus>> update_site_record(std::string site, const SiteStatus& status, SiteRole role,
                                               const ClusterConfiguration& configuration,
                                               const SiteControlState& control, Duration timeout);
+  // Closes `site` and stores `record`, a pending promotion, on it, so that its tails are final and it no
+  // longer confirms an earlier record. Returns no status if the site is unreachable. Fails with kConflict if
+  // `record` does not include the site's record.
+  Task<Result<std::optional<SiteStatus>>> fence_site(std::string site, const ClusterRecord& record,
+                                                     Duration timeout);
   RpcClient& get_client(const Address& address) {
     return clients_.try_emplace(address, loop_, address).first->second;
   }

@@ -87,6 +87,15 @@ std::vector<std::string> list_unreachable_sites(const std::vector<SiteTopology>&
   return names;
 }
 
+// Whether an acknowledged commit of the current epoch may be missing on the synchronous standby. In the first
+// protection term of an epoch every commit has waited for it; in a later one only its barrier shows that.
+bool may_standby_lack_commits(const ClusterConfiguration& configuration, const SiteStatuses& statuses) {
+  if (!configuration.requires_standby()) return true;
+  if (configuration.protection_term == configuration.get_start_scn().value + 1) return false;
+  const SiteStatus* standby = find_site_status(statuses, configuration.synchronous_site);
+  return standby == nullptr || !has_passed_barrier(configuration, configuration.synchronous_site, *standby);
+}
+
 // Why the write leases do not exclude a second primary, if they do not.
 std::optional<std::string_view> find_sites_off_cause(const ClusterRecord& record,
                                                      const SiteStatuses& statuses, bool has_store_majority) {
@@ -130,6 +139,12 @@ Result<> check_sites_off(const ClusterRecord& record, const std::string& site, c
 Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
   if (status.storage.damage.empty()) return {};
   return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
+}
+
+Result<> check_storage_writable(const std::string& site, const SiteStatus& status) {
+  if (Result<> health = check_undamaged(site, status); !health) return health;
+  if (status.storage.view.is_disk_full) return make_refusal("the disk of site {} is full", site);
+  return {};
 }
 
 Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
@@ -226,7 +241,8 @@ Result<> check_returning_standby(const ClusterRecord& record, const std::string&
     return make_refusal("site {} is not returning as the synchronous standby", site);
   }
   for (const std::string& standby : {site, previous_site}) {
-    if (Result<> health = check_new_synchronous_standby(record, standby, statuses); !health) return health;
+    if (Result<> promotable = check_promotable(record, standby, statuses); !promotable) return promotable;
+    if (Result<> health = check_undamaged(standby, statuses.at(standby)); !health) return health;
     if (statuses.at(standby).storage.view.verification.protection_term < record.previous_protection_term) {
       return make_refusal("site {} has not caught up with the primary", standby);
     }
@@ -241,10 +257,12 @@ Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& sta
   return check_disk_current(record, record.configuration.primary_site, statuses);
 }
 
-Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses) {
+Result<> check_primary_verification(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                                    const SiteStatuses& statuses) {
   if (Result<> disk = check_primary_disk(record, statuses); !disk) return disk;
   const ClusterConfiguration& configuration = record.configuration;
-  if (configuration.synchronous_site.empty()) return {};
+  // The record still names a standby after the last one was removed from the configuration file.
+  if (sites.size() == 1 && !configuration.requires_standby()) return {};
   std::vector<std::string> compared_sites;
   uint64_t verified_term = 0;
   for (const auto& [site, status] : statuses) {
@@ -255,7 +273,8 @@ Result<> check_primary_verification(const ClusterRecord& record, const SiteStatu
         {verified_term, status.control.verified_term, status.storage.view.verification.protection_term});
   }
   std::vector<std::string> required_sites;
-  if (configuration.requires_standby() || compared_sites.empty()) {
+  if (configuration.requires_standby() ||
+      (compared_sites.empty() && !configuration.synchronous_site.empty())) {
     required_sites.push_back(configuration.synchronous_site);
   }
   // Until another site has passed a later barrier, a replaced standby has the only second copy of its
@@ -263,6 +282,9 @@ Result<> check_primary_verification(const ClusterRecord& record, const SiteStatu
   for (const ReplacedStandby& standby : record.replaced_standbys) {
     if (verified_term < standby.end_term) required_sites.push_back(standby.site);
   }
+  // Any standby may then have the only second copy of a commit.
+  if (may_standby_lack_commits(configuration, statuses))
+    std::ranges::copy(list_unreachable_sites(sites, statuses), std::back_inserter(required_sites));
   for (const std::string& site : required_sites) {
     if (is_listed(compared_sites, site)) continue;
     return make_refusal(
@@ -295,8 +317,9 @@ Result<> check_record_current(const ClusterRecord& record, const std::vector<Sit
       })) {
     return {};
   }
-  return make_refusal("site {} is unreachable, and may have been promoted or hold newer commits",
-                      missing_sites.back());
+  return make_error(confirmations.has_outstanding_answer ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                    "site {} is unreachable, and may have been promoted or hold newer commits",
+                    missing_sites.back());
 }
 
 std::string describe_forced_promotion(const ClusterRecord& record, const std::string& site,
@@ -372,7 +395,7 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
     return make_refusal("the primary, site {}, is not open; use `redoguard failover`",
                         record.configuration.primary_site);
   }
-  if (Result<> health = check_undamaged(site, target); !health) return health;
+  if (Result<> health = check_storage_writable(site, target); !health) return health;
   // The command retries, because every standby is unverified for a moment after a role change.
   if (!target.is_verified())
     return make_error(ErrorCode::kUnavailable, "site {} has not caught up with the primary", site);
@@ -382,7 +405,7 @@ Result<> check_switchover(const ClusterRecord& record, const std::string& site,
 Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
                                        const SiteStatuses& statuses) {
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
-  return check_undamaged(site, statuses.at(site));
+  return check_standby_candidate(record, site, statuses);
 }
 
 Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby) {

@@ -22,9 +22,12 @@ struct RecordConfirmations {
   std::vector<std::string> sites;    // Every instance of these has answered, and knows of no other record.
   bool is_store_continuous = false;  // See ClusterObserver::is_store_continuous.
   std::vector<std::string> sites_in_epoch;  // The storage of these has adopted the current epoch.
+  bool has_outstanding_answer = false;
 };
 
 [[nodiscard]] Result<> check_undamaged(const std::string& site, const SiteStatus& status);
+// Fails if the storage of `site` is damaged or its disk is full.
+[[nodiscard]] Result<> check_storage_writable(const std::string& site, const SiteStatus& status);
 // Whether `site` runs, and holds a consistent copy of the database in any epoch.
 [[nodiscard]] Result<> check_complete_copy(const ClusterRecord& record, const std::string& site,
                                            const SiteStatuses& statuses);
@@ -50,8 +53,11 @@ struct RecordConfirmations {
 // Fails if some site holds redo that the primary's disk must once have had. `statuses` includes the primary.
 [[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
 // Whether a primary whose storage restarted may open.
-[[nodiscard]] Result<> check_primary_verification(const ClusterRecord& record, const SiteStatuses& statuses);
+[[nodiscard]] Result<> check_primary_verification(const ClusterRecord& record,
+                                                  const std::vector<SiteTopology>& sites,
+                                                  const SiteStatuses& statuses);
 // Fails if an unreachable site may have been promoted, or may have protected commits, under a later record.
+// The error is kUnavailable while an answer is outstanding.
 [[nodiscard]] Result<> check_record_current(const ClusterRecord& record,
                                             const std::vector<SiteTopology>& sites,
                                             const SiteStatuses& statuses,

@@ -400,6 +400,13 @@ TEST_F(RoleRulesTest, NewSynchronousStandbyMustBeAbleToStoreRedo) {
   EXPECT_THAT(get_unsuitability(), HasSubstr("unreachable"));
 }
 
+TEST_F(RoleRulesTest, SiteWithAFullDiskGetsNoRole) {
+  statuses_["c"].storage.view.is_disk_full = true;
+  EXPECT_EQ(get_refusal(check_switchover(record_, "c", statuses_)), "the disk of site c is full");
+  EXPECT_EQ(get_refusal(check_new_synchronous_standby(record_, "c", statuses_)),
+            "the disk of site c is full");
+}
+
 TEST_F(RoleRulesTest, PrimaryCannotBeItsOwnSynchronousStandby) {
   EXPECT_THAT(get_refusal(plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "a")),
               HasSubstr("not a standby site"));

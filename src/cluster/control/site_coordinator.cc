@@ -43,6 +43,19 @@ std::string select_leader_site(const ClusterObserver& observer, const ClusterCon
   return best.second;
 }
 
+template <typename Request, typename Action>
+Task<> execute_request(RpcServer& server, Request request, Responder<Request> responder, Action action,
+                       const Result<RoleInputs>& inputs) {
+  if (!inputs) co_return server.send_response(responder, tl::unexpected(inputs.error()));
+  auto task = action(*inputs, request);
+  const auto result = co_await task;
+  if constexpr (std::is_same_v<typename Request::Response, EmptyResponse>) {
+    server.send_response(responder, get_outcome(result).map([] { return EmptyResponse{}; }));
+  } else {
+    server.send_response(responder, result);
+  }
+}
+
 }  // namespace
 
 SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server)
@@ -52,10 +65,13 @@ SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store
       primary_supervisor_(context),
       timer_(context.loop) {
   handle_operator_request<StartFailover>(server, [this](const RoleInputs& inputs, const auto& request) {
-    return promotion_driver_.start_manual_failover(inputs, request.options);
+    return promotion_driver_.start_manual_failover(inputs, request);
   });
-  handle_operator_request<StartSwitchover>(server, [this](const RoleInputs& inputs, const auto&) {
-    return promotion_driver_.start_switchover(inputs);
+  handle_operator_request<PlanFailover>(server, [this](const RoleInputs& inputs, const auto& plan) {
+    return promotion_driver_.preview_manual_failover(inputs, plan.request);
+  });
+  handle_operator_request<StartSwitchover>(server, [this](const RoleInputs& inputs, const auto& request) {
+    return promotion_driver_.start_switchover(inputs, request.is_dry_run);
   });
   handle_operator_request<ChangeProtection>(server, [this](const RoleInputs& inputs, const auto& request) {
     return primary_supervisor_.change_protection(inputs, request.mode, request.synchronous_site);
@@ -75,16 +91,16 @@ void SiteCoordinator::handle_operator_request(RpcServer& server, Action action) 
     if (requests_.size() >= kMaxQueuedRequestCount) {
       return server.send_response(responder, make_error(ErrorCode::kUnavailable, "too many role requests"));
     }
-    requests_.push_back({[action, request](const RoleInputs& inputs) { return action(inputs, request); },
-                         [&server, responder](const Result<>& outcome) {
-                           server.send_response(responder, outcome.map([] { return EmptyResponse{}; }));
-                         }});
+    requests_.push_back([&server, request, responder, action](const Result<RoleInputs>& inputs) {
+      return execute_request(server, request, responder, action, inputs);
+    });
     schedule_step();
   });
 }
 
 Task<> SiteCoordinator::run_coordinator_loop() {
   Duration delay{};
+  bool is_step_due = false;  // Requests and steps alternate, so that a full queue does not stop the steps.
   while (true) {
     co_await timer_.wait_for(delay);
     if (!context_.member.is_coordinator() && requests_.empty()) {
@@ -94,11 +110,11 @@ Task<> SiteCoordinator::run_coordinator_loop() {
     }
     const Result<RoleInputs> inputs = co_await fetch_inputs();
     StepResult result = get_step_result(inputs);
-    if (!requests_.empty()) {
-      const OperatorRequest request = std::move(requests_.front());
+    if (!std::exchange(is_step_due, false) && !requests_.empty()) {
+      auto task = requests_.front()(inputs);
       requests_.pop_front();
-      if (inputs) result = co_await request.start_action(*inputs);
-      request.send_response(get_outcome(result));
+      co_await task;
+      is_step_due = true;
       delay = Duration::zero();
       continue;
     }
@@ -107,7 +123,7 @@ Task<> SiteCoordinator::run_coordinator_loop() {
       spdlog::warn("{}", result.error().message);
     }
     failure_ = result ? "" : result.error().message;
-    delay = result.value_or(context_.get_idle_delay());
+    delay = requests_.empty() ? result.value_or(context_.get_idle_delay()) : Duration::zero();
   }
 }
 

@@ -18,10 +18,8 @@ class SiteCoordinator {
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:
-  struct OperatorRequest {
-    std::function<Task<StepResult>(const RoleInputs&)> start_action;
-    std::function<void(const Result<>&)> send_response;
-  };
+  // Executes the request and sends its response.
+  using OperatorRequest = std::function<Task<>(const Result<RoleInputs>&)>;
 
   template <typename Request, typename Action>
   void handle_operator_request(RpcServer& server, Action action);

@@ -41,10 +41,7 @@ Result<> check_standby_candidate(const ClusterRecord& record, const std::string&
                                  const SiteStatuses& statuses) {
   if (Result<> copy = check_complete_copy(record, site, statuses); !copy) return copy;
   const SiteStatus& status = statuses.at(site);
-  if (Result<> health = check_undamaged(site, status); !health) return health;
-  if (status.storage.view.is_disk_full) {
-    return make_error(ErrorCode::kConflict, "the disk of site {} is full", site);
-  }
+  if (Result<> health = check_storage_writable(site, status); !health) return health;
   const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
   if (primary != nullptr && has_redo_gap(*primary, status)) {
     return make_error(ErrorCode::kConflict, "the primary has recycled redo that site {} needs", site);

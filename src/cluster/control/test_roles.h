@@ -67,13 +67,13 @@ class RoleRulesTest : public testing::Test {
     return get_refusal(check_eligibility(record_, site, statuses_));
   }
   std::string get_verification_refusal() {
-    return get_refusal(check_primary_verification(record_, statuses_));
+    return get_refusal(check_primary_verification(record_, sites_, statuses_));
   }
   FollowPlan get_follow_plan(const std::string& site) {
     return plan_following(record_, site, statuses_[site]).value();
   }
 
-  const std::vector<SiteTopology> sites_{{"a", 2}, {"b", 2}, {"c", 1}};
+  std::vector<SiteTopology> sites_{{"a", 2}, {"b", 2}, {"c", 1}};
   ClusterRecord record_;
   SiteStatuses statuses_;
   uint64_t last_promotion_id_ = 100;

@@ -18,6 +18,16 @@ bool is_open_primary(const ClusterState& state, const std::string& site) {
   return status != nullptr && status->is_open_primary_of(*state.record) && !state.record->promotion;
 }
 
+Result<> check_open_primary(const ClusterState& state, const std::string& site) {
+  if (state.record && is_open_primary(state, site)) return {};
+  return make_error(ErrorCode::kConflict, "the primary, site {}, is not open", site);
+}
+
+bool is_role_change_pending(const ClusterRecord& record, const std::string& site) {
+  return record.configuration.switchover_target == site ||
+         (record.promotion && record.promotion->target == site);
+}
+
 std::vector<std::string> list_possible_primaries(const std::vector<SiteTopology>& sites,
                                                  const SiteStatuses& statuses) {
   std::vector<std::string> names;
@@ -172,21 +182,25 @@ Task<Result<typename Request::Response>> OperatorClient::send_to_coordinator(con
   co_return co_await future;
 }
 
+Task<Result<SiteStatus>> OperatorClient::fetch_target_status(const std::string& site) {
+  Result<SiteStatus> status =
+      co_await context_.clients.fetch_site_status(site, context_.settings.status_timeout);
+  if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
+  if (status->is_empty() || !status->control.newest_record) {
+    co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
+  }
+  co_return status;
+}
+
 // Asks only `site`, so that a dead primary costs no timeout. Returns the record once `site` holds the lease.
-template <typename Request>
 Task<Result<ClusterRecord>> OperatorClient::request_promotion(const std::string& site,
-                                                              const Request& request) {
+                                                              const RequestSender& send_request) {
   bool was_pending = false;
   while (true) {
-    const Result<SiteStatus> status =
-        co_await context_.clients.fetch_site_status(site, context_.settings.status_timeout);
-    if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
-    if (status->is_empty() || !status->control.newest_record) {
-      co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
-    }
+    const Result<SiteStatus> status = co_await fetch_target_status(site);
+    if (!status) co_return tl::unexpected(status.error());
     const ClusterRecord& record = *status->control.newest_record;
-    const bool is_pending = record.configuration.switchover_target == site ||
-                            (record.promotion && record.promotion->target == site);
+    const bool is_pending = is_role_change_pending(record, site);
     if (std::exchange(was_pending, is_pending) && !is_pending && record.configuration.primary_site != site) {
       co_return make_error(ErrorCode::kConflict, "the promotion of site {} was cancelled; see its log", site);
     }
@@ -197,7 +211,7 @@ Task<Result<ClusterRecord>> OperatorClient::request_promotion(const std::string&
       const Result<AgentStatus> agent = co_await send_to_coordinator(site, *status, status_request);
       if (agent && agent->holds_write_lease) co_return record;
     }
-    const Result<EmptyResponse> response = co_await send_to_coordinator(site, *status, request);
+    const Result<EmptyResponse> response = co_await send_request(*status);
     if (!response) error = response.error();
     const Result<> retry = co_await context_.wait_before_retry(error);
     if (!retry) co_return tl::unexpected(retry.error());
@@ -264,20 +278,47 @@ Task<Result<>> OperatorClient::store_record_on_site(const ClusterRecord& record,
   co_return get_outcome(updated);
 }
 
-Task<std::string> OperatorClient::distribute_record(const ClusterRecord& record, const SiteStatuses& sites) {
-  // The site's coordinator may change the site record at the same time.
-  constexpr int kAttemptCount = 3;
-  std::string failures;
-  for (const auto& entry : sites) {
-    Result<> outcome = co_await store_record_on_site(record, entry.first);
-    for (int attempt = 1; !outcome && attempt < kAttemptCount; ++attempt) {
-      outcome = co_await store_record_on_site(record, entry.first);
+Task<Result<EmptyResponse>> OperatorClient::send_failover_request(const std::string& site,
+                                                                  const SiteStatus& status,
+                                                                  const SiteStatuses& running_sites,
+                                                                  StartFailover& request) {
+  const ClusterRecord& record = *status.control.newest_record;
+  const bool is_pending =
+      record.promotion && record.promotion->target == site && !record.is_restart_pending();
+  const uint64_t promotion_id = is_pending ? record.promotion->id : 0;
+  if (std::exchange(request.promotion_id, promotion_id) != promotion_id) request.fenced_sites.clear();
+  const bool needs_fence = is_pending && record.is_detached;
+  Result<> fence;
+  for (const auto& entry : running_sites) {
+    const std::string& other = entry.first;
+    if (!needs_fence || other == site || std::ranges::count(request.fenced_sites, other) != 0) continue;
+    const Result<std::optional<SiteStatus>> fenced =
+        co_await context_.clients.fence_site(other, record, context_.settings.status_timeout);
+    if (fenced && *fenced) {
+      request.fenced_sites.push_back(other);
+    } else {
+      fence = make_error(ErrorCode::kUnavailable,
+                         "site {} has not learned of the promotion: {}; repeat this command, or switch that "
+                         "site off and name it in --sites-off",
+                         other, fenced ? "its storage is unreachable" : fenced.error().message);
     }
-    if (outcome) continue;
-    failures += fmt::format(
-        "\nsite {} has not learned of the promotion; switch it off, or repeat this command", entry.first);
   }
-  co_return failures;
+  const Result<EmptyResponse> response = co_await send_to_coordinator(site, status, request);
+  if (response && !fence) co_return tl::unexpected(fence.error());
+  co_return response;
+}
+
+Task<OperatorClient::Outcome> OperatorClient::preview_failover(const std::string& site,
+                                                               const StartFailover& request) {
+  const PlanFailover plan{request};
+  while (true) {
+    const Result<SiteStatus> status = co_await fetch_target_status(site);
+    if (!status) co_return tl::unexpected(status.error());
+    const Result<EpochRecord> epoch = co_await send_to_coordinator(site, *status, plan);
+    if (epoch) co_return fmt::format("site {} would become the primary; {}", site, epoch->describe_loss());
+    const Result<> retry = co_await context_.wait_before_retry(epoch.error());
+    if (!retry) co_return tl::unexpected(retry.error());
+  }
 }
 
 Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, FailoverOptions options) {
@@ -302,20 +343,28 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
     options.sites_off.clear();
   }
   options.possible_primaries = list_possible_primaries(context_.sites, state->statuses);
+  StartFailover request{options};
+  for (const auto& [other, status] : state->statuses) {
+    if (status.is_verified() && !status.is_foreign_to(*state->record))
+      request.verified_sites.push_back(other);
+    if (other == site && status.control.newest_record)
+      request.unknown_records = state->list_unknown_records(*status.control.newest_record);
+  }
   if (context_.settings.is_dry_run) {
     if (is_promoted) co_return describe_epoch(*state->record);
-    const Result<ClusterRecord> next =
-        plan_failover(*state->record, site, state->statuses, options, state->has_store_majority);
-    if (!next) co_return tl::unexpected(next.error());
-    const EpochRecord epoch = begin_epoch(*next, context_.sites, state->statuses).history.back();
-    co_return fmt::format("site {} would become the primary; {}", site, epoch.describe_loss());
+    validity = check_complete_copy(*state->record, site, state->statuses);
+    if (!validity) co_return tl::unexpected(validity.error());
+    co_return co_await preview_failover(site, request);
   }
 
-  const StartFailover request{options};
-  const Result<ClusterRecord> record = co_await request_promotion(site, request);
+  const RequestSender send_request = [&](const SiteStatus& target) {
+    return send_failover_request(site, target, state->statuses, request);
+  };
+  const Result<ClusterRecord> record = co_await request_promotion(site, send_request);
   if (!record) co_return tl::unexpected(record.error());
-  std::string failures;
-  if (record->is_detached) failures = co_await distribute_record(*record, state->statuses);
+  // A failure is harmless, because these sites hold the pending promotion.
+  for (const std::string& other : request.fenced_sites)
+    std::ignore = co_await store_record_on_site(*record, other);
   Outcome standby;
   if (options.protection_mode && options.protection_mode != record->configuration.protection_mode) {
     // An automatic failover came first.
@@ -324,54 +373,103 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
     standby = co_await describe_synchronous_standby(*record);
   }
   if (!standby) co_return standby;
-  co_return describe_epoch(*record) + "\n" + *standby + failures;
+  co_return describe_epoch(*record) + "\n" + *standby;
+}
+
+Task<Result<>> OperatorClient::wait_for_apply(const std::string& site, ClusterStatus status) {
+  while (true) {
+    const Result<> progress = std::ranges::find(status.sites, site, &SiteReport::name)->apply_progress;
+    if (progress || context_.settings.is_dry_run) co_return progress;
+    const Result<> retry = co_await context_.wait_before_retry(progress.error());
+    if (!retry) co_return retry;
+    status = co_await context_.collector.fetch_status();
+  }
+}
+
+// The coordinator continues a stored switchover by itself. A further request would restart a cancelled one.
+Task<Result<EmptyResponse>> OperatorClient::send_switchover_request(const std::string& site,
+                                                                    const SiteStatus& status) {
+  if (is_role_change_pending(*status.control.newest_record, site)) co_return EmptyResponse{};
+  const StartSwitchover request{context_.settings.is_dry_run};
+  co_return co_await send_to_coordinator(site, status, request);
 }
 
 Task<OperatorClient::Outcome> OperatorClient::run_switchover(std::string site) {
-  if (const Result<> validity = context_.check_site_name(site); !validity) {
-    co_return tl::unexpected(validity.error());
+  Result<> readiness = context_.check_site_name(site);
+  if (readiness && !context_.settings.is_dry_run) readiness = co_await context_.wait_for_opening_record();
+  if (!readiness) co_return tl::unexpected(readiness.error());
+  const ClusterStatus status = co_await context_.collector.fetch_status();
+  const ClusterState& state = status.state;
+  readiness = state.check_record_found();
+  if (readiness && state.record->configuration.primary_site != site &&
+      !is_role_change_pending(*state.record, site)) {
+    if (const SiteStatus* target = find_site_status(state.statuses, site))
+      readiness = check_storage_writable(site, *target);
+    if (readiness) readiness = co_await wait_for_apply(site, status);
   }
+  if (!readiness) co_return tl::unexpected(readiness.error());
   if (context_.settings.is_dry_run) {
-    const Result<ClusterState> state = co_await context_.fetch_state();
-    if (!state) co_return tl::unexpected(state.error());
-    if (is_open_primary(*state, site)) co_return describe_epoch(*state->record);
-    if (!state->has_store_majority) co_return make_error(ErrorCode::kConflict, "etcd has no majority");
-    const Result<> readiness = check_switchover(*state->record, site, state->statuses);
+    if (is_open_primary(state, site)) co_return describe_epoch(*state.record);
+    if (!state.has_store_majority) co_return make_error(ErrorCode::kConflict, "etcd has no majority");
+    readiness = check_switchover(*state.record, site, state.statuses);
     if (!readiness) co_return tl::unexpected(readiness.error());
+    const Result<EmptyResponse> response = co_await send_switchover_request(site, state.statuses.at(site));
+    if (!response) co_return tl::unexpected(response.error());
     co_return fmt::format("site {} would become the primary and site {} its synchronous standby", site,
-                          state->record->configuration.primary_site);
+                          state.record->configuration.primary_site);
   }
-  const Result<> opening = co_await context_.wait_for_opening_record();
-  if (!opening) co_return tl::unexpected(opening.error());
-  const StartSwitchover request;
-  const Result<ClusterRecord> record = co_await request_promotion(site, request);
+  const RequestSender send_request = [&](const SiteStatus& target) {
+    return send_switchover_request(site, target);
+  };
+  const Result<ClusterRecord> record = co_await request_promotion(site, send_request);
   if (!record) co_return tl::unexpected(record.error());
   const std::string standby = co_await describe_synchronous_standby(*record);
   co_return describe_epoch(*record) + "\n" + standby;
 }
 
+Task<Result<>> OperatorClient::wait_for_new_standby(const std::string& site, ClusterStatus status) {
+  const ClusterState& state = status.state;
+  const std::string primary = state.record->configuration.primary_site;
+  if (state.statuses.contains(site) && !state.statuses.at(site).is_in_epoch_of(*state.record)) {
+    co_await context_.wait_for_epoch_adoption(site);
+    status = co_await context_.collector.fetch_status();
+  }
+  Result<> readiness = check_open_primary(state, primary);
+  if (readiness) readiness = check_new_synchronous_standby(*state.record, site, state.statuses);
+  if (!readiness) co_return readiness;
+  readiness =
+      check_transport_lag(site, get_transport_lag(state.statuses.at(primary), state.statuses.at(site)));
+  if (!readiness && !context_.settings.is_dry_run) {
+    readiness = co_await context_.wait_for_backlog(site, primary);
+    if (readiness) status = co_await context_.collector.fetch_status();
+  }
+  if (!readiness) co_return readiness;
+  co_return co_await wait_for_apply(site, status);
+}
+
 Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMode mode,
                                                                     std::string synchronous_site) {
   const ChangeProtection request{mode, synchronous_site};
-  if (!synchronous_site.empty()) co_await context_.wait_for_epoch_adoption(synchronous_site);
-  const Result<ClusterState> state = co_await context_.fetch_state();
-  if (!state) co_return tl::unexpected(state.error());
-  const std::string primary = state->record->configuration.primary_site;
-  if (!is_open_primary(*state, primary)) {
-    co_return make_error(ErrorCode::kConflict, "the primary, site {}, is not open", primary);
-  }
+  const ClusterStatus cluster = co_await context_.collector.fetch_status();
+  const ClusterState& state = cluster.state;
+  if (const Result<> found = state.check_record_found(); !found) co_return tl::unexpected(found.error());
+  const ClusterConfiguration& configuration = state.record->configuration;
+  const std::string& primary = configuration.primary_site;
+  if (const Result<> open = check_open_primary(state, primary); !open) co_return tl::unexpected(open.error());
   const Result<ClusterRecord> next =
-      plan_protection_change(*state->record, context_.sites, mode, synchronous_site);
+      plan_protection_change(*state.record, context_.sites, mode, synchronous_site);
   if (!next) co_return tl::unexpected(next.error());
   const std::string& next_standby = next->configuration.synchronous_site;
-  if (next->configuration.requires_standby() &&
-      next_standby != state->record->configuration.synchronous_site) {
-    Result<> readiness = check_new_synchronous_standby(*state->record, next_standby, state->statuses);
-    if (readiness && !context_.settings.is_dry_run)
-      readiness = co_await context_.wait_for_backlog(next_standby, primary);
+  const bool changes_standby = next_standby != configuration.synchronous_site;
+  const bool changes_mode = mode != configuration.protection_mode;
+  // Maximum availability degrades by itself, but maximum protection would stop the commits.
+  if (changes_standby || (mode == ProtectionMode::kMaximumProtection && !configuration.requires_standby())) {
+    const Result<> readiness = co_await wait_for_new_standby(next_standby, cluster);
     if (!readiness) co_return tl::unexpected(readiness.error());
   }
   if (context_.settings.is_dry_run) {
+    if ((changes_standby || changes_mode) && !state.has_store_majority && !state.record->is_detached)
+      co_return make_error(ErrorCode::kConflict, "etcd has no majority");
     co_return fmt::format("the protection mode would be {} with synchronous standby {}",
                           get_protection_mode_name(mode), next->configuration.synchronous_site);
   }

@@ -28,6 +28,7 @@ class OperatorClient {
 
  private:
   using Outcome = Result<std::string>;
+  using RequestSender = std::function<Task<Result<EmptyResponse>>(const SiteStatus& target)>;
 
   void start_procedure(Task<Outcome> procedure, Callback callback);
   Task<> run_procedure(Task<Outcome> procedure, Callback callback);
@@ -36,15 +37,25 @@ class OperatorClient {
                                             const std::string& synchronous_site);
   // Fails if the storage service, an instance or the store's member of one of `sites_off` answers.
   Task<Result<>> check_sites_stopped(const std::vector<std::string>& sites_off);
+  // Spares `site`, which the promoted site may not reach, the wait for the end of a detached promotion.
   Task<Result<>> store_record_on_site(const ClusterRecord& record, const std::string& site);
-  // Stores a detached `record` on those of `sites` that the promoted site could not reach. Returns a line for
-  // each site on which that failed.
-  Task<std::string> distribute_record(const ClusterRecord& record, const SiteStatuses& sites);
+  // Sends `request` to the target `site`. A pending detached promotion in `status` is first stored on the
+  // sites of `running_sites`, because the target may not reach them.
+  Task<Result<EmptyResponse>> send_failover_request(const std::string& site, const SiteStatus& status,
+                                                    const SiteStatuses& running_sites,
+                                                    StartFailover& request);
+  Task<Outcome> preview_failover(const std::string& site, const StartFailover& request);
+  // Waits until `site` applies its redo promptly. A dry run does not wait.
+  Task<Result<>> wait_for_apply(const std::string& site, ClusterStatus status);
   Task<Outcome> run_failover(std::string site, FailoverOptions options);
   Task<Outcome> run_switchover(std::string site);
   Task<Outcome> run_protection_change(ProtectionMode mode, std::string synchronous_site);
-  template <typename Request>
-  Task<Result<ClusterRecord>> request_promotion(const std::string& site, const Request& request);
+  // Refuses a site that is unreachable or empty.
+  Task<Result<SiteStatus>> fetch_target_status(const std::string& site);
+  Task<Result<ClusterRecord>> request_promotion(const std::string& site, const RequestSender& send_request);
+  Task<Result<EmptyResponse>> send_switchover_request(const std::string& site, const SiteStatus& status);
+  // Fails unless commits can wait for `site` at once.
+  Task<Result<>> wait_for_new_standby(const std::string& site, ClusterStatus status);
   // Sends `request` to the coordinator that `status` names.
   template <typename Request>
   Task<Result<typename Request::Response>> send_to_coordinator(const std::string& site,

@@ -66,11 +66,7 @@ Duration OperatorContext::get_request_timeout() const {
 
 Task<Result<ClusterState>> OperatorContext::fetch_state() {
   ClusterState state = co_await collector.fetch_state();
-  if (state.record) co_return state;
-  if (state.has_store_majority) {
-    co_return make_error(ErrorCode::kNotFound, "there is no configuration record; run `redoguard init`");
-  }
-  co_return make_error(ErrorCode::kUnavailable, "neither etcd nor a site with a database is reachable");
+  co_return state.check_record_found().map([&] { return std::move(state); });
 }
 
 Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const ClusterRecord& record,

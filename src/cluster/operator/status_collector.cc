@@ -6,6 +6,28 @@
 
 namespace redoguard {
 
+Result<> ClusterState::check_record_found() const {
+  if (record) return {};
+  if (has_store_majority) {
+    return make_error(ErrorCode::kNotFound, "there is no configuration record; run `redoguard init`");
+  }
+  return make_error(ErrorCode::kUnavailable, "neither etcd nor a site with a database is reachable");
+}
+
+std::vector<ClusterRecord> ClusterState::list_unknown_records(const ClusterRecord& known_record) const {
+  std::vector<ClusterRecord> records;
+  const auto add_if_unknown = [&](const std::optional<ClusterRecord>& other) {
+    if (other && other->configuration.database_id == known_record.configuration.database_id &&
+        !includes_record(known_record, *other) &&
+        std::ranges::count(records, other->get_id(), &ClusterRecord::get_id) == 0) {
+      records.push_back(*other);
+    }
+  };
+  for (const auto& [site, status] : statuses) add_if_unknown(status.control.newest_record);
+  add_if_unknown(stored_record);
+  return records;
+}
+
 StatusCollector::StatusCollector(EventLoop& loop, std::vector<SiteTopology> sites,
                                  const ConfigurationStoreFactory& create_store, Duration timeout)
     : loop_(loop), sites_(std::move(sites)), timeout_(timeout), store_(create_store(loop)), clients_(loop) {}
@@ -35,14 +57,14 @@ Task<ClusterState> StatusCollector::fetch_timed_state(ResponsesPointer responses
   state.has_store_majority = stored.has_value();
   if (stored) {
     Result<ClusterRecord> record = decode_cluster_record(stored->values.front().value);
-    if (record) state.record = std::move(*record);
+    if (record) state.stored_record = std::move(*record);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
     const auto& request = site_requests[index];
     Result<SiteStatus> status = co_await request;
     if (status) state.statuses.emplace(sites_[index].name, std::move(*status));
   }
-  state.record = select_current_record(std::move(state.record), state.statuses);
+  state.record = select_current_record(state.stored_record, state.statuses);
   co_return state;
 }
 
@@ -95,6 +117,11 @@ void StatusCollector::probe_data_files(const SiteTopology& site, Future<bool> co
 }
 
 Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {
+  ClusterStatus status = co_await fetch_status();
+  callback(std::move(status));
+}
+
+Task<ClusterStatus> StatusCollector::fetch_status() {
   const auto responses = std::make_shared<ResponsesPointer::element_type>();
   const auto processes = std::make_shared<ProcessDescriptions>();
   const auto member_probe = start_member_probe(*store_, timeout_);
@@ -128,7 +155,7 @@ Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callba
   ClusterStatus status = summarize_cluster(sites_, std::move(state), *responses);
   status.processes = std::move(*processes);
   status.backups = summarize_backups(status.state, loop_.get_wall_time());
-  callback(std::move(status));
+  co_return status;
 }
 
 }  // namespace redoguard

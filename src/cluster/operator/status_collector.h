@@ -17,6 +17,12 @@ struct ClusterState {
   bool has_store_majority = false;
   SiteStatuses statuses;
   std::vector<StoreMemberStatus> store_members;  // Empty after StatusCollector::fetch_state.
+  std::optional<ClusterRecord> stored_record;
+
+  [[nodiscard]] Result<> check_record_found() const;
+  // The records of the same database, in the store or on a reachable site, that `known_record` does not
+  // include.
+  [[nodiscard]] std::vector<ClusterRecord> list_unknown_records(const ClusterRecord& known_record) const;
 };
 
 using ProcessDescriptions = std::map<std::string, ProcessDescription>;  // By process name.
@@ -36,6 +42,7 @@ struct SiteReport {
   std::optional<bool> is_failover_ready;
   std::vector<std::string> reasons;  // Why the site is not ready for a failover, then its other problems.
   bool needs_seed = false;
+  Result<> apply_progress;  // See check_apply_progress.
   std::optional<InstanceId> receiver;
   std::optional<Scn> watermark_scn;
   std::optional<Scn> published_scn;
@@ -102,6 +109,7 @@ class StatusCollector {
                   const ConfigurationStoreFactory& create_store, Duration timeout = 800ms);
 
   void collect_status(std::function<void(ClusterStatus)> callback);
+  Task<ClusterStatus> fetch_status();
   // Asks only the store and the storage services.
   Task<ClusterState> fetch_state();
   [[nodiscard]] ConfigurationStore& get_store() { return *store_; }

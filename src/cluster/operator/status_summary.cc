@@ -1,3 +1,4 @@
+#include "cluster/control/loss_verdict.h"
 #include "cluster/operator/status_readiness.h"
 
 namespace redoguard {
@@ -73,7 +74,6 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
     return report;
   }
   const ClusterRecord& record = *state.record;
-  report.holds_all_commits = check_eligibility(record, site, state.statuses) && state.has_store_majority;
   report.streams.resize(record.configuration.stream_count);
   if (status == nullptr) return report;
 
@@ -121,6 +121,17 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
                                    site));
   }
   return report;
+}
+
+bool holds_all_commits(const std::vector<SiteTopology>& sites, const ClusterState& state,
+                       const std::string& site, const SiteResponses& responses) {
+  const LinkReport* coordinator = responses.find_coordinator();
+  const RecordConfirmations confirmations{.is_store_continuous =
+                                              coordinator != nullptr && coordinator->is_store_continuous};
+  const std::vector<ClusterRecord> forks = state.list_unknown_records(*state.record);
+  const PromotionEvidence evidence{*state.record, sites,         state.statuses,
+                                   forks,         confirmations, state.has_store_majority};
+  return check_lossless_promotion(evidence, site, PromotionReason::kManualFailover).has_value();
 }
 
 void refuse_commits(ClusterStatus& cluster, std::string refusal) {
@@ -227,9 +238,8 @@ void describe_readiness(ClusterStatus& cluster, SiteReport& report, const Cluste
     add_reason(report, problem);
   }
   const SiteResponses& instances = responses.at(report.name);
-  if (const Result<> progress = check_apply_progress(cluster, report, instances); !progress) {
-    add_reason(report, progress.error().message);
-  }
+  report.apply_progress = check_apply_progress(cluster, report, instances);
+  if (!report.apply_progress) add_reason(report, report.apply_progress.error().message);
   const LinkReport* coordinator = instances.find_coordinator();
   if (coordinator != nullptr && report.name == cluster.state.record->configuration.synchronous_site) {
     cluster.is_failover_automatic = coordinator->is_automatic_failover_enabled;
@@ -273,7 +283,11 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
       refuse_commits(cluster, "there is no configuration record");
     return cluster;
   }
-  for (SiteReport& report : cluster.sites) describe_readiness(cluster, report, responses);
+  for (SiteReport& report : cluster.sites) {
+    report.holds_all_commits =
+        holds_all_commits(sites, cluster.state, report.name, responses.at(report.name));
+    describe_readiness(cluster, report, responses);
+  }
   const uint32_t stream_count = cluster.state.record->configuration.stream_count;
   for (size_t index = 0; index < sites.size(); ++index) {
     for (uint32_t number = stream_count + 1; number <= sites[index].instance_count; ++number) {

@@ -213,6 +213,29 @@ TEST_F(StatusSummaryTest, HangingDataFilesAreNotReady) {
   }
 }
 
+TEST_F(StatusSummaryTest, RestartedStandbyHoldsAllCommitsOnlyIfEverySiteIsCompared) {
+  for (const char* site : {"a", "b"}) restart_storage(site);
+  set_tails("a", 10, 10);
+  statuses_["b"].storage.streams[0].start = make_position(20);
+  EXPECT_TRUE(get_status().sites[1].holds_all_commits);
+  hide_site("c");
+  EXPECT_FALSE(get_status().sites[1].holds_all_commits);
+}
+
+TEST_F(StatusSummaryTest, NoSiteHoldsAllCommitsUnderADetachedRecord) {
+  record_.is_detached = true;
+  EXPECT_FALSE(get_status().sites[1].holds_all_commits);
+}
+
+TEST_F(StatusSummaryTest, NoSiteHoldsAllCommitsOfAForkedHistory) {
+  const ClusterRecord common_record = record_;
+  promote_site("c", {.accepts_data_loss = true});
+  restart_storage("c");
+  record_ = common_record;
+  store_record(record_);
+  EXPECT_FALSE(get_status().sites[1].holds_all_commits);
+}
+
 TEST_F(StatusSummaryTest, NamesAFork) {
   const ClusterRecord common_record = record_;
   promote_site("c", {.accepts_data_loss = true});

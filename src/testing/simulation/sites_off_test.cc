@@ -1,0 +1,68 @@
+// Promotions without the store while a third site runs that only the command reaches.
+
+#include "testing/simulation/test_commands.h"
+
+namespace redoguard {
+namespace {
+
+void isolate_synchronous_site_c(Scenario& scenario) {
+  change_protection(scenario, ProtectionMode::kMaximumPerformance, "c");
+  scenario.run_for(2s);
+  scenario.cluster_operator.set_repair_percent(0);
+  set_isolation(scenario, "c", true);
+}
+
+// Site a returns and reaches only site b. Site c is not off, so nothing may open site a.
+void expect_old_primary_closed(Scenario& scenario) {
+  set_site_power(scenario, {"a"}, true);
+  expect_no_service(scenario, {"a"}, 4s);
+  scenario.cluster_operator.start_failover("a", {.accepts_data_loss = true});
+  expect_no_service(scenario, {"a"}, 4s);
+}
+
+void end_isolation(Scenario& scenario) {
+  set_isolation(scenario, "c", false);
+  scenario.cluster_operator.set_repair_percent(100);
+}
+
+TEST(SitesOffTest, ThirdSiteWithANewerRecordLearnsOfThePromotion) {
+  check_scenario([](Scenario& scenario) {
+    isolate_synchronous_site_c(scenario);
+    change_protection(scenario, ProtectionMode::kMaximumProtection, "b");
+    set_site_power(scenario, {"a"}, false);
+    force_promotion(scenario, "c", {"a"});
+    scenario.cluster_operator.wait_for_commands();
+    expect_old_primary_closed(scenario);
+    end_isolation(scenario);
+  });
+}
+
+TEST(SitesOffTest, InterruptedPromotionOpensOnlyAfterTheThirdSiteHasLearnedOfIt) {
+  check_scenario([](Scenario& scenario) {
+    isolate_synchronous_site_c(scenario);
+    set_site_power(scenario, {"a"}, false);
+    scenario.run_for(4s);
+    const auto is_pending = std::make_shared<bool>();
+    scenario.environment.get_network().add_observer(
+        [is_pending](const Host& source, const Host&, const Message& message) {
+          *is_pending |= source.site == "c" && message.type == UpdateSiteRecord::kType;
+        });
+    for (int attempt = 0; attempt < 10 && !*is_pending; ++attempt) {
+      scenario.cluster_operator.start_failover("c", {true, {"a"}});
+      scenario.environment.get_scheduler().run_until([&] { return *is_pending; }, 1s);
+    }
+    ASSERT_TRUE(*is_pending);
+    scenario.cluster_operator.interrupt_commands();
+    scenario.run_for(3s);
+    scenario.expect_no_writable_instance("c");
+    EXPECT_NE(scenario.cluster_operator.describe_status().find("site b has not learned"), std::string::npos);
+
+    force_promotion(scenario, "c", {"a"});
+    scenario.cluster_operator.interrupt_commands();
+    expect_old_primary_closed(scenario);
+    end_isolation(scenario);
+  });
+}
+
+}  // namespace
+}  // namespace redoguard

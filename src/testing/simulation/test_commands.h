@@ -1,0 +1,39 @@
+#pragma once
+
+// Runs one operator command in a scripted simulation, for tests that check its result.
+
+#include "testing/simulation/test_scenario.h"
+
+namespace redoguard {
+
+// Calls `procedure` of an OperatorClient. Returns its summary, or "failed: " and its error message.
+template <typename Procedure, typename... Arguments>
+std::string run_command(Scenario& scenario, const OperatorSettings& settings, Procedure procedure,
+                        Arguments... arguments) {
+  OperatorClient client(
+      scenario.cluster_operator.get_loop(), scenario.cluster.get_settings().sites,
+      [&](EventLoop& loop) { return scenario.cluster.get_store().create_client(loop); }, settings);
+  const auto output = std::make_shared<std::string>();
+  (client.*procedure)(arguments..., [output](const Result<std::string>& result) {
+    *output = result ? *result : "failed: " + result.error().message;
+  });
+  if (!scenario.environment.get_scheduler().run_until([&] { return !output->empty(); },
+                                                      2 * settings.timeout + 10s))
+    throw Violation("the command did not end: timeout_ms={}", settings.timeout / 1ms);
+  return *output;
+}
+
+inline void change_protection(Scenario& scenario, ProtectionMode mode, const std::string& synchronous_site) {
+  const ClusterConfiguration& configuration = scenario.cluster_operator.get_configuration();
+  for (int attempt = 0;
+       configuration.protection_mode != mode || configuration.synchronous_site != synchronous_site;
+       ++attempt) {
+    if (attempt == 20)
+      throw Violation("no protection change: {}", scenario.cluster_operator.describe_status());
+    scenario.cluster_operator.start_protection_change(mode, synchronous_site);
+    scenario.run_for(500ms);
+  }
+  scenario.cluster_operator.wait_for_commands();
+}
+
+}  // namespace redoguard
