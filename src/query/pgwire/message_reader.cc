@@ -31,6 +31,14 @@ FrontendMessage MessageReader::read_authentication_message() {
   return read_typed_message(false);
 }
 
+size_t MessageReader::get_buffer_offset(uint64_t position) const {
+  if (position < base_position_ || position > get_position()) {
+    terminate_session(sqlstate::kInternalError, "input position={} is outside the retained range {} to {}",
+                      position, base_position_, get_position());
+  }
+  return position - base_position_;
+}
+
 FrontendMessage MessageReader::read_typed_message(bool is_authenticated) {
   fill_buffer(1);
   FrontendMessage message{.type = buffer_[read_offset_], .position = get_position()};

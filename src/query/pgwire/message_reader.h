@@ -42,10 +42,10 @@ class MessageReader {
   [[nodiscard]] FrontendMessage read_authentication_message();
   // Keeps the input from `retained_position` on for rewind_input.
   [[nodiscard]] FrontendMessage read_message(std::optional<uint64_t> retained_position) {
-    retained_offset_ = retained_position ? *retained_position - base_position_ : read_offset_;
+    retained_offset_ = retained_position ? get_buffer_offset(*retained_position) : read_offset_;
     return read_typed_message(true);
   }
-  void rewind_input(uint64_t position) { read_offset_ = position - base_position_; }
+  void rewind_input(uint64_t position) { read_offset_ = get_buffer_offset(position); }
   // Appends to the unread input what has arrived, and returns whether there was any. Invalidates the last
   // message.
   [[nodiscard]] bool receive_available_input();
@@ -61,6 +61,8 @@ class MessageReader {
   }
 
  private:
+  // Throws SessionTerminated unless `position` has been read and is still in the buffer.
+  [[nodiscard]] size_t get_buffer_offset(uint64_t position) const;
   FrontendMessage read_typed_message(bool is_authenticated);
   ByteSpan read_body(size_t length_offset, size_t max_size);
   void fill_buffer(size_t unread_size) {

@@ -173,7 +173,7 @@ void QueryProtocol::run_query(const FrontendMessage& message) {
     fields.check_end();
     statements = session_.parse_query(query);
   });
-  for (size_t index = 0; has_succeeded && index < statements.size();) {
+  for (size_t index = 0; has_succeeded && !coordinator_.is_rewind_pending() && index < statements.size();) {
     has_later_statement_ = index + 1 < statements.size();
     has_succeeded = session_.run_step(message.position + index, [&] {
       session_.execute_query_statement(statements[index], !has_later_statement_);

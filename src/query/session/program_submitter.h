@@ -10,8 +10,8 @@ namespace redoguard {
 // failed.
 class ProgramSubmitter {
  public:
-  // After this many consecutive failures, BEGIN also reserves the leaves on which they occurred. That covers
-  // the transactions that cannot be previewed.
+  // After this many consecutive failures, the first statement also reserves the leaves on which they
+  // occurred. That covers the transactions that cannot be previewed.
   static constexpr uint32_t kConflictCountForLeafReservation = 2;
   static constexpr Duration kMaxReservationDuration = 2s;
 
@@ -33,7 +33,7 @@ class ProgramSubmitter {
   [[nodiscard]] std::optional<Bytes> submit_short_read(ProgramBuilder& builder, WallTime transaction_time);
   // Cancels the request if the statement is cancelled, and still waits: its record may already exist.
   [[nodiscard]] CommitResult submit_request(CommitRequest request);
-  // Called at BEGIN. Returns true if it has reserved leaves. Throws like submit_preview.
+  // Returns true if it has reserved leaves. Throws like submit_preview.
   bool reserve_leaves(WallTime transaction_time);
 
   // Called before end_transaction for a transaction that failed validation. `statement` may be nullptr.

@@ -33,7 +33,7 @@ bool Session::report_error(sql::SqlError error) {
   // A termination cancels the statement, and must not be reported as a cancellation.
   if (context_.is_terminated && error.code == sqlstate::kQueryCanceled) context_.check_user();
   // A deferred statement may fail first, and a cached plan may be the cause.
-  if (!coordinator_.stop_deferring()) return false;
+  if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring()) return false;
   context_.output.resize(context_.completed_output_size);
   if (!is_independent_of_pages(error)) {
     std::optional<sql::SqlError> read_error =
@@ -130,6 +130,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   if ((is_copy(statement) || (is_last && !ends_with_program(statement) && !choose_short_query(statement))) &&
       !coordinator_.stop_deferring())
     return;
+  coordinator_.reserve_conflicting_leaves();
   transaction_.state.is_ending = is_committed_next;
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   LoggedStatement request{.statement = parsed.statement,
@@ -311,6 +312,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
 
 void Session::start_portal(Portal& portal, uint64_t row_limit) {
   PreparedStatement& prepared = *portal.prepared;
+  coordinator_.reserve_conflicting_leaves();
   transaction_.admit_statement(*prepared.statement);
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   if (!coordinator_.is_deferring() &&

@@ -103,7 +103,7 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
         context.append_warning(sqlstate::kActiveTransaction, "there is already a transaction in progress");
       }
       apply_transaction_modes(statement, transaction);
-      coordinator.begin_block();
+      transaction.state.block = TransactionBlock::kExplicit;
       break;
     case StatementKind::kCommit:
     case StatementKind::kRollback:

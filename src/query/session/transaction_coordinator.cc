@@ -53,6 +53,9 @@ sql::SqlError make_serialization_failure() {
 }  // namespace
 
 void TransactionCoordinator::begin_step(uint64_t position) {
+  // The rewind would repeat the step.
+  if (is_rewind_pending_)
+    terminate_session(sqlstate::kInternalError, "a step began during a rewind: position={}", position);
   context_.completed_output_size = context_.output.size();
   if (mode_ != Mode::kBetweenRounds) return;
   const TransactionState& state = transaction.state;
@@ -242,12 +245,16 @@ bool TransactionCoordinator::run_short_read() {
   return true;
 }
 
-void TransactionCoordinator::begin_block() {
-  if (!transaction.state.is_read_only && !transaction.state.has_statement &&
-      submitter_.reserve_leaves(transaction.state.start_time)) {
-    transaction.snapshot.release_unpinned_snapshot();
+void TransactionCoordinator::reserve_conflicting_leaves() {
+  const TransactionState& state = transaction.state;
+  if (state.block != TransactionBlock::kExplicit || state.is_read_only || state.has_statement ||
+      has_postponed_commits()) {
+    return;
   }
-  transaction.state.block = TransactionBlock::kExplicit;
+  std::optional<sql::SqlError> error = capture_statement_error([&] {
+    if (submitter_.reserve_leaves(state.start_time)) transaction.snapshot.release_unpinned_snapshot();
+  });
+  if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
 }
 
 bool TransactionCoordinator::should_postpone_commit() {

@@ -60,7 +60,9 @@ class TransactionCoordinator {
   // for which a snapshot would wait. It must then be deferred, and the commit runs it on the current pages.
   [[nodiscard]] bool choose_short_read(const sql::Statement& statement, const sql::Plan& plan);
 
-  void begin_block();
+  // Called before a statement runs or is deferred; only the first one of a retry can wait. BEGIN must not,
+  // because the statements that are pipelined behind a failed BEGIN would commit one by one.
+  void reserve_conflicting_leaves();
   // Returns false if the round was rewound.
   [[nodiscard]] bool commit_transaction();
   // The client must not see the output yet.
