@@ -80,11 +80,17 @@ void QueryProtocol::process_message(const FrontendMessage& message) {
       if (!coordinator_.is_rewind_pending()) send_ready_for_query();
       return;
     case 'H':
-      if (coordinator_.stop_deferring()) session_.send_output();
+      if (!is_skipping_until_sync_) complete_responses(message);
+      if (!coordinator_.is_rewind_pending()) session_.send_output();
       return;
     case 'Q':
       if (is_skipping_until_sync_) return;
-      if (coordinator_.has_postponed_commits() || coordinator_.release_input()) run_query(message);
+      if (!coordinator_.has_postponed_commits()) {
+        // Extended messages without a Sync may precede the query.
+        if (coordinator_.is_deferring() && !complete_responses(message)) return;
+        coordinator_.end_round();
+      }
+      run_query(message);
       return;
     case 'F':
       if (is_skipping_until_sync_ || !coordinator_.release_input()) return;
@@ -106,6 +112,11 @@ void QueryProtocol::process_message(const FrontendMessage& message) {
     default:
       terminate_session(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{message.type});
   }
+}
+
+bool QueryProtocol::complete_responses(const FrontendMessage& message) {
+  is_skipping_until_sync_ = !session_.run_step(message.position, [&] { session_.complete_responses(); });
+  return !is_skipping_until_sync_ && !coordinator_.is_rewind_pending();
 }
 
 void QueryProtocol::run_extended_step(const FrontendMessage& message) {

@@ -27,6 +27,8 @@ class QueryProtocol {
 
  private:
   void process_message(const FrontendMessage& message);
+  // Returns false after an error or a rewind.
+  bool complete_responses(const FrontendMessage& message);
   void run_extended_step(const FrontendMessage& message);
   void run_query(const FrontendMessage& message);
   void run_parse(FieldReader& fields);

@@ -126,7 +126,7 @@ TEST_F(ReservationTest, PreviewSeesOwnWritesAndFinishesItsPortals) {
   EXPECT_EQ(read_balances(), "D(100) D(101) D(100)");
 }
 
-TEST_F(ReservationTest, PreviewRepeatsOnlyTheWritesThatItCanSee) {
+TEST_F(ReservationTest, PreviewRepeatsAllEarlierWrites) {
   WireClient client = reserve_account(1);
   client.run_query(
       "INSERT INTO accounts VALUES (4, 4); INSERT INTO accounts VALUES (5, 5); DELETE FROM accounts WHERE id "
@@ -136,10 +136,9 @@ TEST_F(ReservationTest, PreviewRepeatsOnlyTheWritesThatItCanSee) {
   client.run_query("ROLLBACK; BEGIN; " + format_locking_read(1));
   client.run_query("INSERT INTO accounts VALUES (6, 5)");
   client.run_query("INSERT INTO accounts VALUES (4, 4)");
-  // A preview that repeated that INSERT would now fail.
-  connect_client().run_query("INSERT INTO accounts VALUES (4, 0)");
   EXPECT_EQ(client.run_query(format_locking_read(6)), "T(balance) D(5) C(SELECT 1) Z(T)");
-  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+  connect_client().run_query("INSERT INTO accounts VALUES (4, 0)");
+  EXPECT_EQ(client.run_query(format_locking_read(6)), "E(40001) Z(E)");
 }
 
 TEST_F(ReservationTest, StatementsOnPreviewedRowsNeedNoProgramAndAreVerifiedAtCommit) {
@@ -262,6 +261,32 @@ TEST_F(ReservationRetryTest, RetryReservesTheRowsOfTheFailedStatement) {
 TEST_F(ReservationRetryTest, RepeatedConflictsWithoutPreviewReserveLeavesAtBegin) {
   expect_reservation_after_conflicts("BEGIN; SELECT current_user, balance FROM accounts WHERE id = 1",
                                      ProgramSubmitter::kConflictCountForLeafReservation);
+}
+
+TEST_F(ReservationTest, LockingReadReservesItsRowBeforeFlush) {
+  WireClient holder = connect_client();
+  holder.run_query("BEGIN; SELECT id FROM accounts");
+  change_balance(1);
+  ASSERT_EQ(holder.exchange_messages(make_statement(format_locking_read(1)) + make_message('H'), "C"),
+            "1 2 D(101) C(SELECT 1)");
+  WireClient writer = connect_client();
+  send_blocked_query(writer, format_increment(1));
+}
+
+TEST_F(ReservationTest, RangeIsReservedAlthoughItsRowsAreReadByKey) {
+  WireClient holder = connect_client();
+  holder.run_query(
+      "CREATE TABLE notes (id int PRIMARY KEY, rank int, a text, b text, c text, d text, e text);"
+      "CREATE INDEX ON notes (rank)");
+  holder.run_query(
+      fmt::format("INSERT INTO notes VALUES (1, 1, {0}, {0}, {0}, {0}, {0})", "repeat('x', 220)"));
+  for (const std::string_view column : {"id", "rank"}) {
+    ASSERT_THAT(holder.run_query(fmt::format("BEGIN; SELECT e FROM notes WHERE {} < 5 FOR UPDATE", column)),
+                EndsWith("Z(T)"));
+    EXPECT_EQ(connect_client().run_query("SET statement_timeout = 100; INSERT INTO notes VALUES (2, 2)"),
+              "E(57014) Z(I)");
+    holder.run_query("ROLLBACK");
+  }
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ using FormatCodes = ByteSpan;
 
 [[nodiscard]] inline sql::WireFormat get_format(FormatCodes formats, size_t index) {
   if (formats.empty()) return sql::WireFormat::kText;
-  return static_cast<sql::WireFormat>(formats[formats.size() == 1 ? 0 : index]);
+  return static_cast<sql::WireFormat>(formats.at(formats.size() == 1 ? 0 : index));
 }
 
 void append_int16(uint16_t value, Bytes& output);

@@ -125,7 +125,10 @@ std::vector<PreviewedRow> read_previewed_rows(const DecodedProgram& program, con
   std::ignore = capture_statement_error([&] {
     ProgramStatement statement;
     for (ByteSpan statements = program.statements; take_statement(program, statements, statement);) {
-      if (statement.block_kind < sql::BlockKind::kSingleKey) continue;
+      // After an expected planning error, nothing has checked `statement.tree`.
+      if (statement.block_kind < sql::BlockKind::kSingleKey ||
+          statement.action == StatementAction::kVerifyError)
+        continue;
       const ByteSpan key = sql::get_precomputed_key(program.get_block(statement));
       if (find_row(rows, statement.tree, key) != rows.end()) continue;
       const std::optional<ByteSpan> value = store.find_value(statement.tree, key);

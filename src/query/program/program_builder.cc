@@ -51,7 +51,7 @@ void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {
 void ProgramBuilder::remove_last_description(const LoggedStatement& next_statement) {
   if (statements_.size() <= savepoint_index_) return;
   const LoggedStatement& last = statements_.back();
-  if (last.action != StatementAction::kDescribe || last.plan != next_statement.plan ||
+  if (last.action != StatementAction::kDescribe || last.awaits_fetch || last.plan != next_statement.plan ||
       last.parameter_types != next_statement.parameter_types) {
     return;
   }

@@ -24,6 +24,7 @@ struct LoggedStatement {
   RollbackMarks rollbacks;
   sql::RandomBlock random_seed{};
   bool allows_pending_change = false;
+  bool awaits_fetch = false;  // Logged as kDescribe by a portal that keeps the index for its result.
 };
 
 // An encoded StatementDefinition.

@@ -241,7 +241,6 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     if (outcome.error && is_expected_planning_error(statement, *outcome.error))
       outcome.status = ProgramStatus::kCompleted;
     if (outcome.status == ProgramStatus::kCompleted) {
-      recorder.finish_statement();
       outcome.result_count += statement.action == StatementAction::kReport ? 1 : 0;
     } else if (run.control.is_incomplete()) {
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.

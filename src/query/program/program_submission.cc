@@ -1,7 +1,6 @@
 #include "query/program/program_submission.h"
 
 #include "common/base/reused_buffer.h"
-#include "query/program/preview_reduction.h"
 #include "query/program/service_program.h"
 
 namespace redoguard {
@@ -68,9 +67,9 @@ std::vector<std::string> ProgramSubmission::plan_statements(absl::FunctionRef<vo
     check_for_interrupt();
     auto [plan, table_name] = cache_.planner.plan_statement(
         cached->statement->text, get_types(cached->parameter_types), check_for_interrupt);
-    // The parameters have the types of the described plan.
+    // The parameters, COPY data and result formats are encoded for the described plan.
     if (plan != nullptr && (cached->described_plan == nullptr ||
-                            plan->parameter_types == cached->described_plan->parameter_types)) {
+                            encode_plan_signature(*plan) == encode_plan_signature(*cached->described_plan))) {
       cached->plan = std::move(plan);
     } else if (!table_name.empty() && std::ranges::count(table_names, table_name) == 0) {
       table_names.push_back(std::move(table_name));
@@ -99,7 +98,6 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
   const bool has_values =
       reservation.kind == ProgramKind::kCommit && !has_inline_values_ && parameter_size <= kMaxForwardedSize;
   const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize};
-  std::vector<PreviewStatement> preview;
   for (size_t index = 0; index < statements_.size(); ++index) {
     if (index % kInterruptCheckInterval == kInterruptCheckInterval - 1) check_for_interrupt();
     LoggedStatement& logged = builder_.get_statement(index);
@@ -126,17 +124,9 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
     }
     if (statement.block_kind == sql::BlockKind::kParameters) program.append(parameters);
     statement.block.size = program.size() - statement.block.offset;
-    if (reservation.kind == ProgramKind::kPreview) {
-      preview.push_back({statement, plan});
-    } else {
-      append_statement(statement, workspace->statements);
-    }
+    append_statement(statement, workspace->statements);
   }
-  if (!preview.empty()) omit_unrelated_writes(preview, program);
-  for (const PreviewStatement& kept : preview) append_statement(kept.statement, workspace->statements);
-  const size_t statement_count =
-      reservation.kind == ProgramKind::kPreview ? preview.size() : statements_.size();
-  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statement_count), reservation},
+  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), reservation},
                  workspace->statements, program);
   if (program.size() > kMaxCopiedProgramSize) {
     request.program = SharedBytes(std::exchange(program, {}));

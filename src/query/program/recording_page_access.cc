@@ -24,15 +24,10 @@ const RunContext& RecordingPageAccess::start_statement(const ProgramStatement& s
                    plan.kind != sql::StatementKind::kSelect;
   reserves_rows_ = is_preview && statement.reserves_rows;
   records_leaves_ = reserves_rows_ || statement.action == StatementAction::kVerify;
-  has_row_access_ = false;
+  reserves_leaves_ = reserves_rows_ && sql::is_range_scan(plan);
+  scanned_tree_stamp_.reset();
   read_leaves_.clear();
   return is_preview || checks_writes_ || records_leaves_ ? recording_run_ : run_;
-}
-
-void RecordingPageAccess::finish_statement() {
-  if (!reserves_rows_ || has_row_access_) return;
-  // A range scan also depends on the absence of rows.
-  for (const PageId page_id : read_leaves_) add_needed_key(get_leaf_key(page_id));
 }
 
 const Page* RecordingPageAccess::read_page(PageId page_id) {
@@ -40,8 +35,13 @@ const Page* RecordingPageAccess::read_page(PageId page_id) {
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
   const Page* page = run_.pages.read_page(page_id);
-  if (records_leaves_ && read_leaves_.size() <= kMaxKeyCount && is_leaf(page))
-    read_leaves_.push_back(page_id);
+  if (!records_leaves_ || !is_leaf(page)) return page;
+  if (read_leaves_.size() <= kMaxKeyCount) read_leaves_.push_back(page_id);
+  if (!reserves_leaves_) return page;
+  // An index scan also reads leaves of the table, but reserves those rows by key.
+  const uint64_t tree_stamp = load_field<NodeHeader>(*page, 0).tree_stamp;
+  if (!scanned_tree_stamp_) scanned_tree_stamp_ = tree_stamp;
+  if (scanned_tree_stamp_ == tree_stamp) add_needed_key(get_leaf_key(page_id));
   return page;
 }
 
@@ -51,7 +51,6 @@ const Page* RecordingPageAccess::open_page_for_write(PageId page_id) {
 }
 
 void RecordingPageAccess::record_row_access(uint64_t tree_stamp, ByteSpan key) {
-  has_row_access_ = true;
   if (checks_writes_) check_write(absl::HashOf(tree_stamp, key));
   if (reserves_rows_) add_needed_key(absl::HashOf(tree_stamp, key));
 }

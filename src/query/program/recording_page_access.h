@@ -28,7 +28,6 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
 
   // Returns the context in which the statement must run, which records nothing if nothing is needed.
   [[nodiscard]] const RunContext& start_statement(const ProgramStatement& statement, const sql::Plan& plan);
-  void finish_statement();
 
   // Of the last statement, if it is verified.
   [[nodiscard]] const std::vector<PageId>& get_read_leaves() const { return read_leaves_; }
@@ -59,7 +58,8 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   bool checks_writes_ = false;
   bool reserves_rows_ = false;
   bool records_leaves_ = false;
-  bool has_row_access_ = false;
+  bool reserves_leaves_ = false;  // A range scan also depends on the absence of rows.
+  std::optional<uint64_t> scanned_tree_stamp_;
   std::vector<PageId> read_leaves_;
 };
 

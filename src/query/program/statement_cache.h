@@ -14,7 +14,8 @@ struct CachedStatement {
   Bytes parameter_types;
   Bytes definition;
   StatementId id{};
-  sql::PlanPointer plan;             // To precompute with. It may be outdated or nullptr.
+  // To precompute with. It may be outdated or nullptr, but has the signature of `described_plan`.
+  sql::PlanPointer plan;
   uint64_t registry_generation = 0;  // In which an executor last accepted `id`.
 };
 

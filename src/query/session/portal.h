@@ -13,12 +13,26 @@ struct PreparedStatement {
 };
 
 struct Portal {
+  [[nodiscard]] bool is_started(uint64_t current_deferral_id) const {
+    return is_finished || has_failed || suspended_execution || deferral_id == current_deferral_id;
+  }
+  // Such a portal must return the rows as of its Bind.
+  [[nodiscard]] bool is_unstarted_select(uint64_t current_deferral_id) const {
+    const sql::Plan* plan = prepared->plan.get();
+    return plan != nullptr && plan->kind == sql::StatementKind::kSelect && plan->reads_table &&
+           !is_started(current_deferral_id);
+  }
+  [[nodiscard]] bool needs_snapshot() const {
+    return suspended_execution || (has_pinned_snapshot && !is_finished);
+  }
+
   std::shared_ptr<PreparedStatement> prepared;
   ParameterRange parameters;
   Bytes result_formats;
   // The deferral in which the portal was executed. Rewinding ends that deferral and so undoes the execution.
   uint64_t deferral_id = 0;
   uint64_t last_savepoint_number = 0;  // At Bind.
+  bool has_pinned_snapshot = false;    // The client has seen BindComplete before the first Execute.
   bool is_finished = false;
   bool has_failed = false;
   std::unique_ptr<SnapshotExecution> suspended_execution;

@@ -47,17 +47,26 @@ bool Session::report_error(sql::SqlError error) {
 }
 
 sql::PlanPointer Session::plan_on_snapshot(const std::shared_ptr<const sql::Statement>& statement,
-                                           ByteSpan parameter_types) try {
-  return context_.environment.plans.get_plan(statement->text, get_types(parameter_types),
-                                             transaction_.snapshot.get_run());
-} catch (const sql::SqlError& error) {
-  if (transaction_.may_commit_after_error() && is_data_dependent(error)) {
-    transaction_.program.add_statement({.action = StatementAction::kVerifyError,
-                                        .statement = statement,
-                                        .parameter_types = Bytes(parameter_types),
-                                        .digest = make_error_digest({}, error)});
+                                           ByteSpan parameter_types) {
+  if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
+  sql::PlanPointer plan;
+  std::optional<sql::SqlError> error = capture_statement_error([&] {
+    plan = context_.environment.plans.get_plan(statement->text, get_types(parameter_types),
+                                               transaction_.snapshot.get_run());
+  });
+  if (!error) return plan;
+  if (is_data_dependent(*error) && coordinator_.stop_deferring()) {
+    // The error is a result, so it must be from the same state as the earlier and the later ones.
+    coordinator_.prepare_snapshot();
+    if (transaction_.state.savepoint) transaction_.snapshot.pin_snapshot();
+    if (transaction_.may_commit_after_error()) {
+      transaction_.program.add_statement({.action = StatementAction::kVerifyError,
+                                          .statement = statement,
+                                          .parameter_types = Bytes(parameter_types),
+                                          .digest = make_error_digest({}, *error)});
+    }
   }
-  throw;
+  throw std::move(*error);
 }
 
 sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
@@ -127,19 +136,22 @@ bool Session::choose_short_query(const sql::Statement& statement) {
 void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
   const sql::Statement& statement = *parsed.statement;
   const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
-  if ((is_copy(statement) || (is_last && !ends_with_program(statement) && !choose_short_query(statement))) &&
+  const bool changes_portal_rows = may_change_portal_rows(statement);
+  if ((is_copy(statement) || changes_portal_rows ||
+       (is_last && !ends_with_program(statement) && !choose_short_query(statement))) &&
       !coordinator_.stop_deferring())
     return;
   coordinator_.reserve_conflicting_leaves();
   transaction_.state.is_ending = is_committed_next;
-  if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
+  if (changes_portal_rows) start_bound_portals();
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
                           .time_zone = context_.variables.get_values().time_zone};
   if (!coordinator_.is_deferring())
     request.plan = plan_on_snapshot(parsed.statement, request.parameter_types);
   transaction_.admit_statement(statement);
-  if (!transaction_.may_commit_writes() && !coordinator_.is_deferring() && coordinator_.portals.is_empty()) {
+  if (!transaction_.needs_statement_log() && !coordinator_.is_deferring() &&
+      coordinator_.portals.is_empty()) {
     transaction_.program.clear_program();
   }
   request.parameters =
@@ -228,8 +240,8 @@ void Session::bind_portal(const BindRequest& request) {
                      "bind message has {} result formats but query has {} columns",
                      request.result_formats.size(), prepared.plan->columns.size());
   }
-  if (transaction_.state.has_statement && !transaction_.may_commit_writes() && !coordinator_.is_deferring() &&
-      request.portal_name.empty() && portals.get_named_count() == 0) {
+  if (transaction_.state.has_statement && !transaction_.needs_statement_log() &&
+      !coordinator_.is_deferring() && request.portal_name.empty() && portals.get_named_count() == 0) {
     // Nothing refers to earlier parameters, so a long read-only transaction stays small.
     transaction_.program.clear_program();
   }
@@ -286,9 +298,9 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
     run_session_command(*prepared->statement, portal.result_formats, context_, coordinator_);
     return;
   }
-  const bool is_started = portal.is_finished || portal.has_failed || portal.suspended_execution ||
-                          portal.deferral_id == coordinator_.get_deferral_id();
-  const bool needs_snapshot = is_started || is_copy(*statement) || plan->uses_session_functions ||
+  const bool changes_portal_rows = may_change_portal_rows(*statement);
+  const bool needs_snapshot = portal.is_started(coordinator_.get_deferral_id()) || portal.needs_snapshot() ||
+                              changes_portal_rows || is_copy(*statement) || plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement) &&
                                !coordinator_.choose_short_read(*statement, *plan));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
@@ -300,6 +312,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
     append_command_complete(*statement, 0, context_.output);
     return;
   }
+  if (changes_portal_rows) start_bound_portals();
   if (!portal.suspended_execution) start_portal(portal, row_limit);
   if (coordinator_.is_deferring()) return;
   std::unique_ptr<SnapshotExecution> execution = std::move(portal.suspended_execution);
@@ -345,6 +358,23 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
   }
 }
 
+bool Session::may_change_portal_rows(const sql::Statement& statement) {
+  if (!statement.is_write) return false;
+  bool has_unstarted_select = false;
+  coordinator_.portals.visit_entries([&](const Portal& portal) {
+    has_unstarted_select |= portal.is_unstarted_select(coordinator_.get_deferral_id());
+  });
+  return has_unstarted_select;
+}
+
+void Session::start_bound_portals() {
+  coordinator_.portals.visit_entries([this](Portal& portal) {
+    if (!portal.is_unstarted_select(coordinator_.get_deferral_id())) return;
+    start_portal(portal, 0);
+    portal.suspended_execution->start_without_fetch();
+  });
+}
+
 void Session::close_statement(std::string_view name) {
   coordinator_.prepared_statements.set_entry(name, nullptr);
   append_message(BackendMessage::kCloseComplete, {}, context_.output);
@@ -359,7 +389,21 @@ bool Session::end_round_trip() {
   if (transaction_.state.block == TransactionBlock::kIdle && coordinator_.has_postponed_commits())
     return true;
   return transaction_.state.block == TransactionBlock::kImplicit ? coordinator_.commit_transaction()
-                                                                 : coordinator_.preview_round();
+                                                                 : complete_responses();
+}
+
+bool Session::complete_responses() {
+  if (!coordinator_.preview_round()) return false;
+  if (transaction_.state.block == TransactionBlock::kFailed) return true;
+  coordinator_.portals.visit_entries([this](Portal& portal) {
+    // A locking clause reads the values that are current at Execute.
+    if (!portal.is_unstarted_select(coordinator_.get_deferral_id()) || portal.prepared->statement->locks_rows)
+      return;
+    coordinator_.prepare_snapshot();
+    transaction_.snapshot.pin_snapshot();
+    portal.has_pinned_snapshot = true;
+  });
+  return true;
 }
 
 void Session::send_output() {

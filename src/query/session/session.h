@@ -58,6 +58,8 @@ class Session {
   void close_portal(std::string_view name);
   // For Sync: commits an implicit transaction. Returns false if the round was rewound.
   bool end_round_trip();
+  // For Flush: produces the deferred results without a commit. Returns false if the round was rewound.
+  bool complete_responses();
 
   // Called between steps, once nothing is deferred.
   void send_output();
@@ -80,6 +82,9 @@ class Session {
   [[nodiscard]] bool choose_short_query(const sql::Statement& statement);
   void run_query_statement(const sql::ParsedStatement& parsed, bool is_last);
   void start_portal(Portal& portal, uint64_t row_limit);
+  // If true, start_bound_portals must precede `statement`, on the snapshot.
+  [[nodiscard]] bool may_change_portal_rows(const sql::Statement& statement);
+  void start_bound_portals();
 
   SessionContext context_;
   TransactionCoordinator coordinator_;

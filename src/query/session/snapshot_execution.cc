@@ -39,7 +39,23 @@ SnapshotExecution::~SnapshotExecution() {
   if (idle_executors.size() < kMaxIdleExecutorCount) idle_executors.push_back(std::move(executor_));
 }
 
+void SnapshotExecution::start_without_fetch() {
+  is_started_ = true;
+  row_limit_ = 1;  // Selects the execution for a result that is fetched in parts.
+  start_error_ = capture_statement_error([this] { start_execution(); });
+  // The commit must verify the rows at this index, before the later writes.
+  LoggedStatement& logged = get_logged_statement();
+  logged.action = StatementAction::kDescribe;
+  logged.digest.clear();
+  logged.awaits_fetch = true;
+  context_.check_for_cancellation();
+}
+
 bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
+  if (start_error_) {
+    log_error(*start_error_);
+    throw sql::SqlError(*start_error_);
+  }
   const bool is_copy = plan_.kind == sql::StatementKind::kCopyTo;
   row_limit_ = plan_.returns_rows && !is_copy ? row_limit : 0;
   fetched_row_count_ = 0;
@@ -254,7 +270,7 @@ SessionAnswers& SnapshotExecution::get_answers() {
 
 bool SnapshotExecution::is_in_recovery() { return transaction_.state.is_on_standby; }
 
-Scn SnapshotExecution::get_current_scn() { return transaction_.snapshot.pin_snapshot(); }
+Scn SnapshotExecution::get_current_scn() { return transaction_.snapshot.reveal_scn(); }
 
 std::optional<Scn> SnapshotExecution::get_last_commit_scn() { return context_.last_commit_scn; }
 

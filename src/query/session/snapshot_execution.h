@@ -14,6 +14,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   SnapshotExecution(SessionContext& context, Transaction& transaction, LoggedStatement request);
   ~SnapshotExecution() override;
 
+  // Fixes the result of a SELECT, so that fetch_rows does not see the later writes of the transaction.
+  void start_without_fetch();
   // Appends up to `row_limit` rows (0 is all). Returns true after CommandComplete, false after
   // PortalSuspended.
   bool fetch_rows(uint64_t row_limit);
@@ -68,6 +70,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   ResultDigest digest_;
   sql::RandomSource random_;
   std::optional<SessionAnswers> answers_;
+  std::optional<sql::SqlError> start_error_;  // Of start_without_fetch; the first fetch reports it.
   bool is_started_ = false;
   bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable.
   uint64_t row_limit_ = 0;             // Of the current fetch.

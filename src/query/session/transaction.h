@@ -46,6 +46,8 @@ class Transaction {
     return state.has_write || !(state.is_read_only || state.is_ending) ||
            (state.savepoint && state.savepoint->restores_read_write_mode);
   }
+  // Whether a commit, a preview or a new snapshot may have to verify the logged statements.
+  [[nodiscard]] bool needs_statement_log() const { return may_commit_writes() || state.is_previewed; }
   // Whether the transaction may commit writes although the next statement fails.
   [[nodiscard]] bool may_commit_after_error() const { return state.savepoint && may_commit_writes(); }
   // As SHOW; also knows the variables that describe the transaction.

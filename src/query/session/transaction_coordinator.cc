@@ -59,7 +59,8 @@ void TransactionCoordinator::begin_step(uint64_t position) {
   context_.completed_output_size = context_.output.size();
   if (mode_ != Mode::kBetweenRounds) return;
   const TransactionState& state = transaction.state;
-  if (state.block == TransactionBlock::kFailed || (state.has_statement && !transaction.may_commit_writes())) {
+  if (state.block == TransactionBlock::kFailed || transaction.snapshot.is_scn_revealed() ||
+      (state.has_statement && !transaction.may_commit_writes())) {
     mode_ = Mode::kOnSnapshot;
     return;
   }
@@ -159,8 +160,7 @@ bool TransactionCoordinator::can_preview() {
     return false;
   }
   bool has_suspended_portal = false;
-  portals.visit_entries(
-      [&](Portal& portal) { has_suspended_portal |= portal.suspended_execution != nullptr; });
+  portals.visit_entries([&](Portal& portal) { has_suspended_portal |= portal.needs_snapshot(); });
   return !has_suspended_portal && std::ranges::all_of(statements, is_previewable);
 }
 
@@ -173,7 +173,8 @@ bool TransactionCoordinator::preview_round() {
                              context_.environment.statement_cache);
   }
   std::optional<sql::SqlError> error = capture_statement_error([&] {
-    if (!output) output = submitter_.submit_preview(transaction.program, transaction.state.start_time);
+    if (output) return transaction.snapshot.confirm_lease();
+    output = submitter_.submit_preview(transaction.program, transaction.state.start_time);
   });
   if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
   // On the snapshot, an error or a conflict is reported at the statement that causes it.
@@ -304,14 +305,23 @@ bool TransactionCoordinator::split_group(const CommitResult& result) {
   return true;
 }
 
-bool TransactionCoordinator::commit_transaction() {
-  if (!transaction.state.has_write) {
-    const bool is_short_read = is_deferring() && short_read_deferral_id_ == deferral_id_;
-    if (!(is_short_read ? run_short_read() : stop_deferring())) return false;
-    context_.variables.commit_changes();
-    end_transaction(TransactionBlock::kIdle);
-    return true;
+bool TransactionCoordinator::commit_without_write() {
+  const bool is_short_read = is_deferring() && short_read_deferral_id_ == deferral_id_;
+  if (!(is_short_read ? run_short_read() : stop_deferring())) return false;
+  const TransactionState& state = transaction.state;
+  if (state.block == TransactionBlock::kExplicit && !state.is_on_standby &&
+      (state.is_previewed || transaction.snapshot.is_pinned())) {
+    std::optional<sql::SqlError> error =
+        capture_statement_error([&] { transaction.snapshot.confirm_lease(); });
+    if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
   }
+  context_.variables.commit_changes();
+  end_transaction(TransactionBlock::kIdle);
+  return true;
+}
+
+bool TransactionCoordinator::commit_transaction() {
+  if (!transaction.state.has_write) return commit_without_write();
   // A DROP TABLE is admitted on a full disk only in a program of its own.
   if (has_postponed_commits() && has_deferred_schema_change_) return stop_deferring();
   if (should_postpone_commit()) {

@@ -111,6 +111,7 @@ class TransactionCoordinator {
   // Rewinds the round and returns true unless `result` holds for each transaction of the group.
   bool split_group(const CommitResult& result);
   bool handle_program_output(ByteSpan program_output);
+  bool commit_without_write();
   bool commit_copy_from_snapshot();
   [[nodiscard]] bool run_short_read();
   [[nodiscard]] bool can_preview();

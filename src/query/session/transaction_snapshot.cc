@@ -119,6 +119,12 @@ Scn TransactionSnapshot::pin_snapshot() {
   return scn;
 }
 
+Scn TransactionSnapshot::reveal_scn() {
+  const Scn scn = pin_snapshot();
+  is_scn_revealed_ = true;
+  return scn;
+}
+
 const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (commit_point_) return *commit_point_;
   Engine& engine = context_.environment.engine;
@@ -126,7 +132,6 @@ const CommitPoint& TransactionSnapshot::open_snapshot() {
       [&](auto callback) { engine.open_snapshot(std::move(callback)); });
   if (!opened) throw_read_error(opened.error());
   check_standby_lag(*opened);
-  has_unconfirmed_reads_ = true;
   registration_ = engine.get_snapshot_source().register_snapshot(*opened);
   return commit_point_.emplace(*opened);
 }
@@ -177,7 +182,6 @@ ValueReadAhead::Waiter TransactionSnapshot::start_value_fetch(std::span<const Va
 
 void TransactionSnapshot::record_reads(const std::vector<SnapshotPagePointer>& pages) {
   for (const SnapshotPagePointer& page : pages) dependencies_.merge_from(page->dependencies);
-  has_unconfirmed_reads_ = true;
 }
 
 std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<const PageId> page_ids) {
@@ -218,7 +222,7 @@ std::vector<SharedBytes> fetch_stored_values(SessionContext& context,
 
 Scn TransactionSnapshot::wait_for_scn(Scn scn) {
   if (is_pinned_) {
-    if (commit_point_->scn >= scn) return commit_point_->scn;
+    if (commit_point_->scn >= scn) return reveal_scn();
     sql::throw_error(sqlstate::kActiveTransaction,
                      "wait_for_scn({}) must precede the first read of a transaction: its snapshot has SCN {}",
                      scn, commit_point_->scn);
@@ -237,13 +241,18 @@ Scn TransactionSnapshot::wait_for_scn(Scn scn) {
 }
 
 void TransactionSnapshot::confirm_reads() {
-  if (!has_unconfirmed_reads_) return;
-  const auto confirmed = context_.await_cancellable<Result<>>([this](auto callback) {
-    context_.environment.engine.confirm_read(*commit_point_, dependencies_, std::move(callback));
-  });
+  if (commit_point_) confirm_lease();
+}
+
+void TransactionSnapshot::confirm_lease() {
+  Engine& engine = context_.environment.engine;
+  const CommitPoint commit_point =
+      commit_point_ ? *commit_point_
+                    : engine.get_snapshot_source().get_commit_point().value_or(CommitPoint{});
+  const auto confirmed = context_.await_cancellable<Result<>>(
+      [&](auto callback) { engine.confirm_read(commit_point, dependencies_, std::move(callback)); });
   context_.check_access();
   if (!confirmed) throw_read_error(confirmed.error());
-  has_unconfirmed_reads_ = false;
 }
 
 void TransactionSnapshot::release_unpinned_snapshot() {
@@ -256,7 +265,7 @@ void TransactionSnapshot::release_snapshot() {
   discard_changes();
   dependencies_ = {};
   is_pinned_ = false;
-  has_unconfirmed_reads_ = false;
+  is_scn_revealed_ = false;
 }
 
 }  // namespace redoguard

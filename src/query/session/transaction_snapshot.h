@@ -34,11 +34,17 @@ class TransactionSnapshot {
   void discard_changes();
   // Opens the snapshot and keeps it until the transaction ends, because a result depends on it.
   Scn pin_snapshot();
+  // Like pin_snapshot, for an SCN that the client sees. No later statement may read another state.
+  Scn reveal_scn();
+  [[nodiscard]] bool is_scn_revealed() const { return is_scn_revealed_; }
+  [[nodiscard]] bool is_pinned() const { return is_pinned_; }
   // Waits until this instance has reached `scn`, so that the next snapshot includes it. Returns the SCN
   // reached.
   Scn wait_for_scn(Scn scn);
   // Waits until everything that was read may be revealed to the client.
   void confirm_reads();
+  // Like confirm_reads, and also without an open snapshot requires that this instance may answer reads.
+  void confirm_lease();
 
   // Drops a snapshot that served only for planning, so that the next statement sees later commits.
   void release_unpinned_snapshot();
@@ -62,7 +68,7 @@ class TransactionSnapshot {
       decompression_;  // Of the values that a scan has reached.
   ScnVector dependencies_;
   bool is_pinned_ = false;
-  bool has_unconfirmed_reads_ = false;
+  bool is_scn_revealed_ = false;
 };
 
 }  // namespace redoguard

@@ -138,6 +138,13 @@ bool is_key_lookup(const Plan& plan) {
   return plan.kind == StatementKind::kSelect && select->source.is_single_key;
 }
 
+bool is_range_scan(const Plan& plan) {
+  if (const auto* select = std::get_if<SelectPlan>(&plan.body->operation))
+    return !select->source.has_unique_keys;
+  const auto* modify = std::get_if<ModifyPlan>(&plan.body->operation);
+  return modify != nullptr && !modify->source.has_unique_keys;
+}
+
 PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                 const RunContext& run) {
   PlanPointer plan = plans_.find_entry(text, parameter_types);

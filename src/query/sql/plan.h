@@ -58,6 +58,8 @@ using PlanPointer = std::shared_ptr<const Plan>;
 [[nodiscard]] size_t get_index_count(const Plan& plan);
 // Whether `plan` is a SELECT of at most one row by its whole key.
 [[nodiscard]] bool is_key_lookup(const Plan& plan);
+// Whether `plan` scans a table or an index instead of finding its rows by unique keys.
+[[nodiscard]] bool is_range_scan(const Plan& plan);
 
 // Bounded. Not thread-safe, but reentrant while `run` blocks: the fibers of one thread may share one.
 class PlanCache {
