@@ -113,8 +113,9 @@ class Archiver {
       expire_old_backups();
     }
     const bool is_busy = has_copied_base || !has_all_redo;
-    if (is_busy || (get_base().is_copied && get_series().last_scn > previous_scn))
-      progress_time_ = Clock::now();
+    // Without a target, newer redo does not bring a single run closer to its end.
+    const bool awaits_redo = get_base().is_copied && (target_epoch_id_ != 0 || !was_restorable);
+    if (is_busy || (awaits_redo && get_series().last_scn > previous_scn)) progress_time_ = Clock::now();
     return is_busy;
   }
 
@@ -134,7 +135,7 @@ class Archiver {
           directory_.get_path().string(), catalog_.database_id, database_id);
     }
     if (adopt_record(catalog_, *state_.record)) commit_structure();
-    if (target_epoch_id_ == state_.record->get_epoch_id()) return;
+    if (target_epoch_id_ == state_.record->get_epoch_id() || !shows_all_acknowledged_commits(state_)) return;
     for (const auto& [site, status] : state_.statuses) {
       if (!is_possible_source(status, *state_.record)) continue;
       target_epoch_id_ = state_.record->get_epoch_id();
@@ -230,10 +231,22 @@ class Archiver {
                         "the sites keep deleting what the backup needs; free disk space on them, raise "
                         "redo_retention or repeat the command under less load");
     }
+    if (needs_base_ && options_.is_full) close_damaged_series(source.checkpoint);
     begin_base(catalog_, *state_.record, source, needs_base_ && options_.is_full);
     commit_structure();
     needs_base_ = false;
     store_claims();
+  }
+
+  // A base backup shares the archived redo after its checkpoint. A new series copies that redo again.
+  void close_damaged_series(const Checkpoint& checkpoint) {
+    if (catalog_.find_open_series() == nullptr) return;
+    for (const StreamFile& entry : get_series().list_redo_files(checkpoint)) {
+      if (const auto damage = find_file_damage(directory_, entry.file)) {
+        spdlog::warn("starting a new series: {}", *damage);
+        return close_series(catalog_);
+      }
+    }
   }
 
   bool copy_base(const StorageStatus& source) {
@@ -347,7 +360,7 @@ class Archiver {
   }
 
   bool has_reached_target() {
-    return get_series().last_scn >= target_scn_ &&
+    return target_epoch_id_ != 0 && get_series().last_scn >= target_scn_ &&
            get_series().last_time > std::max(target_time_, get_base().end_time);
   }
 
@@ -366,9 +379,13 @@ class Archiver {
         response = cluster_.start_request({site}, RemoveBackupClaim{catalog_.backup_id}, kClaimTimeout);
     }
     wait_for_claims();
-    if (get_series().last_scn < target_scn_)
-      spdlog::warn("no reachable site has confirmed that the commits after SCN {} are protected",
-                   get_series().last_scn);
+    if (target_epoch_id_ == 0 || get_series().last_scn < target_scn_) {
+      throw BackupError(ErrorCode::kUnavailable,
+                        "acknowledged commits may be missing, because no reachable site {}; {}",
+                        target_epoch_id_ == 0 ? "is known to hold them all"
+                                              : "has confirmed that the newest ones are protected",
+                        describe_coverage(catalog_));
+    }
     return fmt::format("{}, in {} MiB", describe_coverage(catalog_),
                        get_referenced_size(catalog_) / kMebibyte);
   }

@@ -92,8 +92,10 @@ std::vector<StreamRange> reuse_values(Catalog& catalog, const std::vector<Stream
   for (const StreamFile& entry : base.value_files) missing.remove_ranges(entry.ranges);
   const Series* series = find_parent_series(catalog, catalog.series.back().decode_record());
   if (series == nullptr || !base.reuses_values) return missing.list_ranges();
+  // Earlier redo files may be the damaged ones that a full base backup has replaced.
+  const BaseBackup& parent = *series->find_base(series->last_scn);
   for (const std::vector<StreamFile>& entries :
-       {series->find_base(series->last_scn)->value_files, series->list_redo_files()}) {
+       {parent.value_files, series->list_redo_files(parent.checkpoint)}) {
     for (const StreamFile& entry : entries) {
       const std::vector<StreamRange> used_ranges = missing.remove_ranges(entry.ranges);
       // A small part is copied again, or it would keep the whole file from expiring.

@@ -97,6 +97,14 @@ std::vector<StreamFile> Series::list_redo_files() const {
   return files;
 }
 
+std::vector<StreamFile> Series::list_redo_files(const Checkpoint& checkpoint) const {
+  std::vector<StreamFile> files = list_redo_files();
+  std::erase_if(files, [&](const StreamFile& file) {
+    return file.ranges.front().end <= checkpoint.starts[file.ranges.front().stream].offset;
+  });
+  return files;
+}
+
 std::vector<StreamPosition> Series::get_tails() const {
   std::vector<StreamPosition> tails(streams.size());
   std::ranges::transform(streams, tails.begin(), &ArchivedStream::tail);

@@ -84,6 +84,8 @@ struct Series {
   // The newest base backup from which `scn` can be restored, if there is one.
   [[nodiscard]] const BaseBackup* find_base(Scn scn) const;
   [[nodiscard]] std::vector<StreamFile> list_redo_files() const;
+  // Only those that a restore from `checkpoint` reads.
+  [[nodiscard]] std::vector<StreamFile> list_redo_files(const Checkpoint& checkpoint) const;
   [[nodiscard]] std::vector<StreamPosition> get_tails() const;
 };
 

@@ -53,6 +53,17 @@ std::string format_listing_json(const Catalog& catalog) {
   return json.dump();
 }
 
+std::optional<std::string> find_file_damage(const BackupDirectory& directory,
+                                            const FileReference& reference) {
+  try {
+    BlockReader file = directory.open_file(reference);
+    for (const BlockReader::Block& block : file.get_blocks()) file.read_payload(block);
+  } catch (const BackupError& error) {
+    return error.what();
+  }
+  return std::nullopt;
+}
+
 std::string verify_directory(const BackupDirectory& directory, const ProgressCallback& on_progress) {
   const Catalog& catalog = directory.get_catalog();
   std::vector<std::string> problems;
@@ -60,12 +71,7 @@ std::string verify_directory(const BackupDirectory& directory, const ProgressCal
   const uint64_t total_size = get_referenced_size(catalog);
   uint64_t read_size = 0;
   for (const auto& [number, size] : list_referenced_files(catalog)) {
-    try {
-      BlockReader file = directory.open_file({number, size});
-      for (const BlockReader::Block& block : file.get_blocks()) file.read_payload(block);
-    } catch (const BackupError& error) {
-      problems.emplace_back(error.what());
-    }
+    if (const auto damage = find_file_damage(directory, {number, size})) problems.push_back(*damage);
     read_size += size;
     if (on_progress) on_progress(read_size, total_size);
   }

@@ -10,6 +10,9 @@ namespace redoguard::backup {
 
 [[nodiscard]] std::string format_listing_text(const Catalog& catalog);
 [[nodiscard]] std::string format_listing_json(const Catalog& catalog);
+// Reads the whole file. nullopt if it is intact.
+[[nodiscard]] std::optional<std::string> find_file_damage(const BackupDirectory& directory,
+                                                          const FileReference& reference);
 // Reads every referenced byte. The error names each damaged or missing file.
 [[nodiscard]] std::string verify_directory(const BackupDirectory& directory,
                                            const ProgressCallback& on_progress = {});

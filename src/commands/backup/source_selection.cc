@@ -1,5 +1,6 @@
 #include "commands/backup/source_selection.h"
 
+#include "cluster/control/role_rules.h"
 #include "cluster/operator/backup_status.h"
 #include "common/protocol/stream_positions.h"
 
@@ -12,6 +13,20 @@ constexpr Duration kMaxSourceLag = 5s;
 
 bool is_possible_source(const SiteStatus& status, const ClusterRecord& record) {
   return !status.is_empty() && status.get_role() != SiteRole::kEmpty && status.is_in_epoch_of(record);
+}
+
+bool shows_all_acknowledged_commits(const ClusterState& state) {
+  const ClusterRecord& record = *state.record;
+  const ClusterConfiguration& configuration = record.configuration;
+  const SiteStatus* primary = find_site_status(state.statuses, configuration.primary_site);
+  const SiteStatus* standby = find_site_status(state.statuses, configuration.synchronous_site);
+  const bool has_primary = primary != nullptr && primary->is_open_primary_of(record);
+  const bool has_standby = standby != nullptr && is_possible_source(*standby, record) &&
+                           configuration.requires_standby() &&
+                           has_passed_barrier(configuration, configuration.synchronous_site, *standby);
+  // Without etcd, either site alone may have missed a promotion or a degradation.
+  return state.has_store_majority || record.is_detached ? has_primary || has_standby
+                                                        : has_primary && has_standby;
 }
 
 WallTime get_newest_redo_time(const ClusterState& state) {

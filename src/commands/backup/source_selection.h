@@ -20,5 +20,7 @@ struct SourcePreferences {
 // not the primary, and is not the synchronous standby.
 [[nodiscard]] std::optional<std::string> select_source(const ClusterState& state,
                                                        const SourcePreferences& preferences);
+// Whether every acknowledged commit is in the redo of a site that has answered.
+[[nodiscard]] bool shows_all_acknowledged_commits(const ClusterState& state);
 
 }  // namespace redoguard::backup
