@@ -41,15 +41,23 @@ class OnlineSchemaChange {
 
   // Returns the result of the step that has completed the change, or why none has.
   CommitResult complete_change(ChangeStepArguments step) {
-    CommitResult result = run_steps(step);
+    CommitResult result;
+    std::exception_ptr termination;
+    try {
+      result = run_steps(step);
+    } catch (const SessionTerminated&) {
+      termination = std::current_exception();
+    }
     if (status_.state == sql::ChangeState::kCompleted) return result;
-    // The abort must run although the statement is cancelled. If it fails, the collector repeats it.
+    // The abort must run although the statement is cancelled or the session ends. If it fails, the collector
+    // repeats it.
     step.action = sql::ChangeAction::kAbort;
     const auto abort_result = await_callback<CommitResult>(
         [&](auto callback) {
           context_.environment.engine.submit_commit(build_change_step_request(step), std::move(callback));
         },
         [] { return kNoDeadline; });
+    if (termination) std::rethrow_exception(termination);
     const bool is_aborted = abort_result.outcome == CommitOutcome::kCommitted && abort_result.scn != Scn{};
     if (may_be_completed_ && !is_aborted)
       return {CommitOutcome::kUnknown, {}, "the last step of the schema change has an unknown outcome"};

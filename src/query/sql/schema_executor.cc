@@ -128,12 +128,35 @@ TableRecord rewrite_table(Execution& execution, const TreeId& old_tree, TableDef
   return record;
 }
 
-// Whether the pending parts of `table` read only new columns, in which all rows have the same values.
-bool is_one_row_sufficient(const Table& table, size_t old_column_count) {
+// For each column, whether a pending check or unique index reads it.
+std::vector<bool> find_constrained_columns(const Table& table) {
   std::vector<bool> is_used(table.columns.size());
   for (const CheckConstraint& check : table.checks) {
     if (check.is_pending) mark_used_columns(check.condition, is_used);
   }
+  for (const Index& index : table.indexes) {
+    if (!index.is_pending || !index.is_unique) continue;
+    for (const IndexColumn& column : index.columns) is_used[column.column_index] = true;
+  }
+  return is_used;
+}
+
+// A pending change would apply the new constraint to the old default, and fail writes that both definitions
+// accept.
+bool changes_constrained_default(const Table& table, const TableDefinition& current,
+                                 const TableDefinition& target) {
+  const std::vector<bool> is_constrained = find_constrained_columns(table);
+  for (size_t index = 0; index < current.columns.size(); ++index) {
+    if (is_constrained[index] && encode_value(current.columns[index].default_value) !=
+                                     encode_value(target.columns[index].default_value))
+      return true;
+  }
+  return false;
+}
+
+// Whether the pending parts of `table` read only new columns, in which all rows have the same values.
+bool is_one_row_sufficient(const Table& table, size_t old_column_count) {
+  std::vector<bool> is_used = find_constrained_columns(table);
   is_used.resize(old_column_count);
   return std::ranges::none_of(table.indexes, &Index::is_pending) &&
          std::count(is_used.begin(), is_used.end(), true) == 0;
@@ -179,7 +202,8 @@ uint64_t alter_table(Execution& execution, const SchemaPlan& change, const Table
   const std::optional<ChangeProgress> progress =
       record.definition.has_pending_parts()
           ? verify_rows(execution, table, current.columns.size(),
-                        execution.context.allows_pending_change && !adds_key)
+                        execution.context.allows_pending_change && !adds_key &&
+                            !changes_constrained_default(table, current, record.definition))
           : std::nullopt;
   uint64_t change_id = 0;
   if (progress) {

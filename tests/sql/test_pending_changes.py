@@ -1,0 +1,57 @@
+"""An unfinished schema change fails no write that the table's definitions accept."""
+
+import concurrent.futures
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+ROW_COUNT = 50_000
+
+
+@pytest.fixture
+def slow_cluster(start_cluster):
+    """An online validation of the table takes 50 commits of at least 100 ms."""
+    cluster = start_cluster(instance_count=1)
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE orders (id int PRIMARY KEY, status text)")
+        with connection.cursor().copy("COPY orders FROM STDIN") as copy:
+            copy.write("".join(f"{number}\tdone\n" for number in range(ROW_COUNT)))
+    cluster.run_dev("link", "a", "b", "--rtt", "100ms")
+    return cluster
+
+
+def is_default_refused(connection):
+    try:
+        connection.execute("INSERT INTO orders (id) VALUES (-1); DELETE FROM orders WHERE id = -1")
+    except psycopg.errors.NotNullViolation:
+        return True
+    return False
+
+
+def test_a_terminated_session_removes_its_pending_constraint(slow_cluster):
+    with (
+        slow_cluster.connect() as migration,
+        slow_cluster.connect() as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        (process_id,) = migration.execute("SELECT pg_backend_pid()").fetchone()
+        change = executor.submit(migration.execute, "ALTER TABLE orders ALTER status SET NOT NULL")
+        wait_until(lambda: is_default_refused(writer), "the pending constraint")
+        writer.execute(f"SELECT pg_terminate_backend({process_id})")
+        assert isinstance(change.exception(), psycopg.OperationalError)
+        assert not is_default_refused(writer)
+
+
+def test_a_new_constraint_never_meets_the_default_that_its_statement_replaces(slow_cluster):
+    with (
+        slow_cluster.connect() as migration,
+        slow_cluster.connect() as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        statement = "ALTER TABLE orders ALTER status SET DEFAULT 'new', ALTER status SET NOT NULL"
+        change = executor.submit(migration.execute, statement)
+        while not change.done():
+            assert not is_default_refused(writer)
+        change.result()
