@@ -88,7 +88,8 @@ class Agent::Implementation {
                         drain_controller_.is_draining(),
                         has_stalled_loop(),
                         observer_.get_left_fork_count(),
-                        observer_.get_stored_barrier_term()};
+                        observer_.get_stored_barrier_term(),
+                        observer_.get_storage_epoch_id()};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();

@@ -150,8 +150,7 @@ ShipperState StreamSet::get_shipper_state(const std::string& site) const {
   // A read on a standby reveals commits too, so they must be on both disks.
   const Scn synchronous_limit =
       is_mutation_enabled(Mutation::kApplyWithoutPrimaryFlush) ? clock : protection.get_primary_watermark();
-  return {.database_id = context_.get_configuration().database_id,
-          .epoch = context_.get_configuration().epoch,
+  return {.identity = get_epoch_identity(context_.state),
           .protection_term = is_member ? protection.get_term() : 0,
           .clock = clock,
           .apply_limit = is_synchronous ? synchronous_limit : protection.get_protected_scn(),

@@ -27,6 +27,7 @@ void IngestedStream::receive_chunk(RedoChunk chunk) {
     if (!end) {
       if (refusal_.empty()) spdlog::error("refused shipped redo: {}", end.error().message);
       refusal_ = end.error().message;
+      ++refusal_count_;
       assembler_ = FrameAssembler(tail.offset);
       return;
     }
@@ -40,8 +41,12 @@ AcknowledgedStream IngestedStream::get_acknowledgement() const {
   const StreamPosition& tail = appender_.get_durable_tail();
   const std::optional<FrameHeader> incomplete_header =
       is_mutation_enabled(Mutation::kShipPartialRecord) ? assembler_.find_incomplete_header() : std::nullopt;
-  return {tail.offset, incomplete_header ? incomplete_header->last_scn : tail.scn,
-          appender_.get_appended_tail().offset, assembler_.get_received_offset(), !refusal_.empty()};
+  return {tail.offset,
+          incomplete_header ? incomplete_header->last_scn : tail.scn,
+          appender_.get_appended_tail().offset,
+          assembler_.get_received_offset(),
+          !refusal_.empty(),
+          refusal_count_};
 }
 
 }  // namespace redoguard

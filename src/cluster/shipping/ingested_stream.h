@@ -31,6 +31,7 @@ class IngestedStream {
   StreamAppender appender_;
   InstanceId shipper_;
   std::string refusal_;  // Why the last frames did not continue the stream.
+  uint32_t refusal_count_ = 0;
 };
 
 }  // namespace redoguard

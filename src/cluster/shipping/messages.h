@@ -3,7 +3,7 @@
 // Messages of Service::kIngest, Service::kRelay and Service::kReceiver.
 
 #include "common/protocol/apply_credit.h"
-#include "common/protocol/cluster.h"
+#include "common/protocol/site_view.h"
 #include "common/runtime/rpc.h"
 
 namespace redoguard {
@@ -39,10 +39,24 @@ struct RouteProbeReply {
   TimePoint send_time;
 };
 
-// What the writer of a stream knows when it ships.
-struct ShipperState {
+// Identifies one epoch of one history. A shipper and a receiver ignore each other unless theirs are equal.
+struct EpochIdentity {
   DatabaseId database_id;
   Epoch epoch;
+  uint64_t epoch_id = 0;
+
+  friend bool operator==(const EpochIdentity&, const EpochIdentity&) = default;
+};
+
+// `state` has a view.
+[[nodiscard]] inline EpochIdentity get_epoch_identity(const InstanceState& state) {
+  const ClusterConfiguration& configuration = state.view->record.configuration;
+  return {configuration.database_id, configuration.epoch, state.epoch_id};
+}
+
+// What the writer of a stream knows when it ships.
+struct ShipperState {
+  EpochIdentity identity;
   uint64_t protection_term = 0;  // 0 if the writer's membership lease has expired.
   Scn clock;                     // At least every SCN that the writer issued or revealed before this term.
   Scn apply_limit;               // The standby must not apply beyond it.
@@ -77,15 +91,15 @@ struct AcknowledgedStream {
   Scn durable_scn;
   RedoOffset appended_offset;  // The end of the complete frames.
   RedoOffset received_offset;  // The end of the bytes without a gap.
-  bool has_other_history = false;
+  bool is_refusing = false;    // The last frames did not continue the stream.
+  uint32_t refusal_count = 0;  // Each refusal discards the bytes after appended_offset.
 };
 
 struct Acknowledgement {
   static constexpr uint16_t kType = 404;
 
   // The receiver sets these fields.
-  DatabaseId database_id;
-  Epoch epoch;
+  EpochIdentity identity;
   FencingToken receiver_token;
   // The term whose barrier the standby has passed; 0 while it cannot store or apply redo.
   uint64_t protecting_term = 0;

@@ -89,7 +89,7 @@ void Receiver::check_ingest() {
 void Receiver::process_report(const ShipperReport& report) {
   const ClusterConfiguration& configuration = state_.view->record.configuration;
   if (!is_open() || report.receiver_token != role_->token ||
-      report.state.database_id != configuration.database_id || report.state.epoch != configuration.epoch) {
+      report.state.identity != get_epoch_identity(state_)) {
     return;
   }
   for (const StreamIndex stream : report.streams) {
@@ -162,8 +162,7 @@ Acknowledgement Receiver::make_acknowledgement() const {
   const SiteView& view = *state_.view;
   const ApplyProgress& progress = role_->feed->get_progress();
   const bool can_protect = !view.is_disk_full && role_->apply_failure.empty();
-  return {.database_id = view.record.configuration.database_id,
-          .epoch = view.record.configuration.epoch,
+  return {.identity = get_epoch_identity(state_),
           .receiver_token = role_->token,
           .protecting_term = can_protect ? view.verification.protection_term : 0,
           .early_shipping_term = get_early_shipping_term(),

@@ -55,6 +55,7 @@ bool Shipper::send_chunk(StreamIndex stream, Cursor& cursor) {
   const uint64_t chunk_size = window_.get_chunk_size();
   if (chunk_size == 0 || !cursor.acknowledged || cursor.sent_offset >= get_shipping_limit(cursor))
     return false;
+  if (acknowledgement_time_ < cursor.retry_time) return false;
   constexpr size_t kMinWindowCount = 4;
   const uint64_t window_size =
       settings_.window_size * kMinWindowCount / std::min(acknowledgement_.streams.size(), kMinWindowCount);
@@ -111,29 +112,29 @@ void Shipper::maintain_link() {
 }
 
 bool Shipper::has_other_history(const Acknowledgement& acknowledgement) const {
-  return std::ranges::any_of(acknowledgement.streams, &AcknowledgedStream::has_other_history) ||
-         std::ranges::any_of(cursors_, [&](const auto& entry) {
-           return entry.first >= acknowledgement.streams.size() ||
-                  acknowledgement.streams[entry.first].received_offset >
-                      entry.second.reader->get_recent_frames().get_released_end();
-         });
+  return std::ranges::any_of(cursors_, [&](const auto& entry) {
+    return entry.first >= acknowledgement.streams.size() ||
+           acknowledgement.streams[entry.first].received_offset >
+               entry.second.reader->get_recent_frames().get_released_end();
+  });
 }
 
 void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   const ShipperState state = host_.get_shipper_state(site_);
   const bool is_new_session = acknowledgement.session_id != acknowledgement_.session_id;
-  if (acknowledgement.database_id != state.database_id || acknowledgement.epoch != state.epoch ||
-      acknowledgement.streams.size() > kMaxStreamCount ||
+  if (acknowledgement.identity != state.identity || acknowledgement.streams.size() > kMaxStreamCount ||
       (!is_new_session && acknowledgement.sequence < acknowledgement_.sequence)) {
     return;
   }
   has_other_history_ = has_other_history(acknowledgement);
   needs_rewind_ = needs_rewind_ || is_new_session || has_other_history_;
-  if (has_other_history_) {
+  const bool is_refusing = std::ranges::any_of(acknowledgement.streams, &AcknowledgedStream::is_refusing);
+  if (has_other_history_ || is_refusing) {
     other_history_time_ = other_history_time_.value_or(loop_.get_time());
-    return;
+  } else {
+    other_history_time_.reset();
   }
-  other_history_time_.reset();
+  if (has_other_history_) return;
 
   if (acknowledgement.drain_index != acknowledgement_.drain_index) window_.drain_if_congested();
   acknowledgement_ = acknowledgement;
@@ -148,7 +149,7 @@ void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   }
   // The barrier waits for a report that names this receiver and all streams.
   if (is_new_session || has_new_stream) send_report();
-  host_.process_acknowledgement(site_, acknowledgement);
+  if (!is_refusing) host_.process_acknowledgement(site_, acknowledgement);
 }
 
 void Shipper::advance_cursors() {
@@ -161,6 +162,12 @@ void Shipper::advance_cursors() {
         current.durable_offset.value - std::min(previous.durable_offset, current.durable_offset).value;
     has_delivered = has_delivered || current.received_offset > previous.received_offset;
     cursor.sent_offset = std::max(cursor.sent_offset, current.received_offset);
+    if (current.refusal_count > previous.refusal_count) {
+      constexpr Duration kRefusalRetryDelay = 50ms;
+      cursor.retry_time = acknowledgement_time_ + kRefusalRetryDelay;
+      cursor.reader->invalidate_cached_frames();
+      needs_rewind_ = true;
+    }
   }
   if (!needs_rewind_) window_.record_delivery(acknowledgement_time_, get_in_flight_size());
   link_.check_delivery(has_delivered, !needs_rewind_ && window_.get_in_flight_size() > 0);

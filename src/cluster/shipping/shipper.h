@@ -49,6 +49,7 @@ class Shipper {
     std::unique_ptr<StreamReader> reader;
     std::optional<AcknowledgedStream> acknowledged;  // Empty until an acknowledgement tells where to start.
     RedoOffset sent_offset;
+    TimePoint retry_time;  // Of the frames that the standby has refused.
   };
 
   [[nodiscard]] RedoOffset get_shipping_limit(const Cursor& cursor) const {

@@ -188,6 +188,17 @@ TEST_F(ShipperTest, WindowGrowsWhenThePathBecomesLonger) {
   EXPECT_EQ(standby_storage_.get_stored_size(), primary_storage_.get_stored_size());
 }
 
+TEST_F(ShipperTest, ResumesFromStorageAfterARefusedFrame) {
+  for (const uint64_t frame_size : {uint64_t{kFrameAlignment}, kMebibyte}) {
+    instances_[0].corrupt_next_frame();
+    instances_[0].write_frame(frame_size, false);
+    run_load(1s);
+    scheduler_.run_for(1s);
+    EXPECT_EQ(standby_storage_.get_stored_size(), primary_storage_.get_stored_size());
+    EXPECT_LT(take_max_latency_ms(), 500);
+  }
+}
+
 TEST_F(ShipperTest, ResumesAfterResetConnections) {
   for (int index = 0; index < 10; ++index) {
     instances_[0].write_frame(kMebibyte, true);

@@ -22,7 +22,7 @@ StreamReader::StreamReader(EventLoop& loop, const std::string& site, StreamIndex
       storage_(loop, {site, {}, Service::kPageStorage}) {}
 
 SharedBytes StreamReader::find_bytes(RedoOffset offset, RedoOffset frame_boundary) {
-  if (SharedBytes bytes = recent_frames_.find_frames(offset); !bytes.empty()) {
+  if (SharedBytes bytes = recent_frames_.find_frames(offset); !bytes.empty() && offset >= invalidated_end_) {
     ranges_.clear();
     is_recycled_ = false;
     return bytes;

@@ -15,6 +15,11 @@ class StreamReader {
   // Returns some bytes from `offset` on, or nothing until they have been read. `offset` is before the
   // shipping limit, and `frame_boundary` is at or before `offset`.
   [[nodiscard]] SharedBytes find_bytes(RedoOffset offset, RedoOffset frame_boundary);
+  // The frames that are durable now are read from storage again, because a copy in memory may be corrupt.
+  void invalidate_cached_frames() {
+    ranges_.clear();
+    invalidated_end_ = recent_frames_.get_durable_tail();
+  }
   [[nodiscard]] const RecentFrames& get_recent_frames() const { return recent_frames_; }
   // Whether storage no longer has the bytes that were requested last.
   [[nodiscard]] bool is_recycled() const { return is_recycled_; }
@@ -38,6 +43,7 @@ class StreamReader {
   RpcClient storage_;
   std::deque<Range> ranges_;
   RedoOffset read_end_;  // Of the last successful read.
+  RedoOffset invalidated_end_;
   TimePoint next_read_time_;
   int timeout_count_ = 0;
   bool is_recycled_ = false;

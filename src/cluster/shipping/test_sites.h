@@ -105,12 +105,16 @@ class PrimaryInstance final : public ShipperHost {
       const SharedBytes frame(std::move(bytes));
       storage_.append_frames(stream_, frame);
       write_times_[end.offset] = loop_.get_time();
-      recent_frames_.add_batch({start.offset, end, frame});
+      recent_frames_.add_batch(
+          {start.offset, end, std::exchange(corrupts_next_frame_, false) ? flip_last_bit(frame) : frame});
       recent_frames_.set_durable_tail(end.offset);
       shipper_.ship_stream(stream_);
       recent_frames_.trim_batches(shipper_.get_needed_offset(stream_), 2 * kMebibyte);
     });
   }
+
+  // The copy of the next frame in memory differs from the one in storage.
+  void corrupt_next_frame() { corrupts_next_frame_ = true; }
 
   // The maximum since the last call, including the frames that are not acknowledged yet.
   [[nodiscard]] Duration take_max_latency() {
@@ -121,6 +125,11 @@ class PrimaryInstance final : public ShipperHost {
   [[nodiscard]] const Shipper& get_shipper() const { return shipper_; }
 
  private:
+  static SharedBytes flip_last_bit(const SharedBytes& frame) {
+    Bytes bytes(frame.get_span());
+    bytes.back() ^= 1;
+    return SharedBytes(std::move(bytes));
+  }
   [[nodiscard]] ShipperState get_shipper_state(const std::string& /*site*/) const override { return {}; }
   void process_acknowledgement(const std::string& /*site*/, const Acknowledgement& acknowledgement) override {
     const auto end = write_times_.upper_bound(acknowledgement.streams[stream_].durable_offset);
@@ -139,6 +148,7 @@ class PrimaryInstance final : public ShipperHost {
   PeriodicTask ticker_;
   std::map<RedoOffset, TimePoint> write_times_;  // By the end of the frame.
   Duration max_latency_{};
+  bool corrupts_next_frame_ = false;
 };
 
 // The part of a receiver that shippers depend on.

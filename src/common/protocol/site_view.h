@@ -71,6 +71,8 @@ struct InstanceState {
   uint64_t left_fork_count = 0;
   uint64_t stored_barrier_term =
       0;  // The last protection term whose barrier the site's disk records as passed.
+  // The random identifier of the view's epoch. Two forks may use the same epoch number.
+  uint64_t epoch_id = 0;
 };
 
 }  // namespace redoguard
