@@ -210,8 +210,9 @@ void Dispatcher::find_departed_executors() {
     spdlog::info("recovering the outcomes of forwarded transactions: count={}", transaction_count);
 }
 
+// The executor enforces the deadline of a dispatched program. If the origin gave up on a silent executor that
+// is still a member, the program could commit after the session's next transaction.
 void Dispatcher::expire_requests(const Expiry& expiry) {
-  const TimePoint now = context_.loop.get_time();
   transactions_.visit_transactions([&](ClientTransaction& transaction) {
     const bool is_cancelled = transaction.request.cancellation.stop_requested();
     const InstanceId executor = transaction.executor.instance;
@@ -220,9 +221,6 @@ void Dispatcher::expire_requests(const Expiry& expiry) {
       if (const char* reason = control_.find_refusal(get_task_kind(transaction.request.placement)))
         return fail_transaction(transaction, CommitOutcome::kUnavailable, reason);
       if (transaction.deadline <= expiry.time) fail_transaction(transaction, expiry.refusal, expiry.reason);
-    } else if (transaction.deadline <= now && context_.links.is_silent(executor)) {
-      // An executor that answers enforces the deadline itself, and extends it for a long run.
-      report_unknown_outcome(transaction);
     } else if (is_cancelled) {
       const TransactionId id{context_.identity.instance, transaction.number};
       if (executor == id.origin) writer_.cancel_task(id);

@@ -68,17 +68,17 @@ void PrimaryWriter::apply_input() {
   context_.protected_scn = input_.protected_scn;
   context_.published_scn = input_.published_scn;
   context_.max_records_size = input_.max_records_size;
-  if (control.view != view_) change_membership();
-  if (std::exchange(routes_version_, control.routes_version) != control.routes_version)
-    return_waiting_programs();
-  context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
-  context_.value_storage.set_accepted_offset(input_.accepted_offset);
   for (ProgramTask& task : input_.tasks) {
     WriterTransaction& transaction = context_.transactions.add_transaction(ExecutionState::kReady);
     transaction.deadline =
         context_.batch_time + context_.log_settings.get_commit_timeout(task.program.size());
     transaction.task = std::move(task);
   }
+  if (control.view != view_) change_membership();
+  if (std::exchange(routes_version_, control.routes_version) != control.routes_version)
+    return_waiting_programs();
+  context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
+  context_.value_storage.set_accepted_offset(input_.accepted_offset);
   if (control.block_reason != nullptr || control.is_disk_full || control.returns_forwarded_programs ||
       !input_.cancellations.empty()) {
     std::ranges::sort(input_.cancellations);
@@ -98,10 +98,20 @@ void PrimaryWriter::return_waiting_programs() {
   });
 }
 
+// Compares view_ with the previous membership, which the links still have. A new incarnation forwards nothing
+// before this writer has reported a membership that includes it.
+bool PrimaryWriter::has_origin_left(const WriterTransaction& transaction) const {
+  const InstanceId origin = transaction.task.header.id.origin;
+  return origin != context_.identity.instance &&
+         !context_.links.is_member({origin, view_->stream_writers[get_own_stream(origin)].token});
+}
+
 void PrimaryWriter::change_membership() {
   view_ = input_.control.view;
   sliced_runner_.change_membership();
   context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
+    if (has_origin_left(transaction))
+      return end_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
     // The coordinator may change.
     if (transaction.state == ExecutionState::kAwaitingReservation) return reservations_.end_wait(transaction);
     if (transaction.needed_pages.empty()) return;

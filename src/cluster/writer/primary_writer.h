@@ -32,6 +32,7 @@ class PrimaryWriter {
  private:
   void process_batch();
   void apply_input();
+  [[nodiscard]] bool has_origin_left(const WriterTransaction& transaction) const;
   void change_membership();
   void return_waiting_programs();
   // Returns true if more can run without waiting for an event.

@@ -105,6 +105,24 @@ TEST(CommitPathTest, SurvivorsCommitEachPaymentOfAKilledExecutorOnce) {
   check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
 }
 
+// After an unknown outcome, the session would start its next transaction while this one is still runnable.
+TEST(CommitPathTest, OriginWaitsPastItsDeadlineForAnExecutorThatIsStillAMember) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        scenario.run_for(100ms);
+        const size_t attempt_index = scenario.history.attempts.size();
+        scenario.get_loop(kExecutor, "log").stall_thread(failure_timing::kWriterSilenceLimit + 200ms);
+        payments.submit_payment(kOrigin);
+        scenario.run_for(2s);
+        EXPECT_NE(scenario.history.attempts[attempt_index].outcome, CommitOutcome::kUnknown);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        use_forwarding(settings);
+        settings.instance.log.commit_timeout = failure_timing::kWriterSilenceLimit;
+      }});
+}
+
 TEST(CommitPathTest, ValuesThatDieWithTheirOriginAreNotReferenced) {
   check_scenario(
       [](Scenario& scenario) {

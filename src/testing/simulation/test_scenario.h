@@ -25,6 +25,10 @@ class Scenario : public ScenarioContext {
     run_for(duration);
   }
 
+  [[nodiscard]] SimulatedLoop& get_loop(const Host& host, const std::string& name) {
+    return *std::ranges::find(cluster.get_node(host).process->get_loops(), name, &SimulatedLoop::get_name);
+  }
+
   void stop_site(const std::string& site) {
     for (const Host& host : cluster.list_processes(site)) cluster.stop_host(host);
   }
