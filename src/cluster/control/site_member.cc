@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/protocol/status_messages.h"
+
 namespace redoguard {
 
 SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
@@ -12,6 +14,7 @@ SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const 
       get_health_(std::move(get_health)),
       on_change_(std::move(on_change)),
       storage_(loop, {identity.site, {}, Service::kStorage}),
+      log_(loop, {identity.site, identity.instance, Service::kLog}),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       storage_detector_(settings.storage_failure_timeout, 2 * settings.membership_renewal_interval,
                         loop.get_time()) {
@@ -133,10 +136,22 @@ void SiteMember::leave_site(TimePoint rejoin_time, std::function<void()> on_left
   rejoin_time_ = std::max(rejoin_time_, rejoin_time);
   if (!is_member()) return on_left();
   const LeaveSite request{std::exchange(incarnation_, {})};
-  membership_deadline_ = {};
+  const TimePoint lease_deadline = std::exchange(membership_deadline_, {});
   on_change_();
-  storage_.send_request(request, settings_.storage_timeout,
-                        [on_left = std::move(on_left)](auto) { on_left(); });
+  // LeaveSite releases the lease, after which the other members acknowledge commits without this instance.
+  wait_for_log_to_close(lease_deadline, [this, request, on_left = std::move(on_left)] {
+    storage_.send_request(request, settings_.storage_timeout, [on_left](auto) { on_left(); });
+  });
+}
+
+void SiteMember::wait_for_log_to_close(TimePoint lease_deadline, const std::function<void()>& on_closed) {
+  const Duration timeout = lease_deadline - loop_.get_time();
+  if (timeout <= 0s) return on_closed();
+  // The log refuses this request once it has ended its primary role.
+  log_.send_request(GetWriterStatus{}, timeout, [=, this](const Result<WriterStatus>& status) {
+    if (!status && status.error().code != ErrorCode::kTimeout) return on_closed();
+    wait_for_log_to_close(lease_deadline, on_closed);
+  });
 }
 
 }  // namespace redoguard

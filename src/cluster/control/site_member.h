@@ -43,6 +43,8 @@ class SiteMember {
   void accept_response(TimePoint send_time, MembershipResponse response);
   void accept_view(Duration evicted_lease_remaining, SiteView view);
   void end_membership();
+  // `on_closed` runs when the log answers no client as a primary, at `lease_deadline` at the latest.
+  void wait_for_log_to_close(TimePoint lease_deadline, const std::function<void()>& on_closed);
   void report_storage_failure(std::string_view reason);
 
   EventLoop& loop_;
@@ -51,6 +53,7 @@ class SiteMember {
   std::function<MemberHealth()> get_health_;
   std::function<void()> on_change_;
   RpcClient storage_;
+  RpcClient log_;
   std::unique_ptr<Timer> tick_timer_;
 
   SiteView view_;

@@ -33,6 +33,7 @@ RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const By
   while (!sealed_frames_.empty() && sealed_frames_.front().scn <= protected_scn) sealed_frames_.pop_front();
   if (last_scn > start.scn) sealed_frames_.push_back({last_scn, start.offset, now, values_size_});
   heartbeat_time_ = now + context_.settings.heartbeat_interval;
+  has_inherited_time_ = leased_time_ == WallTime{};
 
   size_t size = frame.size();
   for (const ByteSpan block : value_blocks) size += block.size();
@@ -59,7 +60,9 @@ RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const By
 
 TimePoint LogStream::append_heartbeat_if_due(Scn scn, TimePoint now, Duration delay) {
   if (!appender_.is_open()) return TimePoint::max();
-  if (scn > appender_.get_appended_tail().scn) heartbeat_time_ = std::min(heartbeat_time_, now + delay);
+  if (now < first_heartbeat_time_) return first_heartbeat_time_;
+  if (scn > appender_.get_appended_tail().scn || (has_inherited_time_ && leased_time_ != WallTime{}))
+    heartbeat_time_ = std::min(heartbeat_time_, now + delay);
   if (appender_.get_pending_count() > 0) return TimePoint::max();
   if (now >= heartbeat_time_) append_frame(Bytes(sizeof(FrameHeader), 0), scn, {}, false);
   return heartbeat_time_;

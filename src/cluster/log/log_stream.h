@@ -63,7 +63,11 @@ class LogStream {
   std::deque<SealedFrame> sealed_frames_;  // Those that raised the SCN; at least the unprotected ones.
   uint64_t values_size_ = 0;               // Of all frames with request values, except their records.
   WallTime leased_time_;
+  bool has_inherited_time_ = false;  // The last frame has the time of its predecessor.
   TimePoint heartbeat_time_;
+  // Until then an evicted writer of this stream may serve reads at its own clock. A heartbeat would let the
+  // standbys publish later commits.
+  const TimePoint first_heartbeat_time_ = context_.state.evicted_lease_deadline;
 };
 
 }  // namespace redoguard

@@ -172,8 +172,9 @@ bool PrimaryLog::run_round(const Admission& admission) {
     value_blocks = dispatcher_.list_value_blocks(admission.credit.values_size);
   if (const uint64_t step = get_clock_step(value_blocks, context_.settings.reference_horizon); step != 0)
     context_.clock.advance_to({context_.clock.get_scn().value + step});
-  const ClockReading reading{context_.peers.update_leased_time(context_.state.write_lease_deadline),
-                             context_.clock.get_scn()};
+  const WallTime leased_time = context_.peers.update_leased_time(context_.state.write_lease_deadline);
+  // Only the clock of an open member has passed every acknowledged commit.
+  const ClockReading reading{context_.is_open ? leased_time : WallTime{}, context_.clock.get_scn()};
   const bool needs_new_scn = !value_blocks.empty() && !is_mutation_enabled(Mutation::kValuesRepeatScn);
   WriterOutput output = dependencies_.channel->take_output(needs_new_scn);
   // The time of a frame claims that all commits which were acknowledged by then are at or below its SCN.

@@ -33,4 +33,16 @@ void check_appended_frames(Network& network) {
   });
 }
 
+void record_frame_times(Network& network, History& history) {
+  network.add_observer([&history](const Host& source, const Host&, const Message& message) {
+    // Storage may refuse the frames of an instance, but those of an ingest were accepted by the primary.
+    if (message.type != AppendFrames::kType || source.instance != InstanceId{}) return;
+    for (ByteSpan frames = message.payload.get_span(); !frames.empty();) {
+      const FrameHeader header = take_frame(frames).header;
+      WallTime& time = history.frame_times[header.last_scn];
+      time = std::max(time, header.time);
+    }
+  });
+}
+
 }  // namespace redoguard

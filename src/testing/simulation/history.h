@@ -59,6 +59,7 @@ struct History {
   std::deque<CommitAttempt> attempts;  // Program::attempt_index is the index.
   std::vector<CompletedRead> reads;
   std::vector<CompletedRead> reported_lags;  // The commit points that the status showed, without results.
+  std::map<Scn, WallTime> frame_times;       // The latest time of the shipped frames with each last_scn.
   std::vector<PermittedLoss> losses;
   std::vector<RemovedTail> removed_tails;
   // The wall time of all hosts at simulated time 0; empty if a wall clock has jumped.

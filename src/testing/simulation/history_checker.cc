@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "common/protocol/cluster.h"
+
 namespace redoguard {
 namespace {
 
@@ -71,6 +73,7 @@ class HistoryChecker {
     check_current_reads();
     check_serial_order();
     check_real_time_order();
+    if (history_.wall_clock_start) check_frame_times();
   }
 
  private:
@@ -363,6 +366,30 @@ class HistoryChecker {
     if (read.is_on_primary) check_complete_at(read.start_time, "stale read on a primary");
     if (history_.wall_clock_start)
       check_complete_at(read.snapshot.time - *history_.wall_clock_start, "reported lag is too small");
+  }
+
+  // Any frame can become the tail whose time a forced promotion reports.
+  void check_frame_times() const {
+    std::map<Scn, const CommitAttempt*> commits;
+    for (const CommitAttempt& attempt : history_.attempts) {
+      if (attempt.outcome == CommitOutcome::kCommitted) commits[attempt.scn] = &attempt;
+    }
+    auto frame = history_.frame_times.begin();
+    Scn previous_scn;
+    WallTime latest_time;  // Of the frames below `scn` in the SCN range of its epoch.
+    const auto advance_scn = [&](Scn scn) {
+      if (scn.value - std::exchange(previous_scn, scn).value > kEpochScnGap / 2) latest_time = {};
+    };
+    for (const auto& [scn, attempt] : commits) {
+      for (; frame != history_.frame_times.end() && frame->first < scn; ++frame) {
+        advance_scn(frame->first);
+        latest_time = std::max(latest_time, frame->second);
+      }
+      advance_scn(scn);
+      if (latest_time > *history_.wall_clock_start + attempt->end_time)
+        throw Violation("a frame below a commit is dated after its acknowledgement: {}",
+                        describe_attempt(*attempt));
+    }
   }
 
   // Also across restarts and role changes of the instance.

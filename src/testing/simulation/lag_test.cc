@@ -1,4 +1,4 @@
-// The time of a commit point while an evicted instance still holds its leases.
+// Reads, and the times of commit points and frames, while an instance leaves or joins the primary site.
 
 #include "testing/simulation/test_scenario.h"
 
@@ -28,15 +28,19 @@ void set_unnoticed_eviction(Scenario& scenario, bool is_active) {
   EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return has_joined; }, 2s));
 }
 
+void prepare_idle_cluster(Scenario& scenario) {
+  scenario.workload.stop_clients();
+  scenario.cluster.get_store().disable_anomalies();
+  // The first payment of a process reads the catalog, which would wait for the evicted lease.
+  scenario.workload.submit_program(kSurvivor, scenario.workload.draw_payment(0), [](const auto&) {});
+  scenario.run_for(500ms);
+}
+
 // The history checker compares the times of the snapshots of site c with the commits that site b has shown.
 void check_lag_after_eviction(bool does_survivor_join_later) {
   check_scenario(
       [=](Scenario& scenario) {
-        scenario.workload.stop_clients();
-        scenario.cluster.get_store().disable_anomalies();
-        // The first payment of a process reads the catalog, which would wait for the evicted lease.
-        scenario.workload.submit_program(kSurvivor, scenario.workload.draw_payment(0), [](const auto&) {});
-        scenario.run_for(500ms);
+        prepare_idle_cluster(scenario);
         if (does_survivor_join_later) scenario.cluster.pause_host(kSurvivor);
         scenario.run_for(2s);
         set_unnoticed_eviction(scenario, true);
@@ -55,6 +59,82 @@ void check_lag_after_eviction(bool does_survivor_join_later) {
 TEST(LagTest, EvictedInstanceDoesNotVouchForTheStreamOfASurvivor) { check_lag_after_eviction(false); }
 
 TEST(LagTest, StreamGetsNoRecordWhileItsEvictedAdopterVouchesForIt) { check_lag_after_eviction(true); }
+
+// The history checker requires a read on the primary to include each commit that site b has shown.
+TEST(LagTest, StandbyShowsNoCommitThatAnEvictedInstanceWithALeaseLacks) {
+  check_scenario(
+      [](Scenario& scenario) {
+        prepare_idle_cluster(scenario);
+        scenario.workload.submit_query(kEvictedInstance, {.scans_accounts = true}, [](const auto*) {});
+        scenario.run_for(100ms);
+        set_unnoticed_eviction(scenario, true);
+        for (int step = 0; step < 30; ++step) {
+          scenario.workload.submit_program(kSurvivor, scenario.workload.draw_payment(0), [](const auto&) {});
+          for (const Host& host : {Host{"b", {1}}, kEvictedInstance})
+            scenario.workload.submit_query(host, {.scans_accounts = true}, [](const auto*) {});
+          scenario.run_for(10ms);
+        }
+        set_unnoticed_eviction(scenario, false);
+      },
+      {.adjust_settings = use_two_instances});
+}
+
+// After LeaveSite, the other members acknowledge commits without waiting for the lease.
+TEST(LagTest, InstanceClosesItsReadGateBeforeItReleasesItsLease) {
+  check_scenario(
+      [](Scenario& scenario) {
+        prepare_idle_cluster(scenario);
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        Instance& instance = *scenario.cluster.get_node(kEvictedInstance).instance;
+        const auto confirmed_count = std::make_shared<std::optional<int>>();
+        const CommitPoint snapshot = instance.get_snapshot_source().get_commit_point().value();
+        scenario.environment.get_network().add_observer(
+            [=, &instance](const Host&, const Host&, const Message& message) {
+              if (message.type != LeaveSite::kType || confirmed_count->has_value()) return;
+              *confirmed_count = 0;
+              instance.confirm_read(snapshot, {},
+                                    [=](const Result<>& result) { **confirmed_count += result ? 1 : 0; });
+            });
+        scenario.cluster.drain_host(kEvictedInstance);
+        ASSERT_TRUE(
+            scheduler.run_until([&] { return instance.get_access().mode != AccessMode::kReadWrite; }, 1s));
+        // Each iteration of the log's loop is followed by a stall, in which the agent continues.
+        while (!confirmed_count->has_value()) {
+          SimulatedLoop& loop = scenario.get_loop(kEvictedInstance, "log");
+          loop.post_task([&loop] { loop.stall_thread(20ms); });
+          scheduler.run_until([&] { return confirmed_count->has_value(); }, 100us);
+        }
+        EXPECT_EQ(*confirmed_count, 0);
+      },
+      {.adjust_settings = use_two_instances});
+}
+
+// The history checker compares the time of each shipped frame with the acknowledged commits.
+TEST(LagTest, FrameTimesOfARejoiningInstanceCoverTheAcknowledgedCommits) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        Network& network = scenario.environment.get_network();
+        Link& link = network.get_link({"a", {1}}, {"a", {2}});
+        network.cut_link({"a", {1}}, {"a", {2}});
+        scenario.run_for(1200ms);
+        link.extra_delay = network.get_link({"a", {2}}, {"a", {1}}).extra_delay = 100ms;
+        network.heal_link({"a", {1}}, {"a", {2}});
+        for (int step = 0; step < 500; ++step) {
+          for (const Host& host : scenario.cluster.list_instances("a")) {
+            if (scenario.workload.get_access_mode(host) == AccessMode::kReadWrite)
+              scenario.workload.submit_program(host, scenario.workload.draw_payment(0), [](const auto&) {});
+          }
+          scenario.run_for(4ms);
+        }
+        link.extra_delay = network.get_link({"a", {2}}, {"a", {1}}).extra_delay = {};
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        use_two_instances(settings);
+        // The adopted stream stays behind the acknowledged commits for this long.
+        settings.instance.log.heartbeat_delay = settings.instance.log.lazy_heartbeat_delay = 100ms;
+      }});
+}
 
 }  // namespace
 }  // namespace redoguard

@@ -54,6 +54,7 @@ class Simulation {
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
     check_appended_frames(environment_.get_network());
+    record_frame_times(environment_.get_network(), history_);
     environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
       has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
     });
