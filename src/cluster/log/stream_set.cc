@@ -150,13 +150,15 @@ ShipperState StreamSet::get_shipper_state(const std::string& site) const {
   // A read on a standby reveals commits too, so they must be on both disks.
   const Scn synchronous_limit =
       is_mutation_enabled(Mutation::kApplyWithoutPrimaryFlush) ? clock : protection.get_primary_watermark();
-  return {.identity = get_epoch_identity(context_.state),
-          .protection_term = is_member ? protection.get_term() : 0,
-          .clock = clock,
-          .apply_limit = is_synchronous ? synchronous_limit : protection.get_protected_scn(),
-          .holds_write_lease = holds_write_lease,
-          // The stream of a former member may have a writer that adds records.
-          .leased_time = context_.is_open && is_member ? leased_time : WallTime{}};
+  return {
+      .identity = get_epoch_identity(context_.state),
+      .protection_term = is_member ? protection.get_term() : 0,
+      .clock = clock,
+      // A deposed primary may reach an old disk of its successor, whose cut has dropped unprotected redo.
+      .apply_limit = is_synchronous && holds_write_lease ? synchronous_limit : protection.get_protected_scn(),
+      .holds_write_lease = holds_write_lease,
+      // The stream of a former member may have a writer that adds records.
+      .leased_time = context_.is_open && is_member ? leased_time : WallTime{}};
 }
 
 void StreamSet::process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) {

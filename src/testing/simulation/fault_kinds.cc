@@ -167,6 +167,8 @@ void FaultInjector::limit_bandwidth() {
       schedule_recovery([&link] { link.bottleneck.reset(); });
     }
   }
+  // Queued messages keep their arrival times, so the fault lasts until the queue is empty.
+  schedule_recovery([this, bottleneck] { expiry_time_ = std::max(expiry_time_, bottleneck->idle_time); });
   workload_.start_burst(scheduler_.draw_duration(10ms, 200ms));
 }
 

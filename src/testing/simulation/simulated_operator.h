@@ -29,8 +29,6 @@ class SimulatedOperator {
   void start_forced_recovery();
   void interrupt_commands();
   void set_max_command_count(size_t count) { max_command_count_ = count; }
-  // A site may apply redo that is not protected, so check_rewinds does not apply.
-  void expect_rewind() { is_rewind_expected_ = true; }
   void set_repair_percent(uint64_t percent) { repair_percent_ = percent; }
   // No seed of `site` starts, until the next call.
   void set_unseeded_site(std::optional<std::string> site) { unseeded_site_ = std::move(site); }

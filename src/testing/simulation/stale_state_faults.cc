@@ -83,9 +83,6 @@ void FaultInjector::form_outdated_majority() {
     cluster_.get_store().suspend_vote(restored_site);
   if (configuration.protection_mode == ProtectionMode::kMaximumProtection && scheduler_.draw_percent(50)) {
     restore_disk(restored_site, disk_image);
-    // The old disk is that of the deposed primary's synchronous standby, which applies all that it receives.
-    if (outdated_site == configuration.primary_site && restored_site == configuration.synchronous_site)
-      operator_.expect_rewind();
   }
   end_all_faults();
   fault_duration_ = scheduler_.draw_duration(1s, 8s);

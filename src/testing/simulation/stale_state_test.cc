@@ -25,7 +25,6 @@ TEST(StaleStateTest, PromotedSiteWithAnOldDiskReachesOnlyTheDeposedPrimary) {
           for (const Host& destination : scenario.cluster.list_instances("a"))
             scenario.environment.get_network().reset_connections(source, destination);
         }
-        scenario.cluster_operator.expect_rewind();
         scenario.start_site("b");
         expect_no_service(scenario, {"b"}, 3s);
         scenario.cluster.get_store().change_down_count("b", -1);
