@@ -160,13 +160,12 @@ void Dispatcher::process_result(const ResultHeader& result, ByteSpan output, Tim
 void Dispatcher::process_receipt(const Receipt& receipt) {
   ClientTransaction* transaction = find_transaction(receipt.id);
   if (transaction == nullptr || transaction->state != State::kRecovering) return;
-  if (!receipt.output) return report_unknown_outcome(*transaction);
   // Once all streams have reached the SCN, so have the record's dependencies and the clocks of all members.
   const ResultHeader result{
       .outcome = CommitOutcome::kCommitted,
       .scn = receipt.scn,
       .dependencies = ScnVector::make_uniform(receipt.scn, context_.get_configuration().stream_count)};
-  finish_transaction(*transaction, result, *receipt.output, context_.loop.get_time());
+  finish_transaction(*transaction, result, receipt.output, context_.loop.get_time());
 }
 
 void Dispatcher::finish_transaction(ClientTransaction& transaction, const ResultHeader& result,

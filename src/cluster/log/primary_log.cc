@@ -303,11 +303,17 @@ void PrimaryLog::process_tick() {
   // Read the messages that queued up before enforcing any deadline.
   if (stall > settings.standby_silence_limit) return;
   if (context_.is_leaving || context_.links.has_lost_messages() || writer_report_.has_lost_messages)
-    leave_site();
+    leave_site("a connection to another instance broke");
   streams_.maintain_links();
   routes_.update_contention(now);
   routes_.deliver_samples(now);
   const Admission admission = decide_admission(context_, streams_, now);
+  // Storage evicts nobody if all members have stalled. Only the end of the role makes their programs
+  // refusable.
+  if (!admission.is_outage || !context_.state.has_stalled_loop || writer_.is_idle())
+    writer_response_time_ = now;
+  if (now - writer_response_time_ > failure_timing::kLoopStallTimeout)
+    leave_site("its stalled writer holds transactions");
   if (!admission.is_pacing) unpaced_time_ = now;
   if (admission.is_granted() && now >= next_clock_step_time_) advance_idle_clock();
   if (admission.is_outage || is_gossip_due) expire_transactions(admission);
@@ -341,9 +347,9 @@ void PrimaryLog::advance_idle_clock() {
   next_clock_step_time_ = context_.loop.get_time() + kClockStepInterval;
 }
 
-void PrimaryLog::leave_site() {
+void PrimaryLog::leave_site(std::string_view reason) {
   if (!context_.is_leaving) {
-    spdlog::warn("leaving the site because a connection to another instance broke");
+    spdlog::warn("leaving the site because {}", reason);
     context_.is_leaving = true;
     leave_client_.emplace(context_.loop, Address{context_.identity.site, {}, Service::kStorage});
     release_replies();

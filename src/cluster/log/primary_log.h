@@ -72,7 +72,7 @@ class PrimaryLog {
   void process_tick();
   void expire_transactions(const Admission& admission);
   void advance_idle_clock();
-  void leave_site();
+  void leave_site(std::string_view reason);
 
   Dependencies dependencies_;
   LogContext context_;
@@ -94,6 +94,7 @@ class PrimaryLog {
   TimePoint last_tick_time_;
   TimePoint next_gossip_time_;
   TimePoint unpaced_time_;  // The last tick at which admission was not pacing the commits.
+  TimePoint writer_response_time_ = context_.start_time;  // The last tick without an overdue refusal.
   TimePoint next_clock_step_time_;
   Scn clock_step_scn_;  // The clock after the last step.
   std::unique_ptr<Timer> batch_timer_;

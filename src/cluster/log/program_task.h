@@ -17,6 +17,11 @@ struct TransactionId {
 struct StoredValues {
   ValuePosition position;
   Scn scn;  // Of that frame. No earlier frame of the stream has it.
+
+  // Whether a site may delete the values before a record with `record_scn` references them.
+  [[nodiscard]] bool has_expired(Scn record_scn, uint64_t reference_horizon) const {
+    return record_scn.value > scn.value + reference_horizon;
+  }
 };
 
 enum class TaskKind : uint8_t {

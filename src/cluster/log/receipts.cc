@@ -1,6 +1,7 @@
 #include "cluster/log/receipts.h"
 
 #include "common/base/check.h"
+#include "common/base/reused_buffer.h"
 
 namespace redoguard {
 namespace {
@@ -21,14 +22,12 @@ ByteSpan get_receipt_bytes(const Frame& frame) {
 
 size_t encode_receipts(const std::vector<ResultHeader>& results, const SharedBytes& outputs,
                        InstanceId executor, Bytes& block) {
-  block.clear();
+  clear_buffer(block, kMebibyte);
   Encoder encoder(block);
   size_t receipt_count = 0;
   visit_parts(results, outputs, [&](const ResultHeader& result, const SharedBytes& output) {
     if (result.id.origin == executor || result.scn == Scn{}) return;
-    Receipt receipt{result.id, result.scn};
-    if (output.size() <= kMaxReceiptOutputSize) receipt.output = output.get_span();
-    encoder.write_value(receipt);
+    encoder.write_value(Receipt{result.id, result.scn, output.get_span()});
     ++receipt_count;
   });
   encoder.write_value(static_cast<uint32_t>(block.size()));

@@ -15,10 +15,8 @@ namespace redoguard {
 struct Receipt {
   TransactionId id;
   Scn scn;
-  std::optional<ByteSpan> output;  // Empty if it exceeds kMaxReceiptOutputSize.
+  ByteSpan output;
 };
-
-inline constexpr size_t kMaxReceiptOutputSize = 32 * kKibibyte;
 
 // Replaces `block` with the end of the values of a frame with `results`. Returns the number of receipts.
 size_t encode_receipts(const std::vector<ResultHeader>& results, const SharedBytes& outputs,

@@ -22,7 +22,7 @@ void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& ru
     if (values && !is_mutation_enabled(Mutation::kCommitBelowValues))
       channel_.get_clock().advance_to(values->scn);
     result.scn = channel_.issue_scn();
-    if (values && result.scn.value > values->scn.value + reference_horizon_ &&
+    if (values && values->has_expired(result.scn, reference_horizon_) &&
         !is_mutation_enabled(Mutation::kSkipHorizonCheck)) {
       run.roll_back_changes();
       return answer_transaction(

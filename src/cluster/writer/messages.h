@@ -66,6 +66,12 @@ struct DemandPage {
   RunPriority priority;
 };
 
+// To all, periodically while a long sliced run of the sender advances.
+struct ReportLongRun {
+  static constexpr uint16_t kType = 317;
+  PeerHeader header;
+};
+
 // Owner to all, once storage has accepted the change. It conveys no ownership and no dependency.
 struct ReplaceHint {
   static constexpr uint16_t kType = 318;

@@ -7,7 +7,7 @@ namespace {
 constexpr uint32_t kAccumulatingRunCount = 3;
 // Pages that arrived long before they can be pinned would be evicted again.
 constexpr size_t kMaxReadAheadPageCount = 1024;
-// Afterwards a transaction keeps its pins, so that it ends even if every transfer is slow.
+// Afterwards a transaction is escalated, so that it ends even if every transfer is slow.
 constexpr uint8_t kMaxPinReleaseCount = 3;
 
 void request_first_pages(PageOwnership& ownership, std::span<const PageId> page_ids) {
@@ -71,23 +71,27 @@ void PageAcquirer::process_arrival(WriterPage& page) {
   }
 }
 
+bool PageAcquirer::is_awaiting_transfer(const WriterTransaction& transaction) const {
+  return transaction.state == ExecutionState::kAwaitingPage &&
+         ownership_.find_page(transaction.needed_pages[transaction.pinned_count])->state ==
+             WriterPage::State::kRequested;
+}
+
 void PageAcquirer::release_stalled_pins() {
   transactions_.visit_transactions([this](WriterTransaction& transaction) {
     if (transaction.state != ExecutionState::kAwaitingPage || transaction.is_sliced ||
-        !std::exchange(transaction.is_wait_marked, true) ||
-        transaction.pin_release_count == kMaxPinReleaseCount)
+        !std::exchange(transaction.is_wait_marked, true))
       return;
     const PageId awaited_id = transaction.needed_pages[transaction.pinned_count];
     const auto pinned = std::span<const PageId>(transaction.needed_pages).first(transaction.pinned_count);
     const auto has_successor = [this](PageId page_id) {
       return ownership_.find_page(page_id)->successor != InstanceId{};
     };
-    if (ownership_.find_page(awaited_id)->state != WriterPage::State::kRequested ||
-        std::ranges::none_of(pinned, has_successor))
-      return;
-    ++transaction.pin_release_count;
+    if (!is_awaiting_transfer(transaction) || std::ranges::none_of(pinned, has_successor)) return;
     unpin_pages(transaction);
     transaction.needed_pages = {awaited_id};
+    if (++transaction.pin_release_count == kMaxPinReleaseCount || transaction.has_waited_for_sliced_run)
+      transaction.escalate_to_slices();
   });
 }
 
@@ -99,6 +103,9 @@ void PageAcquirer::revoke_pins(const WriterPage& page) {
       return;
     unpin_pages(transaction);
     transactions_.set_state(transaction, ExecutionState::kReady);
+    if (transaction.is_sliced || !std::exchange(transaction.has_waited_for_sliced_run, true)) return;
+    transaction.needed_pages = {page.page_id};
+    transaction.escalate_to_slices();
   });
 }
 

@@ -22,6 +22,8 @@ class PageAcquirer {
   // A transaction that has waited for another instance's page since the previous call may be waiting for a
   // sliced run there. If others need its pinned pages, it releases them and waits for that page alone.
   void release_stalled_pins();
+  // Whether `transaction` waits for a page that another instance may hold.
+  [[nodiscard]] bool is_awaiting_transfer(const WriterTransaction& transaction) const;
   // Makes the waiting transactions that pin `page` start pinning again.
   void revoke_pins(const WriterPage& page);
 

@@ -9,6 +9,7 @@ namespace {
 
 // Consecutive rows of a leaf extend the same ranges: its header, its slots and its heap.
 constexpr size_t kExtendedRangeCount = 4;
+constexpr size_t kMinMergedRangeCount = 128;
 
 // Joins two ranges if one header costs less than two.
 bool join_range(ByteRangeHeader& range, ByteRangeHeader other) {
@@ -28,15 +29,22 @@ void PageWrites::add_range(size_t offset, size_t size) {
     if (join_range(range, added)) return;
   }
   ranges_.push_back(added);
+  // Otherwise repeated writes of the same rows would grow the list without limit.
+  if (ranges_.size() >= 2 * size_t{merged_count_} + kMinMergedRangeCount) merge_ranges();
 }
 
-uint64_t PageWrites::prepare_change() {
+void PageWrites::merge_ranges() {
   std::ranges::sort(ranges_, {}, &ByteRangeHeader::offset);
   size_t merged_count = 0;
   for (const ByteRangeHeader range : ranges_) {
     if (merged_count == 0 || !join_range(ranges_[merged_count - 1], range)) ranges_[merged_count++] = range;
   }
   ranges_.resize(merged_count);
+  merged_count_ = static_cast<uint16_t>(merged_count);
+}
+
+uint64_t PageWrites::prepare_change() {
+  merge_ranges();
   ranges_size_ = 0;
   for (const ByteRangeHeader range : ranges_) ranges_size_ += sizeof(range) + range.size;
   return sizeof(PageChangeHeader) + ranges_size_;

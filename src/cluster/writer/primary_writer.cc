@@ -3,7 +3,8 @@
 namespace redoguard {
 namespace {
 
-// After this many batches of short runs, the loop runs one slice and serves its connections.
+// After this many batches of short runs, or the work limit of one such run, the loop runs one slice and
+// serves its connections.
 constexpr size_t kMaxConsecutiveBatchCount = 4;
 constexpr size_t kMinSampledWaitPageCount = 16;
 constexpr Duration kStalledPinInterval = 15ms;
@@ -130,9 +131,12 @@ bool PrimaryWriter::run_transactions() {
     reservations_.resume_granted_programs();
     return context_.transactions.has_transactions(ExecutionState::kReady) && has_credit();
   };
-  for (size_t batch_count = 0; batch_count < kMaxConsecutiveBatchCount && can_run_batch(); ++batch_count) {
+  size_t remaining_work_count = context_.settings.max_unsliced_work_count + 1;
+  for (size_t batch_count = 0;
+       batch_count < kMaxConsecutiveBatchCount && remaining_work_count > 0 && can_run_batch();
+       ++batch_count) {
     if (batch_count == 0) context_.loop.record_commit_activity();
-    short_runner_.run_batch();
+    remaining_work_count -= std::min(remaining_work_count, short_runner_.run_batch(remaining_work_count));
     context_.committer.publish_results();
   }
   return (has_credit() && sliced_runner_.run_slice()) || can_run_batch();
@@ -168,6 +172,9 @@ void PrimaryWriter::process_page_arrival(WriterPage& page) {
   // wait.
   if (!page.waiters.empty() && page.waiters.front().needed_pages.size() >= kMinSampledWaitPageCount)
     context_.sampler.record_run(page.waiters.front().task.header, std::array{&page});
+  for (WriterTransaction& waiter : page.waiters) {
+    if (waiter.is_sliced) context_.extend_deadline(waiter);
+  }
   context_.acquirer.process_arrival(page);
   schedule_batch();
 }
@@ -187,6 +194,7 @@ void PrimaryWriter::process_tick() {
   publish_report();
   if (now >= next_pin_check_time_) {
     next_pin_check_time_ = now + kStalledPinInterval;
+    refuse_stalled_reads();
     context_.acquirer.release_stalled_pins();
   }
   if (now >= next_expiry_time_) {
@@ -203,6 +211,15 @@ void PrimaryWriter::process_tick() {
     });
   }
   schedule_batch();
+}
+
+// A sliced run of another instance may hold the page. The session reads from a snapshot instead.
+void PrimaryWriter::refuse_stalled_reads() {
+  context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
+    if (transaction.task.header.kind == TaskKind::kShortRead && transaction.is_wait_marked &&
+        context_.acquirer.is_awaiting_transfer(transaction))
+      end_transaction(transaction, CommitOutcome::kUnavailable, "another instance holds a page of the read");
+  });
 }
 
 void PrimaryWriter::publish_report() {

@@ -44,6 +44,7 @@ class PrimaryWriter {
   void process_page_arrival(WriterPage& page);
   void process_page_damage(WriterPage& page, const Error& damage);
   void process_tick();
+  void refuse_stalled_reads();
   void publish_report();
 
   WakeupSignal& signal_;
@@ -69,6 +70,8 @@ void PrimaryWriter::process_message(const T& message) {
     sliced_runner_.record_demand(message);
   } else if constexpr (std::is_same_v<T, ReservePages>) {
     reservations_.record_reserved_pages(message);
+  } else if constexpr (std::is_same_v<T, ReportLongRun>) {
+    sliced_runner_.extend_remote_waits();
   } else {
     context_.ownership.process_message(message);
   }

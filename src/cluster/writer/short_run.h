@@ -22,6 +22,7 @@ class ShortRun final : public WriterRun {
   void commit_changes(Scn scn, Bytes& frame) override;
 
   // Two reasons for is_incomplete.
+  [[nodiscard]] size_t get_work_count() const { return work_count_; }
   [[nodiscard]] bool exceeds_work_limit() const { return work_count_ > max_work_count_; }
   [[nodiscard]] bool needs_locked_page() const { return locked_page_ != nullptr; }
   // The first one. Requires needs_locked_page.

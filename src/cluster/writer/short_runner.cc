@@ -14,11 +14,19 @@ constexpr uint32_t kMaxNextStreamRunCount = 32;
 
 }  // namespace
 
-void ShortRunner::run_batch() {
+size_t ShortRunner::run_batch(size_t max_work_count) {
   Batch batch = take_ready_transactions();
   if (batch.size() > 1) prepare_batch(batch);
-  for (const BatchEntry& entry : batch) run_transaction(*entry.transaction, entry.prepared_index);
+  size_t work_count = 0;
+  size_t run_count = 0;
+  for (; run_count < batch.size() && work_count < max_work_count; ++run_count) {
+    run_transaction(*batch[run_count].transaction, batch[run_count].prepared_index);
+    work_count += run_.get_work_count();
+  }
+  for (; batch.size() > run_count; batch.pop_back())
+    context_.transactions.set_state_with_priority(*batch.back().transaction, ExecutionState::kReady);
   REDOGUARD_CHECK(!context_.transactions.has_transactions(ExecutionState::kInBatch));
+  return work_count;
 }
 
 ShortRunner::Batch ShortRunner::take_ready_transactions() {
@@ -26,7 +34,6 @@ ShortRunner::Batch ShortRunner::take_ready_transactions() {
   for (size_t size = 0; batch.size() < ProgramExecutor::kMaxBatchProgramCount && size < kMaxBatchSize;) {
     WriterTransaction* transaction = context_.transactions.find_first(ExecutionState::kReady);
     if (transaction == nullptr) break;
-    transaction->was_unblocked = false;
     if (!context_.acquirer.pin_pages(*transaction)) continue;
     if (transaction->is_sliced) {
       // Ahead of the first runs, because its pins can hold up other instances.
@@ -59,6 +66,7 @@ void ShortRunner::prepare_batch(Batch& batch) {
 
 void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index) {
   if (++transaction.run_count > kMaxNextStreamRunCount) transaction.uses_next_stream = false;
+  transaction.was_unblocked = false;
   clear_buffer(output_, kMebibyte);
   run_.start_run(context_.settings.max_unsliced_work_count, &transaction);
   const ProgramOutcome outcome = run_.execute_program(context_.executor, prepared_index, output_);
@@ -74,9 +82,18 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   } else if (!transaction.task.header.routing_key.needs_coordinator &&
              reservations_.is_any_page_reserved(run_.get_missing_pages())) {
     context_.committer.return_transaction(transaction, Disposition::kNeedsCoordinator);
+  } else if (needs_escalation(transaction)) {
+    transaction.escalate_to_slices();
+    context_.transactions.set_state_with_priority(transaction, ExecutionState::kAwaitingSlicedRun);
   } else {
     context_.acquirer.request_pages(transaction, run_);
   }
+}
+
+// While the transaction waited for its missing pages, the next sliced run would lock the others again.
+bool ShortRunner::needs_escalation(const WriterTransaction& transaction) const {
+  return transaction.has_waited_for_sliced_run &&
+         context_.transactions.has_transactions(ExecutionState::kAwaitingSlicedRun);
 }
 
 // A locked page that is no leaf may belong to the own stream's allocation state, which the transaction can

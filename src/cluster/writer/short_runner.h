@@ -11,7 +11,8 @@ class ShortRunner {
   ShortRunner(WriterContext& context, ShortRun& run, ReservationWaits& reservations)
       : context_(context), run_(run), reservations_(reservations) {}
 
-  void run_batch();
+  // Starts no further program after `max_work_count` units of work. Returns the units that it has used.
+  size_t run_batch(size_t max_work_count);
 
  private:
   struct BatchEntry {
@@ -23,6 +24,7 @@ class ShortRunner {
   [[nodiscard]] Batch take_ready_transactions();
   void prepare_batch(Batch& batch);
   void run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index);
+  [[nodiscard]] bool needs_escalation(const WriterTransaction& transaction) const;
   void handle_locked_page(WriterTransaction& transaction);
   void wait_for_values(WriterTransaction& transaction);
   void queue_for_slices(WriterTransaction& transaction);

@@ -1,6 +1,5 @@
 #include "cluster/writer/sliced_run.h"
 
-#include "cluster/log/receipts.h"
 #include "common/redo/record_parts.h"
 
 namespace redoguard {
@@ -12,6 +11,7 @@ constexpr size_t kMinRequestCount = 4;
 constexpr size_t kLockedPagesPerRequest = 16;
 // Later runs wait for every page, so that the transaction ends even if its pages keep changing.
 constexpr uint32_t kMaxCollectingRunCount = 6;
+constexpr size_t kRangesPerWorkUnit = 16;
 constexpr size_t kAnnotationChunkSize = 64 * kKibibyte;
 constexpr size_t kLockSize = 384;  // The entries of one page in the run, in the cache and in the directory.
 constexpr uint64_t kMaxUnreleasedSize = 4 * kMebibyte;
@@ -162,8 +162,8 @@ void SlicedRun::build_record() {
   uint64_t changes_size = 0;
   for (LockedPage& locked : locked_pages_) {
     if (!locked.is_written) continue;
+    count_work(1 + locked.writes.get_range_count() / kRangesPerWorkUnit);
     changes_size += locked.writes.prepare_change();
-    count_work(1);
   }
   if (changes_size == 0) return;
   if (first_part_scn_) {
@@ -172,7 +172,8 @@ void SlicedRun::build_record() {
   }
   record_size_ = sizeof(RecordHeader) + changes_size + annotation_size_;
   if (record_size_ > kMaxRecordSize) return;
-  frame_.reserve(sizeof(FrameHeader) + record_size_ + kMaxReceiptOutputSize + 2 * kFrameAlignment);
+  // The log appends the receipt, with the output.
+  frame_.reserve(sizeof(FrameHeader) + record_size_ + output_.size() + 2 * kFrameAlignment);
   frame_.resize(sizeof(FrameHeader) + sizeof(RecordHeader));
   for (const LockedPage& locked : locked_pages_) {
     if (!locked.is_written) continue;
@@ -371,13 +372,20 @@ std::optional<ByteSpan> SlicedRun::read_value(const ValueReference& reference) {
   for (int request_count = 0; cache.find_value(reference) == nullptr; ++request_count) {
     if (request_count == 2) {
       const Error error = *cache.take_failure();
-      fail_run(error.code == ErrorCode::kCorruption ? CommitOutcome::kDamaged : CommitOutcome::kUnavailable,
-               "cannot read a stored value: " + error.message);
+      fail_run(classify_value_failure(error), "cannot read a stored value: " + error.message);
     }
     prefetch_values({&reference, 1});
     while (cache.is_waiting()) wait_for_event();
   }
   return cache.find_value(reference)->get_span();
+}
+
+CommitOutcome SlicedRun::classify_value_failure(const Error& error) const {
+  const std::optional<StoredValues>& values = transaction_.task.header.values;
+  if (values &&
+      values->has_expired(writer_.channel.get_clock().get_scn(), writer_.log_settings.reference_horizon))
+    return CommitOutcome::kValuesExpired;
+  return error.code == ErrorCode::kCorruption ? CommitOutcome::kDamaged : CommitOutcome::kUnavailable;
 }
 
 void SlicedRun::prefetch_values(std::span<const ValueReference> references) {

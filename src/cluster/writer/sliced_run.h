@@ -87,6 +87,7 @@ class SlicedRun final : public WriterRun {
   void wait_for_event();
   // Does not return: the run is destroyed without another slice.
   void fail_run(CommitOutcome outcome, std::string reason);
+  [[nodiscard]] CommitOutcome classify_value_failure(const Error& error) const;
   // Returns the page with one more pin, or nullptr after recording it as missing.
   WriterPage* acquire_page(PageId page_id, bool needs_content);
   [[nodiscard]] bool should_collect_missing_pages() const;

@@ -39,14 +39,29 @@ void SlicedRunner::start_run(WriterTransaction& transaction) {
 }
 
 void SlicedRunner::extend_deadlines() {
-  const TimePoint deadline = context_.batch_time + context_.log_settings.commit_timeout;
-  get_transaction().deadline = std::max(get_transaction().deadline, deadline);
+  context_.extend_deadline(get_transaction());
   if (context_.batch_time < next_extension_time_) return;
   next_extension_time_ = context_.batch_time + get_long_run_duration(context_.log_settings);
+  extend_queued_deadlines();
+  context_.links.broadcast_message(ReportLongRun{});
+}
+
+void SlicedRunner::extend_queued_deadlines() {
   for (const ExecutionState state : {ExecutionState::kAwaitingSlicedRun, ExecutionState::kAwaitingUnlock}) {
     for (WriterTransaction& transaction : context_.transactions.get_queue(state))
-      transaction.deadline = std::max(transaction.deadline, deadline);
+      context_.extend_deadline(transaction);
   }
+}
+
+void SlicedRunner::extend_remote_waits() {
+  context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
+    if (!context_.acquirer.is_awaiting_transfer(transaction)) return;
+    context_.extend_deadline(transaction);
+    transaction.has_waited_for_sliced_run = true;
+  });
+  if (!run_ || !run_->get_requested_page()) return;
+  context_.extend_deadline(get_transaction());
+  extend_queued_deadlines();
 }
 
 void SlicedRunner::finish_run() {
@@ -55,7 +70,7 @@ void SlicedRunner::finish_run() {
     abort_run();
     return context_.committer.answer_transaction(transaction, failure->outcome, failure->output);
   }
-  unblock_transactions();
+  unblock_transactions(transaction);
   if (run_->is_incomplete()) {
     run_->roll_back_changes();
     context_.acquirer.request_pages(transaction, *run_);
@@ -70,14 +85,17 @@ void SlicedRunner::abort_run() {
   if (!run_) return;
   run_->roll_back_changes();
   run_.reset();
-  context_.acquirer.release_pages(get_transaction());
-  context_.transactions.set_state(get_transaction(), ExecutionState::kReady);
-  unblock_transactions();
+  WriterTransaction& transaction = get_transaction();
+  context_.acquirer.release_pages(transaction);
+  context_.transactions.set_state(transaction, ExecutionState::kReady);
+  unblock_transactions(transaction);
 }
 
-void SlicedRunner::unblock_transactions() {
+void SlicedRunner::unblock_transactions(const WriterTransaction& lock_holder) {
   for (auto& queue = context_.transactions.get_queue(ExecutionState::kAwaitingUnlock); !queue.empty();) {
     queue.back().was_unblocked = true;
+    // Otherwise each escalation could cause further ones.
+    queue.back().has_waited_for_sliced_run |= !lock_holder.is_escalated;
     context_.transactions.set_state_with_priority(queue.back(), ExecutionState::kReady);
   }
 }

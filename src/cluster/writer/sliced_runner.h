@@ -25,6 +25,8 @@ class SlicedRunner {
   // Sends the run's demand and yields to those of the other instances. Call it after every batch, because a
   // new wait on any instance can complete a cycle.
   void process_demands();
+  // Extends the deadlines of the transactions that may be waiting for a long run of another instance.
+  void extend_remote_waits();
   // Also aborts the run.
   void change_membership();
   // Requires a run.
@@ -35,8 +37,9 @@ class SlicedRunner {
  private:
   void start_run(WriterTransaction& transaction);
   void extend_deadlines();
+  void extend_queued_deadlines();
   void finish_run();
-  void unblock_transactions();
+  void unblock_transactions(const WriterTransaction& lock_holder);
   void yield_page(PageId page_id, RunPriority priority);
 
   WriterContext& context_;

@@ -17,11 +17,15 @@ namespace redoguard::writer_test {
 
 inline constexpr std::string_view kReadAllQuery = "SELECT * FROM t; SELECT * FROM u";
 
-// A program is a simple query, and its output is the rows of all its statements.
+// Reads a stored value, which fails because the site has no storage service.
+inline constexpr std::string_view kReadValueProgram = "read value";
+
+// Any other program is a simple query, and its output is the rows of all its statements.
 class QueryExecutor final : public ProgramExecutor {
  public:
   ProgramOutcome execute_program(ByteSpan program, std::optional<size_t> /*batch_index*/,
                                  const RunContext& run, Bytes& output) override try {
+    if (program == kReadValueProgram) return {run.values.read_value({{.stream = 1}, 1}).has_value()};
     sql::TestDatabase& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
     sql::ExecutionContext context;
     for (const sql::ParsedStatement& parsed : runner.parser.parse_simple_query(program)) {
@@ -42,7 +46,8 @@ struct TestWriter {
   TestWriter(Environment& environment, InstanceId instance)
       : identity{.site = "a", .instance = instance},
         loop(environment.create_process({"a", instance}).create_loop("writer")) {
-    handle_messages<RequestPage, TransferPage, GrantPage, ReleasePage, ReplaceHint, DemandPage>();
+    handle_messages<RequestPage, TransferPage, GrantPage, ReleasePage, ReplaceHint, DemandPage,
+                    ReportLongRun>();
     handle_link_messages(server, [this] { return &writer->get_context().links; });
   }
 

@@ -37,7 +37,9 @@ struct WriterTransaction : TransactionNode {
   bool uses_next_stream = false;  // Its next short run allocates from the stream after the own one.
   bool is_wait_marked = false;    // These two are for PageAcquirer::release_stalled_pins.
   uint8_t pin_release_count = 0;
-  uint32_t run_count = 0;  // Of its short runs, or of its sliced ones.
+  bool has_waited_for_sliced_run = false;
+  bool is_escalated = false;  // It is short, and sliced only so that it keeps the pages that it has acquired.
+  uint32_t run_count = 0;     // Of its short runs, or of its sliced ones.
   uint32_t value_wait_count = 0;
   ProgramTask task;
   TimePoint deadline;
@@ -46,6 +48,11 @@ struct WriterTransaction : TransactionNode {
   std::shared_ptr<FetchedValues> values;         // nullptr until it reads a value.
   std::optional<RunPriority> priority;           // From its first sliced run.
   uint64_t wait_id = 0;                          // In kAwaitingReservation.
+
+  void escalate_to_slices() {
+    is_sliced = is_escalated = true;
+    run_count = 0;
+  }
 };
 
 using ExecutionState = WriterTransaction::State;

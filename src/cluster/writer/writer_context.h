@@ -30,6 +30,11 @@ struct WriterContext {
   Scn protected_scn;
   Scn published_scn;
   uint64_t max_records_size = 0;
+
+  // Call it when `transaction`, or the run that it waits for, has advanced.
+  void extend_deadline(WriterTransaction& transaction) const {
+    transaction.deadline = std::max(transaction.deadline, batch_time + log_settings.commit_timeout);
+  }
 };
 
 }  // namespace redoguard

@@ -208,6 +208,26 @@ TEST(CommitPathTest, PaymentWithoutAStandbyWaitsUntilItsValuesAreDurable) {
       {.adjust_settings = use_forwarding});
 }
 
+// Storage does not evict the last member, and without a synchronous standby no failover ends its role.
+TEST(CommitPathTest, CommitThatTheOnlyWriterHoldsDuringAStallIsRefused) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumPerformance, "");
+        scenario.run_for(3s);
+        ASSERT_FALSE(scenario.cluster_operator.get_configuration().requires_standby());
+        scenario.get_loop(kExecutor, "writer").stall_thread(6s);
+        scenario.workload.submit_program(kExecutor, scenario.workload.draw_payment(0), [](const auto&) {});
+        scenario.run_for(5s);
+        EXPECT_EQ(scenario.history.attempts.back().outcome, CommitOutcome::kUnavailable);
+        scenario.run_for(1s);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+      }});
+}
+
 class SilentConnectionTest : public testing::TestWithParam<Service> {};
 
 TEST_P(SilentConnectionTest, CommitsResumeAlthoughNewConnectionsWork) {
