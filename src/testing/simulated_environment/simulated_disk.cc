@@ -53,12 +53,13 @@ void SimulatedDisk::lose_unsynced_writes() {
 
 SimulatedDisk::Image SimulatedDisk::copy_image() const {
   Image image;
+  image.copy_time = scheduler_.get_time();
   for (const auto& [name, file] : files_) image.emplace(name, *file);
   return image;
 }
 
 void SimulatedDisk::restore_image(const Image& image) {
-  restore_time_ = scheduler_.get_time();
+  restorations_.push_back({image.copy_time, scheduler_.get_time()});
   files_.clear();
   for (const auto& [name, file] : image) files_.emplace(name, std::make_shared<SimulatedFile>(file));
 }

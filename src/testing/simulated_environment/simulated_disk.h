@@ -13,7 +13,14 @@ namespace redoguard {
 // Environment.
 class SimulatedDisk final : public Disk {
  public:
-  using Image = std::map<std::string, SimulatedFile>;
+  struct Image : std::map<std::string, SimulatedFile> {
+    Duration copy_time{};
+  };
+  // One restore_image, which destroys the writes between these times.
+  struct Restoration {
+    Duration copy_time{};
+    Duration restore_time{};
+  };
   static constexpr uint64_t kDefaultCapacity = 1024 * kGibibyte;
 
   explicit SimulatedDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -43,8 +50,7 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] Image copy_image() const;
   // Crash the process first. An empty image wipes the disk.
   void restore_image(const Image& image);
-  // Of the last restore_image.
-  [[nodiscard]] Duration get_restore_time() const { return restore_time_; }
+  [[nodiscard]] const std::vector<Restoration>& get_restorations() const { return restorations_; }
   // Durably inverts the lowest bit of one byte.
   void flip_bit(const std::string& file_name, uint64_t offset);
 
@@ -60,7 +66,7 @@ class SimulatedDisk final : public Disk {
 
   Scheduler& scheduler_;
   std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
-  Duration restore_time_{};
+  std::vector<Restoration> restorations_;
   uint64_t last_operation_id_ = 0;
   std::set<uint64_t> pending_operation_ids_;
   bool is_hanging_ = false;

@@ -39,8 +39,8 @@ void FaultInjector::check_reported_readiness() {
   }
   operator_.wait_for_status();
   // This promises that some commits are acknowledged, so a second pair of accounts may prove it.
-  if (operator_.get_status().accepts_commits == true && !workload_.wait_for_commit(500ms)) {
-    require_commit(failure_timing::kMaxRecoveryTime, "false report of accepted commits");
+  if (operator_.get_status().accepts_commits == true) {
+    require_commit(failure_timing::kMaxRecoveryTime, "false report of accepted commits", 2);
   }
   operator_.wait_for_status();
   const auto is_ready = [](const SiteReport& report) { return report.is_failover_ready == true; };
@@ -71,9 +71,9 @@ void FaultInjector::finish_timed_check() {
   if (has_store_anomalies_) cluster_.get_store().enable_anomalies();
 }
 
-void FaultInjector::require_commit(Duration timeout, const std::string& failure) {
+void FaultInjector::require_commit(Duration timeout, const std::string& failure, size_t pair_count) {
   if (!cluster_.get_settings().has_production_timing) timeout += kSlowTimingMargin;
-  if (workload_.wait_for_commit(timeout)) return;
+  if (workload_.wait_for_commit(timeout, pair_count)) return;
   // A fault that was drawn for the asynchronous standby may have hit the synchronous one.
   const ClusterConfiguration& configuration = operator_.get_configuration();
   if (configuration_before_return_ && configuration.epoch == configuration_before_return_->epoch &&

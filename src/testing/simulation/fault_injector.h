@@ -125,7 +125,7 @@ class FaultInjector {
   void check_reported_readiness();
   bool prepare_timed_check();
   void finish_timed_check();
-  void require_commit(Duration timeout, const std::string& failure);
+  void require_commit(Duration timeout, const std::string& failure, size_t pair_count = 1);
   // These return the longest permitted commit gap, or nothing if commits may stop.
   std::optional<Duration> inject_lasting_fault();
   std::optional<Duration> cut_off_receiver();

@@ -52,7 +52,7 @@ struct RemovedTail {
   std::string site;
   Duration time{};
   Scn last_kept_scn;
-  Scn last_received_scn;  // An export includes the commits of other sites up to this.
+  Duration copy_time{};  // Of a restored disk, which still has what the site held by then.
 };
 
 struct History {

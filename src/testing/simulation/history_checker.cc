@@ -134,13 +134,29 @@ class HistoryChecker {
     if (std::ranges::none_of(history_.losses, is_reported_in_time)) {
       throw Violation("lost commit precedes the reported time: {}", describe_attempt(attempt));
     }
-    const auto includes_attempt = [&](const RemovedTail& tail) {
-      return (tail.site == attempt.host.site || attempt.scn <= tail.last_received_scn) &&
-             tail.time > attempt.start_time && tail.last_kept_scn < attempt.scn;
-    };
-    if (std::ranges::none_of(history_.removed_tails, includes_attempt)) {
-      throw Violation("dropped commit was not exported: {}", describe_attempt(attempt));
+    for (const auto& [site, time] : find_holders(attempt)) check_export(attempt, site, time);
+  }
+
+  // By site, the first time at which it is known to have held the commit.
+  [[nodiscard]] std::map<std::string, Duration> find_holders(const CommitAttempt& attempt) const {
+    std::map<std::string, Duration> times{{attempt.host.site, attempt.end_time}};
+    for (const auto* reads : {&history_.reads, &history_.reported_lags}) {
+      for (const CompletedRead& read : *reads) {
+        if (read.epoch_index != attempt.epoch_index || read.snapshot.scn < attempt.scn) continue;
+        Duration& time = times.try_emplace(read.host.site, read.end_time).first->second;
+        time = std::min(time, read.end_time);
+      }
     }
+    return times;
+  }
+
+  void check_export(const CommitAttempt& attempt, const std::string& site, Duration held_time) const {
+    const auto includes_attempt = [&](const RemovedTail& tail) {
+      return tail.site == site && tail.time > attempt.start_time && tail.last_kept_scn < attempt.scn &&
+             tail.copy_time < held_time;
+    };
+    if (std::ranges::none_of(history_.removed_tails, includes_attempt))
+      throw Violation("dropped commit was not exported: site={} {}", site, describe_attempt(attempt));
   }
 
   void build_account_versions() {

@@ -77,6 +77,18 @@ TEST_F(HistoryCheckerTest, DetectsALossThatIsNotExportedOrPrecedesTheReportedTim
   expect_violation("lost commit precedes the reported time");
 }
 
+TEST_F(HistoryCheckerTest, RequiresAnExportFromEachSiteWhoseDiskHeldADroppedCommit) {
+  final_state_ = make_state(2);
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}});
+  history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {25}});
+  history_.reported_lags.push_back({.host = {"b"}, .end_time = 7s, .snapshot = {Scn{30}}});
+  expect_violation("dropped commit was not exported: site=b");
+  history_.removed_tails.push_back({.site = "b", .time = 9s, .copy_time = 8s});
+  expect_violation("dropped commit was not exported: site=b");
+  history_.removed_tails.back().copy_time = 1s;
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+}
+
 TEST_F(HistoryCheckerTest, DetectsASnapshotThatGoesBackwardsOnOneInstance) {
   add_read(25, 2).end_time = 8s;
   add_read(15, 1).host = {"b", {2}};

@@ -215,9 +215,9 @@ TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
 }
 
 // The standby counts the lease from the write, so the delay of the coordinator's answer must not prolong it.
-TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
+void check_combined_renewal(bool has_store_anomalies) {
   check_scenario(
-      [](Scenario& scenario) {
+      [=](Scenario& scenario) {
         scenario.cluster.get_store().disable_anomalies();
         // The write of the epoch's opening time fails one renewal, whose retries bypass the coordinator.
         scenario.run_for(1s);
@@ -230,15 +230,21 @@ TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
         for (const std::string& site : sites) network.cut_link(holder, MemoryStore::get_member_host(site));
         network.get_link(coordinator, holder).extra_delay = 300ms;
         scenario.run_for(1s);
+        if (has_store_anomalies) {
+          scenario.cluster.get_store().enable_anomalies();
+          scenario.run_for(scenario.environment.get_scheduler().draw_duration(0ms, 1s));
+        }
         const auto has_request_arrived = std::make_shared<bool>();
         network.add_observer([=](const Host& source, const Host&, const Message& message) {
           *has_request_arrived |= source == holder && message.type == CombineRenewal::kType;
         });
-        if (!scenario.environment.get_scheduler().run_until([&] { return *has_request_arrived; }, 1s))
+        // After an anomaly the holder may retry directly, which only shortens its lease.
+        if (!scenario.environment.get_scheduler().run_until([&] { return *has_request_arrived; }, 1s) &&
+            !has_store_anomalies)
           throw Violation("no renewal reached the coordinator");
         network.cut_link(holder, coordinator);
         scenario.run_for(900ms);
-        if (scenario.workload.get_access_mode(holder) != AccessMode::kReadWrite)
+        if (scenario.workload.get_access_mode(holder) != AccessMode::kReadWrite && !has_store_anomalies)
           throw Violation("the write lease ended too early");
         scenario.run_for(100ms);
         if (scenario.workload.get_access_mode(holder) != AccessMode::kUnavailable)
@@ -249,6 +255,10 @@ TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) {
       },
       {.adjust_settings = disable_link_evictions});
 }
+
+TEST(ScenarioTest, CombinedRenewalCountsFromBeforeItsRequest) { check_combined_renewal(false); }
+
+TEST(ScenarioTest, StoreAnomaliesDoNotProlongACombinedRenewal) { check_combined_renewal(true); }
 
 // Storage does not evict the last member, which kept renewing its write lease.
 TEST(RegressionTest, SiteWhoseOnlyInstanceHasStalledIsNeitherReadyNorPrimary) {

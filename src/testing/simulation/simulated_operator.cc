@@ -117,9 +117,19 @@ bool SimulatedOperator::is_synchronous_standby_empty() const {
     const SiteStatus* status = find_site_status(status_.state.statuses, site);
     return status != nullptr && status->is_empty();
   };
-  // A restarted primary must be compared with the standbys that it has replaced in this epoch too.
+  // A restarted primary must also be compared with a replaced standby, until a site has passed a later
+  // barrier.
+  const auto is_required_and_empty = [&](const ReplacedStandby& standby) {
+    return is_empty(standby.site) && std::ranges::none_of(status_.state.statuses, [&](const auto& entry) {
+             const auto& [site, status] = entry;
+             return site != record_.configuration.primary_site && !status.is_empty() &&
+                    status.is_in_epoch_of(record_) &&
+                    std::max(status.control.verified_term,
+                             status.storage.view.verification.protection_term) >= standby.end_term;
+           });
+  };
   return is_empty(record_.configuration.synchronous_site) ||
-         std::ranges::any_of(record_.replaced_standbys, is_empty, &ReplacedStandby::site);
+         std::ranges::any_of(record_.replaced_standbys, is_required_and_empty);
 }
 
 bool SimulatedOperator::is_complete_since(Duration time) const {
@@ -261,12 +271,10 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
         report.reasons, [&](const std::string& reason) { return reason.find(text) != std::string::npos; });
   };
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
-  const auto export_transactions = [this, site = report.name,
-                                    last_scn = status->get_durable_vector().get_maximum()](
-                                       const ExportRequest& request) {
+  const auto export_transactions = [this, site = report.name](const ExportRequest& request) {
     const std::optional<EpochCut>& limit = request.limit;
     history_.removed_tails.push_back(
-        {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}, last_scn});
+        {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}});
     spdlog::info("operator exports transactions: site={} last_kept_scn={}", site,
                  history_.removed_tails.back().last_kept_scn);
     return Result<ExportReport>(ExportReport{"exported"});

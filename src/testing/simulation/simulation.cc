@@ -91,7 +91,8 @@ class Simulation {
              [&] { return (final_state = read_final_state()).has_value(); });
     std::ranges::copy(operator_.list_reported_losses(), std::back_inserter(history_.losses));
     for (const std::string& site : cluster_.list_sites()) {
-      history_.removed_tails.push_back({site, cluster_.get_disk(site).get_restore_time()});
+      for (const SimulatedDisk::Restoration& restoration : cluster_.get_disk(site).get_restorations())
+        history_.removed_tails.push_back({site, restoration.restore_time, {}, restoration.copy_time});
     }
     check_damage_reports();
     compare_pages();

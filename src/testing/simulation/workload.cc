@@ -125,25 +125,30 @@ void Workload::submit_query(const Host& host, Query query, std::function<void(co
       });
 }
 
-bool Workload::wait_for_commit(Duration timeout) {
+bool Workload::wait_for_commit(Duration timeout, size_t pair_count) {
   const Duration deadline = scheduler_.get_time() + timeout;
   const auto is_committed = std::make_shared<bool>();
-  const auto pending_counts = std::make_shared<std::map<const SimulatedProcess*, int>>();
-  const Payment accounts = draw_payment(scheduler_.draw_below(clients_.size())).payment;
+  const auto pending_counts =
+      std::make_shared<std::map<std::pair<const SimulatedProcess*, PaymentId>, int>>();
+  std::vector<Payment> pairs;
+  while (pairs.size() < pair_count)
+    pairs.push_back(draw_payment(scheduler_.draw_below(clients_.size())).payment);
   while (!*is_committed && scheduler_.get_time() < deadline) {
     for (const Host& host : instances_) {
-      int& pending_count = (*pending_counts)[cluster_.get_node(host).process];
-      if (get_access_mode(host) != AccessMode::kReadWrite || pending_count != 0) continue;
-      ++pending_count;
-      Program program = draw_payment(0);
-      program.payment.source = accounts.source;
-      program.payment.destination = accounts.destination;
-      program.message_size = 100;
-      submit_program(host, program,
-                     [is_committed, pending_counts, &pending_count](const CommitAttempt& attempt) {
-                       --pending_count;
-                       *is_committed |= attempt.outcome == CommitOutcome::kCommitted;
-                     });
+      for (const Payment& accounts : pairs) {
+        int& pending_count = (*pending_counts)[{cluster_.get_node(host).process, accounts.id}];
+        if (get_access_mode(host) != AccessMode::kReadWrite || pending_count != 0) continue;
+        ++pending_count;
+        Program program = draw_payment(0);
+        program.payment.source = accounts.source;
+        program.payment.destination = accounts.destination;
+        program.message_size = 100;
+        submit_program(host, program,
+                       [is_committed, pending_counts, &pending_count](const CommitAttempt& attempt) {
+                         --pending_count;
+                         *is_committed |= attempt.outcome == CommitOutcome::kCommitted;
+                       });
+      }
     }
     scheduler_.run_until([&] { return *is_committed; },
                          std::min<Duration>(40ms, deadline - scheduler_.get_time()));

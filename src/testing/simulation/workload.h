@@ -25,8 +25,8 @@ class Workload {
   void submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback,
                     Duration idle_time = {});
   // Runs the simulation, and repeats payments between two accounts on every writable instance. Returns
-  // whether one was acknowledged within `timeout`.
-  bool wait_for_commit(Duration timeout);
+  // whether one was acknowledged within `timeout`. `pair_count` pairs of accounts are tried concurrently.
+  bool wait_for_commit(Duration timeout, size_t pair_count = 1);
   [[nodiscard]] Program draw_payment(uint64_t client_index);
   [[nodiscard]] AccessMode get_access_mode(const Host& host);
 
