@@ -116,6 +116,8 @@ RoutingKey Dispatcher::get_routing_key(const ClientTransaction& transaction) con
 void Dispatcher::send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,
                               Scn accepted_scn) {
   const CommitRequest& request = transaction.request;
+  if (request.cancellation.stop_requested())
+    return fail_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
   const TaskHeader header{.id = {context_.identity.instance, transaction.number},
                           .routing_key = get_routing_key(transaction),
                           .values = transaction.values,

@@ -111,7 +111,9 @@ TEST_F(LargeTransactionTest, ShortReadIsRefusedInsteadOfWaitingForARemoteSlicedR
 TEST_F(LargeTransactionTest, ArrivingPagesExtendTheDeadlineOfASlicedTransaction) {
   start_writers(2);
   run_query(make_insert('t', 0, 20'000));
-  log_settings_.commit_timeout = 300ms;
+  // The transfer of 200 pages takes 1.6 s.
+  log_settings_.commit_timeout = 1100ms;
+  settings_.max_unsliced_size = 0;
   environment_.get_network().get_link({"a", {1}}, {"a", {2}}).bottleneck =
       std::make_shared<Bottleneck>(Bottleneck{kMebibyte});
   std::string query;

@@ -228,6 +228,28 @@ TEST(CommitPathTest, CommitThatTheOnlyWriterHoldsDuringAStallIsRefused) {
       }});
 }
 
+TEST(CommitPathTest, CancelledRequestIsNotDispatched) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.run_until_all_writable("a");
+        SimulatedCluster::Node& node = scenario.cluster.get_node(kExecutor);
+        std::stop_source cancellation;
+        cancellation.request_stop();
+        const auto outcome = std::make_shared<std::optional<CommitOutcome>>();
+        node.submitter(
+            {{{"SELECT 1"}}}, {},
+            [&node, token = cancellation.get_token()](CommitRequest request, CommitCallback callback) {
+              request.cancellation = token;
+              node.instance->submit_commit(std::move(request), std::move(callback));
+            },
+            [outcome](const CommitResult& result) { *outcome = result.outcome; });
+        scenario.run_for(500ms);
+        EXPECT_EQ(*outcome, CommitOutcome::kCancelled);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 class SilentConnectionTest : public testing::TestWithParam<Service> {};
 
 TEST_P(SilentConnectionTest, CommitsResumeAlthoughNewConnectionsWork) {

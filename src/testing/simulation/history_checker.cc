@@ -140,12 +140,10 @@ class HistoryChecker {
   // By site, the first time at which it is known to have held the commit.
   [[nodiscard]] std::map<std::string, Duration> find_holders(const CommitAttempt& attempt) const {
     std::map<std::string, Duration> times{{attempt.host.site, attempt.end_time}};
-    for (const auto* reads : {&history_.reads, &history_.reported_lags}) {
-      for (const CompletedRead& read : *reads) {
-        if (read.epoch_index != attempt.epoch_index || read.snapshot.scn < attempt.scn) continue;
-        Duration& time = times.try_emplace(read.host.site, read.end_time).first->second;
-        time = std::min(time, read.end_time);
-      }
+    for (const CompletedRead& read : history_.reads) {
+      if (read.epoch_index != attempt.epoch_index || read.snapshot.scn < attempt.scn) continue;
+      Duration& time = times.try_emplace(read.host.site, read.end_time).first->second;
+      time = std::min(time, read.end_time);
     }
     return times;
   }

@@ -81,7 +81,9 @@ TEST_F(HistoryCheckerTest, RequiresAnExportFromEachSiteWhoseDiskHeldADroppedComm
   final_state_ = make_state(2);
   history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}});
   history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {25}});
-  history_.reported_lags.push_back({.host = {"b"}, .end_time = 7s, .snapshot = {Scn{30}}});
+  CompletedRead& read = add_read(30, 3);
+  read.host = {"b", {1}};
+  read.end_time = 7s;
   expect_violation("dropped commit was not exported: site=b");
   history_.removed_tails.push_back({.site = "b", .time = 9s, .copy_time = 8s});
   expect_violation("dropped commit was not exported: site=b");
