@@ -14,6 +14,8 @@ namespace redoguard {
 class SimulatedDisk final : public Disk {
  public:
   struct Image : std::map<std::string, SimulatedFile> {
+    using map::map;
+
     Duration copy_time{};
   };
   // One restore_image, which destroys the writes between these times.
