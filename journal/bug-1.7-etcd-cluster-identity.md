@@ -13,6 +13,8 @@ The monitor process kills a leaderless member once a majority answers with anoth
 the runbooks, and an operator could reuse it. Adopting the lowest token seen: a member could start with a token that the others then give up.
 
 **Failed attempt.** The monitor at first never saw its peers in `redoguard dev`, whose proxy attributed a peer connection only to etcd's own process. It now also searches the process group.
+The first version also started as soon as a majority had the token. A member that was started at the same time could miss it and had to join as a learner, which made
+`test_removing_a_site` fail once. The majority now waits up to 3 s for the others.
 
 **Tests.** `tests/deployment/test_etcd_cluster_identity.py`, `BootstrapRulesTest`, and the cluster cases of `StartRulesTest`.
 

@@ -25,8 +25,12 @@ EtcdStartDecision decide_token(const EtcdStartFacts& facts, const std::string& o
   }
   const size_t open_vote_count = facts.peers.size() + 1 - marked_count + vote_counts[""];
   vote_counts.erase("");
-  if (!own_token.empty() && facts.is_majority(vote_counts[own_token]))
-    return {Action::kBootstrap, "a majority has its token", {}, own_token};
+  if (!own_token.empty() && facts.is_majority(vote_counts[own_token])) {
+    return {vote_counts[own_token] > facts.peers.size() ? Action::kBootstrap : Action::kBootstrapAfterDelay,
+            "a majority has its token",
+            {},
+            own_token};
+  }
   const bool is_vote_split = std::ranges::none_of(
       vote_counts, [&](const auto& entry) { return facts.is_majority(entry.second + open_vote_count); });
   if (!vote_counts.empty() && vote_counts.begin()->first != own_token && (own_token.empty() || is_vote_split))

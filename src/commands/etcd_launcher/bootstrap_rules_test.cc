@@ -26,6 +26,7 @@ std::string describe_decision(const EtcdStartFacts& facts) {
   const std::optional<EtcdStartDecision> decision = decide_bootstrap(facts, "new");
   if (!decision) return "join";
   if (decision->action == Action::kWait) return "wait";
+  if (decision->action == Action::kBootstrapAfterDelay) return "delay " + decision->token;
   return (decision->action == Action::kBootstrap ? "start " : "adopt ") + decision->token;
 }
 
@@ -44,7 +45,8 @@ TEST(BootstrapRulesTest, FirstMemberOfAMarkedMajorityChoosesTheToken) {
 TEST(BootstrapRulesTest, OnlyTheTokenOfAMajorityStartsACluster) {
   EXPECT_EQ(describe_decision(make_facts({"x", "", ""}, 0)), "wait");
   EXPECT_EQ(describe_decision(make_facts({"x", "y", "y"}, 0)), "wait");
-  EXPECT_EQ(describe_decision(make_facts({"x", "y", "y"}, 1)), "start y");
+  EXPECT_EQ(describe_decision(make_facts({"x", "y", "y"}, 1)), "delay y");
+  EXPECT_EQ(describe_decision(make_facts({"y", "y", "y"}, 1)), "start y");
 }
 
 TEST(BootstrapRulesTest, TokenChangesOnlyIfNoneCanGetAMajority) {

@@ -30,6 +30,8 @@ constexpr Duration kRemovalTimeout = 5s;
 constexpr int kAttemptsPerWarning = 50;
 // A learner is also unreachable between the end of its launcher and the start of etcd.
 constexpr Duration kLearnerTimeout = 10s;
+// Members that are started together get this long to adopt the token. A later one must join as a learner.
+constexpr Duration kBootstrapDelay = 3s;
 
 // etcd listens only on IP addresses.
 Result<std::string> resolve_host(const std::string& host) {
@@ -112,7 +114,7 @@ class Launcher {
       server_.emplace(config_.credentials, facts_);
       if (auto result = server_->start_listening({address_, self_.peer_port}); !result) return result;
     }
-    server_->set_peers(facts_.peers);
+    server_->set_facts(facts_);
     facts_.members_off = server_->get_members_off();
     if (const auto decision = decide_bootstrap(facts_, generate_etcd_cluster_token()))
       return apply_decision(*decision, {});
@@ -130,15 +132,16 @@ class Launcher {
   // Fails only if another attempt cannot help.
   Result<> apply_decision(const EtcdStartDecision& decision, const EtcdLeader& leader) {
     const auto now = std::chrono::steady_clock::now();
-    const uint64_t learner_id = decision.action == Action::kRemoveUnreachableLearner ? decision.entry.id : 0;
-    if (std::exchange(unreachable_learner_id_, learner_id) != learner_id)
-      learner_deadline_ = now + kLearnerTimeout;
+    const std::pair current_decision(decision.action, decision.entry.id);
+    if (std::exchange(last_decision_, current_decision) != current_decision) decision_time_ = now;
     Result<> change;
     switch (decision.action) {
       case Action::kAdoptToken:
         facts_.bootstrap_token = decision.token;
-        server_.reset();  // It reports the previous token.
         return write_private_file(self_.data_directory / kBootstrapMarker, decision.token);
+      case Action::kBootstrapAfterDelay:
+        if (now - decision_time_ < kBootstrapDelay) break;
+        [[fallthrough]];
       case Action::kBootstrap:
         spdlog::info("etcd member {} starts a new cluster: {}", self_.name, decision.reason);
         set_arguments(list_configured_members(), "new");
@@ -146,7 +149,7 @@ class Launcher {
         break;
       case Action::kRemoveUnreachableLearner:
         log_wait_reason(decision.reason);
-        if (now >= learner_deadline_) change = client_.remove_entry(leader, decision.entry.id);
+        if (now - decision_time_ >= kLearnerTimeout) change = client_.remove_entry(leader, decision.entry.id);
         break;
       case Action::kWait:
         log_wait_reason(decision.reason);
@@ -239,8 +242,8 @@ class Launcher {
   Arguments arguments_;  // Empty until the member may start.
   std::string wait_reason_;
   int wait_count_ = 0;
-  uint64_t unreachable_learner_id_ = 0;
-  std::chrono::steady_clock::time_point learner_deadline_;
+  std::pair<Action, uint64_t> last_decision_;            // With the identifier of its entry.
+  std::chrono::steady_clock::time_point decision_time_;  // Since when it has been the same.
 };
 
 // It can fail during an election, or lose the response to a removal that took effect.

@@ -21,15 +21,11 @@ EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, const
     const int is_enabled = 1;
     ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   });
-  const RaftLogSummary log = facts.log && !facts.is_removed ? *facts.log : RaftLogSummary{};
-  Json report = {{"term", log.last_entry.term},
-                 {"index", log.last_entry.index},
-                 {"cluster_id", log.cluster_id},
-                 {"log_creation_time_ms", facts.log_creation_time_ms}};
-  if (facts.bootstrap_token) report["bootstrap_token"] = *facts.bootstrap_token;
-  server_->Get(kLastEntryPath, [body = report.dump()](const httplib::Request&, httplib::Response& response) {
-    response.set_content(body, "application/json");
+  server_->Get(kLastEntryPath, [this](const httplib::Request&, httplib::Response& response) {
+    const std::lock_guard lock(mutex_);
+    response.set_content(report_, "application/json");
   });
+  set_facts(facts);
   server_->Post(kMembersOffPath, [this](const httplib::Request& request, httplib::Response& response) {
     const Result<> result = accept_members_off(Json::parse(request.body));
     response.status = result ? 200 : 409;
@@ -55,9 +51,16 @@ Result<> EtcdLauncherServer::start_listening(const Endpoint& endpoint) {
   return {};
 }
 
-void EtcdLauncherServer::set_peers(std::vector<EtcdPeer> peers) {
+void EtcdLauncherServer::set_facts(const EtcdStartFacts& facts) {
+  const RaftLogSummary log = facts.log && !facts.is_removed ? *facts.log : RaftLogSummary{};
+  Json report = {{"term", log.last_entry.term},
+                 {"index", log.last_entry.index},
+                 {"cluster_id", log.cluster_id},
+                 {"log_creation_time_ms", facts.log_creation_time_ms}};
+  if (facts.bootstrap_token) report["bootstrap_token"] = *facts.bootstrap_token;
   const std::lock_guard lock(mutex_);
-  peers_ = std::move(peers);
+  report_ = report.dump();
+  peers_ = facts.peers;
 }
 
 std::vector<std::string> EtcdLauncherServer::get_members_off() {

@@ -12,8 +12,8 @@ class SSLServer;
 
 namespace redoguard {
 
-// Answers on the peer port while the member waits to start: it tells other launchers the own log or token, as
-// of its construction, and takes the operator's statement that members are off. Thread-safe.
+// Answers on the peer port while the member waits to start: it tells other launchers the own log or token,
+// and takes the operator's statement that members are off. Thread-safe.
 class EtcdLauncherServer {
  public:
   EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts);
@@ -22,8 +22,8 @@ class EtcdLauncherServer {
   EtcdLauncherServer& operator=(const EtcdLauncherServer&) = delete;
 
   [[nodiscard]] Result<> start_listening(const Endpoint& endpoint);
-  // A statement is refused if it names one of `peers` that is reachable.
-  void set_peers(std::vector<EtcdPeer> peers);
+  // A statement is refused if it names one of `facts.peers` that is reachable.
+  void set_facts(const EtcdStartFacts& facts);
   [[nodiscard]] std::vector<std::string> get_members_off();
 
  private:
@@ -32,6 +32,7 @@ class EtcdLauncherServer {
   std::unique_ptr<httplib::SSLServer> server_;
   std::future<void> listener_;
   std::mutex mutex_;
+  std::string report_;
   std::vector<EtcdPeer> peers_;
   std::vector<std::string> members_off_;
 };

@@ -68,13 +68,14 @@ struct EtcdStartDecision {
     kStartAsLearner,
     kRemoveUnreachableLearner,
     kAdoptToken,
-    kBootstrap
+    kBootstrap,
+    kBootstrapAfterDelay
   };
 
   Action action = Action::kWait;
   std::string reason;
   EtcdMembershipEntry entry;  // For kRemoveEntry and kRemoveUnreachableLearner.
-  std::string token;          // For kAdoptToken and kBootstrap.
+  std::string token;          // For kAdoptToken and a bootstrap.
 };
 
 // Whether every running peer lists this member as an initial one that has never run.
