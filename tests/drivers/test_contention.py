@@ -1,5 +1,6 @@
 """Interactive transactions on contended rows, from all instances of the primary."""
 
+import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -91,3 +92,33 @@ def test_busy_writers_on_another_instance_do_not_starve_a_reader(shared_cluster:
             is_finished.set()
         expected_balance = 20 + sum(writer.result() for writer in writers)
         assert read_balance(connection, 1) == expected_balance
+
+
+def test_large_update_commits_although_some_row_is_always_reserved(shared_cluster: Cluster) -> None:
+    row_count = 10_000
+    is_finished = threading.Event()
+    holder_count = 16
+    all_rows_reserved = threading.Barrier(holder_count + 1)
+
+    def reserve_rows(holder_index: int) -> None:
+        with shared_cluster.connect() as holder:
+            for row_id in itertools.count(holder_index, holder_count):
+                with holder.transaction():
+                    holder.execute("SELECT id FROM fees WHERE id = %s FOR UPDATE", [row_id % row_count])
+                    if row_id == holder_index:
+                        all_rows_reserved.wait(60)
+                    if is_finished.wait(0.05 + 0.002 * holder_index):
+                        return
+
+    with ThreadPoolExecutor(holder_count) as pool, shared_cluster.connect() as connection:
+        connection.execute("CREATE TABLE fees (id int PRIMARY KEY, fee int)")
+        connection.execute("INSERT INTO fees VALUES " + ",".join(f"({key}, 0)" for key in range(row_count)))
+        connection.execute("SET statement_timeout = '25s'")
+        holders = pool.map(reserve_rows, range(holder_count))
+        try:
+            all_rows_reserved.wait(60)
+            assert connection.execute("UPDATE fees SET fee = fee + 1").rowcount == row_count
+        finally:
+            is_finished.set()
+        list(holders)
+        connection.execute("DROP TABLE fees")

@@ -21,6 +21,7 @@ void ReservationWaits::finish_run(WriterTransaction& transaction, WriterRun& run
   context_.acquirer.release_pages(transaction);
   context_.transactions.set_state(transaction, ExecutionState::kAwaitingReservation);
   transaction.deadline = context_.batch_time + kWaitTimeout;
+  if (transaction.wait_id == 0) transaction.resumption_deadline = transaction.deadline;
   transaction.wait_id = outcome.wait_id;
   waits_.emplace(outcome.wait_id, Wait{&transaction, Bytes(output)});
 }
@@ -30,6 +31,11 @@ void ReservationWaits::resume_granted_programs() {
     const auto wait = waits_.extract(wait_id);
     if (wait.empty()) continue;
     WriterTransaction& transaction = *wait.mapped().transaction;
+    // Each run can meet new reservations, and only the session limits the total wait.
+    if (transaction.is_sliced || context_.batch_time >= transaction.resumption_deadline) {
+      context_.committer.answer_transaction(transaction, CommitOutcome::kRolledBack, wait.mapped().output);
+      continue;
+    }
     transaction.run_count = 0;
     transaction.deadline =
         context_.batch_time + context_.log_settings.get_commit_timeout(transaction.task.program.size());

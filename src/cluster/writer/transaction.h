@@ -47,7 +47,9 @@ struct WriterTransaction : TransactionNode {
   size_t pinned_count = 0;                       // This prefix of needed_pages is pinned.
   std::shared_ptr<FetchedValues> values;         // nullptr until it reads a value.
   std::optional<RunPriority> priority;           // From its first sliced run.
-  uint64_t wait_id = 0;                          // In kAwaitingReservation.
+  uint64_t wait_id = 0;                          // From its first kAwaitingReservation on.
+  TimePoint
+      resumption_deadline;  // After it, a granted reservation answers the session instead of running again.
 
   void escalate_to_slices() {
     is_sliced = is_escalated = true;

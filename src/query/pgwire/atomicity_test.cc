@@ -51,5 +51,12 @@ TEST_F(AtomicityTest, QueryRunsOnceIfItsParseStepRewindsTheGroup) {
   EXPECT_EQ(read_balances(), "D(101) D(101) D(100)");
 }
 
+TEST_F(AtomicityTest, SavepointAfterFailedStatementIsSkipped) {
+  WireClient client = connect_client();
+  ASSERT_EQ(client.run_query("BEGIN; INSERT INTO accounts VALUES (1, 0); SAVEPOINT s; COMMIT"),
+            "C(BEGIN) E(23505) Z(E)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s"), "E(3B001) Z(E)");
+}
+
 }  // namespace
 }  // namespace redoguard

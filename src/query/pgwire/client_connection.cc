@@ -22,7 +22,7 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
         address_(address),
         is_excess_(is_excess),
         socket_(std::move(descriptor)),
-        reader_(*this, server.input_budget) {}
+        reader_(*this, server.input_budget, server.transaction_budget) {}
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() override {

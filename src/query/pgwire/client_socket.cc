@@ -12,6 +12,8 @@ namespace {
 // libpq may read only this much of a record. The rest stays in OpenSSL's buffer, so an asynchronous client
 // that polls the socket would wait forever for the end of a result.
 constexpr long kMaxTlsRecordSize = 8192;
+// Per stall timeout. A little free space in the socket causes no event, and filling it restarts the timeout.
+constexpr int kSendAttemptCount = 60;
 
 // A short read has emptied the socket, which saves the call that would return EAGAIN.
 void record_read(PolledSocket& socket, ssize_t size, size_t capacity) {
@@ -101,13 +103,13 @@ void ClientSocket::send_bytes(ByteSpan bytes, Duration stall_timeout) {
       continue;
     }
     if (deadline == kNoDeadline) deadline = TimePoint::clock::now() + stall_timeout;
-    wait_until_deadline(deadline);
+    wait_until_deadline(deadline, TimePoint::clock::now() + stall_timeout / kSendAttemptCount);
   }
 }
 
-void ClientSocket::wait_until_deadline(TimePoint deadline) const {
+void ClientSocket::wait_until_deadline(TimePoint deadline, TimePoint retry_time) const {
   if (refuses_waits_ || TimePoint::clock::now() >= deadline) throw ConnectionClosed{};
-  Fiber::get_current().wait_for_wake(deadline);
+  Fiber::get_current().wait_for_wake(std::min(deadline, retry_time));
 }
 
 size_t ClientSocket::send_available(ByteSpan bytes) {

@@ -39,7 +39,7 @@ class ClientSocket {
   [[nodiscard]] bool is_closed_by_peer() const { return socket_.is_closed_by_peer; }
 
  private:
-  void wait_until_deadline(TimePoint deadline) const;
+  void wait_until_deadline(TimePoint deadline, TimePoint retry_time = kNoDeadline) const;
   size_t send_available(ByteSpan bytes);
   void update_keys_if_due();
   // Throws unless the TLS call that returned `result` only has to wait.

@@ -178,6 +178,18 @@ TEST_F(ConnectionTest, LargeMessagesShareOneMemoryLimit) {
   EXPECT_EQ(client.exchange_messages(make_length_query(300000).substr(0, 256 * kKibibyte)), "E(53200) EOF");
 }
 
+TEST_F(ConnectionTest, SmallMessagesDoNotUseTheLimitForLargeOnes) {
+  settings_.large_input_memory_limit = 256 * kKibibyte;
+  for (const uint64_t transaction_memory_limit : {kGibibyte, 256 * kKibibyte}) {
+    settings_.large_transaction_memory_limit = transaction_memory_limit;
+    restart_server();
+    Bytes messages = make_parse("UPDATE accounts SET balance = length($1) WHERE id = 1");
+    for (int index = 0; index < 100; ++index)
+      messages += make_bind({std::string(8000, 'x')}) + make_execute();
+    EXPECT_TRUE(connect_client().exchange_messages(messages + make_sync()).ends_with("C(UPDATE 1) Z(I)"));
+  }
+}
+
 TEST_F(ConnectionTest, RefusesConnectionsPastTheLimit) {
   settings_.max_connection_count = 1;
   restart_server();

@@ -3,6 +3,7 @@
 #include <endian.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "query/session/errors.h"
 
@@ -63,9 +64,10 @@ ByteSpan MessageReader::read_body(size_t length_offset, size_t max_size) {
 void MessageReader::receive_input(size_t unread_size) {
   while (end_offset_ - read_offset_ < unread_size) {
     if (end_offset_ == retained_offset_) {
-      move_to_buffer(kNormalCapacity);
+      move_to_buffer(kNormalCapacity, unread_size);
+      lookahead_charge_.release_memory();
     } else if (end_offset_ == capacity_) {
-      move_to_buffer(get_next_capacity());
+      move_to_buffer(get_next_capacity(), unread_size);
     }
     end_offset_ +=
         source_.receive_bytes(&buffer_[end_offset_], capacity_ - end_offset_, has_buffered_input());
@@ -78,23 +80,24 @@ size_t MessageReader::get_next_capacity() const {
 
 bool MessageReader::receive_available_input() {
   if (end_offset_ == capacity_) {
-    if (get_next_capacity() > kMaxLookaheadCapacity || !charge_.set_size(get_next_capacity())) return false;
-    move_to_buffer(get_next_capacity());
+    if (get_next_capacity() > kMaxLookaheadCapacity || !lookahead_charge_.set_size(get_next_capacity()))
+      return false;
+    move_to_buffer(get_next_capacity(), 0);
   }
   const size_t size = source_.receive_available_bytes(&buffer_[end_offset_], capacity_ - end_offset_);
   end_offset_ += size;
   return size > 0;
 }
 
-void MessageReader::move_to_buffer(size_t capacity) {
+void MessageReader::move_to_buffer(size_t capacity, size_t message_size) {
+  if (!charge_.set_size(std::min(capacity, std::bit_ceil(message_size)))) {
+    terminate_session(sqlstate::kOutOfMemory, "the large messages of all connections exceed {} bytes",
+                      charge_.get_limit());
+  }
   const size_t retained_size = end_offset_ - retained_offset_;
   if (capacity == capacity_) {
     std::memmove(buffer_.get(), buffer_.get() + retained_offset_, retained_size);
   } else {
-    if (!charge_.set_size(capacity)) {
-      terminate_session(sqlstate::kOutOfMemory, "the large messages of all connections exceed {} bytes",
-                        charge_.get_limit());
-    }
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
     std::copy_n(buffer_.get() + retained_offset_, retained_size, buffer.get());
     buffer_ = std::move(buffer);

@@ -35,7 +35,8 @@ class MessageReader {
   // For an authenticated client.
   [[nodiscard]] static size_t get_max_message_size(char type);
 
-  MessageReader(InputSource& source, MemoryBudget& budget) : source_(source), charge_(budget) {}
+  MessageReader(InputSource& source, MemoryBudget& large_message_budget, MemoryBudget& lookahead_budget)
+      : source_(source), charge_(large_message_budget), lookahead_charge_(lookahead_budget) {}
 
   // A message without a type byte.
   [[nodiscard]] ByteSpan read_startup_packet();
@@ -71,10 +72,12 @@ class MessageReader {
   void receive_input(size_t unread_size);
   // For a full buffer.
   [[nodiscard]] size_t get_next_capacity() const;
-  void move_to_buffer(size_t capacity);
+  // Charges only the part of the buffer that a large message of `message_size` needs.
+  void move_to_buffer(size_t capacity, size_t message_size);
 
   InputSource& source_;
   MemoryCharge charge_;
+  MemoryCharge lookahead_charge_;
   std::unique_ptr<char[]> buffer_;
   size_t capacity_ = 0;
   uint64_t base_position_ = 0;  // Of the buffer's first byte.

@@ -48,15 +48,23 @@ void QueryProtocol::serve_requests() {
   while (true) {
     const FrontendMessage message = reader_.read_message(coordinator_.get_retained_position());
     if (message.type == 'X') return;
-    if (is_ready_for_query_) session_.get_context().activity.begin_round_trip(!is_idle());
-    // As in PostgreSQL, a CancelRequest for an idle session has no effect.
-    if (std::exchange(is_ready_for_query_, false)) session_.get_context().client.clear_cancel_request();
-    message_ = &message;
-    process_message(message);
-    message_ = nullptr;
+    // The rest of a COPY that has failed, and a Flush without output, leave the session idle.
+    const bool is_ignored = message.type == 'd' || message.type == 'c' || message.type == 'f' ||
+                            (message.type == 'H' && is_ready_for_query_);
+    if (!is_ignored) {
+      if (is_ready_for_query_) session_.get_context().activity.begin_round_trip(!is_idle());
+      // As in PostgreSQL, a CancelRequest has no effect while all requests are answered.
+      if (is_ready_for_query_ || is_flushed_) session_.get_context().client.clear_cancel_request();
+      is_ready_for_query_ = is_flushed_ = false;
+      message_ = &message;
+      process_message(message);
+      message_ = nullptr;
+    }
     const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
-    if (retained_position && !coordinator_.is_rewind_pending() &&
-        reader_.get_position() - *retained_position > kMaxRetainedInputSize) {
+    const uint64_t retained_size = retained_position ? reader_.get_position() - *retained_position : 0;
+    // The buffer is copied when it grows.
+    if ((retained_size > kMaxRetainedInputSize || !retention_charge_.set_size(2 * retained_size)) &&
+        !coordinator_.is_rewind_pending()) {
       std::ignore = coordinator_.release_input();
     }
     if (const std::optional<uint64_t> position = coordinator_.take_rewind_position()) {
@@ -81,7 +89,8 @@ void QueryProtocol::process_message(const FrontendMessage& message) {
       return;
     case 'H':
       if (!is_skipping_until_sync_) complete_responses(message);
-      if (!coordinator_.is_rewind_pending()) session_.send_output();
+      is_flushed_ = !coordinator_.is_rewind_pending();
+      if (is_flushed_) session_.send_output();
       return;
     case 'Q':
       if (is_skipping_until_sync_) return;
@@ -105,10 +114,6 @@ void QueryProtocol::process_message(const FrontendMessage& message) {
       if (is_skipping_until_sync_) return;
       is_skipping_until_sync_ = !session_.run_step(message.position, [&] { run_extended_step(message); });
       return;
-    case 'd':
-    case 'c':
-    case 'f':
-      return;  // The rest of a COPY that has failed.
     default:
       terminate_session(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{message.type});
   }

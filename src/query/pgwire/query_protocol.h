@@ -39,9 +39,11 @@ class QueryProtocol {
   PipelineLookahead lookahead_;
   Session& session_;
   TransactionCoordinator& coordinator_;
+  MemoryCharge retention_charge_{session_.get_context().environment.transaction_budget};
   const FrontendMessage* message_ = nullptr;  // During process_message.
   bool has_later_statement_ = false;          // In the current Query message.
   bool is_ready_for_query_ = true;
+  bool is_flushed_ = false;  // The last message was a Flush, and is answered.
   bool is_skipping_until_sync_ = false;
   BindRequest bind_request_;
 };

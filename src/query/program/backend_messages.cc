@@ -100,6 +100,13 @@ void append_row_description(std::span<const sql::ResultColumn> columns, FormatCo
   end_message(length_offset, output);
 }
 
+void append_copy_out_start(const sql::Plan& plan, Bytes& output) {
+  append_copy_response(BackendMessage::kCopyOutResponse, plan.columns.size(), output);
+  Bytes header;
+  sql::append_copy_header(plan, header);
+  if (!header.empty()) append_message(BackendMessage::kCopyData, header, output);
+}
+
 void append_copy_response(BackendMessage type, size_t column_count, Bytes& output) {
   const size_t length_offset = begin_message(type, output);
   output.push_back(static_cast<char>(sql::WireFormat::kText));

@@ -61,6 +61,8 @@ void append_parameter_status(std::string_view name, std::string_view value, Byte
 void append_parameter_description(std::span<const sql::TypeId> types, Bytes& output);
 void append_row_description(std::span<const sql::ResultColumn> columns, FormatCodes formats, Bytes& output);
 void append_copy_response(BackendMessage type, size_t column_count, Bytes& output);
+// The CopyOutResponse and the header line of COPY TO.
+void append_copy_out_start(const sql::Plan& plan, Bytes& output);
 void append_data_row(std::span<const sql::ResultColumn> columns, FormatCodes formats, sql::TimeZone time_zone,
                      std::span<const sql::Value> values, Bytes& output);
 // A DataRow, or a CopyData for COPY TO.

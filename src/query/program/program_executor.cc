@@ -153,7 +153,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
     if (const std::optional<sql::SqlError>& error = outcome.error;
         error && (has_failed || outcome.status == ProgramStatus::kAborted)) {
       encoder.write_value(make_statement_failure(*error));
-    } else if (outcome.status == ProgramStatus::kConflict) {
+    } else if (outcome.status == ProgramStatus::kConflict || outcome.status == ProgramStatus::kNeedsSession) {
       encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves()});
     }
   }

@@ -30,6 +30,11 @@ namespace redoguard {
 
 namespace sqlstate = sql::sqlstate;
 
+[[nodiscard]] inline sql::SqlError make_serialization_failure() {
+  return {sqlstate::kSerializationFailure, "could not serialize access due to a concurrent transaction",
+          "A result that this transaction has read has changed. It was not committed and can be retried."};
+}
+
 // Ends the session with a FATAL response.
 struct SessionTerminated {
   sql::SqlError error;

@@ -5,11 +5,15 @@
 
 namespace redoguard {
 
+inline constexpr size_t kMaxPreparedStatementCount = 10000;
+
 struct PreparedStatement {
   std::shared_ptr<const sql::Statement> statement;  // nullptr for an empty query.
   std::vector<sql::TypeId> parameter_types;         // As described to the client.
   Bytes planning_types;                             // The types to plan with, which may be the declared ones.
   sql::PlanPointer plan;                            // Gives the description. nullptr unless sql::is_planned.
+  bool is_replaceable = false;  // The client may consider it absent, so a Parse of its name is no error.
+  bool needs_planning = false;  // No program has confirmed `plan`, and the client has not seen it.
 };
 
 struct Portal {

@@ -211,10 +211,12 @@ void ProgramSubmitter::end_transaction(bool is_explicit) {
   if (reservation_time_ != WallTime{})
     attempt_duration_ = get_wall_time() - std::exchange(reservation_time_, {});
   // A driver's own statements between two attempts do not end the series.
-  if (!std::exchange(has_new_conflict_, false) && is_explicit) {
-    conflict_count_ = 0;
-    conflicting_statements_.clear();
-  }
+  if (!std::exchange(has_new_conflict_, false) && is_explicit) forget_conflicts();
+}
+
+void ProgramSubmitter::forget_conflicts() {
+  conflict_count_ = 0;
+  conflicting_statements_.clear();
 }
 
 }  // namespace redoguard

@@ -40,6 +40,7 @@ class ProgramSubmitter {
   void record_conflict(WallTime transaction_time, std::shared_ptr<const sql::Statement> statement,
                        std::span<const PageId> leaves);
   void end_transaction(bool is_explicit);
+  void forget_conflicts();
 
  private:
   [[nodiscard]] ReservationRequest make_request(ProgramKind kind, WallTime transaction_time);

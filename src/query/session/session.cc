@@ -30,8 +30,8 @@ Session::Session(SessionEnvironment& environment, SessionClient& client, Session
     : context_(environment, client, std::move(identity)), coordinator_(context_) {}
 
 bool Session::report_error(sql::SqlError error) {
-  // A termination cancels the statement, and must not be reported as a cancellation.
-  if (context_.is_terminated && error.code == sqlstate::kQueryCanceled) context_.check_user();
+  // A termination or a revocation cancels the statement, and must not be reported as a cancellation.
+  if (error.code == sqlstate::kQueryCanceled) context_.check_user();
   // A deferred statement may fail first, and a cached plan may be the cause.
   if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring()) return false;
   context_.output.resize(context_.completed_output_size);
@@ -169,6 +169,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   } else {
     execution.copy_rows_from_client();
   }
+  coordinator_.record_unsent_result(execution);
 }
 
 void Session::parse_statement(std::string_view name, std::string_view query,
@@ -186,16 +187,17 @@ void Session::parse_statement(std::string_view name, std::string_view query,
   }
   if (prepared->statement && sql::is_planned(prepared->statement->kind)) {
     prepared->planning_types = get_type_bytes(prepared->parameter_types);
-    prepared->plan = plan_for_description(prepared->statement, prepared->planning_types);
-    prepared->parameter_types = prepared->plan->parameter_types;
+    plan_prepared_statement(*prepared);
   } else {
     std::ranges::replace(prepared->parameter_types, sql::TypeId::kUnspecified, sql::TypeId::kText);
   }
-  if (!name.empty() && coordinator_.prepared_statements.find_entry(name)) {
+  const PreparedStatement* existing = coordinator_.prepared_statements.find_entry(name).get();
+  if (!name.empty() && existing != nullptr && !existing->is_replaceable) {
     sql::throw_error(sqlstate::kDuplicatePreparedStatement, R"(prepared statement "{}" already exists)",
                      name);
   }
-  if (!name.empty() && coordinator_.prepared_statements.get_named_count() >= kMaxPreparedStatementCount) {
+  if (!name.empty() && existing == nullptr &&
+      coordinator_.prepared_statements.get_named_count() >= kMaxPreparedStatementCount) {
     sql::throw_error(sqlstate::kProgramLimitExceeded, "a session can have at most {} prepared statements",
                      kMaxPreparedStatementCount);
   }
@@ -203,10 +205,26 @@ void Session::parse_statement(std::string_view name, std::string_view query,
   append_message(BackendMessage::kParseComplete, {}, context_.output);
 }
 
-const std::shared_ptr<PreparedStatement>& Session::get_prepared_statement(std::string_view name) const {
-  const std::shared_ptr<PreparedStatement>& prepared = coordinator_.prepared_statements.find_entry(name);
-  if (prepared) return prepared;
-  sql::throw_error(sqlstate::kInvalidStatementName, R"(prepared statement "{}" does not exist)", name);
+void Session::plan_prepared_statement(PreparedStatement& prepared) {
+  prepared.plan = plan_for_description(prepared.statement, prepared.planning_types);
+  prepared.parameter_types = prepared.plan->parameter_types;
+  prepared.needs_planning = false;
+}
+
+const std::shared_ptr<PreparedStatement>& Session::get_prepared_statement(std::string_view name) {
+  UndoableMap<PreparedStatement>& statements = coordinator_.prepared_statements;
+  const std::shared_ptr<PreparedStatement>& prepared = statements.find_entry(name);
+  if (!prepared)
+    sql::throw_error(sqlstate::kInvalidStatementName, R"(prepared statement "{}" does not exist)", name);
+  if (!prepared->needs_planning) return prepared;
+  transaction_.check_not_failed(prepared->statement.get());
+  transaction_.ensure_started();
+  context_.start_statement_timer();
+  // A copy, so that a rewind undoes the planning.
+  auto planned = std::make_shared<PreparedStatement>(*prepared);
+  plan_prepared_statement(*planned);
+  statements.set_entry(name, std::move(planned));
+  return statements.find_entry(name);
 }
 
 const std::shared_ptr<Portal>& Session::get_portal(std::string_view name) const {
@@ -299,12 +317,15 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
     return;
   }
   const bool changes_portal_rows = may_change_portal_rows(*statement);
-  const bool needs_snapshot = portal.is_started(coordinator_.get_deferral_id()) || portal.needs_snapshot() ||
-                              changes_portal_rows || is_copy(*statement) || plan->uses_session_functions ||
+  const bool is_started = portal.is_started(coordinator_.get_deferral_id());
+  const bool needs_snapshot = is_started || portal.needs_snapshot() || changes_portal_rows ||
+                              is_copy(*statement) || plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement) &&
                                !coordinator_.choose_short_read(*statement, *plan));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
   transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
+  // A program reports each result in one piece.
+  if (is_started) coordinator_.forget_unsent_results();
   if (!has_row_description(*plan)) row_limit = 0;
   if (portal.has_failed || (portal.is_finished && !has_row_description(*plan)))
     sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
@@ -320,6 +341,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   if (statement->kind == StatementKind::kCopyFrom) execution->copy_rows_from_client();
   portal.is_finished = statement->kind == StatementKind::kCopyFrom || execution->fetch_rows(row_limit);
   portal.has_failed = false;
+  if (!is_started) coordinator_.record_unsent_result(*execution);
   if (!portal.is_finished) portal.suspended_execution = std::move(execution);
 }
 
@@ -334,6 +356,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
     const ByteSpan resolved_types = get_type_bytes(prepared.parameter_types);
     sql::PlanPointer plan = plan_on_snapshot(prepared.statement, resolved_types);
     if (has_row_description(*plan) && plan->columns != prepared.plan->columns) {
+      if (transaction_.state.savepoint) transaction_.snapshot.pin_snapshot();
       if (transaction_.may_commit_after_error()) plan_for_description(prepared.statement, resolved_types);
       // pgJDBC and asyncpg prepare the statement again only if the error names this routine.
       throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},

@@ -23,7 +23,6 @@ struct BindRequest {
 // inside run_step, append their responses to the output, and throw sql::SqlError.
 class Session {
  public:
-  static constexpr size_t kMaxPreparedStatementCount = 10000;
   static constexpr size_t kMaxPortalCount = 100;
 
   Session(SessionEnvironment& environment, SessionClient& client, SessionIdentity identity);
@@ -69,7 +68,8 @@ class Session {
  private:
   // Returns false if the round was rewound instead.
   bool report_error(sql::SqlError error);
-  const std::shared_ptr<PreparedStatement>& get_prepared_statement(std::string_view name) const;
+  const std::shared_ptr<PreparedStatement>& get_prepared_statement(std::string_view name);
+  void plan_prepared_statement(PreparedStatement& prepared);
   const std::shared_ptr<Portal>& get_portal(std::string_view name) const;
   void append_result_description(const PreparedStatement& prepared, FormatCodes formats);
   // Logs an error that the commit may have to verify.

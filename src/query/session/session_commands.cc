@@ -135,6 +135,10 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
       break;
     case StatementKind::kDiscardAll:
       check_outside_block(statement, transaction.state);
+      // A rewind could not restore these two.
+      if (!coordinator.stop_deferring()) return;
+      coordinator.forget_conflicts();
+      context.last_commit_scn.reset();
       coordinator.prepared_statements.remove_named_entries();
       coordinator.portals.remove_named_entries();
       context.variables.reset_all_variables();

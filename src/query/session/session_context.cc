@@ -42,14 +42,15 @@ void SessionContext::check_access() {
   }
 }
 
-void SessionContext::start_statement_timer(Duration extension, TimePoint max_deadline) {
-  const Duration timeout = variables.get_values().statement_timeout;
+void SessionContext::start_timer(Duration timeout, Duration extension, TimePoint max_deadline) {
+  max_deadline = std::min(max_deadline, retry_deadline_);
   statement_deadline_ =
       timeout == 0s ? max_deadline : std::min(TimePoint::clock::now() + timeout + extension, max_deadline);
 }
 
 const char* SessionContext::find_cancellation_reason() {
   if (client.has_cancel_request()) return "canceling statement due to user request";
+  if (identity.is_revoked()) return "canceling statement because the user was removed or demoted";
   if (disconnection_deadline_ == kNoDeadline && client.is_disconnected())
     disconnection_deadline_ = TimePoint::clock::now() + kDisconnectionDelay;
   if (get_deadline() == kNoDeadline || TimePoint::clock::now() < get_deadline()) return nullptr;

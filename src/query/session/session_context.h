@@ -88,9 +88,14 @@ class SessionContext {
   void check_user() const;
   // Like check_user, and also throws if refresh_access fails.
   void check_access();
-  // The deadline is after statement_timeout plus `extension`, and at most `max_deadline`.
-  void start_statement_timer(Duration extension = {}, TimePoint max_deadline = kNoDeadline);
-  // nullptr unless a CancelRequest, statement_timeout or a closed connection ends the statement.
+  void start_statement_timer() { start_timer(variables.get_values().statement_timeout); }
+  // The deadline is after `timeout` (0 is no limit) plus `extension`, and at most `max_deadline`.
+  void start_timer(Duration timeout, Duration extension = {}, TimePoint max_deadline = kNoDeadline);
+  // Until reset_retry_deadline, no timer ends after the current one.
+  void set_retry_deadline() { retry_deadline_ = statement_deadline_; }
+  void reset_retry_deadline() { retry_deadline_ = kNoDeadline; }
+  // nullptr unless a CancelRequest, statement_timeout, a revoked user or a closed connection ends the
+  // statement.
   [[nodiscard]] const char* find_cancellation_reason();
   // When find_cancellation_reason must be called again, unless the fiber is woken earlier.
   [[nodiscard]] TimePoint get_deadline() const {
@@ -124,9 +129,11 @@ class SessionContext {
   // The output of the completed steps. An error discards the rest, which may be unconfirmed.
   size_t completed_output_size = 0;
   uint64_t flush_count = 0;
+  size_t flush_threshold = kFlushThreshold;
 
  private:
   TimePoint statement_deadline_ = kNoDeadline;
+  TimePoint retry_deadline_ = kNoDeadline;
   TimePoint disconnection_deadline_ = kNoDeadline;
 };
 

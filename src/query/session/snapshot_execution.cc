@@ -59,12 +59,8 @@ bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
   const bool is_copy = plan_.kind == sql::StatementKind::kCopyTo;
   row_limit_ = plan_.returns_rows && !is_copy ? row_limit : 0;
   fetched_row_count_ = 0;
-  if (is_copy) {
-    append_copy_response(BackendMessage::kCopyOutResponse, plan_.columns.size(), context_.output);
-    Bytes header;
-    sql::append_copy_header(plan_, header);
-    if (!header.empty()) append_message(BackendMessage::kCopyData, header, context_.output);
-  }
+  start_result();
+  if (is_copy) append_copy_out_start(plan_, context_.output);
   if (!std::exchange(is_started_, true)) start_execution();
   const bool is_suspended = generator_ ? generator_->advance_body() : fetch_buffered_rows();
   transaction_.snapshot.confirm_reads();
@@ -77,6 +73,16 @@ bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
   append_command_complete(*request_.statement, plan_.returns_rows ? fetched_row_count_ : result_row_count_,
                           context_.output);
   return true;
+}
+
+void SnapshotExecution::start_result() {
+  result_offset_ = context_.output.size();
+  result_flush_count_ = context_.flush_count;
+}
+
+std::optional<SnapshotExecution::UnsentResult> SnapshotExecution::find_unsent_result() const {
+  if (!log_index_ || result_flush_count_ != context_.flush_count) return std::nullopt;
+  return UnsentResult{*log_index_, result_offset_, row_limit_};
 }
 
 void SnapshotExecution::start_execution() {
@@ -154,7 +160,7 @@ void SnapshotExecution::finish_row(size_t row_offset) {
   if (transaction_.may_commit_writes()) digest_.add_row(ByteSpan(context_.output).substr(row_offset));
   ++fetched_row_count_;
   ++sent_row_count_;
-  if (context_.output.size() < SessionContext::kFlushThreshold) return;
+  if (context_.output.size() < context_.flush_threshold) return;
   transaction_.snapshot.confirm_reads();
   if (transaction_.may_commit_after_error()) log_result(StatementAction::kVerifyRows, sent_row_count_);
   context_.flush_output();
@@ -207,6 +213,7 @@ void SnapshotExecution::execute_received_copy(size_t log_index) {
 void SnapshotExecution::finish_copy() {
   transaction_.snapshot.confirm_reads();
   log_result(StatementAction::kVerify, 0);
+  start_result();
   append_command_complete(*request_.statement, result_row_count_, context_.output);
 }
 

@@ -10,6 +10,13 @@ namespace redoguard {
 // and logs it with the digest of what the client was given. Methods may wait, and throw sql::SqlError.
 class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
  public:
+  // A logged result that is at the end of the output, and of which nothing has been sent.
+  struct UnsentResult {
+    size_t statement_index = 0;
+    size_t output_offset = 0;
+    uint64_t row_limit = 0;
+  };
+
   // `request.plan` must be valid for the transaction's pages.
   SnapshotExecution(SessionContext& context, Transaction& transaction, LoggedStatement request);
   ~SnapshotExecution() override;
@@ -25,9 +32,12 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   [[nodiscard]] LoggedStatement receive_copy_data();
   // Runs such a statement, which is logged at `log_index`, after all.
   void execute_received_copy(size_t log_index);
+  // Of the last fetch or COPY FROM.
+  [[nodiscard]] std::optional<UnsentResult> find_unsent_result() const;
 
  private:
   void start_execution();
+  void start_result();
   bool fetch_buffered_rows();
   void transfer_copy_data(bool is_executed);
   void finish_copy();
@@ -67,6 +77,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   const sql::TimeZone time_zone_;
   std::unique_ptr<sql::Executor> executor_;
   std::optional<size_t> log_index_;
+  size_t result_offset_ = 0;
+  uint64_t result_flush_count_ = 0;
   ResultDigest digest_;
   sql::RandomSource random_;
   std::optional<SessionAnswers> answers_;

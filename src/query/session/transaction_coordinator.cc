@@ -5,8 +5,6 @@
 #include "common/base/check.h"
 #include "common/base/reused_buffer.h"
 #include "query/program/backend_messages.h"
-#include "query/program/program_runner.h"
-#include "query/program/result_digest.h"
 #include "query/session/errors.h"
 #include "query/session/online_schema_change.h"
 #include "query/session/session_log.h"
@@ -16,26 +14,6 @@ namespace {
 
 // A round that cannot be deferred is retried on a new snapshot this often before the client gets 40001.
 constexpr uint32_t kMaxRetryCount = 1000;
-// Each preview repeats the earlier statements on the writer's thread, and must be small enough to be
-// forwarded.
-constexpr size_t kMaxPreviewStatementCount = 64;
-constexpr size_t kMaxPreviewSize = 128 * kKibibyte;
-
-bool is_previewable(const LoggedStatement& logged) {
-  // A suspended portal and the answers of session functions belong to a snapshot. Planning must not need the
-  // transaction's own changes.
-  return logged.statement->kind < sql::StatementKind::kCopyFrom && logged.session_answers.empty() &&
-         (logged.action != StatementAction::kReport || logged.row_limit == 0);
-}
-
-// A decoder at the first result of `output`; nullopt unless it has exactly `expected_count` results.
-std::optional<Decoder> open_results(const std::optional<Bytes>& output, size_t expected_count) {
-  if (!output) return std::nullopt;
-  Decoder decoder(*output);
-  OutputHeader header;
-  decoder.read_value(header);
-  return header.result_count == expected_count ? std::optional(decoder) : std::nullopt;
-}
 
 sql::SqlError read_failure(Decoder& decoder) {
   StatementFailure failure;
@@ -43,11 +21,6 @@ sql::SqlError read_failure(Decoder& decoder) {
   sql::SqlError error(failure.code, failure.message, std::move(failure.detail), std::move(failure.source));
   error.context = std::move(failure.context);
   return error;
-}
-
-sql::SqlError make_serialization_failure() {
-  return {sqlstate::kSerializationFailure, "could not serialize access due to a concurrent transaction",
-          "A result that this transaction has read has changed. It was not committed and can be retried."};
 }
 
 }  // namespace
@@ -77,10 +50,10 @@ void TransactionCoordinator::begin_step(uint64_t position) {
 void TransactionCoordinator::end_step() {
   if (is_deferring() && context_.output.size() > kMaxProgramOutputSize && !stop_deferring()) return;
   context_.completed_output_size = context_.output.size();
-  if (!is_deferring() && !is_rewind_pending_ && context_.output.size() >= SessionContext::kFlushThreshold) {
+  if (!is_deferring() && !is_rewind_pending_ && context_.output.size() >= context_.flush_threshold) {
     context_.flush_output();
   }
-  if (mode_ == Mode::kOnSnapshot && !can_rewind()) {
+  if (mode_ == Mode::kOnSnapshot && !can_rewind() && !has_unsent_results()) {
     prepared_statements.forget_changes();
     portals.forget_changes();
   }
@@ -96,11 +69,32 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   if (has_deferred_statement_) program.remove_last_description(statement);
   const size_t index = program.add_statement(std::move(statement));
   has_deferred_statement_ = true;
-  if (has_result) {
-    gaps_.push_back({index, context_.output.size(), prepared_statements.get_change_count(),
-                     portals.get_change_count(), transaction.state.block,
-                     transaction.state.savepoint != nullptr});
-  }
+  if (!has_result) return;
+  gaps_.push_back(make_gap(index, context_.output.size()));
+  has_mixed_timeouts_ |= gaps_.back().statement_timeout != gaps_.front().statement_timeout;
+}
+
+OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output_offset) const {
+  // The messages of a schema change are notices.
+  const bool has_notices = transaction.program.get_statements()[statement_index].statement->kind >=
+                           sql::StatementKind::kCreateTable;
+  return {statement_index,
+          output_offset,
+          prepared_statements.get_change_count(),
+          portals.get_change_count(),
+          context_.variables.get_values().statement_timeout,
+          transaction.state.block,
+          transaction.state.savepoint != nullptr,
+          has_notices && !context_.are_notices_enabled()};
+}
+
+void TransactionCoordinator::record_unsent_result(const SnapshotExecution& execution) {
+  const std::optional<SnapshotExecution::UnsentResult> result = execution.find_unsent_result();
+  if (!result) return;
+  if (std::exchange(unsent_flush_count_, context_.flush_count) != context_.flush_count)
+    forget_unsent_results();
+  unsent_results_.push_back({make_gap(result->statement_index, result->output_offset),
+                             context_.output.size() - result->output_offset, result->row_limit});
 }
 
 bool TransactionCoordinator::stop_deferring() {
@@ -137,131 +131,22 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
   context_.output.resize(rewind_point_->output_size);
   context_.completed_output_size = context_.output.size();
   gaps_.clear();
-  has_deferred_statement_ = has_deferred_schema_change_ = false;
+  forget_unsent_results();
+  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
   ++deferral_id_;
   mode_ = next_mode;
   is_rewind_pending_ = true;
 }
 
-bool TransactionCoordinator::needs_preview(const sql::Statement& statement) const {
-  const TransactionState& state = transaction.state;
-  if (state.block != TransactionBlock::kExplicit || state.is_read_only) return false;
-  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
-  return state.is_previewed || submitter_.should_reserve_rows(statement) ||
-         std::ranges::any_of(
-             gaps_, [&](const OutputGap& gap) { return statements[gap.statement_index].reserves_rows; });
-}
-
-bool TransactionCoordinator::can_preview() {
-  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
-  if (!is_deferring() || gaps_.empty() || has_postponed_commits() ||
-      !needs_preview(*statements[gaps_.back().statement_index].statement) ||
-      statements.size() > kMaxPreviewStatementCount || transaction.program.get_size() > kMaxPreviewSize) {
-    return false;
-  }
-  bool has_suspended_portal = false;
-  portals.visit_entries([&](Portal& portal) { has_suspended_portal |= portal.needs_snapshot(); });
-  return !has_suspended_portal && std::ranges::all_of(statements, is_previewable);
-}
-
-bool TransactionCoordinator::preview_round() {
-  if (!can_preview()) return stop_deferring();
-  std::optional<Bytes> output;
-  if (transaction.state.is_previewed) {
-    output = preview_on_rows(std::move(previewed_rows_), transaction.program,
-                             rewind_point_->program_position.statement_count, transaction.state.start_time,
-                             context_.environment.statement_cache);
-  }
-  std::optional<sql::SqlError> error = capture_statement_error([&] {
-    if (output) return transaction.snapshot.confirm_lease();
-    output = submitter_.submit_preview(transaction.program, transaction.state.start_time);
-  });
-  if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
-  // On the snapshot, an error or a conflict is reported at the statement that causes it.
-  std::optional<Decoder> results = open_results(output, gaps_.size());
-  if (!results) return stop_deferring();
-  fill_gaps(*results, gaps_.size(), true);
-  results->read_value(previewed_rows_);
-  portals.visit_entries([this](Portal& portal) { portal.is_finished |= portal.deferral_id == deferral_id_; });
-  transaction.state.is_previewed = true;
-  transaction.snapshot.release_snapshot();
-  end_round();
-  return true;
-}
-
-void TransactionCoordinator::prepare_snapshot() {
-  if (!transaction.state.is_previewed) return;
-  transaction.snapshot.discard_changes();
-  const SharedBytes encoded_program = transaction.program.build_program(
-      transaction.state.start_time, context_.environment.settings.origin, {});
-  transaction.program.restore_parameters();
-  const std::optional<DecodedProgram> program = decode_program(encoded_program.get_span());
-  REDOGUARD_CHECK(program.has_value());
-  transaction.snapshot.pin_snapshot();
-  const RunContext& run = transaction.snapshot.get_run();
-  const ReservationTable no_reservations;
-  RecordingPageAccess recorder(run, no_reservations, program->header.reservation);
-  StatementRegistry registry(context_.environment.plans);
-  ProgramRunner::Outcome outcome = ProgramRunner(registry).run_statements(*program, run, recorder);
-  transaction.state.row_sequence = outcome.row_sequence;
-  if (outcome.status == ProgramStatus::kCompleted) {
-    transaction.state.is_previewed = false;
-    transaction.replayed_statement_count = program->header.statement_count;
-    return;
-  }
-  if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);
-  record_conflict({outcome.statement_index, recorder.get_read_leaves()});
-  ++context_.environment.counters.serialization_failure_count;
-  throw make_serialization_failure();
-}
-
-void TransactionCoordinator::record_conflict(const StatementConflict& conflict) {
-  const std::span<const LoggedStatement> statements = transaction.program.get_statements();
-  submitter_.record_conflict(
-      transaction.state.start_time,
-      conflict.statement_index < statements.size() ? statements[conflict.statement_index].statement : nullptr,
-      conflict.leaves);
-}
-
-bool TransactionCoordinator::choose_short_read(const sql::Statement& statement, const sql::Plan& plan) {
-  if (!is_deferring() || has_postponed_commits() || context_.is_on_standby ||
-      transaction.state.block != TransactionBlock::kImplicit || transaction.state.has_statement ||
-      statement.locks_rows || plan.uses_session_functions || !sql::is_key_lookup(plan) ||
-      !context_.environment.engine.is_commit_point_behind()) {
-    return false;
-  }
-  short_read_deferral_id_ = deferral_id_;
-  return true;
-}
-
-bool TransactionCoordinator::run_short_read() {
-  std::optional<Bytes> output;
-  std::optional<sql::SqlError> error = capture_statement_error(
-      [&] { output = submitter_.submit_short_read(transaction.program, transaction.state.start_time); });
-  if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
-  // A snapshot serves the read also while commits are refused.
-  std::optional<Decoder> results = open_results(output, gaps_.size());
-  if (!results) return stop_deferring();
-  fill_gaps(*results, gaps_.size());
-  return true;
-}
-
-void TransactionCoordinator::reserve_conflicting_leaves() {
-  const TransactionState& state = transaction.state;
-  if (state.block != TransactionBlock::kExplicit || state.is_read_only || state.has_statement ||
-      has_postponed_commits()) {
-    return;
-  }
-  std::optional<sql::SqlError> error = capture_statement_error([&] {
-    if (submitter_.reserve_leaves(state.start_time)) transaction.snapshot.release_unpinned_snapshot();
-  });
-  if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
+void TransactionCoordinator::repeat_on_snapshot() {
+  rewind_round(Mode::kOnSnapshot);
+  context_.flush_threshold = kMaxProgramOutputSize;
 }
 
 bool TransactionCoordinator::should_postpone_commit() {
   // The next transaction is planned without the changes of the group.
   return is_deferring() && rewind_point_->state.block == TransactionBlock::kIdle &&
-         !has_deferred_schema_change_ && group_.can_grow() &&
+         !has_deferred_schema_change_ && retry_count_ == 0 && group_.can_grow() &&
          transaction.program.get_size() < TransactionGroup::kMaxProgramSize &&
          context_.client.has_pipelined_request(group_.expects_request());
 }
@@ -278,8 +163,11 @@ CommitResult TransactionCoordinator::submit_commit() {
   const WallTime start_time = group_.get_start_time(transaction.state.start_time);
   // The statements that run again have each had their own timeout.
   const bool repeats_statements = transaction.program.get_statement_count() > gaps_.size();
-  context_.start_statement_timer(
-      repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : 0s,
+  const Duration timeout = !gaps_.empty()         ? gaps_.back().statement_timeout
+                           : has_unsent_results() ? unsent_results_.back().gap.statement_timeout
+                                                  : context_.variables.get_values().statement_timeout;
+  context_.start_timer(
+      timeout, repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : 0s,
       has_postponed_commits() ? TimePoint::clock::now() + TransactionGroup::kMaxExecutionDelay : kNoDeadline);
   if (has_deferred_schema_change_ && transaction.state.block == TransactionBlock::kImplicit &&
       can_change_online(transaction.program))
@@ -323,7 +211,13 @@ bool TransactionCoordinator::commit_without_write() {
 bool TransactionCoordinator::commit_transaction() {
   if (!transaction.state.has_write) return commit_without_write();
   // A DROP TABLE is admitted on a full disk only in a program of its own.
-  if (has_postponed_commits() && has_deferred_schema_change_) return stop_deferring();
+  if (has_postponed_commits() && (has_deferred_schema_change_ || has_mixed_timeouts_))
+    return stop_deferring();
+  // A program has one timeout.
+  if (has_mixed_timeouts_) {
+    repeat_on_snapshot();
+    return false;
+  }
   if (should_postpone_commit()) {
     postpone_commit();
     return true;
@@ -381,36 +275,54 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
                       static_cast<int>(header.status), header.result_count);
   }
   if (is_completed) {
-    fill_gaps(decoder, header.result_count);
+    fill_gaps(std::span(gaps_).first(header.result_count), decoder, false, transaction.program, context_);
     counters.commit_count += group_.get_postponed_count() + 1;
     group_.finish_group(true);
     context_.variables.commit_changes();
     end_transaction(TransactionBlock::kIdle);
     return true;
   }
-  // The client may continue with ROLLBACK TO, which needs the earlier statements on the snapshot.
-  if (has_failed && gaps_[header.result_count].has_savepoint) {
-    header.status = ProgramStatus::kNeedsSession;
-  } else if (has_failed) {
+  // Inside a savepoint the client may continue with ROLLBACK TO, which needs the earlier statements on the
+  // snapshot.
+  if (has_failed && !gaps_[header.result_count].has_savepoint) {
     group_.finish_group(false);
     // As if the steps after the failed statement had been skipped.
     const OutputGap gap = gaps_[header.result_count];
     context_.output.resize(gap.output_offset);
-    fill_gaps(decoder, header.result_count);
+    fill_gaps(std::span(gaps_).first(header.result_count), decoder, false, transaction.program, context_);
     prepared_statements.undo_changes(gap.prepared_change_count);
     portals.undo_changes(gap.portal_change_count);
+    transaction.state.savepoint.reset();
     roll_back_transaction(gap.block == TransactionBlock::kExplicit ? TransactionBlock::kFailed
                                                                    : TransactionBlock::kIdle);
     throw read_failure(decoder);
   }
-  if (header.status == ProgramStatus::kNeedsSession && is_deferring()) {
-    transaction.program.restore_parameters();
-    rewind_round(Mode::kOnSnapshot);
-    return false;
+  StatementConflict conflict{.statement_index = std::numeric_limits<uint32_t>::max()};
+  if (!has_failed) decoder.read_value(conflict);
+  return handle_conflict(has_failed ? ProgramStatus::kNeedsSession : header.status, conflict);
+}
+
+bool TransactionCoordinator::handle_conflict(ProgramStatus status, const StatementConflict& conflict) {
+  CommitCounters& counters = context_.environment.counters;
+  context_.set_retry_deadline();
+  transaction.program.restore_parameters();
+  if (status == ProgramStatus::kNeedsSession) {
+    if (is_deferring()) {
+      repeat_on_snapshot();
+      return false;
+    }
+    if (has_deferred_statement_) return commit_copy_from_snapshot();
+    const std::shared_ptr<const sql::Statement> statement = find_conflicting_statement(conflict);
+    if (transaction.state.block == TransactionBlock::kImplicit && statement &&
+        statement->kind == sql::StatementKind::kCopyFrom) {
+      fail_round(explain_copy_conflict(*statement), TransactionBlock::kIdle);
+    }
+  } else if (has_unsent_results() && !transaction.snapshot.is_scn_revealed() &&
+             conflict.statement_index >= unsent_results_.front().gap.statement_index) {
+    gaps_ = reopen_gaps(std::exchange(unsent_results_, {}), transaction.program, context_.output);
+    context_.completed_output_size = gaps_.front().output_offset;
+    return commit_transaction();
   }
-  if (header.status == ProgramStatus::kNeedsSession && !gaps_.empty()) return commit_copy_from_snapshot();
-  StatementConflict conflict;
-  decoder.read_value(conflict);
   record_conflict(conflict);
   if (can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle &&
       ++retry_count_ <= kMaxRetryCount) {
@@ -421,47 +333,32 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   fail_commit(counters.serialization_failure_count, make_serialization_failure());
 }
 
+// The data is already converted to the previous column types, and the client sends it only once.
+sql::SqlError TransactionCoordinator::explain_copy_conflict(const sql::Statement& statement) {
+  portals.visit_entries([](Portal& portal) { portal.suspended_execution.reset(); });
+  transaction.snapshot.release_snapshot();
+  std::optional<sql::SqlError> error = capture_statement_error([&] {
+    std::ignore = context_.environment.plans.get_plan(statement.text, {}, transaction.snapshot.get_run());
+  });
+  if (auto read_error = capture_statement_error([&] { transaction.snapshot.confirm_reads(); }))
+    return std::move(*read_error);
+  if (error) return std::move(*error);
+  return {sqlstate::kObjectNotInPrerequisiteState, "the definition of the table changed during COPY",
+          "No row was stored. The COPY can be sent again."};
+}
+
 // A COPY is the only statement that is deferred on a snapshot. It cannot be rewound, because the client sends
 // its data once.
 bool TransactionCoordinator::commit_copy_from_snapshot() {
   const size_t index = gaps_.back().statement_index;
   gaps_.clear();
-  transaction.program.restore_parameters();
-  SnapshotExecution(context_, transaction, transaction.program.get_statement(index))
-      .execute_received_copy(index);
-  return commit_transaction();
-}
-
-void TransactionCoordinator::fill_gaps(Decoder& results, uint32_t result_count, bool is_preview) {
-  if (result_count == 0) return;
-  Bytes& output = context_.output;
-  Bytes& responses = context_.environment.scratch;
-  const size_t base_offset = gaps_.front().output_offset;
-  responses.assign(output, base_offset);
-  output.resize(base_offset);
-  size_t copied_size = 0;
-  for (const OutputGap& gap : std::span(gaps_).first(result_count)) {
-    output.append(responses, copied_size, gap.output_offset - base_offset - copied_size);
-    copied_size = gap.output_offset - base_offset;
-    const StatementResult result = read_statement_result(results);
-    LoggedStatement& logged = transaction.program.get_statement(gap.statement_index);
-    if (is_preview) {
-      ResultDigest digest;
-      digest.add_row(result.messages);
-      logged.action = StatementAction::kVerify;
-      logged.digest = digest.compute_digest(result.row_count);
-    }
-    // The messages of a schema change are notices.
-    if (logged.statement->kind < sql::StatementKind::kCreateTable || context_.are_notices_enabled())
-      output.append(result.messages);
-    if (logged.row_limit != 0 && result.row_count == logged.row_limit) {
-      append_message(BackendMessage::kPortalSuspended, {}, output);
-    } else {
-      append_command_complete(*logged.statement, result.row_count, output);
-    }
+  has_deferred_statement_ = false;
+  {
+    SnapshotExecution execution(context_, transaction, transaction.program.get_statement(index));
+    execution.execute_received_copy(index);
+    record_unsent_result(execution);
   }
-  output.append(responses, copied_size);
-  clear_buffer(responses, SessionContext::kFlushThreshold);
+  return commit_transaction();
 }
 
 void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error) {
@@ -469,18 +366,36 @@ void TransactionCoordinator::fail_commit(std::atomic<uint64_t>& counter, sql::Sq
   fail_round(std::move(error), TransactionBlock::kIdle);
 }
 
+// To the protocol, the Parse and Close messages after an error were skipped. But PostgreSQL would have run
+// them before a failed commit, and psycopg relies on that. So the result suits both assumptions.
+void TransactionCoordinator::withdraw_prepared_statements(size_t kept_change_count) {
+  const auto changed_entries = prepared_statements.list_changed_entries(kept_change_count);
+  prepared_statements.undo_changes(kept_change_count);
+  for (const auto& [name, prepared] : changed_entries) {
+    if (name.empty()) {
+      prepared_statements.remove_unnamed_entry();
+    } else if (const auto& restored = prepared_statements.find_entry(name)) {
+      restored->is_replaceable = true;
+    } else if (prepared && prepared_statements.get_named_count() < kMaxPreparedStatementCount) {
+      prepared->is_replaceable = true;
+      prepared->needs_planning = prepared->plan != nullptr;
+      prepared_statements.set_entry(name, prepared);
+    }
+  }
+}
+
 void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock next_block) {
   if (has_deferred_statement_ && is_deferring()) {
     // The deferred statements have no results, so the error answers the first step of the round.
-    const bool has_prepared = prepared_statements.get_change_count() > 0;
-    prepared_statements.undo_changes(0);
-    if (has_prepared) prepared_statements.remove_unnamed_entry();
+    withdraw_prepared_statements(0);
     context_.completed_output_size = rewind_point_->output_size;
     if (next_block == TransactionBlock::kFailed) {
       transaction.state.savepoint = rewind_point_->state.savepoint;
       transaction.program.truncate_to(rewind_point_->program_position);
       if (transaction.state.savepoint) portals.undo_changes(0);
     }
+  } else if (!gaps_.empty()) {
+    withdraw_prepared_statements(gaps_.front().prepared_change_count);
   }
   context_.output.resize(context_.completed_output_size);
   if (has_postponed_commits()) context_.variables = rewind_point_->variables;
@@ -534,8 +449,12 @@ void TransactionCoordinator::end_round() {
   mode_ = Mode::kBetweenRounds;
   rewind_point_.reset();
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
-  has_deferred_statement_ = has_deferred_schema_change_ = false;
+  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
+  clear_buffer(unsent_results_, SessionContext::kMaxRetainedBufferSize);
+  should_advance_snapshot_ = false;
   retry_count_ = 0;
+  context_.reset_retry_deadline();
+  context_.flush_threshold = SessionContext::kFlushThreshold;
   prepared_statements.forget_changes();
   portals.forget_changes();
   transaction.snapshot.release_unpinned_snapshot();

@@ -3,6 +3,7 @@
 #include "common/base/serialization.h"
 #include "query/program/previewed_rows.h"
 #include "query/session/errors.h"
+#include "query/session/output_gap.h"
 #include "query/session/portal.h"
 #include "query/session/program_submitter.h"
 #include "query/session/transaction_group.h"
@@ -45,6 +46,12 @@ class TransactionCoordinator {
   void defer_statement(LoggedStatement statement);
   // Returns false if the round was rewound; the caller must then end its step.
   [[nodiscard]] bool stop_deferring();
+  // Called after a statement has run on the snapshot. If its result is still unsent when the commit finds
+  // that it has changed, the client gets the current result instead of 40001.
+  void record_unsent_result(const SnapshotExecution& execution);
+  void forget_unsent_results() { unsent_results_.clear(); }
+  // For DISCARD ALL: the next transaction is no retry.
+  void forget_conflicts() { submitter_.forget_conflicts(); }
   // Like stop_deferring, and ends the round if it returns true.
   [[nodiscard]] bool release_input();
 
@@ -91,18 +98,11 @@ class TransactionCoordinator {
     ProgramBuilder::Position program_position;
     SessionVariables variables;
   };
-  // Where a deferred result belongs, and what its failure leaves.
-  struct OutputGap {
-    size_t statement_index = 0;
-    size_t output_offset = 0;
-    size_t prepared_change_count = 0;
-    size_t portal_change_count = 0;
-    TransactionBlock block = TransactionBlock::kIdle;
-    bool has_savepoint = false;
-  };
-
   [[nodiscard]] bool can_rewind() const {
     return rewind_point_ && rewind_point_->flush_count == context_.flush_count;
+  }
+  [[nodiscard]] bool has_unsent_results() const {
+    return !unsent_results_.empty() && unsent_flush_count_ == context_.flush_count;
   }
   void rewind_round(Mode next_mode);
   [[nodiscard]] bool should_postpone_commit();
@@ -115,7 +115,21 @@ class TransactionCoordinator {
   bool commit_copy_from_snapshot();
   [[nodiscard]] bool run_short_read();
   [[nodiscard]] bool can_preview();
-  void fill_gaps(Decoder& results, uint32_t result_count, bool is_preview = false);
+  // Whether the transaction has neither a write nor a locking clause, so that it must not get 40001.
+  [[nodiscard]] bool has_only_plain_reads() const;
+  // Runs the logged statements on the snapshot; returns the first one that has another result.
+  [[nodiscard]] std::optional<StatementConflict> replay_statements();
+  // Moves to a new snapshot unless a logged result differs on it.
+  void advance_snapshot();
+  [[nodiscard]] OutputGap make_gap(size_t statement_index, size_t output_offset) const;
+  // Rewinds a round that arrived with its commit. Its results stay replaceable as long as deferred ones
+  // would.
+  void repeat_on_snapshot();
+  bool handle_conflict(ProgramStatus status, const StatementConflict& conflict);
+  [[nodiscard]] sql::SqlError explain_copy_conflict(const sql::Statement& statement);
+  void withdraw_prepared_statements(size_t kept_change_count);
+  [[nodiscard]] std::shared_ptr<const sql::Statement> find_conflicting_statement(
+      const StatementConflict& conflict) const;
   void record_conflict(const StatementConflict& conflict);
   [[noreturn]] void fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error);
   [[noreturn]] void fail_round(sql::SqlError error, TransactionBlock next_block);
@@ -129,7 +143,12 @@ class TransactionCoordinator {
   bool has_deferred_statement_ = false;
   bool has_deferred_schema_change_ = false;
   uint64_t short_read_deferral_id_ = 0;
+  bool has_mixed_timeouts_ = false;  // `gaps_` differ in statement_timeout.
+  bool should_advance_snapshot_ = false;
   std::vector<OutputGap> gaps_;
+  std::vector<ReplaceableResult> unsent_results_;
+  uint64_t unsent_flush_count_ =
+      0;  // `unsent_results_` are valid while SessionContext::flush_count equals it.
   TransactionGroup group_;
   std::vector<PreviewedRow> previewed_rows_;  // Valid while TransactionState::is_previewed.
   uint64_t deferral_id_ = 1;

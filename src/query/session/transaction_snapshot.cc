@@ -259,6 +259,19 @@ void TransactionSnapshot::release_unpinned_snapshot() {
   if (!is_pinned_) release_snapshot();
 }
 
+TransactionSnapshot::SavedSnapshot TransactionSnapshot::take_snapshot() {
+  SavedSnapshot saved_snapshot{commit_point_, registration_};
+  release_snapshot();
+  return saved_snapshot;
+}
+
+void TransactionSnapshot::restore_snapshot(SavedSnapshot saved_snapshot) {
+  release_snapshot();
+  commit_point_ = saved_snapshot.commit_point;
+  registration_ = std::move(saved_snapshot.registration);
+  is_pinned_ = commit_point_.has_value();
+}
+
 void TransactionSnapshot::release_snapshot() {
   commit_point_.reset();
   registration_.reset();

@@ -17,6 +17,11 @@ namespace redoguard {
 // Methods, and the pages that they return, may wait and throw sql::SqlError.
 class TransactionSnapshot {
  public:
+  struct SavedSnapshot {
+    std::optional<CommitPoint> commit_point;
+    std::shared_ptr<const void> registration;
+  };
+
   explicit TransactionSnapshot(SessionContext& context) : context_(context) {}
 
   // With the transaction's changes.
@@ -49,6 +54,9 @@ class TransactionSnapshot {
   // Drops a snapshot that served only for planning, so that the next statement sees later commits.
   void release_unpinned_snapshot();
   void release_snapshot();
+  // Like release_snapshot, for a pinned snapshot without changes whose reads are confirmed.
+  [[nodiscard]] SavedSnapshot take_snapshot();
+  void restore_snapshot(SavedSnapshot saved_snapshot);
 
  private:
   const CommitPoint& open_snapshot();

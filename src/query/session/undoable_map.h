@@ -50,6 +50,14 @@ class UndoableMap {
   }
 
   [[nodiscard]] size_t get_change_count() const { return changes_.size(); }
+  // The name and the current entry, possibly nullptr, for each change from `first_change_index` on.
+  [[nodiscard]] std::vector<std::pair<std::string, Pointer>> list_changed_entries(
+      size_t first_change_index) const {
+    std::vector<std::pair<std::string, Pointer>> entries;
+    for (size_t index = first_change_index; index < changes_.size(); ++index)
+      entries.emplace_back(changes_[index].first, find_entry(changes_[index].first));
+    return entries;
+  }
   void undo_changes(size_t kept_change_count) {
     for (; changes_.size() > kept_change_count; changes_.pop_back()) {
       exchange_entry(changes_.back().first, std::move(changes_.back().second));

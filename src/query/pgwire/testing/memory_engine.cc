@@ -1,5 +1,9 @@
 #include "query/pgwire/testing/memory_engine.h"
 
+#include <thread>
+
+#include "query/program/program.h"
+
 namespace redoguard {
 
 void MemoryEngine::set_behavior(const Behavior& behavior) {
@@ -59,7 +63,9 @@ bool MemoryEngine::is_commit_point_behind() const {
 void MemoryEngine::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
   const std::lock_guard lock(mutex_);
   ++counters_.snapshot_count;
-  callback(*get_commit_point());
+  CommitPoint snapshot = *get_commit_point();
+  snapshot.scn.value -= behavior_.snapshot_scn_lag;
+  callback(snapshot);
 }
 
 void MemoryEngine::confirm_read(const CommitPoint& /*snapshot*/, const ScnVector& /*dependencies*/,
@@ -106,6 +112,12 @@ CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& w
   struct RolledBack {};
   if (behavior_.commit_outcome != CommitOutcome::kCommitted)
     return {behavior_.commit_outcome, {}, "injected"};
+  if (behavior_.conflict_delay) {
+    std::this_thread::sleep_for(*behavior_.conflict_delay);
+    return {CommitOutcome::kRolledBack,
+            {},
+            encode_value(OutputHeader{ProgramStatus::kConflict}) + encode_value(StatementConflict{})};
+  }
   Bytes output;
   Bytes record;
   const auto execute_program = [&] {

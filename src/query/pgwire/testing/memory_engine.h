@@ -23,6 +23,10 @@ class MemoryEngine final : public Engine, SnapshotSource {
     std::optional<ErrorCode> fetch_error;
     Duration lag{};
     bool is_commit_point_behind = false;
+    // A snapshot lacks this many of the newest commits, as if they had followed its opening.
+    uint64_t snapshot_scn_lag = 0;
+    // If set, every program ends with ProgramStatus::kConflict after this delay.
+    std::optional<Duration> conflict_delay;
   };
   struct Counters {
     uint64_t snapshot_count = 0;
