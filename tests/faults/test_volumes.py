@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 
+import psycopg
 import pytest
 
 from faults.disk_images import save_image, write_bulk_redo
@@ -145,3 +146,22 @@ def test_storage_restarts_and_recycles_on_full_xfs(start_scenario, volume):
     (volume.mount_point / "filler").unlink()
     scenario.run_dev("start", "c.1")
     scenario.check_recovery()
+
+
+def test_sql_frees_the_full_disk_of_the_synchronous_standby(start_cluster, volume):
+    cluster = start_cluster(instance_count=1, settings=FREQUENT_CHECKPOINTS)
+    volume.move_storage(cluster, "b.storage")
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE archive (content text)")
+        connection.execute("INSERT INTO archive VALUES " + ", ".join(["('x')"] * 20))
+        connection.execute("UPDATE archive SET content = repeat(content, 1000000)")
+        data_file = volume.mount_point / "data-000000"
+        wait_until(lambda: data_file.stat().st_blocks * 512 > 20_000_000, "the pages of the archive")
+        with (volume.mount_point / "filler").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(volume.mount_point).free - 700 * 2**20)
+        expected_refusal = "the synchronous standby's disk is full"
+        wait_until(lambda: cluster.get_status()["refusal"] == expected_refusal, "the refusal")
+        with pytest.raises(psycopg.errors.CannotConnectNow, match=expected_refusal):
+            connection.execute("INSERT INTO archive VALUES ('x')")
+        connection.execute("DROP TABLE archive")
+    wait_until(lambda: data_file.stat().st_blocks * 512 < 5_000_000, "the space of the archive")

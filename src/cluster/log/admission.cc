@@ -39,6 +39,11 @@ Admission decide_admission(const LogContext& context, const StreamSet& streams, 
   return {.block_reason = "redo is protected more slowly than it is written", .is_pacing = true};
 }
 
+const char* find_disk_full_reason(const LogContext& context) {
+  if (context.state.view->is_disk_full) return "the primary's disk is full";
+  return context.protection.is_standby_disk_full() ? "the synchronous standby's disk is full" : nullptr;
+}
+
 const char* find_reply_block_reason(const LogContext& context, const StreamSet& streams, TimePoint now) {
   const Duration timeout = context.settings.outage_timeout;
   if (context.state.has_stalled_loop) return "a loop of this instance has stalled";

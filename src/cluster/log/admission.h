@@ -15,6 +15,8 @@ struct Admission {
 };
 
 [[nodiscard]] Admission decide_admission(const LogContext& context, const StreamSet& streams, TimePoint now);
+// nullptr unless the disk of a site that commits wait for is full.
+[[nodiscard]] const char* find_disk_full_reason(const LogContext& context);
 // Why commits that are admitted would not be acknowledged; nullptr if they would.
 [[nodiscard]] const char* find_reply_block_reason(const LogContext& context, const StreamSet& streams,
                                                   TimePoint now);

@@ -31,6 +31,9 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
     return replies_.send_failure(callback, CommitOutcome::kUnavailable, "this instance is shutting down");
   if (const char* reason = control_.find_refusal(get_task_kind(request.placement)))
     return replies_.send_failure(callback, CommitOutcome::kUnavailable, reason);
+  if (const auto reason =
+          control_.find_space_refusal(get_task_kind(request.placement), request.values.size()))
+    return replies_.send_failure(callback, CommitOutcome::kUnavailable, reason->c_str());
   ClientTransaction& transaction = transactions_.add_transaction(
       request.values.empty() ? State::kAwaitingDispatch : State::kAwaitingFrame);
   transaction.needs_coordinator = request.placement.has_reservations;
@@ -95,7 +98,7 @@ void Dispatcher::dispatch_programs(const LogStream& own_stream) {
 // A record of the own writer follows the values in the same stream, so it need not wait for their acceptance.
 void Dispatcher::release_unaccepted_programs(const StreamAppender& appender) {
   // Values that storage may refuse for lack of space must leave their transactions refusable.
-  if (!appender.get_failure().empty() || control_.is_disk_full ||
+  if (!appender.get_failure().empty() || control_.disk_full_reason != nullptr ||
       appender.get_appended_tail().offset.value - appender.get_accepted_offset().value > kMaxFrameValuesSize)
     return;
   auto& queue = transactions_.get_queue(State::kAwaitingAcceptance);

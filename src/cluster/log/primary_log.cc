@@ -260,7 +260,9 @@ void PrimaryLog::update_control(const Admission& admission) {
   WriterControl& control = writer_control_;
   control.block_reason = admission.block_reason;
   control.is_outage = admission.is_outage;
-  control.is_disk_full = context_.state.view->is_disk_full;
+  control.disk_full_reason = find_disk_full_reason(context_);
+  control.usable_disk_size =
+      std::min(context_.state.view->usable_disk_size, context_.protection.get_standby_usable_disk_size());
   control.returns_own_programs = !context_.get_configuration().switchover_target.empty();
   control.returns_forwarded_programs = control.returns_own_programs || context_.state.is_draining;
   control.routes_version = routes_.get_version();
@@ -380,7 +382,7 @@ WriterStatus PrimaryLog::get_status() const {
   const char* block_reason = is_short_pause ? nullptr : admission.block_reason;
   const char* refusal =
       block_reason != nullptr ? block_reason : find_reply_block_reason(context_, streams_, now);
-  if (context_.state.view->is_disk_full) refusal = kDiskFullReason;
+  if (const char* reason = find_disk_full_reason(context_)) refusal = reason;
 
   WriterStatus status = context_.statistics;
   status.configuration_version = context_.get_configuration().version;

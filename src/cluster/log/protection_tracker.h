@@ -25,6 +25,8 @@ class ProtectionTracker {
     standby_detector_.record_progress(now);
     has_acknowledgement_ = false;
     apply_credit_ = {};
+    is_standby_disk_full_ = false;
+    standby_usable_disk_size_ = UINT64_MAX;
     // The new term's barrier covers `clock`. The old standby may have acknowledged later records of other
     // streams.
     for (Scn& scn : protected_.scns) scn = std::min(scn, clock);
@@ -38,6 +40,8 @@ class ProtectionTracker {
     standby_detector_.record_progress(now);
     has_acknowledgement_ = true;
     apply_credit_ = acknowledgement.credit;
+    is_standby_disk_full_ = acknowledgement.is_disk_full;
+    standby_usable_disk_size_ = acknowledgement.usable_disk_size;
     for (StreamIndex stream = 0; stream < acknowledgement.streams.size(); ++stream) {
       standby_durable_[stream] = acknowledgement.streams[stream].durable_scn;
     }
@@ -66,6 +70,8 @@ class ProtectionTracker {
   [[nodiscard]] uint64_t get_term() const { return term_; }
   // Of the synchronous standby; unlimited if there is none.
   [[nodiscard]] const ApplyCredit& get_apply_credit() const { return apply_credit_; }
+  [[nodiscard]] uint64_t get_standby_usable_disk_size() const { return standby_usable_disk_size_; }
+  [[nodiscard]] bool is_standby_disk_full() const { return is_standby_disk_full_; }
 
  private:
   void advance_protected_vector() {
@@ -87,6 +93,8 @@ class ProtectionTracker {
       failure_timing::kOutageTimeout, failure_timing::kStandbySilenceLimit / 2, {}};
   bool has_acknowledgement_ = false;  // In this term.
   ApplyCredit apply_credit_;
+  bool is_standby_disk_full_ = false;
+  uint64_t standby_usable_disk_size_ = UINT64_MAX;
 };
 
 }  // namespace redoguard

@@ -9,7 +9,6 @@
 
 namespace redoguard {
 
-inline constexpr const char* kDiskFullReason = "the primary's disk is full";
 inline constexpr const char* kCancellationReason = "the transaction was cancelled";
 
 // What the log allows its writer to do.
@@ -17,9 +16,10 @@ struct WriterControl {
   std::shared_ptr<const SiteView> view;  // Replaced only with the membership.
   // All changes of earlier memberships are at or below it. Valid unless there is a `block_reason`.
   Scn membership_scn;
-  const char* block_reason = nullptr;  // Why no program may run.
-  bool is_outage = false;              // All programs are refused with that reason.
-  bool is_disk_full = false;           // Programs that free no space are refused.
+  const char* block_reason = nullptr;      // Why no program may run.
+  bool is_outage = false;                  // All programs are refused with that reason.
+  const char* disk_full_reason = nullptr;  // Why programs that free no space are refused.
+  uint64_t usable_disk_size = UINT64_MAX;  // On each site that commits wait for.
   bool returns_forwarded_programs = false;
   bool returns_own_programs = false;
   Scn accepted_scn;  // Storage has accepted the writer's records up to it.
@@ -28,8 +28,16 @@ struct WriterControl {
 
   // Why a program that has not run is refused at once; nullptr if it runs or waits.
   [[nodiscard]] const char* find_refusal(TaskKind kind) const {
-    if (is_disk_full && kind == TaskKind::kWrite) return kDiskFullReason;
+    if (disk_full_reason != nullptr && kind == TaskKind::kWrite) return disk_full_reason;
     return is_outage || kind == TaskKind::kShortRead ? block_reason : nullptr;
+  }
+  // Why a program that would write `needed_size` bytes to each site is refused.
+  [[nodiscard]] std::optional<std::string> find_space_refusal(TaskKind kind, uint64_t needed_size) const {
+    if (kind != TaskKind::kWrite || needed_size <= usable_disk_size) return std::nullopt;
+    return fmt::format(
+        "the transaction would fill the disk of the primary or of the synchronous standby: needed_size={} "
+        "usable_size={}",
+        needed_size, usable_disk_size);
   }
   friend bool operator==(const WriterControl&, const WriterControl&) = default;
 };

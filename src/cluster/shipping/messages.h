@@ -109,6 +109,8 @@ struct Acknowledgement {
   Duration apply_stall_time{};  // How long the applier has had redo to apply without publishing any.
   bool is_synchronous = false;
   uint64_t receiver_probe_count = 0;  // Of all shippers.
+  bool is_disk_full = false;          // These two as in SiteView.
+  uint64_t usable_disk_size = UINT64_MAX;
 
   // The ingest sets these fields.
   uint64_t session_id = 0;           // Random. A new session has lost the bytes after appended_offset.

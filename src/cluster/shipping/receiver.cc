@@ -161,7 +161,11 @@ uint64_t Receiver::get_early_shipping_term() const {
 Acknowledgement Receiver::make_acknowledgement() const {
   const SiteView& view = *state_.view;
   const ApplyProgress& progress = role_->feed->get_progress();
-  const bool can_protect = !view.is_disk_full && role_->apply_failure.empty();
+  // Under maximum protection only commits can free the space, so the site protects them while its reserve
+  // lasts. In the other modes the primary continues without it.
+  const bool uses_reserve = view.record.configuration.protection_mode == ProtectionMode::kMaximumProtection &&
+                            role_->ingest && role_->ingest->failure.empty();
+  const bool can_protect = (!view.is_disk_full || uses_reserve) && role_->apply_failure.empty();
   return {.identity = get_epoch_identity(state_),
           .receiver_token = role_->token,
           .protecting_term = can_protect ? view.verification.protection_term : 0,
@@ -169,7 +173,9 @@ Acknowledgement Receiver::make_acknowledgement() const {
           .credit = progress.credit,
           .apply_stall_time = role_->apply_detector.get_silence(),
           .is_synchronous = view.record.configuration.synchronous_site == identity_.site,
-          .receiver_probe_count = probe_count_};
+          .receiver_probe_count = probe_count_,
+          .is_disk_full = view.is_disk_full,
+          .usable_disk_size = view.usable_disk_size};
 }
 
 void Receiver::renew_ingest() {

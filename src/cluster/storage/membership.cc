@@ -152,6 +152,20 @@ void Membership::set_disk_full(bool is_disk_full) {
   publish_view();
 }
 
+// Transactions leave half of the reserve to the statements that free space. The size is rounded down, so that
+// the view rarely changes.
+void Membership::set_free_disk_size(uint64_t free_size) {
+  constexpr uint64_t kStepsPerReserve = 16;
+  constexpr uint64_t kAmpleReserveCount = 32;
+  const uint64_t reserve = settings_.reserved_disk_size;
+  uint64_t size = UINT64_MAX;
+  if (free_size < kAmpleReserveCount * reserve) {
+    size = free_size - std::min(free_size, reserve / 2);
+    size -= size % std::max<uint64_t>(reserve / kStepsPerReserve, 1);
+  }
+  if (std::exchange(view_.usable_disk_size, size) != size) publish_view();
+}
+
 void Membership::assign_stream_writers() {
   const SiteRole role = view_.record.role;
   const bool is_open_primary = role == SiteRole::kPrimary && view_.verification.protection_term != 0;

@@ -75,7 +75,11 @@ Task<> PageScnIndex::run_merge() {
     for (; entry != previous_entries_.end() && entry->first.page_id < range_end; ++entry) {
       versions.push_back({PageId{entry->first.page_id}, entry->second});
     }
-    is_written = co_await table_.write_scns(versions);
+    for (bool may_fit = true; may_fit;) {
+      is_written = co_await table_.write_scns(versions);
+      if (is_written) break;
+      may_fit = co_await reserve_.release_space();
+    }
   }
   is_previous_file_merged_ = is_written;
   is_merging_ = false;

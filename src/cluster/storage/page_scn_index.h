@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/storage/page_scn_log.h"
+#include "cluster/storage/reserve_file.h"
 
 namespace redoguard::storage {
 
@@ -19,8 +20,8 @@ struct ScnRange {
 // log file is merged into the table in the background.
 class PageScnIndex {
  public:
-  PageScnIndex(DiskClient& disk, const StorageSettings& settings)
-      : log_(disk, settings), table_(disk, settings), task_finished_(disk.get_loop()) {}
+  PageScnIndex(DiskClient& disk, const StorageSettings& settings, ReserveFile& reserve)
+      : reserve_(reserve), log_(disk, settings), table_(disk, settings), task_finished_(disk.get_loop()) {}
 
   Task<> recover_index();
   // No page may be written meanwhile.
@@ -67,6 +68,7 @@ class PageScnIndex {
   Task<> run_lookup(std::vector<PageId> page_ids, Future<std::vector<ScnRange>> result);
   Task<> run_merge();
 
+  ReserveFile& reserve_;
   PageScnLog log_;
   PageScnTable table_;
   std::vector<PageVersion> unlogged_versions_;

@@ -48,14 +48,16 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
     : loop_(disk.get_loop()),
       settings_(settings),
       on_status_(std::move(on_status)),
+      reserve_(disk, settings),
       files_(disk, settings),
-      scn_index_(disk, settings),
+      scn_index_(disk, settings, reserve_),
       handoff_log_(settings.max_handoff_log_size),
       invalid_pages_(disk, [this] { report_status(); }),
       write_finished_(disk.get_loop()) {}
 
 Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
   database_id_ = database_id;
+  co_await reserve_.open_file();
   co_await scn_index_.recover_index();
   unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
@@ -415,6 +417,7 @@ Duration PageStore::get_batch_duration() const {
 }
 
 Task<bool> PageStore::write_batch() {
+  co_await reserve_.refill_file();
   if (unfinished_batch_.empty() && !writes_.front().skipped_changes.empty())
     co_return co_await record_skipped_changes(writes_.front().skipped_changes);
   bool has_space = co_await scn_index_.reserve_space(
@@ -474,7 +477,12 @@ Task<bool> PageStore::start_batch() {
 }
 
 Task<bool> PageStore::finish_batch() {
-  const bool is_written = co_await files_.write_pages(unfinished_batch_, get_batch_duration());
+  bool is_written = false;
+  for (bool may_fit = true; may_fit;) {
+    is_written = co_await files_.write_pages(unfinished_batch_, get_batch_duration());
+    if (is_written) break;
+    may_fit = co_await reserve_.release_space();
+  }
   if (is_written) {
     for (const auto& [page_id, page] : unfinished_batch_) {
       if (is_batch_restored_) break;

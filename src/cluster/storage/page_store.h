@@ -105,6 +105,7 @@ class PageStore {
   EventLoop& loop_;
   const StorageSettings& settings_;
   std::function<void(PageStatus)> on_status_;
+  ReserveFile reserve_;
   PageFiles files_;
   PageScnIndex scn_index_;
   PageHandoffLog handoff_log_;

@@ -69,8 +69,13 @@ bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missin
     }
     if (!best) return has_advanced;
     RedoStream& stream = streams_[std::get<3>(*best)];
-    retained_size -= stream.get_boundaries()[1].offset.value - stream.get_start().offset.value;
-    if (retained_size < settings_.min_retained_redo_size) return has_advanced;
+    const uint64_t step_size = stream.get_boundaries()[1].offset.value - stream.get_start().offset.value;
+    // A site that refuses commits writes no redo that could take the place of this one. A large frame is one
+    // step.
+    const bool ignores_minimum = retained_size > available_size &&
+                                 (!std::get<1>(*best) || step_size > settings_.min_retained_redo_size);
+    retained_size -= step_size;
+    if (retained_size < settings_.min_retained_redo_size && !ignores_minimum) return has_advanced;
     stream.advance_start();
     has_dropped_needed_redo_ = has_dropped_needed_redo_ || std::get<0>(*best);
   }

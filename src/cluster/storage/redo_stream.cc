@@ -137,7 +137,10 @@ Task<> RedoStream::run_append(AppendFrames request, std::optional<PeerId> peer, 
     if (end) {
       if (!starts_with_heartbeat(request.frames.get_span())) context_.loop.record_commit_activity();
       // All space is reserved before the first write, so a full disk never leaves part of an append.
-      required_end_.value = end->offset.value + map_.get_segment_size() / 2;
+      bool may_fit = end->offset.value <= prepared_end_.value + map_.get_segment_size();
+      // A partial reservation would only take the space that pages and the other streams need.
+      if (!may_fit) may_fit = co_await context_.segments.has_space_for(stream_, prepared_end_, end->offset);
+      if (may_fit) required_end_.value = end->offset.value + map_.get_segment_size() / 2;
       if (prepared_end_ < required_end_ && !is_preparing_) tasks_.start_task(prepare_segments());
       while (prepared_end_ < end->offset && is_preparing_) co_await progress_.wait_for_notification();
       if (prepared_end_ < end->offset) {

@@ -56,6 +56,16 @@ Task<bool> SegmentStore::prepare_segment(StreamIndex stream, RedoOffset offset) 
   co_return true;
 }
 
+Task<bool> SegmentStore::has_space_for(StreamIndex stream, RedoOffset start, RedoOffset end) {
+  uint64_t needed_size = 0;
+  for (RedoOffset offset = start; offset < end; offset = map_.get_segment_end(offset)) {
+    if (!map_.find_slot(stream, offset)) needed_size += map_.get_segment_size();
+  }
+  const uint64_t unused_size = allocator_.get_unused_size();
+  const uint64_t free_size = co_await disk_.get_free_size();
+  co_return needed_size <= free_size + unused_size;
+}
+
 void SegmentStore::mark_without_values(StreamIndex stream, RedoOffset start) {
   if (const std::optional<SlotIndex> slot = map_.find_slot(stream, start)) {
     table_.set_slot(*slot, {SlotState::kSegmentWithoutValues, stream, start});

@@ -20,6 +20,8 @@ class SegmentStore {
   // Gives the segment that holds `offset` a slot with reserved space, durably. Returns false if the disk is
   // full.
   Task<bool> prepare_segment(StreamIndex stream, RedoOffset offset);
+  // Whether the absent segments between `start` and `end` fit into the free space and the unused slots.
+  Task<bool> has_space_for(StreamIndex stream, RedoOffset start, RedoOffset end);
   // The complete segment at `start` has no byte of any value, so it needs no ReleaseValues.
   void mark_without_values(StreamIndex stream, RedoOffset start);
 

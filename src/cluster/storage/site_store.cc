@@ -462,6 +462,7 @@ Task<> SiteStore::reclaim_space() {
   // The margin keeps the flag from changing with every segment.
   const uint64_t margin = membership_.get_view().is_disk_full ? settings_.reserved_disk_size / 8 : 0;
   membership_.set_disk_full(free_disk_size_ < settings_.reserved_disk_size + margin);
+  membership_.set_free_disk_size(free_disk_size_);
   const uint64_t target_free_size = settings_.reserved_disk_size + settings_.disk_headroom_size;
   const uint64_t available_size = free_disk_size_ + unused_size;
   co_await delete_unneeded_segments(target_free_size - std::min(target_free_size, available_size));

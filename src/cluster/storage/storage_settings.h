@@ -47,6 +47,8 @@ struct StorageSettings {
   // Redo that only other sites need is recycled to keep this much free beyond reserved_disk_size. It covers
   // the redo and pages that are written until the recycling takes effect.
   uint64_t disk_headroom_size = kGibibyte;
+  // A file holds this much space for the page writes that are due when no free space is left.
+  uint64_t reserve_file_size = 32 * kMebibyte;
 
   uint64_t max_redo_write_size = kMebibyte;
   // Per stream. An append beyond the count misses a flush, and the size bounds the wait of the other streams.
@@ -93,6 +95,7 @@ struct StorageSettings {
     settings.max_spare_redo_size = 512 * kKibibyte;
     settings.reserved_disk_size = kMebibyte;
     settings.disk_headroom_size = kMebibyte;
+    settings.reserve_file_size = 0;
     settings.max_redo_write_size = 32 * kKibibyte;
     settings.max_redo_write_count = 4;
     settings.spare_lifetime = 2s;

@@ -69,6 +69,7 @@ void PrimaryWriter::apply_input() {
   context_.protected_scn = input_.protected_scn;
   context_.published_scn = input_.published_scn;
   context_.max_records_size = input_.max_records_size;
+  context_.control = &control;
   for (ProgramTask& task : input_.tasks) {
     WriterTransaction& transaction = context_.transactions.add_transaction(ExecutionState::kReady);
     transaction.deadline =
@@ -80,8 +81,8 @@ void PrimaryWriter::apply_input() {
     return_waiting_programs();
   context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
   context_.value_storage.set_accepted_offset(input_.accepted_offset);
-  if (control.block_reason != nullptr || control.is_disk_full || control.returns_forwarded_programs ||
-      !input_.cancellations.empty()) {
+  if (control.block_reason != nullptr || control.disk_full_reason != nullptr ||
+      control.returns_forwarded_programs || !input_.cancellations.empty()) {
     std::ranges::sort(input_.cancellations);
     context_.transactions.visit_transactions(std::bind_front(&PrimaryWriter::enforce_control, this));
   }

@@ -161,6 +161,18 @@ TEST_F(PrimaryWriterTest, PartsOfACancelledInsertStayInvisibleThroughOutdatedHin
 }
 
 // Otherwise a commit on such a leaf is acknowledged, and lost when a failover voids the final record.
+TEST_F(PrimaryWriterTest, RefusesATransactionThatExceedsTheUsableDiskSize) {
+  start_writers(1);
+  for (const std::string& query :
+       {make_insert('t', 0, 3000), std::string("UPDATE t SET b = repeat('x', 100)")}) {
+    writers_[0].input.control.usable_disk_size = 256 * kKibibyte;
+    EXPECT_EQ(run_query(query).result->outcome, CommitOutcome::kUnavailable);
+    writers_[0].input.control.usable_disk_size = 4 * kMebibyte;
+    EXPECT_EQ(run_query(query).result->outcome, CommitOutcome::kCommitted);
+  }
+  expect_serial_results();
+}
+
 TEST_F(PrimaryWriterTest, LeafOfAPartDependsOnTheFinalRecord) {
   start_writers(1);
   run_query(make_insert('t', 0, 3000));

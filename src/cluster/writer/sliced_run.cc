@@ -86,8 +86,16 @@ void SlicedRun::run_deferred_actions() try {
   failure_ = {CommitOutcome::kDamaged, {}, error.what()};
 }
 
+// Every other instance may commit an equally large record before the free space shows it. Parts are small and
+// paced.
+void SlicedRun::check_disk_space(uint64_t record_size, uint64_t parts_size) {
+  const uint64_t size = record_size * writer_.stream_count + parts_size + new_page_count_ * kPageSize;
+  if (auto reason = writer_.control->find_space_refusal(transaction_.task.header.kind, size))
+    fail_run(CommitOutcome::kUnavailable, std::move(*reason));
+}
+
 void SlicedRun::write_parts() {
-  const uint64_t unused_count = std::ranges::count_if(locked_pages_, &LockedPage::is_unused);
+  uint64_t unused_count = std::ranges::count_if(locked_pages_, &LockedPage::is_unused);
   if (unused_count * kPageSize + annotation_size_ <= writer_.settings.max_undivided_size) return;
   const uint64_t part_size = writer_.settings.record_part_size;
   const std::unique_ptr<Timer> poll_timer = loop_.create_timer(writer_.schedule_batch);
@@ -95,6 +103,7 @@ void SlicedRun::write_parts() {
   Bytes annotation;
   for (auto next = locked_pages_.begin(); next != locked_pages_.end() || !annotation_chunks_.empty();) {
     wait_for_pacer(*poll_timer);
+    check_disk_space(0, unused_count * kPageSize + annotation_size_);
     uint64_t changes_size = 0;
     for (pages.clear(); next != locked_pages_.end() && changes_size < part_size; ++next) {
       // The arrival of a page that a reader is loading would overwrite the new content.
@@ -107,6 +116,8 @@ void SlicedRun::write_parts() {
       annotation += annotation_chunks_.front();
     }
     annotation_size_ -= annotation.size();
+    unused_count -= pages.size();
+    new_page_count_ -= pages.size();
     if (changes_size + annotation.size() > 0) commit_part(pages, changes_size, annotation);
     count_work(writer_.settings.slice_work_count);
   }
@@ -172,6 +183,7 @@ void SlicedRun::build_record() {
   }
   record_size_ = sizeof(RecordHeader) + changes_size + annotation_size_;
   if (record_size_ > kMaxRecordSize) return;
+  check_disk_space(record_size_, 0);
   // The log appends the receipt, with the output.
   frame_.reserve(sizeof(FrameHeader) + record_size_ + output_.size() + 2 * kFrameAlignment);
   frame_.resize(sizeof(FrameHeader) + sizeof(RecordHeader));
@@ -339,6 +351,7 @@ const Page* SlicedRun::format_page(PageId page_id) {
   locked->is_unused = is_first_use && unused_page && unused_page->first == page_id;
   locked->withheld_size = unused_page ? unused_page->second : 0;
   provide_copy(*locked) = {};
+  if (!locked->writes.is_format()) ++new_page_count_;
   locked->writes.reset_ranges(true);
   locked->is_written = true;
   return locked->copy.get();

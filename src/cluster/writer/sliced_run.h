@@ -78,6 +78,8 @@ class SlicedRun final : public WriterRun {
 
   void run_program();
   void run_deferred_actions();
+  // Fails the run unless the sites have room for its remaining new pages and a record of `record_size`.
+  void check_disk_space(uint64_t record_size, uint64_t parts_size);
   void write_parts();
   // Commits the changes of `pages`, which have `changes_size` bytes, and `annotation`.
   void commit_part(std::span<LockedPage* const> pages, uint64_t changes_size, ByteSpan annotation);
@@ -129,8 +131,9 @@ class SlicedRun final : public WriterRun {
   PartPacer pacer_;
   std::optional<Scn> first_part_scn_;
   uint64_t record_size_ = 0;
-  Bytes frame_;          // The record, after room for the frame's header.
-  Generator generator_;  // Last, so that the program is unwound first.
+  uint64_t new_page_count_ = 0;  // Formatted, and in no part.
+  Bytes frame_;                  // The record, after room for the frame's header.
+  Generator generator_;          // Last, so that the program is unwound first.
 };
 
 }  // namespace redoguard

@@ -30,6 +30,7 @@ struct WriterContext {
   Scn protected_scn;
   Scn published_scn;
   uint64_t max_records_size = 0;
+  const WriterControl* control = nullptr;
 
   // Call it when `transaction`, or the run that it waits for, has advanced.
   void extend_deadline(WriterTransaction& transaction) const {

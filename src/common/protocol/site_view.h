@@ -52,6 +52,8 @@ struct SiteView {
   SiteVerification verification;
   bool is_disk_full = false;      // Free space is below the reserve; a primary refuses commits.
   uint64_t storage_start_id = 0;  // Random; changes whenever the storage service starts.
+  // The disk space that transactions may still take; unlimited while none could come near it.
+  uint64_t usable_disk_size = UINT64_MAX;
 };
 
 // What the agent tells the other components of its instance, after every change and lease renewal.
