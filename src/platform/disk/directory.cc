@@ -33,6 +33,21 @@ int allocate_file(int descriptor, off_t size) {
                         size);
 }
 
+// Returns an error number, or 0. This process or a killed one may have created any directory up to the root
+// of the file system, except for one that it cannot read.
+int sync_with_ancestors(int descriptor) {
+  struct stat status {};
+  if (fsync(descriptor) != 0 || fstat(descriptor, &status) != 0) return errno;
+  for (std::string path = "..";; path += "/..") {
+    const OwnedDescriptor ancestor(openat(descriptor, path.c_str(), kDirectoryFlags));
+    const struct stat child_status = status;
+    if (ancestor.get_number() < 0) return 0;
+    if (fstat(ancestor.get_number(), &status) != 0) return errno;
+    if (status.st_dev != child_status.st_dev || status.st_ino == child_status.st_ino) return 0;
+    if (fsync(ancestor.get_number()) != 0) return errno;
+  }
+}
+
 }  // namespace
 
 using enum DiskOperation;
@@ -55,12 +70,21 @@ Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesyst
     }
     std::this_thread::sleep_for(kLockRetryInterval);
   }
-  // The directory's own name, and names that a killed process created, may not be durable yet.
-  const OwnedDescriptor parent(openat(descriptor, "..", kDirectoryFlags));
-  if ((parent.get_number() >= 0 && fsync(parent.get_number()) != 0) || fsync(descriptor) != 0) {
-    return directory->make_system_error("fsync", ".", errno);
-  }
+  if (const int error_number = sync_with_ancestors(descriptor))
+    return directory->make_system_error("fsync", ".", error_number);
+  if (Result<> result = directory->drop_cached_bytes(); !result) return tl::unexpected(result.error());
   return directory;
+}
+
+// After a failed writeback, the page cache holds clean bytes that the disk lacks.
+Result<> Directory::drop_cached_bytes() const {
+  const Result<DiskResponse> listing = list_files();
+  if (!listing) return tl::unexpected(listing.error());
+  for (const DiskFile& entry : listing->files) {
+    const OwnedDescriptor file(openat(descriptor_.get_number(), entry.name.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.get_number() >= 0) posix_fadvise(file.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return {};
 }
 
 tl::unexpected<Error> Directory::make_system_error(const char* call, const std::string& name,
@@ -75,15 +99,25 @@ tl::unexpected<Error> Directory::make_system_error(const char* call, const std::
 }
 
 Result<std::shared_ptr<OwnedDescriptor>> Directory::open_file(const std::string& name) {
+  return open_cached_file(name, {});
+}
+
+Result<std::shared_ptr<OwnedDescriptor>> Directory::open_file_for_thread(const std::string& name) {
+  return open_cached_file(name, std::this_thread::get_id());
+}
+
+Result<std::shared_ptr<OwnedDescriptor>> Directory::open_cached_file(const std::string& name,
+                                                                     std::thread::id thread_id) {
+  const std::pair key(name, thread_id);
   const std::lock_guard lock(mutex_);
-  if (const auto file = open_files_.find(name); file != open_files_.end()) return file->second;
+  if (const auto file = open_files_.find(key); file != open_files_.end()) return file->second;
   int descriptor = openat(descriptor_.get_number(), name.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
   if (descriptor < 0 && errno == EINVAL) {
     descriptor = openat(descriptor_.get_number(), name.c_str(), O_RDWR | O_CLOEXEC);
   }
   if (descriptor < 0) return make_system_error("open", name, errno);
   if (open_files_.size() >= kMaxOpenFileCount) open_files_.erase(open_files_.begin());
-  return open_files_[name] = std::make_shared<OwnedDescriptor>(descriptor);
+  return open_files_[key] = std::make_shared<OwnedDescriptor>(descriptor);
 }
 
 Result<DiskResponse> Directory::execute_request(const DiskRequest& request, char* read_buffer) {
@@ -126,7 +160,9 @@ Result<> Directory::check_path() const {
 }
 
 Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char* read_buffer) {
-  const auto file = open_file(request.file_name);
+  // Only grouped writes overlap other flushes of their file.
+  const auto file = request.operation == kWriteGrouped ? open_file_for_thread(request.file_name)
+                                                       : open_file(request.file_name);
   if (!file) return tl::unexpected(file.error());
   const int descriptor = (*file)->get_number();
   if (request.operation == kSync) {
@@ -175,9 +211,10 @@ Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
 }
 
 Result<DiskResponse> Directory::deallocate_range(const DiskRequest& request) {
-  const auto file = open_file(request.file_name);
-  if (!file) return tl::unexpected(file.error());
-  const int descriptor = (*file)->get_number();
+  // See open_file_for_thread.
+  const OwnedDescriptor file(openat(descriptor_.get_number(), request.file_name.c_str(), O_RDWR | O_CLOEXEC));
+  const int descriptor = file.get_number();
+  if (descriptor < 0) return make_system_error("open", request.file_name, errno);
   while (fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(request.offset),
                    static_cast<off_t>(request.size)) != 0) {
     if (errno != EINTR) return make_system_error("hole punching", request.file_name, errno);
@@ -207,7 +244,8 @@ Result<DiskResponse> Directory::remove_file(const std::string& name) {
     return make_system_error("unlink", name, errno);
   std::unique_lock lock(mutex_);
   // Closing a removed file frees its blocks, which is too slow to do under the lock.
-  const auto closed_file = open_files_.extract(name);
+  const auto previous_files = open_files_;
+  absl::erase_if(open_files_, [&](const auto& entry) { return entry.first.first == name; });
   lock.unlock();
   return sync_directory();
 }

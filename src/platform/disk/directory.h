@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <thread>
 
 #include "common/fiber/owned_descriptor.h"
 #include "common/runtime/disk.h"
@@ -21,14 +22,20 @@ class Directory {
   [[nodiscard]] int get_lock_descriptor() const { return descriptor_.get_number(); }
   // Opens for direct I/O, where the file system supports it.
   [[nodiscard]] Result<std::shared_ptr<OwnedDescriptor>> open_file(const std::string& name);
+  // Returns a descriptor that no other thread gets. Linux reports a failed writeback once per descriptor, so
+  // a flush by another thread could otherwise consume the error of this thread's write.
+  [[nodiscard]] Result<std::shared_ptr<OwnedDescriptor>> open_file_for_thread(const std::string& name);
   // `read_buffer` receives the bytes of kRead.
   [[nodiscard]] Result<DiskResponse> execute_request(const DiskRequest& request, char* read_buffer);
   [[nodiscard]] tl::unexpected<Error> make_system_error(const char* call, const std::string& name,
                                                         int error_number) const;
 
  private:
+  Result<std::shared_ptr<OwnedDescriptor>> open_cached_file(const std::string& name,
+                                                            std::thread::id thread_id);
   // Fails if path_ no longer names the open directory, whose files the next process would then not find.
   Result<> check_path() const;
+  Result<> drop_cached_bytes() const;
   Result<DiskResponse> transfer_bytes(const DiskRequest& request, char* read_buffer);
   Result<DiskResponse> change_size(const DiskRequest& request);
   Result<DiskResponse> deallocate_range(const DiskRequest& request);
@@ -40,7 +47,7 @@ class Directory {
   const std::filesystem::path path_;
   const OwnedDescriptor descriptor_;
   std::mutex mutex_;
-  absl::flat_hash_map<std::string, std::shared_ptr<OwnedDescriptor>> open_files_;
+  absl::flat_hash_map<std::pair<std::string, std::thread::id>, std::shared_ptr<OwnedDescriptor>> open_files_;
 };
 
 }  // namespace redoguard

@@ -95,7 +95,7 @@ unsigned GroupWriter::start_writes(Jobs jobs) {
   unsigned started_count = 0;
   for (auto job = jobs.begin(); job != jobs.end();) {
     const DiskRequest& first = (*job)->request;
-    const auto file = directory_.open_file(first.file_name);
+    const auto file = directory_.open_file_for_thread(first.file_name);
     if (!file) {
       (*job++)->complete_job(tl::unexpected(file.error()));
       continue;
