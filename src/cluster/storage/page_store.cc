@@ -6,6 +6,7 @@ namespace redoguard::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 4096;
+constexpr Duration kStalledRequestAge = 5s;
 constexpr uint64_t kScanPageCount = 128;
 constexpr Duration kScanInterval = 1ms;
 
@@ -138,8 +139,16 @@ void PageStore::serve_request(ProbeDataFiles /*request*/, ResultCallback<EmptyRe
 }
 
 Task<> PageStore::run_probe(ResultCallback<EmptyResponse> callback) {
-  const std::vector<PageId> page_ids(1);
+  constexpr uint64_t kStride = 2654435761;  // A prime, so the probes visit every page.
+  const std::vector<PageId> page_ids{
+      PageId{}, PageId{++probe_count_ * kStride % std::max<uint64_t>(files_.get_page_limit().value, 1)}};
   co_await read_stored_pages(page_ids);
+  TimePoint start_time = reads_.empty() ? loop_.get_time() : reads_.front().start_time;
+  if (is_writing_ || (!unfinished_batch_.empty() && !is_batch_restored_))
+    start_time = std::min(start_time, batch_start_time_);
+  if (const Duration age = loop_.get_time() - start_time; age >= kStalledRequestAge)
+    co_return callback(
+        make_error(ErrorCode::kUnavailable, "a page read or write has not completed: age_ms={}", age / 1ms));
   callback(EmptyResponse{});
 }
 
@@ -392,6 +401,7 @@ Task<> PageStore::run_writes() {
   while (!writes_.empty()) {
     // A batch that met a full disk goes first, because the double-write file holds its only intact copy.
     const bool is_retry = !unfinished_batch_.empty();
+    if (!is_retry) batch_start_time_ = loop_.get_time();
     const bool is_written = co_await write_batch();
     while (!writes_.empty()) {
       if (!is_written) {

@@ -71,6 +71,7 @@ class PageStore {
     // Pages that were written during the read, which replace what the disk returns.
     absl::btree_map<size_t, SharedBytes> replacements;
     bool overlaps_discard = false;
+    TimePoint start_time;
   };
   struct StoredPages {
     Bytes pages;
@@ -124,7 +125,9 @@ class PageStore {
   bool is_batch_restored_ = true;
   // The pages in the double-write file. It always holds their newest versions, so recovery can replay it.
   absl::btree_set<PageId> copied_page_ids_;
-  std::list<PendingRead> reads_;
+  std::list<PendingRead> reads_;  // Oldest first.
+  TimePoint batch_start_time_;
+  uint64_t probe_count_ = 0;
 
   PageStatus reported_status_;
   InvalidPages invalid_pages_;

@@ -4,7 +4,8 @@
 
 namespace redoguard {
 
-// Storage answers once it has read the first page of its data files, whatever that page holds.
+// Storage answers once it has read the first and one other page of its data files, whatever they hold. Fails
+// while a page read has stalled, or page writes stall or lack space.
 struct ProbeDataFiles {
   static constexpr uint16_t kType = 129;
   using Response = EmptyResponse;
