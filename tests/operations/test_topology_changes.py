@@ -1,13 +1,16 @@
 """Runs each procedure under "Changing the topology" in docs/operations.md, under verified load."""
 
 import contextlib
+import random
 import re
 import shlex
 
 import pytest
 
+from faults.disk_images import flip_bit
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.bench import BenchRun
+from harness.endpoint import open_connection
 from operations.deployment import Deployment, kill_process_group
 
 NEW_HOST = "127.79.0.1"
@@ -68,6 +71,20 @@ class Procedure:
 
     def restart_instances(self, sites):
         self.restart_processes(*self.deployment.list_instances(*sites))
+
+    def check_repair_from(self, site):
+        """The primary repairs a value that only `site` has intact."""
+        deployment = self.deployment
+        value = random.Random(1).randbytes(4000)
+        deployment.execute_statement("a.1", "CREATE TABLE messages (content bytea)")
+        with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
+            connection.execute("INSERT INTO messages VALUES (%b)", [value])
+        self.check_commit(f"{site}.1")
+        for other_site in deployment.instance_counts.keys() - {site}:
+            process = f"{other_site}.storage"
+            assert flip_bit(deployment.directory / deployment.hosts[process] / process, "redo-*", value[-32:])
+        deployment.run_command("verify")
+        assert "read damaged bytes from site" in deployment.read_log("a.storage")
 
     def check_takeover(self, *readers):
         """Site b takes over after the loss of a, which needs the votes of all other etcd members."""
@@ -194,6 +211,7 @@ def test_moving_a_site(start_procedure):
         deployment.start_processes("c.etcd")
         procedure.restart_instances("ab")
         procedure.run_commands("seed")
+    procedure.check_repair_from("c")
     procedure.check_takeover("c.1")
 
 

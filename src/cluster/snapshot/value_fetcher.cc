@@ -5,8 +5,12 @@ namespace {
 
 // A larger value gets a message of its own.
 constexpr uint64_t kMaxMessageSize = kMebibyte;
+// Large values and the others each have this limit, so a queue of large ones delays no small one.
+constexpr uint64_t kMaxInFlightSize = 32 * kMebibyte;
 
 }  // namespace
+
+bool ValueFetcher::Part::is_large() const { return size > kMaxMessageSize; }
 
 ValueFetcher::ValueFetcher(EventLoop& loop, std::string site, const SnapshotSettings& settings,
                            ValueCache& cache)
@@ -45,13 +49,28 @@ void ValueFetcher::enqueue_parts(const Parts& parts, Duration delay) {
 
 void ValueFetcher::send_parts() {
   const TimePoint now = loop_.get_time();
+  uint64_t large_size = 0;
+  uint64_t small_size = 0;
+  for (const auto& [message_id, parts] : sent_parts_) {
+    if (parts.front().is_large()) {
+      large_size += parts.front().size;
+    } else {
+      for (const Part& part : parts) small_size += part.size;
+    }
+  }
   Parts batch;
   uint64_t batch_size = 0;
   for (const Part& part : std::exchange(unsent_parts_, {})) {
     if (part.request->deadline <= now)
       fail_request(*part.request, {ErrorCode::kUnavailable, "storage did not deliver a value in time"});
-    if (!part.request->callback) continue;
-    if (part.is_isolated) {
+    if (!part.request->callback || (part.is_large() && join_message(part))) continue;
+    uint64_t& in_flight_size = part.is_large() ? large_size : small_size;
+    if (in_flight_size >= kMaxInFlightSize) {
+      unsent_parts_.push_back(part);
+      continue;
+    }
+    in_flight_size += part.size;
+    if (part.is_isolated || part.is_large()) {
       send_message({part});
       continue;
     }
@@ -65,12 +84,20 @@ void ValueFetcher::send_parts() {
   if (!batch.empty()) send_message(std::move(batch));
 }
 
+bool ValueFetcher::join_message(const Part& part) {
+  for (auto& [message_id, parts] : sent_parts_) {
+    if (parts.front().get_references().front() != part.get_references().front()) continue;
+    parts.push_back(part);
+    return true;
+  }
+  return false;
+}
+
 void ValueFetcher::send_message(Parts parts) {
   ReadValues message;
   uint64_t size = 0;
   for (const Part& part : parts) {
-    const auto references =
-        std::span(part.request->references).subspan(part.first_index, part.reference_count);
+    const auto references = part.get_references();
     message.references.insert(message.references.end(), references.begin(), references.end());
     size += part.size;
   }
@@ -92,9 +119,11 @@ ValueFetcher::Parts ValueFetcher::take_sent_parts(uint64_t message_id) {
 void ValueFetcher::handle_values(uint64_t message_id, std::vector<ValueReference> references,
                                  const SharedBytes& values) {
   cache_.insert_values(std::move(references), values);
+  if (!unsent_parts_.empty()) enqueue_parts({}, 0s);
   size_t offset = 0;
   for (const Part& part : take_sent_parts(message_id)) {
     Request& request = *part.request;
+    if (part.is_large()) offset = 0;
     for (size_t index = part.first_index; index < part.first_index + part.reference_count; ++index) {
       request.values[index] = values.get_slice(offset, request.references[index].size);
       offset += request.references[index].size;
@@ -107,17 +136,20 @@ void ValueFetcher::handle_values(uint64_t message_id, std::vector<ValueReference
 }
 
 void ValueFetcher::handle_failure(uint64_t message_id, const Error& error) {
-  if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorruption)
-    return enqueue_parts(take_sent_parts(message_id), settings_.retry_interval);
   // A message fails as a whole, and one session's value must not fail the statements of the others.
-  if (sent_parts_.at(message_id).size() > 1) {
+  const Parts& sent_parts = sent_parts_.at(message_id);
+  if (client_->has_connection() && sent_parts.size() > 1 && !sent_parts.front().is_large()) {
     Parts parts = take_sent_parts(message_id);
     for (Part& part : parts) part.is_isolated = true;
     return enqueue_parts(parts, 0s);
   }
+  if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorruption)
+    return enqueue_parts(take_sent_parts(message_id), settings_.retry_interval);
   status_client_->send_request(GetStorageStatus{}, settings_.fetch_timeout,
                                [this, message_id, error](const Result<StorageStatus>& status) {
-                                 classify_failure(take_sent_parts(message_id).front(), error, status);
+                                 for (const Part& part : take_sent_parts(message_id))
+                                   classify_failure(part, error, status);
+                                 if (!unsent_parts_.empty()) enqueue_parts({}, 0s);
                                });
 }
 

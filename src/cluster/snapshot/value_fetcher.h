@@ -38,12 +38,20 @@ class ValueFetcher {
     size_t reference_count = 0;
     uint64_t size = 0;
     bool is_isolated = false;  // A shared message has failed, so this part gets its own.
+
+    // It then has one reference, and shares a message only with parts of that same reference.
+    [[nodiscard]] bool is_large() const;
+    [[nodiscard]] std::span<const ValueReference> get_references() const {
+      return std::span(request->references).subspan(first_index, reference_count);
+    }
   };
   using Parts = std::vector<Part>;
 
   void create_clients();
   void enqueue_parts(const Parts& parts, Duration delay);
   void send_parts();
+  // Adds a large part to the message that already reads its value. Returns false if there is none.
+  bool join_message(const Part& part);
   void send_message(Parts parts);
   void handle_values(uint64_t message_id, std::vector<ValueReference> references, const SharedBytes& values);
   void handle_failure(uint64_t message_id, const Error& error);

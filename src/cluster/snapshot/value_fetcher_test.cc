@@ -71,6 +71,36 @@ TEST_F(ValueFetcherTest, ConcurrentFetchesShareOneMessage) {
   EXPECT_EQ(cache_.find_value(make_reference('a')).value().get_span(), "aaa");
 }
 
+TEST_F(ValueFetcherTest, UnavailableValueDelaysNoOtherFetch) {
+  errors_['a'] = ErrorCode::kUnavailable;
+  const auto& first = start_fetch({make_reference('a')});
+  const auto& second = start_fetch({make_reference('b')});
+  run_for(100ms);
+  EXPECT_FALSE(first);
+  EXPECT_EQ(second.value().value().at(0).get_span(), "bbb");
+}
+
+TEST_F(ValueFetcherTest, FetchesOfOneLargeValueShareOneMessage) {
+  for (int count = 0; count < 20; ++count) start_fetch({make_reference('a', 2 * kMebibyte)});
+  run_for(1s);
+  EXPECT_EQ(message_count_, 1);
+  for (const auto& result : results_)
+    EXPECT_TRUE(result.value().value().at(0).get_span() == Bytes(2 * kMebibyte, 'a'));
+}
+
+TEST_F(ValueFetcherTest, LimitsTheLargeValuesInFlight) {
+  std::vector<uint32_t> requested_sizes;
+  storage_.handle_request<ReadValues>([&](const ReadValues& request, auto /*responder*/) {
+    requested_sizes.push_back(request.references.at(0).size);
+  });
+  for (uint64_t offset = 0; offset < 20; ++offset) start_fetch({make_reference(offset, 16 * kMebibyte)});
+  start_fetch({make_reference('a')});
+  run_for(1s);
+  EXPECT_EQ(requested_sizes, (std::vector<uint32_t>{16 * kMebibyte, 16 * kMebibyte, 3}));
+  run_for(10s);
+  for (const auto& result : results_) EXPECT_EQ(get_error_code(result), ErrorCode::kUnavailable);
+}
+
 TEST_F(ValueFetcherTest, SplitsLargeFetchAndBoundsCache) {
   constexpr uint32_t kValueSize = 700'000;
   const auto& result = start_fetch({make_reference('a', kValueSize), make_reference('b', kValueSize)});

@@ -38,6 +38,9 @@ class StorageServer {
   }
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  void set_sites(std::vector<std::string> sites) {
+    loop_.post_task([this, sites = std::move(sites)] { settings_.sites = sites; });
+  }
 
  private:
   static constexpr size_t kMaxQueuedRequestCount = 1024;
@@ -229,7 +232,7 @@ class StorageServer {
     is_reclaim_queued_ = false;
   }
 
-  const StorageSettings settings_;
+  StorageSettings settings_;  // Only `sites` changes, which only the main loop uses.
   EventLoop& loop_;
   EventLoop& page_loop_;
   std::atomic<TimePoint> last_write_time_{};
@@ -259,5 +262,7 @@ StorageService::StorageService(Runtime& runtime, Disk& disk, const StorageSettin
 StorageService::~StorageService() = default;
 
 EventLoop& StorageService::get_loop() const { return server_->get_loop(); }
+
+void StorageService::set_sites(std::vector<std::string> sites) { server_->set_sites(std::move(sites)); }
 
 }  // namespace redoguard

@@ -16,6 +16,8 @@ class StorageService {
 
   // The loop that appends redo. A client on it needs no thread switch.
   [[nodiscard]] EventLoop& get_loop() const;
+  // Thread-safe. Replaces StorageSettings::sites.
+  void set_sites(std::vector<std::string> sites);
 
  private:
   std::unique_ptr<StorageServer> server_;

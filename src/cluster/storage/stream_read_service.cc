@@ -4,6 +4,8 @@ namespace redoguard::storage {
 namespace {
 
 constexpr size_t kMaxReadCount = 4096;  // In progress per loop.
+// Further reads of values wait, so that their buffers and copies neither fill the memory nor stall the loop.
+constexpr uint64_t kMaxValueReadSize = 64 * kMebibyte;
 constexpr Duration kRepairRetryInterval = 1s;
 
 Result<> check_range(const StreamRange& range) {
@@ -20,7 +22,8 @@ StreamReadService::StreamReadService(SiteStore& store, DiskClient& page_disk, Se
       map_(context_.segments.get_map()),
       page_disk_(page_disk),
       repairer_(store, control_queue),
-      damaged_frames_(store) {}
+      damaged_frames_(store),
+      value_read_finished_(page_disk.get_loop()) {}
 
 template <typename Request>
 void StreamReadService::route_request(RequestRouter& router, EventLoop& loop, ReadScope& scope) {
@@ -154,6 +157,10 @@ Task<Result<StreamBytes>> StreamReadService::execute_request(ReadValues request)
     co_return make_error(ErrorCode::kLimitExceeded, "values of total_size={} exceed {}", total_size,
                          kMaxPayloadSize);
   }
+  while (value_read_size_ >= kMaxValueReadSize) co_await value_read_finished_.wait_for_notification();
+  value_read_size_ += total_size;
+  // A copy from memory never suspends, so all waiting reads would run in one event.
+  if (total_size > kMebibyte) co_await sleep_until(page_disk_.get_loop(), page_disk_.get_loop().get_time());
   const auto buffer = std::make_shared_for_overwrite<char[]>(total_size);
   char* destination = buffer.get();
   for (VerifiedRead& read : reads)
@@ -167,6 +174,9 @@ Task<Result<StreamBytes>> StreamReadService::execute_request(ReadValues request)
 
   const BlockSource source = make_local_source(page_disk_, map_);
   const std::vector<VerifiedRead> failed_reads = co_await execute_reads(source, std::move(reads));
+  // A repair may wait for another site, and must not delay other reads.
+  value_read_size_ -= total_size;
+  value_read_finished_.notify_all();
   if (!failed_reads.empty()) {
     const Future<Result<>> completion;
     const auto report_outcome = [this, completion](const Result<>& outcome) {

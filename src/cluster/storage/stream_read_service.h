@@ -44,6 +44,8 @@ class StreamReadService {
   DamageRepairer repairer_;
   DamagedFrames damaged_frames_;
   bool is_retrying_repair_ = false;
+  uint64_t value_read_size_ = 0;  // In progress on the page loop.
+  Condition value_read_finished_;
   ReadScope main_scope_;
   ReadScope page_scope_;
 };

@@ -19,17 +19,41 @@
 namespace redoguard {
 namespace {
 
-constexpr Duration kDatabasePollInterval = 100ms;
+constexpr Duration kPollInterval = 100ms;
 
-// Returns the number of the signal.
-int record_database_until_signal(const VolumeFiles& volume, const SignalWaiter& signals) {
-  while (!has_database_files(volume.data_directory)) {
-    if (const std::optional<int> signal_number = signals.wait_for_signal(kDatabasePollInterval))
+std::vector<std::string> list_site_names(const Config& config) {
+  std::vector<std::string> names(config.sites.size());
+  std::ranges::transform(config.sites, names.begin(), &SiteConfig::name);
+  return names;
+}
+
+// Returns the number of the signal. Passes each new valid version of `config_file` to `on_config`.
+int poll_files_until_signal(const VolumeFiles& volume, const std::filesystem::path& config_file,
+                            const SignalWaiter& signals,
+                            const std::function<void(const Config&)>& on_config) {
+  bool has_database = false;
+  std::filesystem::file_time_type config_time;
+  while (true) {
+    if (!has_database && has_database_files(volume.data_directory)) {
+      has_database = true;
+      if (const Result<> result = record_database(volume); !result)
+        spdlog::warn("the next start cannot detect a volume that hides the database: {}",
+                     result.error().message);
+    }
+    std::error_code error;
+    const auto write_time = std::filesystem::last_write_time(config_file, error);
+    // A file that is being written may change again within one tick of its timestamp.
+    if (!error && write_time != config_time &&
+        std::chrono::abs(std::chrono::file_clock::now() - write_time) >= kPollInterval) {
+      config_time = write_time;
+      const Result<Config> config = load_config(config_file);
+      if (config) on_config(*config);
+      if (!config)
+        spdlog::warn("keeping the previous addresses of the other sites: {}", config.error().message);
+    }
+    if (const std::optional<int> signal_number = signals.wait_for_signal(kPollInterval))
       return *signal_number;
   }
-  if (const Result<> result = record_database(volume); !result)
-    spdlog::warn("the next start cannot detect a volume that hides the database: {}", result.error().message);
-  return signals.wait_for_signal();
 }
 
 }  // namespace
@@ -53,8 +77,8 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   }
   StorageSettings settings = make_storage_settings(config);
   settings.site = site.name;
-  for (const SiteConfig& other_site : config.sites) settings.sites.push_back(other_site.name);
-  const StorageService service(**runtime, **disk, settings);
+  settings.sites = list_site_names(config);
+  StorageService service(**runtime, **disk, settings);
   RedoIngest ingest(service.get_loop(), site.name);
   ProcessDescriber describer(**runtime, config);
   serve_command_log(describer.get_server());
@@ -65,7 +89,13 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   (*runtime)->start_threads();
   spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,
                site.storage.data_directory.string());
-  spdlog::info("storage stops: signal={}", record_database_until_signal(volume, signals));
+  // Sites are added and moved without a restart of storage, which repairs damage from them.
+  const auto adopt_sites = [&](const Config& new_config) {
+    (*runtime)->update_endpoints(new_config);
+    service.set_sites(list_site_names(new_config));
+  };
+  spdlog::info("storage stops: signal={}",
+               poll_files_until_signal(volume, config.file, signals, adopt_sites));
   export_directory.stop_exports();
   (*runtime)->stop_threads();
   return {};

@@ -38,6 +38,11 @@ class ThreadRuntime final : public IoRuntime {
     std::_Exit(EXIT_FAILURE);
   }
 
+  void update_endpoints(const Config& config) override {
+    const std::lock_guard lock(config_mutex_);
+    config_ = config;
+  }
+
   void start_threads() override {
     const std::lock_guard lock(mutex_);
     is_running_ = true;
@@ -65,8 +70,7 @@ class ThreadRuntime final : public IoRuntime {
       const ProcessName target{address.site, address.instance};
       if (target == runtime_.process_)
         return open_local_connection(*this, runtime_.registry_, address.service);
-      return runtime_.network_.open_connection(*this,
-                                               runtime_.config_.find_endpoint(target, runtime_.process_),
+      return runtime_.network_.open_connection(*this, runtime_.find_endpoint(target),
                                                make_hello(target, address.service));
     }
 
@@ -79,7 +83,13 @@ class ThreadRuntime final : public IoRuntime {
     ThreadRuntime& runtime_;
   };
 
-  const Config config_;
+  Result<Endpoint> find_endpoint(const ProcessName& target) {
+    const std::lock_guard lock(config_mutex_);
+    return config_.find_endpoint(target, process_);
+  }
+
+  std::mutex config_mutex_;
+  Config config_;
   const ProcessName process_;
   ServiceRegistry registry_;
   std::mutex mutex_;

@@ -15,6 +15,8 @@ class IoRuntime : public Runtime {
   // For command-line tools: opens connections and accepts none.
   [[nodiscard]] static Result<std::unique_ptr<IoRuntime>> create_for_client(const Config& config);
 
+  // Thread-safe. Later connections go to the addresses in `config`.
+  virtual void update_endpoints(const Config& config) = 0;
   virtual void start_threads() = 0;
   // Joins all threads. Tasks posted afterwards never run.
   virtual void stop_threads() = 0;
