@@ -6,6 +6,8 @@ namespace redoguard {
 namespace {
 
 constexpr uint64_t kMinLargeFrameSize = kMebibyte;
+// The timeout doubles after each expiry, because storage sends nothing until it has read the whole frame.
+constexpr int kMaxTimeoutCount = 7;
 // A read covers up to this many times `redo_read_size` if the frames are mostly values.
 constexpr double kMaxReadFactor = 4;
 // The stored bytes over which the share of records is averaged.
@@ -101,9 +103,11 @@ void RedoFeed::read_frames(StreamIndex stream, uint64_t max_size) {
   max_size = std::min(max_size, static_cast<uint64_t>(read_size));
   source.storage->send_request(
       ReadFrames{stream, merger_.get_queue_end(stream).offset, max_size, FrameLayout::kWithoutValues},
-      settings_.storage_timeout, [this, stream](const Result<FrameRange>& range) {
+      settings_.storage_timeout * (1 << source.timeout_count),
+      [this, stream](const Result<FrameRange>& range) {
         sources_[stream].is_reading = false;
         if (!range) return record_error(stream, range.error());
+        sources_[stream].timeout_count = 0;
         sources_[stream].is_waiting_to_retry = range->frames.empty();
         raise_tail(stream, range->tail);
         add_frames(stream, range->frames);
@@ -154,6 +158,11 @@ uint64_t RedoFeed::find_largest_frame_size(Scn applied_scn) {
 void RedoFeed::record_error(StreamIndex stream, const Error& error) {
   Source& source = sources_[stream];
   source.is_waiting_to_retry = true;
+  if (error.code == ErrorCode::kTimeout) {
+    spdlog::warn("redo read timed out, retrying: thread={} timeout_count={}", stream + 1,
+                 source.timeout_count + 1);
+    source.timeout_count = std::min(source.timeout_count + 1, kMaxTimeoutCount);
+  }
   const bool is_damage = error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound;
   if (!is_damage || source.failure == error.message) return;
   source.failure = error.message;

@@ -38,6 +38,7 @@ class RedoFeed {
     double recent_size = 1;
     double recent_stored_size = 1;
     bool has_recent_offer = false;
+    int timeout_count = 0;  // Of consecutive reads.
     bool is_reading = false;
     bool is_waiting_to_retry = false;
     std::string failure;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kReopenDelay = 20ms;
 // Membership detects a dead or hung storage service much earlier; this only has to allow the largest frame.
 constexpr Duration kStorageTimeout = 120s;
+constexpr uint64_t kMinAppendRate = kMebibyte;  // Per second.
 
 }  // namespace
 
@@ -69,10 +70,11 @@ void StreamAppender::open_stream() {
 void StreamAppender::send_append(const FrameBatch& batch) {
   if (!is_connected_) return;
   const AppendFrames request{stream_, token_, batch.frames, callbacks_.on_accepted != nullptr};
-  storage_->send_request(request, kStorageTimeout, [this](Result<StreamPosition> end) {
-    if (!end) return schedule_reopen(end.error());
-    complete_appends(end->offset);
-  });
+  storage_->send_request(request, kStorageTimeout + get_pending_size() / kMinAppendRate * 1s,
+                         [this](Result<StreamPosition> end) {
+                           if (!end) return schedule_reopen(end.error());
+                           complete_appends(end->offset);
+                         });
 }
 
 void StreamAppender::complete_appends(RedoOffset durable_offset) {

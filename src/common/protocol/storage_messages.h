@@ -159,6 +159,7 @@ struct FrameRange {
 struct ReadFrames {
   static constexpr uint16_t kType = 112;
   using Response = FrameRange;
+  static constexpr bool kHasLargeResponse = true;
   StreamIndex stream = 0;
   RedoOffset offset;
   uint64_t max_size = 0;  // Counts stored bytes, whatever the layout of the response.

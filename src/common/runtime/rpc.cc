@@ -29,13 +29,15 @@ Connection& RpcClient::get_connection() {
   return *connection_;
 }
 
-uint64_t RpcClient::register_request(Duration timeout, ResponseHandler handler) {
+uint64_t RpcClient::register_request(Duration timeout, bool has_large_response, ResponseHandler handler) {
   const TimePoint deadline = loop_.get_time() + timeout;
   if (!deadline_timer_->is_scheduled() || deadline < timer_deadline_) {
     timer_deadline_ = deadline;
     deadline_timer_->start_after(timeout);
   }
-  pending_requests_.emplace(++last_request_id_, PendingRequest{deadline, std::move(handler)});
+  pending_requests_.emplace(
+      ++last_request_id_,
+      PendingRequest{deadline, std::move(handler), has_large_response ? timeout : 0s, get_read_count()});
   return last_request_id_;
 }
 
@@ -63,10 +65,12 @@ void RpcClient::reject_notification(uint16_t type, const Error& error) {
 void RpcClient::check_deadlines() {
   if (pending_requests_.empty()) return;
   timer_deadline_ = TimePoint::max();
-  for (const auto& [request_id, request] : pending_requests_) {
+  const TimePoint now = loop_.get_time();
+  for (auto& [request_id, request] : pending_requests_) {
+    if (request.deadline <= now && std::exchange(request.read_count, get_read_count()) != get_read_count())
+      request.deadline = now + request.extension;
     timer_deadline_ = std::min(timer_deadline_, request.deadline);
   }
-  const TimePoint now = loop_.get_time();
   if (timer_deadline_ <= now) return fail_connection(ErrorCode::kTimeout, "request timed out");
   deadline_timer_->start_after(timer_deadline_ - now);
 }

@@ -35,12 +35,14 @@ class RpcClient {
   RpcClient(EventLoop& loop, Address address);
 
   // `callback` runs exactly once, never inside this call. A timeout closes the connection, which fails all
-  // other pending requests, so that a retry never queues behind a dead connection.
+  // other pending requests, so that a retry never queues behind a dead connection. If `Request` has a member
+  // kHasLargeResponse, only a whole `timeout` in which no byte arrives counts.
   template <typename Request>
   void send_request(const Request& request, Duration timeout,
                     std::function<void(Result<typename Request::Response>)> callback) {
-    const uint64_t request_id =
-        register_request(timeout, [callback = std::move(callback)](const Result<const Message*>& response) {
+    constexpr bool kHasLargeResponse = requires { Request::kHasLargeResponse; };
+    const uint64_t request_id = register_request(
+        timeout, kHasLargeResponse, [callback = std::move(callback)](const Result<const Message*>& response) {
           if (!response) return callback(tl::unexpected(response.error()));
           callback(decode_value<typename Request::Response>((*response)->header, (*response)->payload));
         });
@@ -76,6 +78,8 @@ class RpcClient {
   struct PendingRequest {
     TimePoint deadline;
     ResponseHandler handler;
+    Duration extension{};  // Of `deadline`, whenever the connection has passed `read_count`.
+    uint64_t read_count = 0;
   };
   // Outlives the client while one of its callbacks runs.
   struct CallbackState {
@@ -85,7 +89,7 @@ class RpcClient {
   };
 
   Connection& get_connection();
-  uint64_t register_request(Duration timeout, ResponseHandler handler);
+  uint64_t register_request(Duration timeout, bool has_large_response, ResponseHandler handler);
   void dispatch_message(const Message& message);
   void reject_notification(uint16_t type, const Error& error);
   void check_deadlines();
