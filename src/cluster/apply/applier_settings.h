@@ -16,6 +16,9 @@ struct ApplierSettings {
   uint64_t version_store_size = 16 * kGibibyte;
   // The versions of a snapshot go there after this long at the latest, so that a successor can serve it.
   Duration long_snapshot_age = 5s;
+  // While the site has readers, apply overwrites no younger before-image. It covers the time until a new
+  // snapshot is registered.
+  Duration min_history_age = 300ms;
   // Changes of pages that are not worth a dirty slot in the cache.
   uint64_t change_buffer_size = 512 * kMebibyte;
   // Frames that wait for the merge. Each stream may always hold one frame, whatever its size.

@@ -12,6 +12,8 @@ constexpr uint64_t kTicksPerCheckpointStep = 5;
 // page_scn_limit, and with it the handoff log, trails apply by at most about this many checkpoint periods.
 constexpr double kMaxHandoffPeriodCount = 1.0 / 64;
 constexpr uint64_t kLongBacklogDivisor = 8;
+constexpr uint64_t kMinLargeRecordSize = 64 * kKibibyte;
+constexpr Duration kCommitPointHoldDuration = 1s;
 
 bool is_primary_or_synchronous(const SiteRecord& record, const std::string& site) {
   return record.role == SiteRole::kPrimary || record.configuration.synchronous_site == site;
@@ -152,7 +154,19 @@ void ApplySession::offer_leased_time(const OfferLeasedTime& offer) {
 }
 
 void ApplySession::set_reader_demand(const ReaderDemand& demand) {
-  if (std::exchange(reader_demand_, demand) != demand)
+  reader_demand_ = demand;
+  announce_reader_demand();
+}
+
+void ApplySession::announce_reader_demand() {
+  const TimePoint now = loop_.get_time();
+  absl::erase_if(held_commit_points_, [now](const auto& entry) { return entry.second <= now; });
+  ReaderDemand demand = reader_demand_;
+  for (auto& [scn, deadline] : held_commit_points_) {
+    if (scn < applied_.scn) deadline = std::min(deadline, now + kCommitPointHoldDuration);
+    demand.snapshot_scns.insert(std::ranges::upper_bound(demand.snapshot_scns, scn), scn);
+  }
+  if (std::exchange(announced_demand_, demand) != demand)
     workers_.visit_shards([demand](ApplyShard& shard) { shard.set_reader_demand(demand); });
 }
 
@@ -205,6 +219,13 @@ void ApplySession::merge_records() {
   const bool is_full = pending.end.record_size - merged_.record_size >= settings_.batch_size;
   merged_period_count_ += count_periods(settings_, merged_, pending.end);
   pending.batch->merged_period_count = merged_period_count_;
+  // The record may wrap the history while new snapshots still start before it.
+  if (has_commit_point_ &&
+      pending.max_record_size >=
+          std::max(settings_.version_history_size / settings_.worker_count / 8, kMinLargeRecordSize)) {
+    held_commit_points_[merged_.scn] = TimePoint::max();
+    announce_reader_demand();
+  }
   merged_ = pending.end;
   workers_.submit_batch(pending.batch);
   last_batch_time_ = loop_.get_time();
@@ -243,6 +264,7 @@ ApplySession::PendingBatch ApplySession::build_batch() {
     if (merged->bytes.size() > settings_.batch_size) loop_.announce_bulk_work(merged->bytes.size());
     size += merged->bytes.size();
     ++pending.record_count;
+    pending.max_record_size = std::max(pending.max_record_size, merged->bytes.size());
     const char* record = merged->bytes.data();
     const Record decoded = take_record(merged->bytes);
     if (const std::optional<PartMarker> marker = find_part_marker(decoded)) {

@@ -55,6 +55,7 @@ class ApplySession {
     std::shared_ptr<ApplyBatch> batch;
     MergePosition end;
     uint64_t record_count = 0;
+    uint64_t max_record_size = 0;
   };
 
   // Returns a thread-safe function that runs `function` on the coordinator's loop if the session still
@@ -64,6 +65,7 @@ class ApplySession {
   [[nodiscard]] ShardContext make_shard_context(const RecoveryStart& start);
   void skip_handoff_log(const RecoveryStart& start);
   void add_change(ApplyBatch& batch, const ChangeReference& reference);
+  void announce_reader_demand();
   void open_feed();
   void close_feed();
   [[nodiscard]] Scn get_merge_limit() const;
@@ -98,6 +100,10 @@ class ApplySession {
   CreditController credit_controller_;
   LeasedTimes leased_times_;
   ReaderDemand reader_demand_;
+  ReaderDemand announced_demand_;  // Includes `held_commit_points_`.
+  // The commit points before large records, with the times until which new snapshots may have taken them
+  // unregistered.
+  absl::btree_map<Scn, TimePoint> held_commit_points_;
 
   MergePosition merged_;  // The end of the last batch.
   MergePosition applied_;

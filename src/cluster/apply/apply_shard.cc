@@ -9,6 +9,8 @@ constexpr double kLongRecoveryPeriodCount = 1.0 / 8;
 // A page with more changes per period is worth a slot in the cache.
 constexpr size_t kMaxBufferedSizePerPage = kPageSize / 4;
 
+constexpr Duration kHistoryPollInterval = 1ms;
+
 using MergeState = ChangeBuffer::MergeState;
 
 void add_changed_lines(LineMask& lines, const PageChange& change) {
@@ -40,7 +42,8 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
       queries_(context_, cache_, history_, loader_, version_store_),
       buffer_(context_.settings),
       handoff_buffer_(context_.handoff_scn,
-                      context_.settings.handoff_log_size / context_.settings.worker_count) {}
+                      context_.settings.handoff_log_size / context_.settings.worker_count),
+      history_timer_(loop.create_timer([this] { schedule_slice(); })) {}
 
 ApplyShard::~ApplyShard() { loop_.announce_bulk_work(context_.settings.get_worker_memory_size()); }
 
@@ -66,9 +69,13 @@ void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_
 void ApplyShard::set_reader_demand(const ReaderDemand& demand) {
   archiver_.set_snapshots(demand.snapshot_scns);
   writer_.set_keeps_replaced_pages(demand.has_readers);
+  has_readers_ = demand.has_readers;
+  archiver_.set_has_readers(has_readers_ && has_commit_point_);
 }
 
 void ApplyShard::resume_background_io() {
+  has_commit_point_ = true;
+  archiver_.set_has_readers(has_readers_);
   is_background_io_paused_ = false;
   schedule_slice();
 }
@@ -84,11 +91,15 @@ void ApplyShard::schedule_slice() {
 }
 
 void ApplyShard::run_slice() {
-  bool can_apply_more = apply_changes();
+  const bool awaits_history = archiver_.is_history_full();
+  bool can_apply_more = !awaits_history && apply_changes();
   const bool can_answer_more = queries_.process_queries();
   loader_.send_reads();
   version_store_.send_reads();
-  if (!is_background_io_paused_) {
+  // Merges and page writes add to the history too.
+  if (awaits_history) {
+    if (!history_timer_->is_scheduled()) history_timer_->start_after(kHistoryPollInterval);
+  } else if (!is_background_io_paused_) {
     can_apply_more |= merge_due_changes() && !batches_.empty();
     if (!buffer_.is_full()) handoff_reader_.read_next_bucket([this] { schedule_slice(); });
     loader_.send_queued_reads();
@@ -99,7 +110,7 @@ void ApplyShard::run_slice() {
 
 bool ApplyShard::apply_changes() {
   for (uint32_t count = 0; !batches_.empty() && !has_failed_; ++count) {
-    if (count == context_.settings.slice_change_count) return true;
+    if (count == context_.settings.slice_change_count || archiver_.is_history_full()) return true;
     ApplyBatch& batch = *batches_.front();
     const std::vector<ChangeReference>& changes = batch.changes[worker_index_];
     prefetch_memory(changes);

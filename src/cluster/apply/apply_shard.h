@@ -79,6 +79,9 @@ class ApplyShard {
   HandoffBuffer handoff_buffer_;
   std::deque<std::shared_ptr<ApplyBatch>> batches_;
   size_t next_change_index_ = 0;  // In batches_.front().
+  bool has_readers_ = false;
+  bool has_commit_point_ = false;
+  std::unique_ptr<Timer> history_timer_;  // Runs while apply waits for room in the history.
   bool has_failed_ = false;
   // Page writes and queued reads would delay the first commit point, for which the writers wait. They start
   // earlier if apply waits for them or the recovery is long.

@@ -51,7 +51,12 @@ void PageLoader::send_queued_reads() {
   if (is_reading_queued_pages_ || queued_pages_.empty()) return;
   std::vector<CachedPage*> pages;
   auto next = queued_pages_.lower_bound(next_queued_page_id_);
-  while (!queued_pages_.empty() && pages.size() < context_.settings.io_page_count) {
+  // The buffered changes of all these pages are applied at once, so their before-images must fit into the
+  // history.
+  const ApplierSettings& settings = context_.settings;
+  const auto max_count = std::clamp<size_t>(
+      settings.version_history_size / settings.worker_count / kPageSize / 4, 1, settings.io_page_count);
+  while (!queued_pages_.empty() && pages.size() < max_count) {
     if (next == queued_pages_.end()) next = queued_pages_.begin();
     pages.push_back(next->second);
     pages.back()->is_read_queued = false;

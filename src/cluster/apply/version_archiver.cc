@@ -19,8 +19,8 @@ constexpr uint64_t kMaxAwaitedPageCount = 4 * kUrgentStepPageCount;
 }  // namespace
 
 VersionArchiver::VersionArchiver(EventLoop& loop, const ShardContext& context, const PageCache& cache,
-                                 const VersionHistory& history, VersionStore& store,
-                                 QueryHandler submit_query, std::function<void()> on_progress)
+                                 VersionHistory& history, VersionStore& store, QueryHandler submit_query,
+                                 std::function<void()> on_progress)
     : loop_(loop),
       context_(context),
       cache_(cache),
@@ -28,7 +28,7 @@ VersionArchiver::VersionArchiver(EventLoop& loop, const ShardContext& context, c
       store_(store),
       submit_query_(std::move(submit_query)),
       on_progress_(std::move(on_progress)),
-      marks_{{history.get_end_position()}},
+      marks_{{history.get_end_position(), {}, loop.get_time()}},
       timer_(loop.create_timer([this] { run_step(); })),
       inheritance_timer_(loop.create_timer([this] {
         has_unneeded_versions_ = true;
@@ -53,22 +53,63 @@ bool VersionArchiver::request_copy(uint64_t sequence) {
 }
 
 void VersionArchiver::add_mark() {
-  marks_.push_back({history_.get_end_position(), newest_scn_});
+  marks_.push_back({history_.get_end_position(), newest_scn_, loop_.get_time()});
+  is_check_due_ = true;
   if (marks_.size() > kMarkCount) marks_.pop_front();
+  history_.set_pinned_position(find_needed_position());
   if (!snapshots_.empty()) schedule_step();
 }
 
 void VersionArchiver::enqueue_if_needed(PageId page_id, Scn previous_scn, Scn scn) {
   const Scn snapshot_scn = *std::ranges::lower_bound(archived_scns_, previous_scn);
-  if (snapshot_scn < scn) enqueue_version({page_id, snapshot_scn});
+  if (snapshot_scn < scn)
+    enqueue_version({page_id, snapshot_scn},
+                    marks_[marks_.size() - std::min<size_t>(marks_.size(), 2)].position);
 }
 
-void VersionArchiver::enqueue_version(const PageAsOf& key) {
-  if (queue_.empty()) queue_start_ = history_.get_end_position();
+bool VersionArchiver::is_awaiting_archiving(Scn snapshot_scn) const {
+  return snapshot_scn >= first_kept_scn_ && !std::ranges::binary_search(archived_scns_, snapshot_scn);
+}
+
+HistoryPosition VersionArchiver::find_position(Scn scn) const {
+  const auto next_mark = std::ranges::upper_bound(marks_, scn, {}, &Mark::scn);
+  return next_mark == marks_.begin() ? HistoryPosition{} : std::prev(next_mark)->position;
+}
+
+std::optional<HistoryPosition> VersionArchiver::find_needed_position() const {
+  if (has_write_failed_) return std::nullopt;
+  std::optional<HistoryPosition> position;
+  if (!needed_positions_.empty()) position = needed_positions_.front().second;
+  for (const auto& [scn, registration_time] : snapshots_) {
+    if (is_awaiting_archiving(scn))
+      return std::min(find_position(scn), position.value_or(history_.get_end_position()));
+  }
+  return position;
+}
+
+bool VersionArchiver::check_history() {
+  // The rest is for the buffered changes of the pages that are loaded meanwhile.
+  const uint64_t max_size = history_.get_size() * 5 / 8;
+  const auto is_expiring = [&](HistoryPosition position) {
+    return history_.get_size_after(position) >= max_size;
+  };
+  if (const std::optional<HistoryPosition> position = find_needed_position();
+      position && is_expiring(*position)) {
+    timer_->start_after(0s);
+    return true;
+  }
+  const auto young_mark =
+      std::ranges::upper_bound(marks_, loop_.get_time() - context_.settings.min_history_age, {}, &Mark::time);
+  return has_readers_ && young_mark != marks_.end() && is_expiring(young_mark->position);
+}
+
+void VersionArchiver::enqueue_version(const PageAsOf& key, HistoryPosition position) {
   // A longer queue could not fit into the store.
   if (queue_.size() < context_.settings.version_store_size / kPageSize) {
     queue_.push_back(key);
-    ++end_sequence_;
+    while (!needed_positions_.empty() && needed_positions_.back().second >= position)
+      needed_positions_.pop_back();
+    needed_positions_.emplace_back(++end_sequence_, position);
   }
   schedule_step();
 }
@@ -83,8 +124,10 @@ void VersionArchiver::run_step() {
   update_archived_snapshots();
   if (!queue_.empty() && store_.get_free_slot_count() == 0) abandon_oldest_snapshot();
   if (archived_scns_.empty()) queue_ = {};
-  const bool is_urgent = requested_sequence_ > copied_sequence_ ||
-                         history_.get_size_after(queue_start_) >= history_.get_size() / kUrgentHistoryDivisor;
+  const bool is_urgent =
+      requested_sequence_ > copied_sequence_ ||
+      (!needed_positions_.empty() && history_.get_size_after(needed_positions_.front().second) >=
+                                         history_.get_size() / kUrgentHistoryDivisor);
   const size_t max_count =
       std::min(is_urgent ? kUrgentStepPageCount : kStepPageCount, store_.get_free_slot_count());
   const auto query = std::make_shared<PageQuery>();
@@ -118,6 +161,9 @@ void VersionArchiver::finish_write(const std::vector<PageAsOf>& keys, const Resu
   }
   const bool is_awaited = requested_sequence_ > copied_sequence_;
   copied_sequence_ = end_sequence_ - queue_.size();
+  while (!needed_positions_.empty() && needed_positions_.front().first <= copied_sequence_)
+    needed_positions_.pop_front();
+  history_.set_pinned_position(find_needed_position());
   if (is_awaited) on_progress_();
 }
 
@@ -126,10 +172,8 @@ void VersionArchiver::update_archived_snapshots() {
     has_unneeded_versions_ = true;
   if (has_unneeded_versions_) release_versions();
   for (const auto& [scn, registration_time] : snapshots_) {
-    if (scn < first_kept_scn_ || std::ranges::binary_search(archived_scns_, scn)) continue;
-    const auto next_mark = std::ranges::upper_bound(marks_, scn, {}, &Mark::scn);
-    const HistoryPosition position =
-        next_mark == marks_.begin() ? HistoryPosition{} : std::prev(next_mark)->position;
+    if (!is_awaiting_archiving(scn)) continue;
+    const HistoryPosition position = find_position(scn);
     // One per step, because it visits every cached page.
     if (is_archiving_due(scn, position)) start_archiving(scn, position);
     return schedule_step();
@@ -159,7 +203,7 @@ void VersionArchiver::start_archiving(Scn snapshot_scn, HistoryPosition position
   std::ranges::sort(page_ids);
   page_ids.erase(std::unique(page_ids.begin(), page_ids.end()), page_ids.end());
   for (const PageId page_id : page_ids) {
-    if (!store_.has_version({page_id, snapshot_scn})) enqueue_version({page_id, snapshot_scn});
+    if (!store_.has_version({page_id, snapshot_scn})) enqueue_version({page_id, snapshot_scn}, position);
   }
 }
 

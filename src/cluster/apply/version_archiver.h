@@ -7,14 +7,13 @@ namespace redoguard {
 
 // Copies the page versions that registered snapshots need from one shard's history to its VersionStore. It
 // starts for a snapshot after `long_snapshot_age`, or when half of the history is newer, so shorter reads
-// cost nothing. Apply does not wait for it: a version that expires before it is copied fails the read that
-// needs it.
+// cost nothing. Apply waits for it before the history would overwrite a version that is not copied.
 class VersionArchiver {
  public:
   using QueryHandler = std::function<void(std::shared_ptr<PageQuery>, std::vector<uint32_t> indexes)>;
 
   VersionArchiver(EventLoop& loop, const ShardContext& context, const PageCache& cache,
-                  const VersionHistory& history, VersionStore& store, QueryHandler submit_query,
+                  VersionHistory& history, VersionStore& store, QueryHandler submit_query,
                   std::function<void()> on_progress);
 
   // `snapshot_scns` ascend.
@@ -25,6 +24,14 @@ class VersionArchiver {
     if (history_.get_size_after(marks_.back().position) >= history_.get_size() / kMarkCount) add_mark();
     if (!archived_scns_.empty() && previous_scn <= archived_scns_.back())
       enqueue_if_needed(page_id, previous_scn, scn);
+  }
+
+  // While set, a snapshot may be open that is not registered yet.
+  void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
+  // Whether the history must not grow now. The caller polls it.
+  [[nodiscard]] bool is_history_full() {
+    if (is_check_due_) is_check_due_ = check_history();
+    return is_check_due_;
   }
 
   // Follows all versions that are queued now.
@@ -41,13 +48,21 @@ class VersionArchiver {
   struct Mark {
     HistoryPosition position;
     Scn scn;
+    TimePoint time;
   };
 
   [[nodiscard]] bool is_archiving_due(Scn snapshot_scn, HistoryPosition position) const;
+  [[nodiscard]] bool is_awaiting_archiving(Scn snapshot_scn) const;
+  // The history before the result has no change after `scn`.
+  [[nodiscard]] HistoryPosition find_position(Scn scn) const;
+  // The start of the history that uncopied versions need.
+  [[nodiscard]] std::optional<HistoryPosition> find_needed_position() const;
+  // Returns whether a needed before-image is about to be overwritten, and then hastens the copies.
+  bool check_history();
   void release_versions();
   void add_mark();
   void enqueue_if_needed(PageId page_id, Scn previous_scn, Scn scn);
-  void enqueue_version(const PageAsOf& key);
+  void enqueue_version(const PageAsOf& key, HistoryPosition position);
   void schedule_step();
   void run_step();
   void update_archived_snapshots();
@@ -58,7 +73,7 @@ class VersionArchiver {
   EventLoop& loop_;
   const ShardContext& context_;
   const PageCache& cache_;
-  const VersionHistory& history_;
+  VersionHistory& history_;
   VersionStore& store_;
   QueryHandler submit_query_;
   std::function<void()> on_progress_;
@@ -68,10 +83,13 @@ class VersionArchiver {
   std::vector<Scn> archived_scns_;             // Ascending; the snapshots whose versions are copied.
   Scn first_kept_scn_;                         // Earlier snapshots were abandoned for lack of space.
   std::deque<PageAsOf> queue_;
-  HistoryPosition queue_start_;  // The end of the history when the queue was last empty.
-  uint64_t end_sequence_ = 0;    // The number of versions that were ever queued.
+  // Both ascend. The uncopied versions up to the sequence number need the history from the position on.
+  std::deque<std::pair<uint64_t, HistoryPosition>> needed_positions_;
+  uint64_t end_sequence_ = 0;  // The number of versions that were ever queued.
   uint64_t copied_sequence_ = 0;
   uint64_t requested_sequence_ = 0;
+  bool has_readers_ = false;
+  bool is_check_due_ = false;  // Set at each mark.
   bool is_copying_ = false;
   bool has_write_failed_ = false;
   bool has_unneeded_versions_ = false;

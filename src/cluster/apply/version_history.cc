@@ -26,6 +26,7 @@ constexpr size_t kMaxRangesSize = sizeof(ByteRangeHeader) + kPageBodySize;
 constexpr size_t kMaxEntrySize =
     std::max(sizeof(EntryHeader) + sizeof(ScnVector) + kMaxRangesSize, sizeof(ImageHeader) + kPageSize);
 constexpr size_t kMinZeroRangeSize = 32;
+constexpr size_t kMaxRetiredRingCount = 4;
 constexpr Page kZeroPage{};
 
 char* save_range(char* output, const Page& page, uint16_t offset, uint16_t size) {
@@ -41,16 +42,42 @@ char* save_range(char* output, const Page& page, uint16_t offset, uint16_t size)
 }  // namespace
 
 VersionHistory::VersionHistory(size_t size, StreamIndex stream_count)
-    : ring_(std::max(size, 2 * kMaxEntrySize)),
+    : size_(std::max(size, 2 * kMaxEntrySize)),
+      ring_(std::make_unique<MappedMemory>(size_)),
+      first_position_(size_),
       dependencies_size_(stream_count * sizeof(Scn)),
-      end_position_(ring_.size()) {}
+      end_position_(size_) {}
+
+void VersionHistory::set_pinned_position(std::optional<HistoryPosition> position) {
+  pinned_position_ = position;
+  const uint64_t needed_position =
+      std::min(position.value_or(get_end_position()).value, end_position_ - size_);
+  std::erase_if(retired_rings_,
+                [&](const RetiredRing& ring) { return ring.end_position <= needed_position; });
+}
+
+char* VersionHistory::get_entry(HistoryPosition position) const {
+  if (position.value >= get_start_position()) return ring_->data() + position.value % size_;
+  for (const RetiredRing& ring : retired_rings_) {
+    if (position.value >= ring.start_position && position.value < ring.end_position)
+      return ring.memory->data() + position.value % size_;
+  }
+  return nullptr;
+}
 
 char* VersionHistory::start_entry() {
-  if (ring_.size() - end_offset_ < kMaxEntrySize) {
-    end_position_ += ring_.size() - end_offset_;
+  const uint64_t start_position = get_start_position();
+  if (size_ - end_offset_ < kMaxEntrySize) {
+    end_position_ += size_ - end_offset_;
     end_offset_ = 0;
   }
-  return ring_.data() + end_offset_;
+  if (pinned_position_ && retired_rings_.size() < kMaxRetiredRingCount &&
+      end_position_ + kMaxEntrySize > std::max(pinned_position_->value, first_position_) + size_) {
+    retired_rings_.push_back(
+        {std::exchange(ring_, std::make_unique<MappedMemory>(size_)), start_position, end_position_});
+    first_position_ = end_position_;
+  }
+  return ring_->data() + end_offset_;
 }
 
 HistoryPosition VersionHistory::finish_entry(size_t size) {
@@ -138,8 +165,7 @@ void VersionHistory::store_chain(PageId page_id, HistoryPosition position) {
   // Removing two for each one added bounds both the containers and the time of one call.
   for (int count = 0; count < 2 && !stored_chain_order_.empty(); ++count) {
     const auto [oldest_page_id, oldest_position] = stored_chain_order_.front();
-    if (is_retained(oldest_position) && stored_chain_order_.size() < ring_.size() / sizeof(EntryHeader))
-      break;
+    if (is_retained(oldest_position) && stored_chain_order_.size() < size_ / sizeof(EntryHeader)) break;
     const auto chain = stored_chains_.find(oldest_page_id);
     if (chain != stored_chains_.end() && chain->second == oldest_position) stored_chains_.erase(chain);
     stored_chain_order_.pop_front();

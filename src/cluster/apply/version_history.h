@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <optional>
 
 #include "cluster/apply/mapped_memory.h"
 #include "common/redo/record.h"
@@ -28,6 +29,10 @@ struct ImageChain {
 class VersionHistory {
  public:
   VersionHistory(size_t size, StreamIndex stream_count);
+
+  // The entries from `position` on are not overwritten: the history continues in a new ring instead, a
+  // limited number of times.
+  void set_pinned_position(std::optional<HistoryPosition> position);
 
   // Saves what `change` is about to overwrite. `page` is nullptr if `change` formats a page that is not
   // cached, whose previous version is then the one in the data file.
@@ -58,7 +63,7 @@ class VersionHistory {
   // Appends the pages whose stored chain has a before-image at or after `position`, in no particular order.
   void list_stored_chains(HistoryPosition position, std::vector<PageId>& page_ids) const;
 
-  [[nodiscard]] size_t get_size() const { return ring_.size(); }
+  [[nodiscard]] size_t get_size() const { return size_; }
   [[nodiscard]] HistoryPosition get_end_position() const { return {end_position_}; }
   [[nodiscard]] uint64_t get_size_after(HistoryPosition position) const {
     return end_position_ - position.value;
@@ -67,19 +72,29 @@ class VersionHistory {
  private:
   static constexpr uint32_t kChangesPerImage = 1024;
 
+  struct RetiredRing {
+    std::unique_ptr<MappedMemory> memory;
+    uint64_t start_position = 0;
+    uint64_t end_position = 0;
+  };
+
   // Returns room for an entry of any size, which finish_entry then adds.
   char* start_entry();
   HistoryPosition finish_entry(size_t size);
-  [[nodiscard]] char* get_entry(HistoryPosition position) const {
-    return ring_.data() + position.value % ring_.size();
+  [[nodiscard]] uint64_t get_start_position() const {
+    return std::max(first_position_, end_position_ - size_);
   }
+  // nullptr unless the entry is retained.
+  [[nodiscard]] char* get_entry(HistoryPosition position) const;
   HistoryPosition save_image(const Page& page, const VersionMetadata& metadata,
                              HistoryPosition previous_image);
-  [[nodiscard]] bool is_retained(HistoryPosition position) const {
-    return position.value != 0 && get_size_after(position) <= ring_.size();
-  }
+  [[nodiscard]] bool is_retained(HistoryPosition position) const { return get_entry(position) != nullptr; }
 
-  MappedMemory ring_;
+  const size_t size_;
+  std::unique_ptr<MappedMemory> ring_;
+  uint64_t first_position_;  // Of the first entry that `ring_` has received.
+  std::vector<RetiredRing> retired_rings_;
+  std::optional<HistoryPosition> pinned_position_;
   size_t dependencies_size_;
   uint64_t end_position_;  // Congruent to `end_offset_` modulo the size of the ring.
   size_t end_offset_ = 0;

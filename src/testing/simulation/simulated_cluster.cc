@@ -18,6 +18,8 @@ void draw_applier_settings(Scheduler& scheduler, ApplierSettings& applier) {
   applier.cache_size = scheduler.draw_element({96, 256, 4096}) * kPageSize;
   applier.version_history_size = scheduler.draw_element({64, 1024, 8192}) * kKibibyte;
   applier.long_snapshot_age = 200ms;
+  // Limits apply to the same rate as with the smallest history that a configuration allows.
+  applier.min_history_age = applier.min_history_age * applier.version_history_size / (4 * kMebibyte);
   applier.frame_queue_size = scheduler.draw_element({128, 4096}) * kKibibyte;
   applier.redo_read_size = scheduler.draw_element({16, 256}) * kKibibyte;
   applier.batch_size = scheduler.draw_element({2, 64}) * kKibibyte;
