@@ -18,6 +18,14 @@ double get_utilization(const SegmentUsage& segment) {
   return static_cast<double>(segment.live_size) / static_cast<double>(segment.stored_size);
 }
 
+// Small values take more overhead than the limits assume, so another copy would be no denser than the last.
+bool is_as_dense_as_copied(const SegmentUsage& segment, const std::vector<SegmentUsage>& outputs) {
+  return std::ranges::any_of(outputs, [&](const SegmentUsage& output) {
+    return find_overlapping_range({&output.range, 1}, segment.range) != nullptr &&
+           get_utilization(segment) >= kMaxShareOfOutputUtilization * get_utilization(output);
+  });
+}
+
 }  // namespace
 
 const StreamRange* find_overlapping_range(std::span<const StreamRange> ranges, const StreamRange& range) {
@@ -92,7 +100,9 @@ std::vector<StreamRange> select_sparse_ranges(std::vector<SegmentUsage> segments
   for (const SegmentUsage& segment : segments) {
     if (get_utilization(segment) >= max_utilization) break;
     if (gain > min_gain && stored_size - gain <= kTargetRatio * live_size) break;
-    if (find_overlapping_range(limits.excluded_ranges, segment.range) != nullptr) continue;
+    if (find_overlapping_range(limits.excluded_ranges, segment.range) != nullptr ||
+        is_as_dense_as_copied(segment, limits.earlier_outputs))
+      continue;
     // Beyond the limit a segment is left to a later scan, so a nearly full disk is freed step by step.
     gain += static_cast<double>(segment.stored_size - segment.live_size);
     relocated_size += segment.live_size;

@@ -35,6 +35,8 @@ struct RelocationLimits {
   // The expected share of live bytes in the segments that receive the copies among other redo.
   double output_utilization = 1;
   std::vector<StreamRange> excluded_ranges;  // Ascending and disjoint.
+  // The ranges that received earlier copies, as they were then. Ascending.
+  std::vector<SegmentUsage> earlier_outputs;
 };
 
 // The ranges whose values should be relocated, ascending. Empty unless that frees enough to justify a scan.

@@ -63,6 +63,12 @@ TEST(RelocationPlanTest, SelectsNothingWithoutAGain) {
   EXPECT_THAT(select_sparse_ranges(segments, {.output_utilization = 0.6}), IsEmpty());
 }
 
+TEST(RelocationPlanTest, SelectsCopiesOnlyAfterTheyHaveBecomeSparser) {
+  const RelocationLimits limits{.earlier_outputs = make_segments(std::vector<uint64_t>(100, 55))};
+  EXPECT_THAT(select_sparse_ranges(limits.earlier_outputs, limits), IsEmpty());
+  EXPECT_FALSE(select_sparse_ranges(make_segments(std::vector<uint64_t>(100, 40)), limits).empty());
+}
+
 TEST(RelocationPlanTest, LeavesAtMostOneAndAHalfTimesTheLiveSize) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 1000; ++round) {

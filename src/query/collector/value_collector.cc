@@ -21,6 +21,7 @@ constexpr int kLowSpaceIntervalDivisor = 4;
 constexpr size_t kMaxErasureCount = 16;  // Transactions per release.
 // One scan appends at most this fraction of the free space.
 constexpr uint64_t kFreeSizeDivisor = 4;
+constexpr size_t kMaxOutputCount = 256;
 
 }  // namespace
 
@@ -58,6 +59,8 @@ class ValueCollector::Implementation {
     bool is_scan_paused = false;
     std::map<StreamRange, TimePoint> retry_times;              // Of the ranges of finished scans.
     std::optional<std::pair<TimePoint, RedoOffset>> own_tail;  // At the previous release.
+    std::optional<RedoOffset> output_start;  // Of the copies of the last scan, until they are measured.
+    std::vector<SegmentUsage> outputs;       // See RelocationLimits.
 
     PendingChangeMonitor pending_changes;
   };
@@ -203,6 +206,8 @@ class ValueCollector::Implementation {
     const RedoOffset tail = get_granule({stream, storage.streams[stream].tail.offset}).start;
     const auto [previous_time, previous_tail] = term_.own_tail.value_or(std::pair(now, tail));
     term_.own_tail = {now, tail};
+    update_outputs(usage, {stream, tail});
+    limits.earlier_outputs = term_.outputs;
     if (tail > previous_tail) {
       const double copied_size =
           (now - previous_time) / 1.0s * static_cast<double>(settings_.relocation_rate);
@@ -211,6 +216,15 @@ class ValueCollector::Implementation {
           (copied_size + static_cast<double>(tail.value - previous_tail.value));
     }
     return limits;
+  }
+
+  void update_outputs(const ValueUsage& usage, const ValuePosition& tail) {
+    if (term_.scan || !term_.output_start) return;
+    const StreamRange range{tail.stream, *std::exchange(term_.output_start, std::nullopt), tail.offset};
+    const uint64_t live_size = get_live_size(usage, range);
+    if (live_size == 0) return;
+    if (term_.outputs.size() == kMaxOutputCount) term_.outputs.erase(term_.outputs.begin());
+    term_.outputs.push_back({range, range.end.value - range.start.value, live_size});
   }
 
   void start_scan(const RunContext& run, const ValueUsage& usage, std::vector<StreamRange> ranges) {
@@ -224,6 +238,7 @@ class ValueCollector::Implementation {
     std::erase_if(tables,
                   [&](const sql::TableRecord& table) { return !tree_stamps.contains(table.tree.stamp); });
     spdlog::info("relocating values: segment_count={} table_count={}", ranges.size(), tables.size());
+    if (term_.own_tail) term_.output_start = term_.own_tail->second;
     term_.scan = std::make_unique<RelocationScan>(site_, settings_, std::move(ranges), std::move(tables));
   }
 
