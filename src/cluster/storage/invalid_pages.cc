@@ -21,13 +21,15 @@ struct StoredPages {
 InvalidPages::InvalidPages(DiskClient& disk, std::function<void()> on_change)
     : on_change_(std::move(on_change)),
       file_(disk, "damaged-pages", encode_value(StoredPages{}).size() + kMaxEntryCount * sizeof(PageId),
-            [this] { return encode_pages(); }),
+            [this] {
+              return encode_value(StoredPages{list_pages(), overflow_range_});
+            }),
       search_finished_(disk.get_loop()) {}
 
-Bytes InvalidPages::encode_pages() const {
-  StoredPages stored{.overflow_range = overflow_range_};
-  for (const auto& [page_id, entry] : entries_) stored.page_ids.push_back(page_id);
-  return encode_value(stored);
+std::vector<PageId> InvalidPages::list_pages() const {
+  std::vector<PageId> page_ids;
+  for (const auto& [page_id, entry] : entries_) page_ids.push_back(page_id);
+  return page_ids;
 }
 
 Task<std::vector<PageId>> InvalidPages::load_pages() {

@@ -31,6 +31,7 @@ class InvalidPages {
   void record_valid_read(PageId page_id);
   void remove_page(PageId page_id);
   void remove_all_pages();
+  [[nodiscard]] std::vector<PageId> list_pages() const;
 
   // Contains the invalid pages that exceeded the capacity of the set. Empty while the set has entries.
   [[nodiscard]] PageRange get_range_to_scan() const {
@@ -54,7 +55,6 @@ class InvalidPages {
   };
 
   [[nodiscard]] bool is_torn(const Entry& entry) const;
-  [[nodiscard]] Bytes encode_pages() const;
   void extend_overflow_range(PageId page_id);
   Task<> run_searches();
 

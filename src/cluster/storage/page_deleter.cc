@@ -49,6 +49,12 @@ Task<std::vector<PageRange>> PageDeleter::find_allocated_ranges(const std::vecto
 
 Task<> PageDeleter::run_deletion(PageDeletion deletion, uint64_t writer_sequence) {
   std::vector<PageRange> ranges = co_await find_allocated_ranges(deletion.pages);
+  // A hole can be damage too, after a lost write or a skipped change.
+  const std::vector<PageRange> allocated_ranges = ranges;
+  for (const PageId page_id : store_.get_invalid_pages().list_pages()) {
+    if (contains_page(deletion.pages, page_id) && !contains_page(allocated_ranges, page_id))
+      ranges.push_back({page_id, {page_id.value + 1}});
+  }
   if (!ranges.empty())
     spdlog::info("deleting unused pages: scn={} range_count={}", deletion.scn, ranges.size());
   for (auto range = ranges.begin();

@@ -95,6 +95,23 @@ TEST(PageDeletionTest, DeletedPageIsNoLostWriteAfterDamageToAnyLogBlock) {
   standby.damage_each_scn_log_block([&] { EXPECT_EQ(standby.check_pages(), 17); });
 }
 
+TEST(PageDeletionTest, EndsTheDamageOfUnusedPagesOnly) {
+  StandbyWithPages standby;
+  TestSite& site = standby.site;
+  site.disk.lose_next_write("data-");
+  ASSERT_TRUE(site.send_request(standby.make_page_write({{30}}, 3, true)));
+  for (const PageId page_id : {PageId{2}, kReusedPage})
+    site.disk.flip_bit(kDataFile, page_id.value * kPageSize + 100);
+  ASSERT_TRUE(site.send_request(ReadPages{{{2}, kReusedPage, {30}}}));
+  ASSERT_TRUE(standby.write_checkpoint(standby.append_frames(5)));
+  ASSERT_TRUE(site.send_request(
+      ReleaseValues{standby.view.applier.token, {1}, {5}, {}, standby.view.record.revision, {{{2}, {40}}}}));
+  site.scheduler.run_for(500ms);
+  EXPECT_THAT(site.get_status().damage, testing::EndsWith("page_id=7"));
+  ASSERT_TRUE(site.send_request(standby.make_page_write({kReusedPage}, 6)));
+  EXPECT_EQ(site.get_status().damage, "");
+}
+
 TEST(PageDeletionTest, ListsAPageWhoseOnlyWriteWasLost) {
   StandbyWithPages standby;
   standby.site.disk.lose_next_write("data-");
