@@ -98,11 +98,11 @@ Future<bool> PageService::discard_pages() {
   return run_on_page_loop([this] { return store_.discard_pages(); });
 }
 
-void PageService::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
+void PageService::set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier) {
   page_loop_.post_task([=, this] {
     database_id_ = database_id;
     store_.set_writer(token, database_id);
-    version_files_.set_token(token);
+    version_files_.set_token(is_applier ? token : std::nullopt);
   });
 }
 

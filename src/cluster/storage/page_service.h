@@ -18,7 +18,7 @@ class PageService {
                             std::function<Task<PageBatch>(std::vector<PageId>)> search_formats);
   Future<bool> check_known_damage();
   void route_requests(RequestRouter& router);
-  void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
+  void set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier);
   void set_checkpoint_scn(Scn scn);
   Future<bool> flush_page_scns();
   Future<bool> wait_for_writes();

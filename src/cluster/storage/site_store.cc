@@ -174,7 +174,8 @@ std::optional<FencingToken> SiteStore::get_page_token() const {
 
 void SiteStore::update_page_writer() {
   const bool is_discarding = control_.erasure && control_.erasure->discards_pages;
-  pages_.set_writer(is_discarding ? std::nullopt : get_page_token(), control_.site.configuration.database_id);
+  pages_.set_writer(is_discarding ? std::nullopt : get_page_token(), control_.site.configuration.database_id,
+                    membership_.get_view().record.role != SiteRole::kEmpty);
 }
 
 Result<> SiteStore::check_page_token(FencingToken token) const {

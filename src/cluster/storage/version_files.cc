@@ -31,8 +31,8 @@ VersionFiles::VersionFiles(DiskClient& disk, const StorageSettings& settings)
       })) {}
 
 void VersionFiles::set_token(std::optional<FencingToken> token) {
-  if (std::exchange(token_, token) == token) return;
-  if (!std::exchange(is_open_, false) || !token) changes_.enqueue_task(remove_all_files());
+  if (std::exchange(token_, token).has_value() != token.has_value())
+    changes_.enqueue_task(remove_all_files());
 }
 
 Result<> VersionFiles::validate_request(FencingToken token, size_t slot_count) const {
@@ -44,7 +44,6 @@ Result<> VersionFiles::validate_request(FencingToken token, size_t slot_count) c
 void VersionFiles::serve_request(const OpenVersions& request, ResultCallback<VersionList> callback) {
   if (const Result<> validity = validate_request(request.token, 0); !validity)
     return callback(tl::unexpected(validity.error()));
-  is_open_ = true;
   changes_.enqueue_task(forward_result(open_versions(request), std::move(callback)));
 }
 

@@ -11,8 +11,8 @@ class VersionFiles {
  public:
   VersionFiles(DiskClient& disk, const StorageSettings& settings);
 
-  // Requests need `token`. A new one inherits the files only from a token that has opened them, so none
-  // survive a seed, a rejoin or a restart of this process.
+  // Requests need `token`. It is empty unless the site has an applier, and that removes the files. So none
+  // survive a seed, a rewind or a restart of this process.
   void set_token(std::optional<FencingToken> token);
   void serve_request(const OpenVersions& request, ResultCallback<VersionList> callback);
   void serve_request(WriteVersions request, ResultCallback<EmptyResponse> callback);
@@ -37,7 +37,6 @@ class VersionFiles {
   DiskClient& disk_;
   const StorageSettings& settings_;
   std::optional<FencingToken> token_;
-  bool is_open_ = false;                   // `token_` has sent OpenVersions.
   absl::btree_map<uint32_t, File> files_;  // By file index.
   bool has_spare_space_ = true;
   std::unique_ptr<Timer> space_timer_;

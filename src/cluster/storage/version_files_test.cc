@@ -46,6 +46,19 @@ TEST_F(VersionFilesTest, SuccessorInheritsTheFilesOfItsWorkers) {
   EXPECT_EQ(read_versions({1}), make_pages("0"));
 }
 
+TEST_F(VersionFilesTest, FilesSurviveAnApplierThatNeverStartedButNoEmptyRole) {
+  ASSERT_TRUE(write_versions({0}, "a"));
+  for (const int successor : {2, 3}) {
+    ASSERT_TRUE(site.join_site(successor));
+    site.close_connection(successor - 1);
+  }
+  view = site.get_status().view;
+  EXPECT_EQ(read_versions({0}), make_pages("a"));
+  ASSERT_TRUE(site.set_role(SiteRole::kEmpty));
+  view = site.set_role(SiteRole::kStandby).value().view;
+  EXPECT_EQ(read_versions({0}), make_pages("0"));
+}
+
 TEST_F(VersionFilesTest, RestartRemovesTheFiles) {
   ASSERT_TRUE(write_versions({0}, "a"));
   restart_and_open();
