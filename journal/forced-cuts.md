@@ -19,5 +19,4 @@ was the old primary, and had already followed a lossless failover. A destroyed c
 
 ## Limits
 
-The export holds no claim of its own on the redo. If it keeps failing, which `status` shows, the records are lost once every other site has followed or the
-retention limit is reached. A storage restart repeats the export while that redo is retained and the file is absent.
+The export at first held no claim on the redo, and ended with the site's role as the primary. [Both were fixed](bug-forced-export-loses-its-redo.md).

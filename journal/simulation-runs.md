@@ -208,7 +208,7 @@ small parts therefore recycle less redo than the others.
 
 ### Open failures
 
-Both reproduce at `57ad9da`. They are a lack of progress, so their runs ended before the history check. No time was left for a fix and another run.
+Both reproduce at `57ad9da`. They are a lack of progress, so their runs ended before the history check. They were [fixed later](bug-5.1-open-seeds-and-role-fixes.md).
 
 | Seed | Failure | What the trace shows |
 |---|---|---|

@@ -37,7 +37,7 @@ class Agent::Implementation {
                       [this] { publish_state(); }),
         drain_controller_(loop_, identity_, settings_, member_, [this] { publish_state(); }),
         context_{loop_, identity_, settings_, member_, observer_, lease_holder_},
-        coordinator_(context_, *store_, server_) {
+        coordinator_(context_, *store_, link_reporter_.get_store_health(), server_) {
     server_.handle_notification<RecordChanged>(
         [this](const RecordChanged& change, PeerId) { observer_.offer_record(change.record); });
     server_.handle_notification<LeaseChanged>(

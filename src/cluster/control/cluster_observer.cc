@@ -5,6 +5,11 @@
 #include "cluster/control/role_rules.h"
 
 namespace redoguard {
+namespace {
+
+constexpr Duration kRoundTripWindow = 5s;
+
+}  // namespace
 
 ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identity,
                                  const AgentSettings& settings, ConfigurationStore& store,
@@ -28,6 +33,7 @@ ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identi
 Task<> ClusterObserver::poll_peer(std::string site) {
   InterruptibleTimer& timer = poll_timers_.try_emplace(site, loop_).first->second;
   co_await timer.wait_for(Duration::zero());
+  std::vector<std::pair<Duration, TimePoint>> round_trips;  // With the start times of their polls.
   while (true) {
     const TimePoint start_time = loop_.get_time();
     Result<SiteStatus> status = co_await clients_.fetch_site_status(site, settings_.peer_timeout);
@@ -36,7 +42,10 @@ Task<> ClusterObserver::poll_peer(std::string site) {
     peer.is_reachable = status.has_value();
     if (status) {
       peer.last_status = std::move(*status);
-      peer.round_trip = std::min(loop_.get_time() - start_time, peer.round_trip + peer.round_trip / 50);
+      std::erase_if(round_trips,
+                    [&](const auto& sample) { return start_time - sample.second > kRoundTripWindow; });
+      round_trips.emplace_back(loop_.get_time() - start_time, start_time);
+      peer.round_trip = std::ranges::min(round_trips).first;
     }
     offer_peer_records();
     // Only a coordinator acts on the statuses. Other agents poll often enough for are_peers_current.

@@ -30,7 +30,7 @@ class ClusterObserver {
     std::optional<SiteStatus> last_status;
     bool is_reachable = false;                 // The last finished poll succeeded.
     std::optional<TimePoint> poll_start_time;  // Of the last finished poll.
-    Duration round_trip = 1h;                  // Close to the minimum of the recent polls.
+    Duration round_trip = 1h;                  // The minimum of the recent polls.
   };
 
   // `on_record` runs when the newest record changes, `on_snapshot` after every accepted answer of the store.

@@ -103,13 +103,11 @@ Result<T> decode_control_value(ByteSpan sealed) {
 
 void update_replaced_standbys(const ClusterConfiguration& before, ClusterRecord& next) {
   const ClusterConfiguration& after = next.configuration;
-  if (after.epoch != before.epoch) {
-    next.replaced_standbys.clear();
-  } else if (after.protection_term != before.protection_term && before.requires_standby()) {
-    std::erase_if(next.replaced_standbys,
-                  [&](const ReplacedStandby& standby) { return standby.site == before.synchronous_site; });
-    next.replaced_standbys.push_back({before.synchronous_site, after.protection_term});
-  }
+  if (after.protection_term == before.protection_term || !before.requires_standby()) return;
+  std::erase_if(next.replaced_standbys,
+                [&](const ReplacedStandby& standby) { return standby.site == before.synchronous_site; });
+  next.replaced_standbys.push_back(
+      {before.synchronous_site, after.epoch == before.epoch ? after.protection_term : before.version + 1});
 }
 
 }  // namespace
@@ -132,6 +130,14 @@ std::vector<uint64_t> ClusterRecord::get_epoch_ids() const {
   epoch_ids.reserve(history.size());
   for (const EpochRecord& epoch : history) epoch_ids.push_back(epoch.promotion.id);
   return epoch_ids;
+}
+
+std::vector<ReplacedStandby> ClusterRecord::list_replaced_standbys() const {
+  std::vector<ReplacedStandby> standbys = replaced_standbys;
+  std::erase_if(standbys, [&](const ReplacedStandby& standby) {
+    return standby.end_term / kEpochScnGap != configuration.version / kEpochScnGap;
+  });
+  return standbys;
 }
 
 std::string get_lease_key(InstanceId instance) { return fmt::format("lease/{}", instance); }

@@ -28,6 +28,10 @@ struct Promotion {
   WallTime requested_time{};
   // The target cannot follow the current epoch, so the new one continues the target's history instead.
   bool abandons_epochs = false;
+
+  [[nodiscard]] bool is_failover() const {
+    return reason == PromotionReason::kAutomaticFailover || reason == PromotionReason::kManualFailover;
+  }
 };
 
 // Commits after these may be lost.
@@ -59,10 +63,12 @@ struct RecordId {
 
 inline constexpr size_t kMaxLineageLength = 64;
 
-// A site that was the synchronous standby earlier in the current epoch.
+// A site that was the synchronous standby earlier.
 struct ReplacedStandby {
   std::string site;
-  uint64_t end_term = 0;  // The first protection term in which commits did not wait for it.
+  // The first protection term in which commits did not wait for it. If its epoch ended first, the version
+  // after that epoch's last.
+  uint64_t end_term = 0;
 };
 
 // The protection that holds from `time` on.
@@ -116,6 +122,8 @@ struct ClusterRecord {
   }
   [[nodiscard]] uint64_t get_epoch_id() const { return history.back().promotion.id; }
   [[nodiscard]] std::vector<uint64_t> get_epoch_ids() const;
+  // Those of `replaced_standbys` that were replaced in the current epoch.
+  [[nodiscard]] std::vector<ReplacedStandby> list_replaced_standbys() const;
   // The primary once a pending promotion has finished.
   [[nodiscard]] const std::string& get_next_primary() const {
     return promotion ? promotion->target : configuration.primary_site;

@@ -59,16 +59,26 @@ Scn find_complete_scn(const SiteStatus& target) {
   return scn;
 }
 
-// What `target` holds of the ended epochs in which commits waited for it: as their primary, or as the
-// synchronous standby of a primary that has restarted. It may have the last copy of those commits, and they
-// can lie above its watermark. Any vector is a consistent cut, because dependency vectors are transitive.
+// What `target` holds of the ended epochs in which it was the primary, and of those up to the last one in
+// which it was the synchronous standby. It may have the last copy of their commits, and they can lie above
+// its watermark. Any vector is a consistent cut, because dependency vectors are transitive.
 ScnVector find_acknowledged_vector(const ClusterRecord& record, const SiteStatus& target) {
   const ClusterConfiguration& configuration = record.configuration;
   const std::string& site = record.promotion->target;
-  const bool was_synchronous = configuration.restart_protected_scn && configuration.synchronous_site == site;
+  // A record of version 0.4.0 lists no standby of an ended epoch.
+  const bool was_standby_at_restart =
+      configuration.restart_protected_scn && configuration.synchronous_site == site;
+  const auto standby = std::ranges::find(record.replaced_standbys, site, &ReplacedStandby::site);
   ScnVector acknowledged;
+  Scn previous_last_scn;
   for (EpochCut cut : configuration.cuts) {
-    if (!was_synchronous && record.get_epoch(cut.epoch).promotion.target != site) continue;
+    // Versions count from the start SCN of their epoch.
+    const bool was_standby =
+        was_standby_at_restart ||
+        (standby != record.replaced_standbys.end() &&
+         previous_last_scn.value < std::max<uint64_t>(standby->end_term / kEpochScnGap * kEpochScnGap, 1));
+    previous_last_scn = cut.get_last_scn();
+    if (!was_standby && record.get_epoch(cut.epoch).promotion.target != site) continue;
     clamp_cut(cut, {{}, target.get_tails(), target.get_durable_vector()});
     acknowledged.merge_from(cut.kept);
   }
@@ -286,7 +296,7 @@ std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record, cons
   if (status.is_empty() || !status.is_in_epoch_of(record)) return cuts;
   for (auto cut = record.configuration.cuts.rbegin(); cut != record.configuration.cuts.rend(); ++cut) {
     const Promotion& promotion = record.get_epoch({cut->epoch.value + 1}).promotion;
-    if (promotion.target != site) break;
+    if (promotion.target != site) continue;
     bool has_void_redo = false;
     for (StreamIndex stream = 0; stream < cut->ends.size(); ++stream) {
       const StreamPosition& end = cut->ends[stream];

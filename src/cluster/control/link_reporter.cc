@@ -29,22 +29,26 @@ LinkReport LinkReporter::make_report() const {
   for (const auto& [site, peer] : observer_.get_peers()) {
     if (!peer.is_reachable) report.unreachable_sites.push_back(site);
   }
-  for (const StoreMemberStatus& member : store_members_) {
-    if (!member.is_current_voter) report.unusable_store_members.push_back(member.name);
-  }
+  report.unusable_store_members = store_health_.list_unusable_members();
+  report.slow_store_voters = store_health_.list_slow_voters();
   return report;
 }
 
 Task<> LinkReporter::probe_store_members() {
+  bool has_slow_read = false;
   while (true) {
-    co_await timer_.wait_for(kProbeInterval);
+    // Commits may be waiting for the probe that confirms a slow leader.
+    co_await timer_.wait_for(std::exchange(has_slow_read, false) ? settings_.retry_interval : kProbeInterval);
     const std::optional<ClusterRecord>& record = observer_.get_newest_record();
-    if (!member_.is_coordinator() || !record || record->configuration.synchronous_site != identity_.site) {
-      store_members_.clear();
+    if (!member_.is_coordinator() || !record ||
+        (record->configuration.synchronous_site != identity_.site &&
+         record->configuration.primary_site != identity_.site)) {
+      store_health_ = {};
       continue;
     }
     const auto probe = start_member_probe(store_, settings_.peer_timeout);
-    store_members_ = co_await probe;
+    const std::vector<StoreMemberStatus> statuses = co_await probe;
+    has_slow_read = store_health_.add_probe(statuses);
   }
 }
 

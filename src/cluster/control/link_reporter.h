@@ -2,6 +2,7 @@
 
 #include "cluster/control/cluster_observer.h"
 #include "cluster/control/site_member.h"
+#include "cluster/control/store_member_health.h"
 
 namespace redoguard {
 
@@ -13,8 +14,10 @@ struct LinkReport {
   std::vector<std::string> unreachable_sites;  // Their storage did not answer the last poll.
   Duration store_downtime{};                   // Since the last transaction that the store answered.
   bool is_store_continuous = false;            // See ClusterObserver::is_store_continuous.
-  // Members that were unreachable or could not vote. Only the synchronous standby's coordinator probes them.
+  // See StoreMemberHealth. Only the coordinators of the primary and the synchronous standby probe the
+  // members.
   std::vector<std::string> unusable_store_members;
+  std::vector<std::string> slow_store_voters;
 
   [[nodiscard]] bool reaches_site(const std::string& site) const {
     return std::ranges::find(unreachable_sites, site) == unreachable_sites.end();
@@ -34,6 +37,8 @@ class LinkReporter {
                const SiteMember& member, const ClusterObserver& observer, ConfigurationStore& store,
                RpcServer& server);
 
+  [[nodiscard]] StoreMemberHealth& get_store_health() { return store_health_; }
+
  private:
   [[nodiscard]] LinkReport make_report() const;
   Task<> probe_store_members();
@@ -43,7 +48,7 @@ class LinkReporter {
   const SiteMember& member_;
   const ClusterObserver& observer_;
   ConfigurationStore& store_;
-  std::vector<StoreMemberStatus> store_members_;
+  StoreMemberHealth store_health_;
   InterruptibleTimer timer_;
   TaskScope tasks_;
 };

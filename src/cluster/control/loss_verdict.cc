@@ -11,11 +11,7 @@ Result<> check_redo_complete(const PromotionEvidence& evidence, const std::strin
   const ClusterRecord& record = evidence.record;
   if (reason == PromotionReason::kRestart)
     return check_primary_verification(record, evidence.sites, evidence.statuses);
-  Result<> eligibility = check_eligibility(record, site, evidence.statuses);
-  if (!eligibility && (reason != PromotionReason::kAutomaticFailover ||
-                       !check_returning_standby(record, site, evidence.statuses))) {
-    return eligibility;
-  }
+  if (Result<> takeover = check_takeover(record, site, evidence.statuses); !takeover) return takeover;
   if (evidence.has_store_majority && !record.is_detached) return {};
   return make_error(ErrorCode::kConflict, "without etcd, site {} cannot prove that it holds every commit",
                     site);

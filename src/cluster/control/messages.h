@@ -74,6 +74,16 @@ struct GetKnownRecord {
   using Response = KnownRecord;
 };
 
+struct VoidExportStatus {
+  uint64_t epoch_id = 0;  // What list_cuts_with_void_redo returns in this epoch is exported.
+};
+
+// To Service::kProcess of the own site's storage process.
+struct GetVoidExportStatus {
+  static constexpr uint16_t kType = 509;
+  using Response = VoidExportStatus;
+};
+
 // To another instance of the own site, to test the link.
 struct ProbeInstance {
   static constexpr uint16_t kType = 521;

@@ -17,9 +17,11 @@ bool is_undecided(const Result<>& outcome) {
   return !outcome && outcome.error().code == ErrorCode::kUnavailable;
 }
 
-bool can_take_over(const RoleInputs& inputs) {
-  return check_eligibility(inputs.record, inputs.site, inputs.statuses) ||
-         check_returning_standby(inputs.record, inputs.site, inputs.statuses);
+// The target of such a promotion is a returning standby.
+bool needs_previous_standby(const ClusterRecord& record, const SiteStatus& target) {
+  const Promotion& promotion = *record.promotion;
+  return promotion.is_lossless && promotion.is_failover() &&
+         !has_passed_barrier(record.configuration, promotion.target, target);
 }
 
 void add_unknown_records(RoleInputs& inputs, const StartFailover& request) {
@@ -238,7 +240,7 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   }
   const TimePoint now = context_.loop.get_time();
   if (!context_.settings.is_automatic_failover_enabled || inputs.record.is_detached ||
-      !can_take_over(inputs)) {
+      !check_takeover(inputs.record, inputs.site, inputs.statuses)) {
     eligible_time_.reset();
     co_return context_.get_idle_delay();
   }
@@ -418,8 +420,7 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     validity = add_promotion_advice(
         collect_evidence(inputs, inputs.statuses), inputs.site,
         {ErrorCode::kConflict, fmt::format("the storage of site {} restarted", inputs.site)});
-  } else if (record.promotion->reason == PromotionReason::kAutomaticFailover &&
-             !has_passed_barrier(record.configuration, inputs.site, status)) {
+  } else if (needs_previous_standby(record, status)) {
     RoleInputs standby_inputs = inputs;
     standby_inputs.statuses.erase(record.configuration.primary_site);
     statuses = co_await fence_other_sites(standby_inputs);

@@ -213,11 +213,12 @@ Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
 
 std::string find_previous_standby(const ClusterRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
+  const std::vector<ReplacedStandby> standbys = record.list_replaced_standbys();
   if (!configuration.requires_standby() || configuration.synchronous_site != record.preferred_standby ||
-      record.replaced_standbys.empty()) {
+      standbys.empty()) {
     return {};
   }
-  const ReplacedStandby& standby = record.replaced_standbys.back();
+  const ReplacedStandby& standby = standbys.back();
   if (standby.end_term != configuration.protection_term || standby.site == configuration.synchronous_site)
     return {};
   return standby.site;
@@ -253,6 +254,11 @@ Result<> check_returning_standby(const ClusterRecord& record, const std::string&
   return {};
 }
 
+Result<> check_takeover(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses) {
+  if (statuses.contains(site) && check_returning_standby(record, site, statuses)) return {};
+  return check_eligibility(record, site, statuses);
+}
+
 Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses) {
   return check_disk_current(record, record.configuration.primary_site, statuses);
 }
@@ -279,7 +285,7 @@ Result<> check_primary_verification(const ClusterRecord& record, const std::vect
   }
   // Until another site has passed a later barrier, a replaced standby has the only second copy of its
   // commits.
-  for (const ReplacedStandby& standby : record.replaced_standbys) {
+  for (const ReplacedStandby& standby : record.list_replaced_standbys()) {
     if (verified_term < standby.end_term) required_sites.push_back(standby.site);
   }
   // Any standby may then have the only second copy of a commit.
@@ -322,6 +328,18 @@ Result<> check_record_current(const ClusterRecord& record, const std::vector<Sit
                     missing_sites.back());
 }
 
+std::optional<std::string> find_newest_site(const ClusterRecord& record, const SiteStatuses& statuses) {
+  std::optional<std::tuple<bool, bool, Scn, std::string>> best;
+  for (const auto& [site, status] : statuses) {
+    const bool is_promotable = check_promotable(record, site, statuses).has_value();
+    if (!is_promotable && !is_deposed(record, site, statuses)) continue;
+    const bool holds_all_redo = is_promotable && check_disk_current(record, site, statuses);
+    best = std::max(best,
+                    std::optional(std::tuple(is_promotable, holds_all_redo, status.get_watermark(), site)));
+  }
+  return best ? std::optional(std::get<std::string>(*best)) : std::nullopt;
+}
+
 std::string describe_forced_promotion(const ClusterRecord& record, const std::string& site,
                                       const std::vector<SiteTopology>& sites, const SiteStatuses& statuses,
                                       bool has_store_majority) {
@@ -358,7 +376,7 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
   const SiteStatus& status = statuses.at(site);
   const Result<> eligibility = site == configuration.primary_site
                                    ? make_refusal("site {} is not verified to hold every commit", site)
-                                   : check_eligibility(record, site, statuses);
+                                   : check_takeover(record, site, statuses);
   if (abandons_epochs && !options.accepts_data_loss) {
     return make_refusal(
         "site {} has not followed epoch {}; all commits after its own epoch {} would be lost, so the "
@@ -369,12 +387,15 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
     return make_refusal("{}; commits after SCN {} may be lost, so the promotion needs --accept-data-loss",
                         eligibility.error().message, status.get_watermark());
   }
+  // Commits have waited for such a site, so it may hold acknowledged ones above its watermark.
+  const bool has_protected_commits =
+      site == configuration.primary_site || has_passed_barrier(configuration, site, status) ||
+      std::ranges::count(record.list_replaced_standbys(), site, &ReplacedStandby::site) != 0;
   next.promotion =
       Promotion{.target = site,
                 .reason = PromotionReason::kManualFailover,
                 .is_lossless = eligibility && !next.is_detached,
-                .keeps_durable_vector = abandons_epochs || site == configuration.primary_site ||
-                                        has_passed_barrier(configuration, site, status),
+                .keeps_durable_vector = abandons_epochs || eligibility || has_protected_commits,
                 .storage_start_id = status.storage.view.storage_start_id,
                 .protection_mode = options.protection_mode.value_or(configuration.protection_mode),
                 .sites_off = options.sites_off,

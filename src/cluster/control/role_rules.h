@@ -50,6 +50,9 @@ struct RecordConfirmations {
 // both sites are closed, `site` holds every commit once it has copied the tails of the previous standby.
 [[nodiscard]] Result<> check_returning_standby(const ClusterRecord& record, const std::string& site,
                                                const SiteStatuses& statuses);
+// Succeeds if check_eligibility or check_returning_standby does.
+[[nodiscard]] Result<> check_takeover(const ClusterRecord& record, const std::string& site,
+                                      const SiteStatuses& statuses);
 // Fails if some site holds redo that the primary's disk must once have had. `statuses` includes the primary.
 [[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
 // Whether a primary whose storage restarted may open.
@@ -62,6 +65,9 @@ struct RecordConfirmations {
                                             const std::vector<SiteTopology>& sites,
                                             const SiteStatuses& statuses,
                                             const RecordConfirmations& confirmations);
+// The site whose forced promotion loses least, if any can be promoted.
+[[nodiscard]] std::optional<std::string> find_newest_site(const ClusterRecord& record,
+                                                          const SiteStatuses& statuses);
 // Tells the operator how to open `site` without the evidence that it waits for.
 [[nodiscard]] std::string describe_forced_promotion(const ClusterRecord& record, const std::string& site,
                                                     const std::vector<SiteTopology>& sites,

@@ -32,15 +32,25 @@ bool has_restarted(const ClusterRecord& record, const SiteStatus& primary) {
 }
 
 // The store's leader should survive the primary and be near it. The synchronous standby is preferred unless
-// another site is clearly nearer. Returns an empty name if no site is reachable.
-std::string select_leader_site(const ClusterObserver& observer, const ClusterConfiguration& configuration) {
-  std::pair<Duration, std::string> best{Duration::max(), {}};
+// another site is clearly nearer. Returns the other reachable sites, the best first.
+std::vector<std::string> list_leader_candidates(const ClusterObserver& observer,
+                                                const ClusterConfiguration& configuration) {
+  std::vector<std::string> sites;
   for (const auto& [site, peer] : observer.get_peers()) {
-    const Duration cost =
-        site == configuration.synchronous_site ? peer.round_trip : add_distance_margin(peer.round_trip);
-    if (peer.is_reachable) best = std::min(best, {cost, site});
+    if (peer.is_reachable) sites.push_back(site);
   }
-  return best.second;
+  std::ranges::stable_sort(sites, {}, [&](const std::string& site) {
+    const Duration round_trip = observer.get_peers().at(site).round_trip;
+    return site == configuration.synchronous_site ? round_trip : add_distance_margin(round_trip);
+  });
+  return sites;
+}
+
+// The export of an earlier failover says nothing about what a later one has dropped.
+bool is_export_file_current(const ClusterRecord& record, const SiteStatus& status) {
+  return status.control.exported_epoch_id == record.get_epoch_id() ||
+         std::ranges::none_of(record.get_epochs_after(find_last_common_epoch(record, status)),
+                              &Promotion::is_failover, &EpochRecord::promotion);
 }
 
 template <typename Request, typename Action>
@@ -58,9 +68,11 @@ Task<> execute_request(RpcServer& server, Request request, Responder<Request> re
 
 }  // namespace
 
-SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server)
+SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store,
+                                 StoreMemberHealth& store_health, RpcServer& server)
     : context_(context),
       store_(store),
+      store_health_(store_health),
       promotion_driver_(context),
       primary_supervisor_(context),
       timer_(context.loop) {
@@ -280,7 +292,8 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   spdlog::info("adopting epoch {} as {}", record.configuration.epoch,
                role == SiteRole::kPrimary ? "the primary" : "a standby");
   SiteControlState control{.epoch_ids = record.get_epoch_ids()};
-  if (record.configuration.primary_site != inputs.site) control.export_file = status.control.export_file;
+  if (record.configuration.primary_site != inputs.site && is_export_file_current(record, status))
+    control.export_file = status.control.export_file;
   auto task = context_.update_site_record(inputs, role, record.configuration, std::move(control));
   co_return co_await task;
 }
@@ -313,6 +326,19 @@ Task<StepResult> SiteCoordinator::restore_stored_record(const RoleInputs& inputs
                  inputs.record.configuration.version);
   }
   co_return get_step_result(is_applied);
+}
+
+bool SiteCoordinator::poll_void_export(const RoleInputs& inputs) {
+  if (void_export_.epoch_id == inputs.record.get_epoch_id() ||
+      list_cuts_with_void_redo(inputs.record, inputs.site, inputs.get_own_status()).empty()) {
+    return false;
+  }
+  context_.clients.get_client({inputs.site, {}, Service::kProcess})
+      .send_request(GetVoidExportStatus{}, context_.settings.storage_timeout,
+                    [this](const Result<VoidExportStatus>& status) {
+                      if (status) void_export_ = *status;
+                    });
+  return true;
 }
 
 void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
@@ -355,6 +381,11 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
                    is_known ? peer.last_status->storage.checkpoint.starts[stream].offset : RedoOffset{});
     }
   }
+  if (poll_void_export(inputs)) {
+    // Storage then recycles no redo, and keeps the values that the void records reference.
+    request.received_offsets.clear();
+    request.checkpoint_scn = {};
+  }
   // In another epoch these offsets may name redo that is still to be exported.
   if (inputs.get_own_status().is_in_epoch_of(record)) {
     context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
@@ -363,7 +394,10 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   // A leader transfer delays writes to the store, so it waits until a role change has settled.
   if (inputs.get_own_status().is_open_primary_of(record) && !record.promotion &&
       record.configuration.switchover_target.empty() && record.history.back().opened_time) {
-    store_.prefer_leader_site(select_leader_site(context_.observer, record.configuration), [] {});
+    store_.prefer_leader_site(
+        store_health_.select_leader_site(list_leader_candidates(context_.observer, record.configuration),
+                                         inputs.site),
+        [] {});
   }
 }
 

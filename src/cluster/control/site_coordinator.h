@@ -4,6 +4,7 @@
 
 #include "cluster/control/primary_supervisor.h"
 #include "cluster/control/promotion_driver.h"
+#include "cluster/control/store_member_health.h"
 
 namespace redoguard {
 
@@ -11,7 +12,8 @@ namespace redoguard {
 // it, one stored step at a time, and executes operator requests between steps.
 class SiteCoordinator {
  public:
-  SiteCoordinator(RoleContext& context, ConfigurationStore& store, RpcServer& server);
+  SiteCoordinator(RoleContext& context, ConfigurationStore& store, StoreMemberHealth& store_health,
+                  RpcServer& server);
 
   // Must be called after the view, the newest record or the store's snapshot has changed.
   void schedule_step() { timer_.notify_waiter(); }
@@ -34,10 +36,13 @@ class SiteCoordinator {
   Task<StepResult> restore_stored_record(const RoleInputs& inputs);
   [[nodiscard]] bool is_role_change_stalled(const ClusterRecord& record) const;
   [[nodiscard]] bool is_store_behind(const ClusterRecord& record) const;
+  // Whether the site retains void redo that is not known to be exported. If so, asks the storage process.
+  bool poll_void_export(const RoleInputs& inputs);
   void perform_maintenance(const RoleInputs& inputs);
 
   RoleContext& context_;
   ConfigurationStore& store_;
+  StoreMemberHealth& store_health_;
   PromotionDriver promotion_driver_;
   PrimarySupervisor primary_supervisor_;
   std::deque<OperatorRequest> requests_;
@@ -45,6 +50,7 @@ class SiteCoordinator {
   TimePoint maintenance_time_;
   FencingToken polled_applier_token_;
   ApplierStatus applier_status_;  // Of that applier.
+  VoidExportStatus void_export_;
   InterruptibleTimer timer_;
   TaskScope tasks_;
 };

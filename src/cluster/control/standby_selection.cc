@@ -6,7 +6,7 @@ namespace redoguard {
 namespace {
 
 // From the best to the worst.
-enum class Suitability : uint8_t { kCurrent, kLagging, kUnavailable, kOff };
+enum class Suitability : uint8_t { kCurrent, kLagging, kFailed, kUnavailable, kOff };
 
 // A site that lacks only heartbeats has an old tail, but catches up at once.
 constexpr uint64_t kMaxCurrentBacklogSize = kMebibyte;
@@ -30,6 +30,8 @@ std::pair<Suitability, bool> get_rank(const ClusterRecord& record, const std::st
     const bool is_off = std::ranges::count(record.history.back().promotion.sites_off, site) != 0;
     return {is_off ? Suitability::kOff : Suitability::kUnavailable, was_primary};
   }
+  // A primary whose disk hangs still answers, and lacks no redo.
+  if (was_primary && !statuses.at(site).is_in_epoch_of(record)) return {Suitability::kFailed, was_primary};
   const SiteStatus& primary = statuses.at(record.configuration.primary_site);
   return {is_lagging(primary, site, statuses.at(site)) ? Suitability::kLagging : Suitability::kCurrent,
           was_primary};

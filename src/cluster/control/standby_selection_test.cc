@@ -76,5 +76,15 @@ TEST_F(StandbySelectionTest, OldPrimaryIsPreferredUntilItIsConfirmedOrTheOperato
   EXPECT_EQ(confirm_synchronous_standby(next).preferred_standby, "");
 }
 
+// The storage of a primary with a hanging disk still answers, and has all redo.
+TEST_F(RoleRulesTest, LaggingSiteIsPreferredToTheFailedPrimary) {
+  for (const char* site : {"a", "b"}) set_tails(site, 100'000, 100'000);
+  promote_site("b");
+  EXPECT_EQ(record_.configuration.synchronous_site, "c");
+  EXPECT_EQ(find_better_standby(record_, sites_, statuses_), std::nullopt);
+  adopt_record("a");
+  EXPECT_EQ(find_better_standby(record_, sites_, statuses_), "a");
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -29,6 +29,9 @@ AutomaticRejoiner::AutomaticRejoiner(Runtime& runtime, std::vector<SiteTopology>
     const std::lock_guard lock(failure_mutex_);
     server.send_response(responder, RejoinStatus{failure_});
   });
+  server.handle_request<GetVoidExportStatus>([this, &server](GetVoidExportStatus, auto responder) {
+    server.send_response(responder, VoidExportStatus{complete_epoch_id_});
+  });
   tasks_.start_task(run_monitor_loop());
 }
 
@@ -39,7 +42,7 @@ Task<> AutomaticRejoiner::run_monitor_loop() {
         co_await clients_.fetch_site_status(site_, failure_timing::kStorageRequestTimeout);
     if (!status) continue;
     const std::optional<ClusterRecord>& record = status->control.newest_record;
-    if (record && record->configuration.primary_site == site_) {
+    if (record && status->is_in_epoch_of(*record) && !status->is_empty()) {
       const Result<> result = export_void_transactions(*record, *status);
       // The site record changes a few times after a promotion, and each change interrupts an export.
       const bool has_failed = !result && result.error().code != ErrorCode::kUnavailable;
@@ -83,6 +86,7 @@ Result<> AutomaticRejoiner::export_void_transactions(const ClusterRecord& record
     if (!report) return get_outcome(report);
     exported_epoch_ids_.insert(epoch_id);
   }
+  complete_epoch_id_ = record.get_epoch_id();
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -12,7 +13,7 @@ namespace redoguard {
 // has its own loop, which an export blocks.
 class AutomaticRejoiner {
  public:
-  // Answers GetRejoinStatus on `server`, which may belong to another loop.
+  // Answers GetRejoinStatus and GetVoidExportStatus on `server`, which may belong to another loop.
   AutomaticRejoiner(Runtime& runtime, std::vector<SiteTopology> sites, std::string site,
                     ConfigurationStoreFactory create_store, TransactionExporter export_transactions,
                     RpcServer& server);
@@ -28,7 +29,8 @@ class AutomaticRejoiner {
   const std::string site_;
   ConfigurationStoreFactory create_store_;
   TransactionExporter export_transactions_;
-  std::set<uint64_t> exported_epoch_ids_;  // Of the site's forced promotions.
+  std::set<uint64_t> exported_epoch_ids_;        // Of the site's forced promotions.
+  std::atomic<uint64_t> complete_epoch_id_ = 0;  // See VoidExportStatus.
   std::mutex failure_mutex_;
   std::string failure_;
   RpcPool clients_;

@@ -221,8 +221,13 @@ Task<Result<ClusterRecord>> OperatorClient::request_promotion(const std::string&
 Task<std::string> OperatorClient::describe_synchronous_standby(const ClusterRecord& record) {
   const ClusterConfiguration& configuration = record.configuration;
   if (!configuration.requires_standby()) co_return std::string("commits do not wait for a standby");
-  const Result<> readiness =
+  Result<> readiness =
       co_await context_.wait_for_standby(configuration.synchronous_site, record, kStandbyWaitDuration);
+  if (readiness) {
+    const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(
+        configuration.synchronous_site, context_.settings.status_timeout);
+    if (status) readiness = check_storage_writable(configuration.synchronous_site, *status);
+  }
   if (readiness) co_return fmt::format("site {} is the synchronous standby", configuration.synchronous_site);
   co_return fmt::format("commits need site {} or a lower protection mode (`redoguard set-protection`): {}",
                         configuration.synchronous_site, readiness.error().message);

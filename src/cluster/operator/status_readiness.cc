@@ -74,7 +74,11 @@ void assess_store(Readiness& readiness, const ClusterState& state, const LinkRep
     const bool is_usable =
         coordinator == nullptr || !absl::c_linear_search(coordinator->unusable_store_members, member.name);
     if (member.is_current_voter && is_usable) {
-      ++voter_count;
+      if (coordinator != nullptr && absl::c_linear_search(coordinator->slow_store_voters, member.name)) {
+        failures.push_back(fmt::format("etcd member {} is too slow for a write lease", member.name));
+      } else {
+        ++voter_count;
+      }
       continue;
     }
     if (!member.is_reachable && is_usable) ++uncertain_count;

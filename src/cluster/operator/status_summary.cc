@@ -100,7 +100,7 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
     if (agent.instance_fault.empty()) continue;
     add_reason(report, fmt::format("instance {}.{}: {}", site, instance, agent.instance_fault));
   }
-  if (!status->is_in_epoch_of(record) || site == record.configuration.primary_site)
+  if (!status->is_in_epoch_of(record) || !list_cuts_with_void_redo(record, site, *status).empty())
     add_reason(report, responses.at(site).rejoin_failure);
   describe_redo(report, *status, responses.at(site));
 
@@ -131,7 +131,9 @@ bool holds_all_commits(const std::vector<SiteTopology>& sites, const ClusterStat
   const std::vector<ClusterRecord> forks = state.list_unknown_records(*state.record);
   const PromotionEvidence evidence{*state.record, sites,         state.statuses,
                                    forks,         confirmations, state.has_store_majority};
-  return check_lossless_promotion(evidence, site, PromotionReason::kManualFailover).has_value();
+  // A returning standby holds every commit only after its promotion has copied some.
+  return check_eligibility(*state.record, site, state.statuses) &&
+         check_lossless_promotion(evidence, site, PromotionReason::kManualFailover);
 }
 
 void refuse_commits(ClusterStatus& cluster, std::string refusal) {
@@ -160,9 +162,12 @@ void describe_unreachable_primary(ClusterStatus& cluster, const ClusterResponses
 
 void describe_leased_primary(ClusterStatus& cluster, const SiteResponses& instances, std::string refusal) {
   const ClusterConfiguration& configuration = cluster.state.record->configuration;
-  const bool is_protected = instances.has_link(configuration.synchronous_site, [](const auto& link) {
-    return link.is_protecting && link.silence < kMaxLinkSilence;
-  });
+  // A link keeps its last state for a while after the standby was erased.
+  const SiteStatus* standby = find_site_status(cluster.state.statuses, configuration.synchronous_site);
+  const bool is_protected = (standby == nullptr || !standby->is_empty()) &&
+                            instances.has_link(configuration.synchronous_site, [](const auto& link) {
+                              return link.is_protecting && link.silence < kMaxLinkSilence;
+                            });
   if (configuration.is_degraded) {
     cluster.actual_protection = "degraded";
   } else if (configuration.requires_standby() && !is_protected) {
@@ -176,19 +181,33 @@ void describe_leased_primary(ClusterStatus& cluster, const SiteResponses& instan
   cluster.refusal = std::move(refusal);
 }
 
-// The primary takes an exhausted apply credit for pacing at first. It cannot see that no further credit will
-// come, and the remaining credit may end at any moment.
-void describe_stalled_standby(ClusterStatus& cluster, const ClusterResponses& responses) {
-  const ClusterConfiguration& configuration = cluster.state.record->configuration;
-  const std::string& site = configuration.synchronous_site;
-  const SiteStatus* standby = find_site_status(cluster.state.statuses, site);
-  if (cluster.accepts_commits != true || !configuration.requires_standby() || standby == nullptr) return;
+// Empty if the instance that applies the redo of `site` reports no fault.
+std::string describe_applier_fault(const ClusterState& state, const std::string& site,
+                                   const ClusterResponses& responses) {
+  const SiteStatus* status = find_site_status(state.statuses, site);
+  if (status == nullptr) return {};
   const auto& agents = responses.at(site).agents;
-  const auto applier = agents.find(standby->storage.view.applier.instance);
-  if (applier == agents.end() || applier->second.instance_fault.empty()) return;
-  cluster.accepts_commits.reset();
-  cluster.refusal = fmt::format("commits need instance {}.{}, but {}", site, applier->first,
-                                applier->second.instance_fault);
+  const auto applier = agents.find(status->storage.view.applier.instance);
+  if (applier == agents.end() || applier->second.instance_fault.empty()) return {};
+  return fmt::format("commits need instance {}.{}, but {}", site, applier->first,
+                     applier->second.instance_fault);
+}
+
+// Why commits may fail although a writer admits them; empty if there is no such sign. A writer does not know
+// whether its applier can serve the pages that it lacks. It also takes an exhausted apply credit for pacing
+// at first, and the remaining credit may end at any moment.
+std::string describe_commit_risk(const ClusterStatus& cluster, const ClusterResponses& responses) {
+  const ClusterConfiguration& configuration = cluster.state.record->configuration;
+  const std::string& site = configuration.primary_site;
+  std::string fault = describe_applier_fault(cluster.state, site, responses);
+  if (fault.empty() && configuration.requires_standby())
+    fault = describe_applier_fault(cluster.state, configuration.synchronous_site, responses);
+  if (!fault.empty() || !cluster.state.statuses.contains(site)) return fault;
+  const SiteReport& primary = *std::ranges::find(cluster.sites, site, &SiteReport::name);
+  if (responses.at(site).has_page_read_failed) return primary.apply_progress.error().message;
+  if (!primary.published_scn)
+    return fmt::format("commits need pages, but the applier of site {} reports no commit point", site);
+  return {};
 }
 
 // Prefers a writer that admits commits.
@@ -211,7 +230,10 @@ void describe_commits(ClusterStatus& cluster, const SiteTopology& site, const Cl
   const SiteResponses& instances = responses.at(site.name);
   if (const WriterStatus* writer = find_leased_writer(instances)) {
     describe_leased_primary(cluster, instances, writer->refusal);
-    describe_stalled_standby(cluster, responses);
+    if (cluster.accepts_commits == true) {
+      cluster.refusal = describe_commit_risk(cluster, responses);
+      if (!cluster.refusal.empty()) cluster.accepts_commits.reset();
+    }
     for (const auto& [instance, other] : instances.writers) {
       if (other.refusal.empty() || other.refusal == writer->refusal) continue;
       add_reason(*std::ranges::find(cluster.sites, site.name, &SiteReport::name),
@@ -243,6 +265,39 @@ void describe_readiness(ClusterStatus& cluster, SiteReport& report, const Cluste
   const LinkReport* coordinator = instances.find_coordinator();
   if (coordinator != nullptr && report.name == cluster.state.record->configuration.synchronous_site) {
     cluster.is_failover_automatic = coordinator->is_automatic_failover_enabled;
+  }
+}
+
+// A seed copies from the primary, so it cannot be the first repair while that is closed or damaged.
+void add_seed_conditions(ClusterStatus& cluster) {
+  const ClusterRecord& record = *cluster.state.record;
+  const SiteStatus* primary = find_site_status(cluster.state.statuses, record.configuration.primary_site);
+  if (primary == nullptr) return;
+  const bool is_open = primary->is_open_primary_of(record);
+  if (is_open && primary->storage.damage.empty()) return;
+  for (SiteReport& report : cluster.sites) {
+    for (std::string& reason : report.reasons) {
+      if (reason.find("`redoguard seed") == std::string::npos) continue;
+      reason += is_open ? " once the primary is undamaged" : " once a primary is open";
+    }
+  }
+}
+
+// A primary without a copy runs no coordinator step that could give this advice. While a site is unreachable,
+// its return may still allow a lossless failover.
+void advise_successor(ClusterStatus& cluster, const std::vector<SiteTopology>& sites) {
+  const ClusterState& state = cluster.state;
+  const auto primary = std::ranges::find(cluster.sites, state.record->get_next_primary(), &SiteReport::name);
+  if (primary == cluster.sites.end() || state.statuses.size() != sites.size() ||
+      !state.statuses.at(primary->name).is_empty() ||
+      std::ranges::any_of(cluster.sites, &SiteReport::holds_all_commits)) {
+    return;
+  }
+  if (const std::optional<std::string> successor = find_newest_site(*state.record, state.statuses)) {
+    add_reason(*primary, fmt::format("site {} cannot open, and no other is known to hold every commit; {}",
+                                     primary->name,
+                                     describe_forced_promotion(*state.record, *successor, sites,
+                                                               state.statuses, state.has_store_majority)));
   }
 }
 
@@ -288,6 +343,8 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
         holds_all_commits(sites, cluster.state, report.name, responses.at(report.name));
     describe_readiness(cluster, report, responses);
   }
+  advise_successor(cluster, sites);
+  add_seed_conditions(cluster);
   const uint32_t stream_count = cluster.state.record->configuration.stream_count;
   for (size_t index = 0; index < sites.size(); ++index) {
     for (uint32_t number = stream_count + 1; number <= sites[index].instance_count; ++number) {

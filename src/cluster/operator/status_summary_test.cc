@@ -106,6 +106,13 @@ TEST_F(StatusSummaryTest, ReadinessNeedsStoreMajorityWithoutPrimarySite) {
   expect_not_ready("site b cannot reach a majority of etcd");
 }
 
+TEST_F(StatusSummaryTest, SlowStoreMemberIsNoPartOfTheMajority) {
+  get_links("b").slow_store_voters = {"c"};
+  expect_not_ready("etcd member c is too slow");
+  members_.insert(members_.end(), {{"w1", true, true}, {"w2", true, true}});
+  EXPECT_EQ(get_readiness(), "ready");
+}
+
 TEST_F(StatusSummaryTest, OnlyMaximumProtectionNeedsReachableNextStandby) {
   get_links("b").unreachable_sites = {"c"};
   expect_not_ready("b.1 cannot reach site c");
@@ -234,6 +241,37 @@ TEST_F(StatusSummaryTest, NoSiteHoldsAllCommitsOfAForkedHistory) {
   record_ = common_record;
   store_record(record_);
   EXPECT_FALSE(get_status().sites[1].holds_all_commits);
+}
+
+TEST_F(StatusSummaryTest, CommitsAreUnknownWhileThePrimaryCannotServePages) {
+  const auto expect_unknown = [&](const std::string& expected_reason) {
+    EXPECT_EQ(get_status().accepts_commits, std::nullopt);
+    EXPECT_THAT(get_status().refusal, HasSubstr(expected_reason));
+  };
+  responses_["a"].appliers[kInstance].progress = {};
+  expect_unknown("the applier of site a reports no commit point");
+  responses_["a"].appliers.clear();
+  expect_unknown("the applier of site a reports no commit point");
+  set_published_scn("a", kCurrentScn);
+  responses_["a"].has_page_read_failed = true;
+  expect_unknown("the data files do not answer");
+  responses_["a"].has_page_read_failed = false;
+  responses_["a"].agents[kInstance].instance_fault = "its apply loop has stalled";
+  expect_unknown("its apply loop has stalled");
+}
+
+TEST_F(StatusSummaryTest, EmptyStandbyProtectsNothing) {
+  statuses_["b"].control.copy.emplace();
+  EXPECT_EQ(get_status().actual_protection, "blocked");
+}
+
+TEST_F(StatusSummaryTest, AdviceToSeedNamesWhatThePrimaryLacks) {
+  statuses_["c"].control = {};
+  EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("`redoguard seed c`"));
+  statuses_["a"].storage.damage = "page_id=3";
+  EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once the primary is undamaged"));
+  restart_storage("a");
+  EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once a primary is open"));
 }
 
 TEST_F(StatusSummaryTest, NamesAFork) {

@@ -11,6 +11,7 @@ void RedoRetention::set_release(ReleaseRedo release) {
   release.offsets.resize(kMaxStreamCount);
   std::ranges::copy(release.offsets, released_offsets_.begin());
   received_offsets_ = std::move(release.received_offsets);
+  has_release_in_epoch_ = true;
   has_seeding_peer_ = release.has_seeding_peer;
   released_scn_ = release.checkpoint_scn;
   if (std::ranges::equal(released_offsets_, streams_, is_retained)) has_dropped_needed_redo_ = false;
@@ -37,9 +38,25 @@ Scn RedoRetention::get_retention_scn(const ControlRecord& control, uint64_t miss
                    get_backup_release(control).checkpoint_scn});
 }
 
+bool RedoRetention::has_unreleased_void_redo(const ClusterConfiguration& configuration) const {
+  for (const EpochCut& cut : configuration.cuts) {
+    for (StreamIndex stream = 0; stream < std::min(cut.ends.size(), streams_.size()); ++stream) {
+      const StreamPosition& end = cut.ends[stream];
+      const bool is_released = has_release_in_epoch_ && stream < received_offsets_.size() &&
+                               received_offsets_[stream] >= end.offset;
+      if (end.scn > cut.kept[stream] && streams_[stream].get_start().offset < end.offset && !is_released)
+        return true;
+    }
+  }
+  return false;
+}
+
 bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missing_size) {
   // A closed site writes no redo, and may hold the only copy of commits that a promotion dropped.
   if (control.site.role == SiteRole::kClosed) return false;
+  const ClusterConfiguration& configuration = control.site.configuration;
+  if (std::exchange(epoch_, configuration.epoch) != configuration.epoch) has_release_in_epoch_ = false;
+  if (has_unreleased_void_redo(configuration)) return false;
   uint64_t retained_size = 0;
   for (const RedoStream& stream : streams_) {
     retained_size += stream.get_tail().offset.value - stream.get_start().offset.value;

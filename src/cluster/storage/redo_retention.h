@@ -26,12 +26,16 @@ class RedoRetention {
  private:
   // What all backups permit. One that lacks redo from before the retained redo gains nothing from the rest.
   [[nodiscard]] ReleaseRedo get_backup_release(const ControlRecord& control) const;
+  // Void records of a forced cut may be the last copy of acknowledged commits until they are exported.
+  [[nodiscard]] bool has_unreleased_void_redo(const ClusterConfiguration& configuration) const;
 
   const StorageSettings& settings_;
   std::deque<RedoStream>& streams_;
   std::vector<BackupClaim> backup_claims_;
   std::array<RedoOffset, kMaxStreamCount> released_offsets_{};
   std::vector<RedoOffset> received_offsets_;  // May omit streams.
+  Epoch epoch_;                               // Of the last call of advance_starts.
+  bool has_release_in_epoch_ = false;
   Scn released_scn_;
   bool has_seeding_peer_ = false;
   bool has_dropped_needed_redo_ = false;

@@ -46,6 +46,9 @@ struct StoreMemberStatus {
   std::string name;  // Of a site or a witness.
   bool is_reachable = false;
   bool is_current_voter = false;  // It votes, and is or follows the leader of a majority.
+  // Of a current voter. The read goes through that member; its latency is Duration::max() if it timed out.
+  Duration round_trip{};
+  Duration read_latency{};
 
   friend bool operator==(const StoreMemberStatus&, const StoreMemberStatus&) = default;
 };

@@ -29,6 +29,7 @@ constexpr size_t kMaxPendingCount = 8;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
+constexpr const char* kProbeKey = "probe";  // Never written.
 
 class EtcdStore final : public ConfigurationStore {
  public:
@@ -75,6 +76,7 @@ class EtcdStore final : public ConfigurationStore {
                                finish_probe(probe_id);
                              })};
     probe.deadline_timer->start_after(timeout);
+    probe.start_time = loop_.get_time();
     for (size_t member = 0; member < members_.size(); ++member) {
       probe.statuses.push_back({members_[member].name});
       post_request(
@@ -119,6 +121,7 @@ class EtcdStore final : public ConfigurationStore {
     size_t pending_count = 0;
     std::function<void(std::vector<StoreMemberStatus>)> callback;
     std::unique_ptr<Timer> deadline_timer;
+    TimePoint start_time;
   };
 
   // `callback` runs on the loop, unless the store has been destroyed.
@@ -183,9 +186,27 @@ class EtcdStore final : public ConfigurationStore {
     if (entry == probes_.end()) return;
     Probe& probe = entry->second;
     const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
-    probe.statuses[member].is_reachable = status.has_value();
-    probe.statuses[member].is_current_voter = status && status->is_current_voter;
-    if (--probe.pending_count == 0) finish_probe(probe_id);
+    StoreMemberStatus& result = probe.statuses[member];
+    result.is_reachable = status.has_value();
+    result.is_current_voter = status && status->is_current_voter;
+    if (result.is_current_voter) {
+      result.round_trip = loop_.get_time() - probe.start_time;
+      result.read_latency = Duration::max();
+      measure_read_latency(probe_id, member);
+    } else if (--probe.pending_count == 0) {
+      finish_probe(probe_id);
+    }
+  }
+
+  // Unlike the status, a linearizable read waits for the leader and for the flushes of the member's log.
+  void measure_read_latency(uint64_t probe_id, size_t member) {
+    post_request(members_[member].url + "/v3/kv/txn", format_transaction({.read_keys = {kProbeKey}}),
+                 kMinHttpTimeout, [=, this, start_time = loop_.get_time()](const Result<std::string>&) {
+                   const auto entry = probes_.find(probe_id);
+                   if (entry == probes_.end()) return;
+                   entry->second.statuses[member].read_latency = loop_.get_time() - start_time;
+                   if (--entry->second.pending_count == 0) finish_probe(probe_id);
+                 });
   }
 
   void finish_probe(uint64_t probe_id) {

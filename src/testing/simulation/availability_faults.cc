@@ -14,11 +14,25 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kSlowTimingMargin = 500ms;
 // A standby gives a primary whose instances are still members 5 s to renew a lease.
 constexpr Duration kMaxStalledSiteTakeoverTime = 6500ms;
+constexpr Duration kCatchUpTimeout = 20s;
+
+bool are_standbys_current(const ClusterState& state, const std::string& primary_site) {
+  const SiteStatus* primary = find_site_status(state.statuses, primary_site);
+  return primary != nullptr && std::ranges::all_of(state.statuses, [&](const auto& entry) {
+           return check_transport_lag(entry.first, get_transport_lag(*primary, entry.second)).has_value();
+         });
+}
 
 }  // namespace
 
 void FaultInjector::check_progress_during_fault() {
   if (!prepare_timed_check()) return;
+  // The backlog of an earlier fault would be a second one: after a takeover, commits wait until it is
+  // shipped.
+  const auto has_caught_up = [&] {
+    return are_standbys_current(operator_.get_status().state, operator_.get_configuration().primary_site);
+  };
+  if (!has_caught_up()) scheduler_.run_until(has_caught_up, kCatchUpTimeout);
   run_load();
   const std::optional<Duration> max_gap = inject_lasting_fault();
   spdlog::info("fault with required progress: max_gap_ms={}", max_gap.value_or(0s) / 1ms);

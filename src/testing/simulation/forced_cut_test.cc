@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "testing/simulation/test_scenario.h"
+#include "testing/simulation/test_commands.h"
 
 namespace redoguard {
 namespace {
@@ -48,6 +48,17 @@ void set_second_stream_cut(Scenario& scenario, const std::string& primary_site,
     network.reset_connections(shipper, host);
     is_cut ? network.cut_link(shipper, host) : network.heal_link(shipper, host);
   }
+}
+
+// Returns the SCN of a commit that site c holds above its watermark.
+Scn destroy_city_after_commit(Scenario& scenario) {
+  stop_load(scenario);
+  set_second_stream_cut(scenario, "a", "c", true);
+  const Scn scn = commit_above_watermark(scenario);
+  set_site_power(scenario, {"a", "b"}, false);
+  set_second_stream_cut(scenario, "a", "c", false);
+  for (const char* site : {"a", "b"}) scenario.cluster.get_disk(site).restore_image({});
+  return scn;
 }
 
 void lose_site_b_and_promote_site_a(Scenario& scenario) {
@@ -148,10 +159,7 @@ TEST(ForcedCutTest, OldDiskOfThePreviousPrimaryIsConsistentAfterAnUnevenCatchUp)
 TEST(ForcedCutTest, AsynchronousStandbyExportsTheLastCopyOfACommitThatItsCutVoids) {
   check_scenario(
       [](Scenario& scenario) {
-        stop_load(scenario);
-        const Scn scn = commit_above_watermark(scenario);
-        set_site_power(scenario, {"a", "b"}, false);
-        for (const char* site : {"a", "b"}) scenario.cluster.get_disk(site).restore_image({});
+        const Scn scn = destroy_city_after_commit(scenario);
         scenario.cluster.set_export_failure(true);
         force_promotion(scenario, "c", {"a", "b"});
         scenario.run_for(2s);
@@ -166,6 +174,49 @@ TEST(ForcedCutTest, AsynchronousStandbyExportsTheLastCopyOfACommitThatItsCutVoid
         set_site_power(scenario, {"a", "b"}, true);
       },
       make_options());
+}
+
+TEST(ForcedCutTest, VoidRedoIsRetainedUntilItsExportSucceeds) {
+  SimulationOptions options = make_options();
+  options.adjust_settings = [adjust_settings = options.adjust_settings](ClusterSettings& settings) {
+    adjust_settings(settings);
+    settings.storage.min_retained_redo_size = 0;
+    // The parts of a rolled-back transaction would hold back the recycling on every site.
+    settings.instance.writer.max_undivided_size = 1 << 21;
+    settings.instance.applier.checkpoint_interval = settings.instance.applier.idle_checkpoint_interval =
+        200ms;
+  };
+  check_scenario(
+      [](Scenario& scenario) {
+        const Scn scn = destroy_city_after_commit(scenario);
+        scenario.cluster.set_export_failure(true);
+        force_promotion(scenario, "c", {"a", "b"});
+        set_site_power(scenario, {"a", "b"}, true);
+        settle_cluster(scenario);
+        // The export stays due across a restart and a change of roles.
+        scenario.stop_site("c");
+        scenario.start_site("c");
+        settle_cluster(scenario);
+        scenario.run_switchovers(1);
+        scenario.workload.start_clients();
+        const auto run_until_recycled = [&](const std::string& site, Scn recycled_scn) {
+          const SiteStatuses& statuses = scenario.cluster_operator.get_status().state.statuses;
+          for (int count = 0; statuses.at(site).storage.streams[0].start.scn < recycled_scn; ++count) {
+            if (count == 200) throw Violation("site {} recycles no redo: scn={}", site, recycled_scn);
+            scenario.run_load(100ms);
+            scenario.run_for(400ms);
+          }
+        };
+        run_until_recycled("b", scenario.cluster_operator.get_configuration().get_start_scn());
+        scenario.run_for(2s);
+        EXPECT_LT(scenario.cluster_operator.get_status().state.statuses.at("c").storage.streams[0].start.scn,
+                  scn);
+        EXPECT_THAT(scenario.cluster_operator.describe_status(), testing::HasSubstr("site c cannot export"));
+        scenario.cluster.set_export_failure(false);
+        run_until_recycled("c", scn);
+        EXPECT_TRUE(scenario.cluster.get_exported_cuts().contains("c"));
+      },
+      options);
 }
 
 }  // namespace

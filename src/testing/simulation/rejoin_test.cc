@@ -1,7 +1,7 @@
 // Scripted scenarios for the automatic rejoin and the return of the synchronous standby.
 
 #include "common/protocol/early_shipping_messages.h"
-#include "testing/simulation/test_scenario.h"
+#include "testing/simulation/test_commands.h"
 
 namespace redoguard {
 namespace {
@@ -73,6 +73,24 @@ TEST(RejoinTest, OldPrimaryExportsAndBecomesTheSynchronousStandby) {
     EXPECT_EQ(get_status_of_a(scenario).control.export_file, "epoch-2");
     scenario.run_switchovers(1);
     run_until_standby(scenario, "b");
+    EXPECT_EQ(get_status_of_a(scenario).control.export_file, "");
+  });
+}
+
+TEST(RejoinTest, LaterFailoverDoesNotInheritTheExportFile) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    scenario.start_site("a");
+    run_until_standby(scenario, "a");
+    ASSERT_EQ(get_status_of_a(scenario).control.export_file, "epoch-2");
+    scenario.workload.stop_clients();
+    set_site_power(scenario, {"a"}, false);
+    scenario.run_for(2s);
+    set_site_power(scenario, {"b"}, false);
+    force_promotion(scenario, "c", {"a", "b"});
+    set_site_power(scenario, {"a", "b"}, true);
+    scenario.run_for(3s);
+    ASSERT_EQ(get_status_of_a(scenario).get_configuration().primary_site, "c");
     EXPECT_EQ(get_status_of_a(scenario).control.export_file, "");
   });
 }
@@ -182,6 +200,17 @@ TEST(RejoinTest, PreviousStandbyReplacesASiteThatFailsDuringItsReturn) {
   });
 }
 
+// The last action of the primary, site b, is to store the return of site a. The result executes that write.
+std::unique_ptr<ConfigurationStore> stop_primary_during_return(Scenario& scenario) {
+  scenario.stop_site("b");
+  const ClusterState state = scenario.cluster_operator.get_status().state;
+  ClusterRecord next = plan_standby_return(*state.record, state.statuses).value();
+  advance_version(*state.record, next);
+  auto store = scenario.cluster.get_store().create_client(scenario.cluster_operator.get_loop());
+  store->execute_transaction({{}, {{kRecordKey, encode_control_value(next)}}}, 1s, [](const auto&) {});
+  return store;
+}
+
 TEST(RejoinTest, ReturningStandbyTakesOverOnlyWithAllRedoOfThePreviousOne) {
   enum class Redo : uint8_t { kComplete, kMissing, kUnreachable };
   for (const Redo redo : {Redo::kComplete, Redo::kMissing, Redo::kUnreachable}) {
@@ -197,13 +226,7 @@ TEST(RejoinTest, ReturningStandbyTakesOverOnlyWithAllRedoOfThePreviousOne) {
       scenario.set_shipping_cut(true, {lagging_site}, "b");
       if (is_behind) scenario.run_until_next_commit_is_published("c");
       scenario.run_for(100ms);
-      // The primary's last action is to store the change.
-      scenario.stop_site("b");
-      const ClusterState state = scenario.cluster_operator.get_status().state;
-      ClusterRecord next = plan_standby_return(*state.record, state.statuses).value();
-      advance_version(*state.record, next);
-      const auto store = scenario.cluster.get_store().create_client(scenario.cluster_operator.get_loop());
-      store->execute_transaction({{}, {{kRecordKey, encode_control_value(next)}}}, 1s, [](const auto&) {});
+      const auto store = stop_primary_during_return(scenario);
       if (redo == Redo::kUnreachable) {
         const auto is_copying = scenario.observe_message(ExtendStream::kType);
         ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *is_copying; }, 2s));
@@ -222,6 +245,33 @@ TEST(RejoinTest, ReturningStandbyTakesOverOnlyWithAllRedoOfThePreviousOne) {
   }
 }
 
+TEST(RejoinTest, ManualFailoverToTheReturningStandbyLosesNothing) {
+  check_scenario(
+      [](Scenario& scenario) {
+        settle_cluster(scenario);
+        scenario.stop_site("a");
+        scenario.cluster_operator.start_failover("b", {});
+        run_until_standby(scenario, "c");
+        scenario.start_site("a");
+        scenario.run_for(3s);
+        ASSERT_TRUE(get_status_of_a(scenario).is_verified());
+        scenario.set_shipping_cut(true, {"a"}, "b");
+        scenario.run_until_next_commit_is_published("c");
+        const auto store = stop_primary_during_return(scenario);
+        scenario.run_for(1s);
+        scenario.cluster_operator.wait_for_commands();
+        scenario.cluster_operator.start_failover("a", {});
+        scenario.run_until_primary("a");
+        scenario.set_shipping_cut(false, {"a"}, "b");
+        scenario.start_site("b");
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.instance.agent.is_automatic_failover_enabled = false;
+        settings.instance.agent.standby_stability_duration = 5s;
+        settings.storage.max_retained_redo_size = 256 * kMebibyte;
+      }});
+}
+
 TEST(RejoinTest, DistantOldPrimaryStaysAsynchronous) {
   check_without_repairs([](Scenario& scenario) {
     scenario.cluster_operator.start_switchover("c");
@@ -234,6 +284,41 @@ TEST(RejoinTest, DistantOldPrimaryStaysAsynchronous) {
     EXPECT_EQ(scenario.cluster_operator.get_status().state.record->preferred_standby, "");
     EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "b");
   });
+}
+
+// One stream takes 130 ms to site c, whose round trip is 30 ms. That is within five round trips.
+TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.run_for(2s);
+        scenario.cluster_operator.start_switchover("c");
+        run_until_standby(scenario, "a");
+        scenario.run_for(2s);
+        scenario.stop_site("c");
+        run_until_standby(scenario, "b");
+        const auto set_delay = [&](Duration delay) {
+          for (const Host& host : scenario.cluster.list_processes("c"))
+            scenario.environment.get_network().get_link({"a", {2}}, host).extra_delay = delay;
+        };
+        set_delay(115ms);
+        scenario.start_site("c");
+        for (int count = 0; count < 500; ++count) {
+          scenario.workload.submit_program({"a", {2}}, scenario.workload.draw_payment(0),
+                                           [](const CommitAttempt&) {});
+          scenario.run_for(10ms);
+        }
+        EXPECT_EQ(scenario.cluster_operator.get_status().state.record->preferred_standby, "");
+        set_delay({});
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.sites = {{"a", 2}, {"b", 1}, {"c", 1}};
+        settings.instance.agent.standby_stability_duration = kStabilityDuration;
+        settings.instance.log.min_placement_access_count = 1'000'000;
+        settings.instance.shipping = {};
+        settings.instance.shipping.is_assistance_enabled = false;
+        settings.storage.max_retained_redo_size = 256 * kMebibyte;
+      }});
 }
 
 }  // namespace

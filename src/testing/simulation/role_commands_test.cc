@@ -29,15 +29,6 @@ void expect_refused_protection(Scenario& scenario, ProtectionMode mode, const st
                 match_failure(reason));
 }
 
-void settle_cluster(Scenario& scenario) {
-  scenario.cluster.get_store().disable_anomalies();
-  scenario.run_for(2s);
-  const Duration start_time = scenario.environment.get_scheduler().get_time();
-  if (!scenario.environment.get_scheduler().run_until(
-          [&] { return scenario.cluster_operator.is_complete_since(start_time); }, 20s))
-    throw Violation("the cluster is not healthy: {}", scenario.cluster_operator.describe_status());
-}
-
 TEST(RoleCommandsTest, DryRunReportsTheLossOfAFork) {
   check_scenario([](Scenario& scenario) {
     set_site_power(scenario, {"a", "b"}, false);
@@ -189,6 +180,36 @@ TEST(RoleCommandsTest, QueuedRequestsDoNotPreventAFailover) {
     EXPECT_TRUE(is_writable(scenario, "b"));
     scenario.environment.get_network().get_link({"b", {1}}, {"b"}).extra_delay = {};
     scenario.start_site("a");
+  });
+}
+
+// A switchover returns when its target is open, which can be before the third site has followed.
+TEST(RoleCommandsTest, ProtectionChangeWaitsUntilTheStandbyHasFollowedASwitchover) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    set_isolation(scenario, "c", true);
+    scenario.run_switchovers(1);
+    scenario.run_until_primary("b");
+    const auto timer =
+        scenario.cluster_operator.get_loop().create_timer([&] { set_isolation(scenario, "c", false); });
+    timer->start_after(1500ms);
+    EXPECT_THAT(run_command(scenario, {.epoch_adoption_timeout = 5s}, &OperatorClient::set_protection,
+                            ProtectionMode::kMaximumProtection, "c"),
+                StartsWith("the protection mode is"));
+  });
+}
+
+// The status advised only repairs that need an open primary.
+TEST(RoleCommandsTest, StatusAdvisesAPromotionWhenThePrimaryHasNoCopy) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    set_site_power(scenario, {"a", "b", "c"}, false);
+    scenario.cluster.get_disk("a").restore_image({});
+    set_site_power(scenario, {"a", "b", "c"}, true);
+    scenario.run_for(3s);
+    const auto advice = scenario.cluster_operator.find_advised_failover();
+    ASSERT_TRUE(advice);
+    force_promotion(scenario, advice->site, advice->sites_off);
   });
 }
 

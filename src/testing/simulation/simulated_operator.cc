@@ -54,16 +54,6 @@ void SimulatedOperator::start_protection_change(ProtectionMode mode, const std::
                 });
 }
 
-std::optional<std::string> SimulatedOperator::find_newest_site() const {
-  std::optional<std::tuple<bool, Scn, std::string>> best;
-  for (const auto& [site, status] : status_.state.statuses) {
-    const bool is_promotable = check_promotable(record_, site, status_.state.statuses).has_value();
-    if (!is_promotable && !is_deposed(record_, site, status_.state.statuses)) continue;
-    best = std::max(best, std::optional(std::tuple(is_promotable, status.get_watermark(), site)));
-  }
-  return best ? std::optional(std::get<std::string>(*best)) : std::nullopt;
-}
-
 std::optional<SimulatedOperator::AdvisedFailover> SimulatedOperator::find_advised_failover() const {
   std::vector<std::string> commands = absl::StrSplit(describe_status(), '`');
   std::erase_if(commands,
@@ -79,7 +69,8 @@ std::optional<SimulatedOperator::AdvisedFailover> SimulatedOperator::find_advise
 
 void SimulatedOperator::start_forced_recovery() {
   const std::optional<AdvisedFailover> advice = find_advised_failover();
-  const std::optional<std::string> site = advice ? advice->site : find_newest_site();
+  const std::optional<std::string> site =
+      advice ? advice->site : find_newest_site(record_, status_.state.statuses);
   if (site && commands_.empty()) start_failover(*site, {.accepts_data_loss = true});
 }
 
@@ -129,7 +120,7 @@ bool SimulatedOperator::is_synchronous_standby_empty() const {
            });
   };
   return is_empty(record_.configuration.synchronous_site) ||
-         std::ranges::any_of(record_.replaced_standbys, is_required_and_empty);
+         std::ranges::any_of(record_.list_replaced_standbys(), is_required_and_empty);
 }
 
 bool SimulatedOperator::is_complete_since(Duration time) const {

@@ -66,7 +66,6 @@ class SimulatedOperator {
   void start_command(const std::string& name, const std::string& site, const Procedure& procedure);
   void poll_status();
   void record_lags();
-  [[nodiscard]] std::optional<std::string> find_newest_site() const;
   void repair_site(const SiteReport& report);
 
   Scheduler& scheduler_;

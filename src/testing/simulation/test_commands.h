@@ -23,6 +23,16 @@ std::string run_command(Scenario& scenario, const OperatorSettings& settings, Pr
   return *output;
 }
 
+// Ends the store's anomalies, and waits until all sites follow one primary.
+inline void settle_cluster(Scenario& scenario) {
+  scenario.cluster.get_store().disable_anomalies();
+  scenario.run_for(2s);
+  const Duration start_time = scenario.environment.get_scheduler().get_time();
+  if (!scenario.environment.get_scheduler().run_until(
+          [&] { return scenario.cluster_operator.is_complete_since(start_time); }, 20s))
+    throw Violation("the cluster is not healthy: {}", scenario.cluster_operator.describe_status());
+}
+
 inline void change_protection(Scenario& scenario, ProtectionMode mode, const std::string& synchronous_site) {
   const ClusterConfiguration& configuration = scenario.cluster_operator.get_configuration();
   for (int attempt = 0;

@@ -1,0 +1,70 @@
+// Forced promotions of a site for which commits waited earlier.
+
+#include "cluster/control/test_roles.h"
+
+namespace redoguard {
+namespace {
+
+// Site b has protected commits up to SCN 15, above its watermark.
+class ReplacedStandbyTest : public RoleRulesTest {
+ protected:
+  ReplacedStandbyTest() {
+    set_tails("a", 20, 20);
+    set_tails("b", 12, 15);
+  }
+
+  void restart_primary() {
+    ClusterRecord next = record_;
+    next.promotion = Promotion{++last_promotion_id_, "a", PromotionReason::kRestart, true, true};
+    next.promotion->protection_mode = record_.configuration.protection_mode;
+    store_record(begin_epoch(next, sites_, statuses_));
+    for (const SiteTopology& site : sites_) adopt_record(site.name);
+  }
+};
+
+TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInTheCurrentEpoch) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
+  promote_site("b", {true});
+  EXPECT_EQ(record_.configuration.cuts.back().kept, statuses_["b"].get_durable_vector());
+}
+
+TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInAnEarlierEpoch) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumPerformance, ""));
+  restart_primary();
+  promote_site("b", {true});
+  EXPECT_EQ(record_.configuration.cuts.front().kept, statuses_["b"].get_durable_vector());
+}
+
+TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedBeforeASwitchover) {
+  set_tails("c", 20, 20);
+  ClusterRecord next = record_;
+  next.promotion = Promotion{++last_promotion_id_, "c", PromotionReason::kSwitchover, true, true};
+  store_record(begin_epoch(next, sites_, statuses_));
+  adopt_record("b");
+  promote_site("b", {true});
+  EXPECT_EQ(record_.configuration.cuts.front().kept, statuses_["b"].get_durable_vector());
+}
+
+TEST_F(ReplacedStandbyTest, LosesExactlyATailOfAnEpochInWhichItWasAsynchronous) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumPerformance, ""));
+  restart_primary();
+  const uint64_t start_scn = record_.configuration.get_start_scn().value;
+  set_tails("a", start_scn + 20, start_scn + 20);
+  set_tails("b", start_scn + 12, start_scn + 15);
+  restart_primary();
+  promote_site("b", {true});
+  EXPECT_EQ(record_.configuration.cuts.back().kept, ScnVector::make_uniform({start_scn + 12}, kStreamCount));
+}
+
+TEST_F(ReplacedStandbyTest, IsNotNeededForARestartInALaterEpoch) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
+  restart_primary();
+  statuses_.erase("b");
+  set_tails("c", 20, 20);
+  restart_storage("c");
+  statuses_["c"].control.verified_term = 0;
+  EXPECT_EQ(get_verification_refusal(), "accepted");
+}
+
+}  // namespace
+}  // namespace redoguard

@@ -1,0 +1,71 @@
+#include "cluster/control/store_member_health.h"
+
+#include <algorithm>
+
+#include "common/protocol/failure_timing.h"
+
+namespace redoguard {
+namespace {
+
+constexpr Duration kMaxLatency = failure_timing::kStoreRequestTimeout * 2 / 3;
+// A single slow probe can be due to an election or a busy machine.
+constexpr size_t kMinSlowProbeCount = 2;
+
+}  // namespace
+
+bool StoreMemberHealth::add_probe(const std::vector<StoreMemberStatus>& statuses) {
+  bool has_slow_read = false;
+  for (const StoreMemberStatus& status : statuses) {
+    Member& member = members_[status.name];
+    member.is_current_voter = status.is_current_voter;
+    if (!status.is_current_voter) continue;
+    (member.slow_reads <<= 1)[0] = status.read_latency > kMaxLatency;
+    (member.slow_votes <<= 1)[0] = status.read_latency - status.round_trip > kMaxLatency;
+    has_slow_read |= member.slow_reads[0];
+  }
+  return has_slow_read;
+}
+
+std::vector<std::string> StoreMemberHealth::list_unusable_members() const {
+  std::vector<std::string> names;
+  for (const auto& [name, member] : members_) {
+    if (!member.is_current_voter) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> StoreMemberHealth::list_slow_voters() const {
+  std::vector<std::string> names;
+  for (const auto& [name, member] : members_) {
+    if (member.slow_votes.count() >= kMinSlowProbeCount) names.push_back(name);
+  }
+  return names;
+}
+
+std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other_sites,
+                                                  const std::string& own_site) {
+  const auto is_slow = [&](const std::string& site) {
+    return members_.contains(site) && members_.at(site).slow_reads.count() >= kMinSlowProbeCount;
+  };
+  const auto is_absent = [&](const std::string& site) {
+    return !members_.contains(site) || !members_.at(site).is_current_voter;
+  };
+  // The absence of a site alone is no reason for a transfer, which delays the renewals.
+  if (other_sites.empty() && !is_slow(own_site)) return {};
+  std::vector<std::string> sites = std::move(other_sites);
+  sites.push_back(own_site);
+  if (is_slow(own_site)) std::erase_if(sites, is_absent);
+  if (sites.empty()) return {};
+  auto selected = std::ranges::find_if_not(sites, is_slow);
+  if (selected == sites.end()) {
+    // A slow leader delays the reads through every member, so the next site is tried with fresh probes.
+    selected = std::ranges::find(sites, leader_site_);
+    if (selected != sites.end()) ++selected;
+    if (selected == sites.end()) selected = sites.begin();
+    members_.at(*selected).slow_reads.reset();
+  }
+  if (is_absent(*selected)) return {};
+  return leader_site_ = *selected;
+}
+
+}  // namespace redoguard

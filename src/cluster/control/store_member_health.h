@@ -1,0 +1,39 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "common/runtime/configuration_store.h"
+
+namespace redoguard {
+
+// Judges the members of the store by their recent probes, and selects the site of the store's leader.
+class StoreMemberHealth {
+ public:
+  // Returns whether a member has answered slowly.
+  bool add_probe(const std::vector<StoreMemberStatus>& statuses);
+
+  // The members that were unreachable or could not vote in the last probe.
+  [[nodiscard]] std::vector<std::string> list_unusable_members() const;
+  // The members that would make a lease renewal time out if it needed their votes.
+  [[nodiscard]] std::vector<std::string> list_slow_voters() const;
+  // Returns the first of `other_sites` and `own_site` through which reads are prompt. An empty name leaves
+  // the leader where it is.
+  [[nodiscard]] std::string select_leader_site(std::vector<std::string> other_sites,
+                                               const std::string& own_site);
+
+ private:
+  // One bit for each recent probe that the member answered as a voter.
+  using SlowProbes = std::bitset<4>;
+
+  struct Member {
+    bool is_current_voter = false;
+    SlowProbes slow_reads;
+    SlowProbes slow_votes;  // The read was slow even without the round trip to the member.
+  };
+
+  std::map<std::string, Member> members_;
+  std::string leader_site_;  // The last selected one.
+};
+
+}  // namespace redoguard

@@ -1,0 +1,63 @@
+#include "cluster/control/store_member_health.h"
+
+#include <gmock/gmock.h>
+
+namespace redoguard {
+namespace {
+
+using testing::ElementsAre;
+
+class StoreMemberHealthTest : public testing::Test {
+ protected:
+  // The arguments list the members by their one-letter names.
+  void add_probes(int count, std::string_view slow_members, std::string_view absent_members = "") {
+    std::vector<StoreMemberStatus> statuses;
+    for (const char* name : {"a", "b", "c"}) {
+      const bool is_voter = absent_members.find(name) == std::string_view::npos;
+      statuses.push_back(
+          {name, is_voter, is_voter, 1ms, slow_members.find(name) == std::string_view::npos ? 5ms : 800ms});
+    }
+    for (int index = 0; index < count; ++index) health_.add_probe(statuses);
+  }
+  std::string select_leader() { return health_.select_leader_site({"b", "c"}, "a"); }
+
+  StoreMemberHealth health_;
+};
+
+TEST_F(StoreMemberHealthTest, LeaderLeavesASlowMemberUntilItHasRecovered) {
+  add_probes(1, "abc");
+  EXPECT_EQ(select_leader(), "b");
+  add_probes(1, "abc");
+  EXPECT_EQ(select_leader(), "c");
+  EXPECT_EQ(select_leader(), "c");
+  add_probes(10, "b");
+  EXPECT_EQ(select_leader(), "c");
+  EXPECT_THAT(health_.list_slow_voters(), ElementsAre("b"));
+  add_probes(1, "");
+  EXPECT_EQ(select_leader(), "c");
+  add_probes(3, "");
+  EXPECT_EQ(select_leader(), "b");
+}
+
+TEST_F(StoreMemberHealthTest, OwnSiteLeadsOnlyIfEveryOtherIsSlow) {
+  add_probes(2, "");
+  EXPECT_EQ(health_.select_leader_site({}, "a"), "");
+  add_probes(2, "bc");
+  EXPECT_EQ(select_leader(), "a");
+}
+
+TEST_F(StoreMemberHealthTest, AbsentMemberCausesATransferOnlyWhileReadsAreSlow) {
+  add_probes(2, "", "b");
+  EXPECT_EQ(select_leader(), "");
+  EXPECT_THAT(health_.list_unusable_members(), ElementsAre("b"));
+  add_probes(2, "ac", "b");
+  EXPECT_EQ(select_leader(), "c");
+}
+
+TEST_F(StoreMemberHealthTest, RoundTripFromTheProberDelaysNoVote) {
+  for (int index = 0; index < 4; ++index) health_.add_probe({{"c", true, true, 250ms, 500ms}});
+  EXPECT_THAT(health_.list_slow_voters(), ElementsAre());
+}
+
+}  // namespace
+}  // namespace redoguard
