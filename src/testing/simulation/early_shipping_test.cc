@@ -207,6 +207,9 @@ TEST(EarlyShippingMutationTest, FramesThatDieWithTheirWriterReachNoStandby) {
         scenario.cluster.stop_host(kSecondInstance);
         network.heal_link(kSecondInstance, {"a"});
         cluster.expect_commit();
+        // A standby with another frame at the same offset refuses only the adopter's second heartbeat.
+        scenario.run_for(2 * LogSettings().heartbeat_interval);
+        cluster.expect_commit();
         scenario.cluster.start_host(kSecondInstance);
       },
       make_options(Mutation::kShipBeforeAccepted), "no commit");

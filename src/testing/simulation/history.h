@@ -55,6 +55,13 @@ struct RemovedTail {
   Duration copy_time{};  // Of a restored disk, which still has what the site held by then.
 };
 
+// At `time`, when `epoch_count` epochs had opened, a seed erased the copy of `site`.
+struct StartedSeed {
+  std::string site;
+  Duration time{};
+  size_t epoch_count = 0;
+};
+
 struct History {
   std::deque<CommitAttempt> attempts;  // Program::attempt_index is the index.
   std::vector<CompletedRead> reads;
@@ -62,6 +69,7 @@ struct History {
   std::map<Scn, WallTime> frame_times;       // The latest time of the shipped frames with each last_scn.
   std::vector<PermittedLoss> losses;
   std::vector<RemovedTail> removed_tails;
+  std::vector<StartedSeed> seeds;
   // The wall time of all hosts at simulated time 0; empty if a wall clock has jumped.
   std::optional<WallTime> wall_clock_start;
 };

@@ -153,7 +153,16 @@ class HistoryChecker {
       return tail.site == site && tail.time > attempt.start_time && tail.last_kept_scn < attempt.scn &&
              tail.copy_time < held_time;
     };
-    if (std::ranges::none_of(history_.removed_tails, includes_attempt))
+    // A seed has nothing to export for a commit that only a later promotion drops.
+    const auto precedes_loss = [&](const StartedSeed& seed) {
+      return seed.site == site && seed.time > held_time &&
+             std::ranges::none_of(history_.losses, [&](const PermittedLoss& loss) {
+               return loss.includes_commit(attempt.epoch_index, attempt.scn) &&
+                      loss.end_epoch_index < seed.epoch_count;
+             });
+    };
+    if (std::ranges::none_of(history_.removed_tails, includes_attempt) &&
+        std::ranges::none_of(history_.seeds, precedes_loss))
       throw Violation("dropped commit was not exported: site={} {}", site, describe_attempt(attempt));
   }
 

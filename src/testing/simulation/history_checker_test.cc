@@ -85,6 +85,9 @@ TEST_F(HistoryCheckerTest, RequiresAnExportFromEachSiteWhoseDiskHeldADroppedComm
   read.host = {"b", {1}};
   read.end_time = 7s;
   expect_violation("dropped commit was not exported: site=b");
+  history_.seeds.push_back({.site = "b", .time = 8s, .epoch_count = 1});
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  history_.seeds.back().epoch_count = 2;
   history_.removed_tails.push_back({.site = "b", .time = 9s, .copy_time = 8s});
   expect_violation("dropped commit was not exported: site=b");
   history_.removed_tails.back().copy_time = 1s;

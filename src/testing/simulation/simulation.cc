@@ -55,9 +55,11 @@ class Simulation {
     history_.wall_clock_start = kWallClockStart;
     check_appended_frames(environment_.get_network());
     record_frame_times(environment_.get_network(), history_);
-    environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
-      has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
-    });
+    environment_.get_network().add_observer(
+        [this](const Host&, const Host& destination, const Message& message) {
+          if (message.type == UpdateSiteRecord::kType) record_seed(destination.site, message);
+          has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
+        });
     environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
                                    scheduler_.draw_element({1ms, 20ms}));
   }
@@ -115,6 +117,13 @@ class Simulation {
   }
 
  private:
+  void record_seed(const std::string& site, const Message& message) {
+    const SiteRecord record = decode_value<UpdateSiteRecord>(message.header).value().record;
+    if (const auto copy = decode_control_state(record).value().copy; copy && !copy->is_rewind)
+      history_.seeds.push_back(
+          {site, scheduler_.get_time(), cluster_.get_epoch_tracker().get_epochs().size()});
+  }
+
   // `condition` may run the simulation.
   void wait_for(std::string_view goal, const std::function<bool()>& condition) {
     const Duration deadline = scheduler_.get_time() + kProgressTimeout;
