@@ -58,10 +58,10 @@ def restore_bit(directory: Path, file_pattern: str, marker: bytes) -> list[str]:
     return replace_bytes(directory, file_pattern, flip_first_bit(marker), marker)
 
 
-def write_bulk_redo(cluster: Cluster, size_mib: int) -> None:
+def write_bulk_redo(cluster: Cluster, size_mib: int, instance: str = "a.1") -> None:
     # Incompressible, so that each row writes 1 MiB of redo.
     content = random.Random(16).randbytes(2**20)
-    with cluster.connect("a.1") as connection:
+    with cluster.connect(instance) as connection:
         connection.execute("CREATE TABLE bulk (bulk_id bigint PRIMARY KEY, content bytea)")
         for _ in range(size_mib):
             connection.execute("TRUNCATE bulk")

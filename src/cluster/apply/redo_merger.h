@@ -28,6 +28,8 @@ class RedoMerger {
   // `frames` must continue get_queue_end(stream). Fails and adds nothing if a frame or record is invalid
   // (kCorruption) or belongs to an epoch after that of the configuration (kConflict).
   [[nodiscard]] Result<> add_frames(StreamIndex stream, SharedBytes frames);
+  // The next frames continue `position` instead. For a reader that gives up damaged frames.
+  void skip_frames(StreamIndex stream, const StreamPosition& position) { streams_[stream].end = position; }
   // No more frames will follow, so `stream` stops limiting the watermark.
   void finish_stream(StreamIndex stream) { streams_[stream].is_finished = true; }
 

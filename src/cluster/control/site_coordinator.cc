@@ -366,8 +366,9 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   for (const auto& [site, peer] : context_.observer.get_peers()) {
     const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
     request.has_seeding_peer |= is_known && peer.is_reachable && peer.last_status->control.copy;
-    request.checkpoint_scn =
-        std::min(request.checkpoint_scn, is_known ? peer.last_status->storage.checkpoint.scn : Scn{});
+    Checkpoint checkpoint = is_known ? peer.last_status->get_recovery_checkpoint() : Checkpoint{};
+    checkpoint.starts.resize(request.offsets.size());
+    request.checkpoint_scn = std::min(request.checkpoint_scn, checkpoint.scn);
     const bool keeps_up = peer.is_reachable && peer.last_status && !peer.last_status->is_empty() &&
                           !peer.last_status->is_foreign_to(record) &&
                           get_transport_lag(inputs.get_own_status(), *peer.last_status) <= kMaxTransitLag;
@@ -376,9 +377,7 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
         request.received_offsets[stream] =
             std::min(request.received_offsets[stream], peer.last_status->storage.streams[stream].tail.offset);
       }
-      request.offsets[stream] =
-          std::min(request.offsets[stream],
-                   is_known ? peer.last_status->storage.checkpoint.starts[stream].offset : RedoOffset{});
+      request.offsets[stream] = std::min(request.offsets[stream], checkpoint.starts[stream].offset);
     }
   }
   if (poll_void_export(inputs)) {

@@ -35,6 +35,11 @@ struct SiteStatus {
     has_newer_page = applier.has_newer_page;
     if (storage.damage.empty() || has_newer_page) storage.damage = applier.failure;
   }
+  // Where the site needs redo from. During a seed or rewind, `storage.checkpoint` can still be that of the
+  // dropped history. `starts` is empty while the copy has not selected them.
+  [[nodiscard]] const Checkpoint& get_recovery_checkpoint() const {
+    return control.copy ? control.copy->checkpoint : storage.checkpoint;
+  }
   [[nodiscard]] bool has_page_that_primary_lost() const;
   [[nodiscard]] std::vector<StreamPosition> get_tails() const;
   [[nodiscard]] ScnVector get_durable_vector() const;

@@ -39,13 +39,12 @@ Result<std::vector<StreamPosition>> find_common_starts(const std::string& site, 
 }
 
 Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
-                                            const StorageStatus& storage, const EpochCut& limit) {
+                                            const StorageStatus& storage, const EpochCut& limit,
+                                            const std::vector<StreamPosition>& starts) {
   const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
-  const Result<std::vector<StreamPosition>> starts = find_common_starts(site, storage, limit);
-  if (!starts) co_return tl::unexpected(starts.error());
   DroppedRedo dropped;
   for (StreamIndex stream = 0; stream < storage.streams.size(); ++stream) {
-    StreamPosition start = (*starts)[stream];
+    StreamPosition start = starts[stream];
     for (RedoOffset offset = start.offset; offset < storage.streams[stream].tail.offset;) {
       const ReadFrames request{stream, offset, kRedoReadSize};
       const Result<FrameRange> range =

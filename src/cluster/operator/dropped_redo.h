@@ -17,8 +17,9 @@ struct DroppedRedo {
                                                                      const StorageStatus& storage,
                                                                      const EpochCut& limit);
 
-// Fails with kNotFound if `site` has recycled some of that redo.
+// Reads the redo of `site` from `starts` to the tails in `storage`. Fails with kNotFound if some is recycled.
 Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
-                                            const StorageStatus& storage, const EpochCut& limit);
+                                            const StorageStatus& storage, const EpochCut& limit,
+                                            const std::vector<StreamPosition>& starts);
 
 }  // namespace redoguard

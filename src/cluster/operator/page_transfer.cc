@@ -17,6 +17,23 @@ Result<> validate_images(const PageImages& images, DatabaseId database_id) {
   return validity;
 }
 
+PageImages skip_damaged_pages(const PageImages& images, const PageTransfer& transfer) {
+  PageImages result{.unchanged_pages = images.unchanged_pages};
+  Bytes pages;
+  for (size_t index = 0; index < images.page_ids.size(); ++index) {
+    const PageId page_id = images.page_ids[index];
+    const ByteSpan page = images.pages.get_span().substr(index * kPageSize, kPageSize);
+    const bool is_skipped =
+        !validate_page(page, transfer.database_id, page_id) && transfer.may_skip_page(page_id);
+    if (is_skipped && transfer.skips_unused_pages) continue;
+    result.page_ids.push_back(page_id);
+    if (!is_skipped) pages.append(page);
+    pages.resize(result.page_ids.size() * kPageSize);
+  }
+  result.pages = SharedBytes(std::move(pages));
+  return result;
+}
+
 }  // namespace
 
 PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token) {
@@ -84,6 +101,8 @@ Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& tran
     reads.pop_front();
     Result<PageImages> images = co_await read.response;
     if (!images) co_return tl::unexpected(images.error());
+    if (read.attempt_count == kPageReadAttemptCount && transfer.may_skip_page)
+      *images = skip_damaged_pages(*images, transfer);
     if (Result<> validity = validate_images(*images, transfer.database_id); !validity) {
       if (read.attempt_count == kPageReadAttemptCount) co_return validity;
       reads.push_front({read.page_ids, start_read(read.page_ids), read.attempt_count + 1});

@@ -9,6 +9,8 @@ struct PageTransfer {
   DatabaseId database_id;
   bool skips_unused_pages = false;  // The target has no pages yet.
   Scn unchanged_scn;                // See ReadPages.
+  // Called for a damaged page. If it returns true, the page counts as a hole instead of failing the transfer.
+  std::function<bool(PageId)> may_skip_page;
 };
 
 // Stores valid pages.

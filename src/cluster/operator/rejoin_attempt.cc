@@ -19,83 +19,135 @@ tl::unexpected<Error> make_seed_refusal(const std::string& site, fmt::format_str
 }
 
 // A rewind finds the pages to copy in the site's own redo.
-Result<> check_rewind(const std::string& site, const SiteStatus& status, const EpochCut& limit) {
+Result<> check_rewind(const std::string& site, const SiteStatus& status, Scn common_scn) {
   if (status.storage.checkpoint.page_scn_limit > status.get_watermark()) {
     return make_seed_refusal(site, "site {} holds copied pages that are newer than its redo", site);
   }
   // A dropped transaction may have removed the last reference to a segment.
-  if (status.storage.deletion_scn > get_kept_scn(limit) &&
-      !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
+  if (status.storage.deletion_scn > common_scn && !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
     return make_seed_refusal(site, "site {} has deleted values that rows before SCN {} may reference", site,
                              status.storage.deletion_scn);
   }
-  const auto starts = find_common_starts(site, status.storage, limit);
-  if (!starts) return make_seed_refusal(site, "{}", starts.error().message);
   return {};
 }
 
+// The target erases its redo after `checkpoint` and receives it again, so the primary's copy must be intact.
+Task<Result<>> check_source_redo(const SiteCopy& copy, const Checkpoint& checkpoint,
+                                 std::vector<StreamPosition> ends) {
+  Result<> outcome = make_error(ErrorCode::kNotFound, "recycled");
+  if (is_redo_retained(copy.source, checkpoint)) {
+    outcome = co_await check_stored_frames(copy.context, copy.record.configuration.primary_site,
+                                           checkpoint.starts, ends);
+  }
+  // After another promotion, a start need not be a frame boundary.
+  if (!outcome &&
+      (outcome.error().code == ErrorCode::kNotFound || outcome.error().code == ErrorCode::kInvalidArgument))
+    co_return make_seed_refusal(copy.site, "the primary has recycled the redo after SCN {}", checkpoint.scn);
+  co_return explain_source_damage(copy, outcome);
+}
+
+struct RewindPlan {
+  Scn common_scn;
+  CopyProgress progress;
+  std::vector<PageId> page_ids;  // Ascending.
+};
+
+// Makes every check of a rewind and changes nothing, so a refused site keeps a database that can be opened.
 // The site's redo stays intact until all pages are copied, so a repeated run finds the same pages.
-Task<Result<>> rewind_pages(SiteCopy& copy, EpochCut limit) {
+Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
   // An interrupted rewind to a lower SCN may have copied pages of another history. Release 0.3.0 stored no
   // SCN.
   const Scn previous_scn = copy.target.control.copy.value_or(CopyProgress{}).checkpoint.scn;
   if (previous_scn != Scn{})
     clamp_cut(limit, {limit.epoch, limit.ends, ScnVector::make_uniform(previous_scn, limit.ends.size())});
   const Scn common_scn = get_kept_scn(limit);
-  // The first check precedes the change of role, so a refused site keeps a database that can be opened.
-  if (Result<> validity = check_rewind(copy.site, copy.target, limit); !validity) co_return validity;
-  if (!copy.target.control.copy || common_scn != previous_scn) {
-    // The applier may write pages until the role changes, so the plan is made again afterwards.
-    SiteControlState control = copy.target.control;
-    control.copy.emplace().is_rewind = true;
-    control.copy->checkpoint.scn = common_scn;
-    const ClusterConfiguration configuration = copy.target.get_configuration();
-    co_return co_await update_target(copy, SiteRole::kEmpty, configuration, control);
-  }
+  Result<> outcome = check_rewind(copy.site, copy.target, common_scn);
+  if (!outcome) co_return tl::unexpected(outcome.error());
+  const auto starts = find_common_starts(copy.site, copy.target.storage, limit);
+  if (!starts) co_return make_seed_refusal(copy.site, "{}", starts.error().message);
   const Result<DroppedRedo> dropped =
-      co_await scan_dropped_redo(copy.context, copy.site, copy.target.storage, limit);
-  if (!dropped && dropped.error().code == ErrorCode::kNotFound) {
+      co_await scan_dropped_redo(copy.context, copy.site, copy.target.storage, limit, *starts);
+  if (!dropped &&
+      (dropped.error().code == ErrorCode::kNotFound || dropped.error().code == ErrorCode::kCorruption)) {
     co_return make_seed_refusal(copy.site, "{}", dropped.error().message);
   }
   if (!dropped) co_return tl::unexpected(dropped.error());
 
   // Recovery starts before the site's own checkpoint, the source's checkpoint and the dropped redo.
-  CopyProgress progress{
-      true, copy.source.storage.view.storage_start_id, {common_scn, dropped->starts, common_scn}};
-  for (const Checkpoint* checkpoint : {&copy.target.storage.checkpoint, &copy.source.storage.checkpoint}) {
-    progress.checkpoint.scn = std::min(progress.checkpoint.scn, checkpoint->scn);
+  RewindPlan plan{
+      common_scn,
+      {true, copy.source.storage.view.storage_start_id, {common_scn, dropped->starts, common_scn}},
+      {dropped->page_ids.begin(), dropped->page_ids.end()}};
+  Checkpoint& checkpoint = plan.progress.checkpoint;
+  for (const Checkpoint* other : {&copy.target.storage.checkpoint, &copy.source.storage.checkpoint}) {
+    checkpoint.scn = std::min(checkpoint.scn, other->scn);
     for (StreamIndex stream = 0; stream < limit.ends.size(); ++stream) {
-      StreamPosition& start = progress.checkpoint.starts[stream];
-      if (checkpoint->starts[stream].offset < start.offset) start = checkpoint->starts[stream];
+      StreamPosition& start = checkpoint.starts[stream];
+      if (other->starts[stream].offset < start.offset) start = other->starts[stream];
     }
   }
-  if (!is_redo_retained(copy.source, progress.checkpoint)) {
-    co_return make_seed_refusal(copy.site, "the primary has recycled the redo after SCN {}",
-                                progress.checkpoint.scn);
-  }
-  if (copy.target.storage.page_deletion_scn > progress.checkpoint.scn) {
+  if (copy.target.storage.page_deletion_scn > checkpoint.scn) {
     co_return make_seed_refusal(copy.site, "site {} has deleted pages that the redo after SCN {} may change",
-                                copy.site, progress.checkpoint.scn);
+                                copy.site, checkpoint.scn);
   }
+  const std::vector<StreamPosition> tails = copy.source.get_tails();
+  outcome = co_await check_source_redo(copy, checkpoint, tails);
+  if (!outcome) co_return tl::unexpected(outcome.error());
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  SkippedPages& skipped = copy.source_check.skipped_pages;
+  outcome = co_await check_stored_pages(copy.context, configuration.primary_site, configuration.database_id,
+                                        plan.page_ids, copy.options.table_checks, skipped);
+  if (!outcome) co_return tl::unexpected(explain_source_damage(copy, outcome).error());
+  outcome = co_await check_skipped_pages(copy.context, configuration.primary_site, checkpoint, skipped);
+  if (!outcome && outcome.error().code == ErrorCode::kCorruption)
+    co_return make_seed_refusal(copy.site, "{}", outcome.error().message);
+  if (!outcome) co_return tl::unexpected(outcome.error());
+  co_return plan;
+}
 
-  spdlog::info("rewinding a site: site={} page_count={}", copy.site, dropped->page_ids.size());
-  std::vector<PageId> page_ids;
-  uint64_t copied_page_count = 0;
-  for (const PageId page_id : dropped->page_ids) {
-    page_ids.push_back(page_id);
-    if (++copied_page_count < dropped->page_ids.size() &&
-        page_ids.size() < copy.context.settings.copy_progress_page_count) {
-      continue;
-    }
-    const Result<> outcome = co_await copy_pages(copy, page_ids);
+Task<Result<>> copy_changed_pages(SiteCopy& copy, const std::vector<PageId>& page_ids) {
+  for (auto next = page_ids.begin(); next != page_ids.end();) {
+    const auto end =
+        next + std::min<ptrdiff_t>(copy.context.settings.copy_progress_page_count, page_ids.end() - next);
+    const std::vector batch(std::exchange(next, end), end);
+    const Result<> outcome = co_await copy_pages(copy, batch);
     if (!outcome) co_return outcome;
-    page_ids.clear();
     if (copy.options.on_progress)
-      copy.options.on_progress(copied_page_count * kPageSize, dropped->page_ids.size() * kPageSize);
+      copy.options.on_progress((next - page_ids.begin()) * kPageSize, page_ids.size() * kPageSize);
   }
-  const Result<> outcome = co_await complete_page_copy(copy, progress);
-  if (outcome) copy.summary += fmt::format("copied {} pages from the primary\n", copied_page_count);
+  co_return Result<>();
+}
+
+// The target is closed or empty, so its redo and its checkpoint stay as the plan found them.
+Task<Result<>> rewind_pages(SiteCopy& copy, const EpochCut& limit) {
+  const Result<RewindPlan> plan = co_await plan_rewind(copy, limit);
+  if (!plan) co_return get_outcome(plan);
+  // The checks can take long enough for the primary to change.
+  const Result<SiteStatus> source = co_await fetch_valid_source(copy, plan->progress);
+  if (!source) co_return get_outcome(source);
+  spdlog::info("rewinding a site: site={} page_count={}", copy.site, plan->page_ids.size());
+  const ClusterConfiguration configuration = copy.target.get_configuration();
+  const SiteControlState initial_control = copy.target.control;
+  SiteControlState control = initial_control;
+  control.copy.emplace().is_rewind = true;
+  control.copy->checkpoint.scn = plan->common_scn;
+  Result<> outcome;
+  if (!initial_control.copy || initial_control.copy->checkpoint.scn != plan->common_scn)
+    outcome = co_await update_target(copy, SiteRole::kEmpty, configuration, control);
+  if (!outcome) co_return outcome;
+  outcome = co_await copy_changed_pages(copy, plan->page_ids);
+  if (!outcome) co_return outcome;
+  outcome = co_await complete_page_copy(copy, plan->progress);
+  if (outcome) copy.summary += fmt::format("copied {} pages from the primary\n", plan->page_ids.size());
   co_return outcome;
+}
+
+// An interrupted command may have made the plan long ago.
+Task<Result<>> finish_rewind(SiteCopy& copy) {
+  const std::vector<StreamPosition> tails = copy.target.get_tails();
+  const Result<> outcome = co_await check_source_redo(copy, copy.target.control.copy->checkpoint, tails);
+  if (!outcome || copy.context.settings.is_dry_run) co_return outcome;
+  co_return co_await open_standby(copy);
 }
 
 }  // namespace
@@ -114,7 +166,7 @@ Task<Result<>> attempt_rejoin(SiteCopy& copy) {
   if (target.is_in_epoch_of(copy.record) || (progress && progress->are_pages_copied)) {
     if (Result<> outcome = download_from_target(copy); !outcome) co_return outcome;
     if (is_dry_run) copy.summary += fmt::format("site {} has nothing to drop", copy.site);
-    if (progress && !is_dry_run) co_return co_await open_standby(copy);
+    if (progress) co_return co_await finish_rewind(copy);
     if (!has_redo_gap(copy.source, target)) co_return Result<>();
     co_return make_error(ErrorCode::kConflict,
                          "the primary has recycled redo that site {0} needs; run `redoguard seed {0}`",
@@ -123,12 +175,14 @@ Task<Result<>> attempt_rejoin(SiteCopy& copy) {
   const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target);
   if (!plan) co_return tl::unexpected(plan.error());
   const bool needs_rewind = plan->needs_rewind || progress;
-  const bool needs_export =
-      (plan->needs_export || needs_rewind) && target.control.exported_epoch_id != copy.record.get_epoch_id();
+  const bool needs_export = (plan->needs_export || needs_rewind) && is_export_due(copy);
   if (is_dry_run) {
     Result<> outcome =
         needs_export ? get_outcome(export_from_target(copy, plan->limit)) : download_from_target(copy);
-    if (outcome && needs_rewind) outcome = check_rewind(copy.site, target, plan->limit);
+    if (outcome && needs_rewind) {
+      const Result<RewindPlan> rewind = co_await plan_rewind(copy, plan->limit);
+      outcome = get_outcome(rewind);
+    }
     if (!outcome) co_return outcome;
     copy.summary +=
         fmt::format("site {} would export and drop what epoch {} did not keep after SCN {}, and copy {}",
@@ -141,8 +195,8 @@ Task<Result<>> attempt_rejoin(SiteCopy& copy) {
   SiteControlState control = target.control;
   control.newest_record = copy.record;
   Result<> outcome;
-  if (target.get_role() == SiteRole::kPrimary || target.get_role() == SiteRole::kStandby) {
-    outcome = co_await update_target(copy, SiteRole::kClosed, configuration, control);
+  if (is_target_open(copy)) {
+    outcome = co_await close_target(copy);
   } else if (needs_export) {
     const Result<ExportReport> report = export_from_target(copy, plan->limit);
     if (!report) co_return get_outcome(report);

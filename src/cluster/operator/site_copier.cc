@@ -20,14 +20,20 @@ Task<Result<std::string>> repeat_attempt(OperatorContext& context, std::string s
     outcome = co_await context.wait_before_retry(error);
   }
   if (outcome && (context.settings.is_dry_run || copy.options.is_automatic)) co_return copy.summary;
+  if (outcome && copy.options.has_export_file && !copy.has_exported) {
+    copy.summary += fmt::format(
+        "no export file was written: site {} holds no dropped transactions, or an earlier command has "
+        "exported and removed them\n",
+        copy.site);
+  }
   if (outcome) outcome = co_await context.wait_for_standby(copy.site, copy.record, 24h);
   if (!outcome) co_return make_error(outcome.error().code, "{}{}", copy.summary, outcome.error().message);
   // The barrier is a position from before the wait, during which the primary has written more.
-  const Result<> backlog =
-      co_await context.wait_for_backlog(copy.site, copy.record.configuration.primary_site);
-  co_return fmt::format(
-      "{}site {} is a standby in epoch {}{}", copy.summary, copy.site, copy.record.configuration.epoch,
-      backlog ? " and has caught up" : ", but has not caught up: " + backlog.error().message);
+  outcome = co_await context.wait_for_backlog(copy.site, copy.record.configuration.primary_site);
+  copy.summary += fmt::format("site {} is a standby in epoch {}", copy.site, copy.record.configuration.epoch);
+  if (outcome) co_return copy.summary + " and has caught up";
+  co_return make_error(outcome.error().code, "{}, but has not caught up: {}", copy.summary,
+                       outcome.error().message);
 }
 
 }  // namespace

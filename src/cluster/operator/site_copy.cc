@@ -63,6 +63,8 @@ Task<Result<>> fetch_sites(SiteCopy& copy) {
   }
   copy.source = *source;
   copy.target = *target;
+  if (copy.source_check.storage_start_id != source->storage.view.storage_start_id)
+    copy.source_check = {source->storage.view.storage_start_id};
   co_await copy.context.clients.fetch_apply_failure(copy.site, copy.target,
                                                     copy.context.settings.status_timeout);
   co_return Result<>();
@@ -77,10 +79,37 @@ Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfigu
   co_return Result<>();
 }
 
+bool is_target_open(const SiteCopy& copy) { return copy.target.get_role() >= SiteRole::kStandby; }
+
+Task<Result<>> close_target(SiteCopy& copy) {
+  const ClusterConfiguration configuration = copy.target.get_configuration();
+  SiteControlState control = copy.target.control;
+  control.newest_record = copy.record;
+  control.exported_epoch_id = 0;
+  co_return co_await update_target(copy, SiteRole::kClosed, configuration, control);
+}
+
+bool is_export_due(const SiteCopy& copy) {
+  const SiteControlState& control = copy.target.control;
+  if (control.exported_epoch_id != copy.record.get_epoch_id()) return true;
+  return copy.options.export_transactions && !copy.has_exported && control.export_file.empty() &&
+         (copy.target.get_role() == SiteRole::kClosed || control.copy);
+}
+
+Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome) {
+  if (outcome || outcome.error().code != ErrorCode::kCorruption) return outcome;
+  return make_error(
+      ErrorCode::kCorruption,
+      "the primary cannot deliver an intact copy, so site {} keeps its data: {}; run `redoguard verify`, "
+      "and switch over to an intact site or remove the damaged rows first",
+      copy.site, outcome.error().message);
+}
+
 Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<EpochCut>& limit) {
   if (!copy.options.export_transactions) return {};
   Result<ExportReport> report = copy.options.export_transactions(
-      {limit, copy.record.configuration.epoch, copy.target.storage.view.record.revision});
+      {limit, copy.record.configuration.epoch, copy.target.storage.view.record.revision, false,
+       copy.target.control.exported_epoch_id == copy.record.get_epoch_id()});
   if (!report) return report;
   copy.summary = report->summary + "\n";
   copy.has_exported = true;
@@ -91,6 +120,10 @@ Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<Epoc
 Result<> download_from_target(SiteCopy& copy) {
   const std::string& stored_file = copy.target.control.export_file;
   if (!copy.options.download_export || stored_file.empty() || copy.has_exported) return {};
+  // The file can be that of an earlier failover.
+  if (!copy.target.is_in_epoch_of(copy.record) &&
+      copy.target.control.exported_epoch_id != copy.record.get_epoch_id())
+    return {};
   return copy.options.download_export(stored_file).map([&](const std::string& summary) {
     copy.summary = summary + "\n";
     copy.has_exported = true;
@@ -101,7 +134,10 @@ Result<> download_from_target(SiteCopy& copy) {
 Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_ids) {
   const ClusterConfiguration& configuration = copy.record.configuration;
   const bool is_rewind = copy.target.control.copy->is_rewind;
-  const PageTransfer transfer{configuration.primary_site, configuration.database_id, !is_rewind};
+  const PageTransfer transfer{
+      configuration.primary_site, configuration.database_id, !is_rewind, {}, [&](PageId page_id) {
+        return copy.source_check.skipped_pages.page_ids.contains(page_id);
+      }};
   const PageSink sink =
       make_site_page_sink(copy.context, copy.site, {copy.target.storage.view.record.revision});
   Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
@@ -141,6 +177,8 @@ Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress) {
   if (!source) co_return get_outcome(source);
   progress.checkpoint.page_scn_limit =
       std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
+  progress.checkpoint.page_scn_limit =
+      std::max(progress.checkpoint.page_scn_limit, copy.source_check.skipped_pages.unused_scn);
   if (!progress.is_rewind) progress.deletion_scn = source->storage.deletion_scn;
   progress.are_pages_copied = true;
   const SiteControlState control{copy.record, copy.record.get_epoch_ids(), 0, 0, std::move(progress)};

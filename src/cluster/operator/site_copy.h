@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/operator/operator_context.h"
+#include "cluster/operator/source_check.h"
 
 namespace redoguard {
 
@@ -11,7 +11,8 @@ struct ExportRequest {
   // with kUnavailable.
   uint64_t record_revision = 0;
   bool is_limit_adopted =
-      false;  // The site's redo after the ends of `limit` is of later epochs, and is omitted.
+      false;                 // The site's redo after the ends of `limit` is of later epochs, and is omitted.
+  bool is_repeated = false;  // An earlier command made this export, so an existing file is left as it is.
 };
 
 struct ExportReport {
@@ -34,6 +35,17 @@ struct CopyOptions {
   // The rejoin runs on the site's storage host without the operator's consent. It only makes an export for
   // which is_automatic_export_due holds, and leaves the rest to the site's coordinator.
   bool is_automatic = false;
+  TableChecks table_checks;
+  bool has_export_file = false;  // The operator named a file, so the summary must say if it was not written.
+};
+
+// What has been verified on one storage process of the source.
+struct SourceCheck {
+  uint64_t storage_start_id = 0;
+  bool are_pages_checked = false;
+  bool are_values_checked = false;
+  bool is_redo_checked = false;
+  SkippedPages skipped_pages;
 };
 
 // The state of one seed or rejoin across its attempts. The functions below are the steps that both use.
@@ -47,6 +59,7 @@ struct SiteCopy {
   std::string summary;
   bool has_begun_seed = false;  // The target was empty during this command.
   bool has_exported = false;
+  SourceCheck source_check;
 };
 
 [[nodiscard]] bool is_redo_retained(const SiteStatus& source, const Checkpoint& checkpoint);
@@ -55,6 +68,15 @@ struct SiteCopy {
 Task<Result<>> fetch_sites(SiteCopy& copy);
 Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfiguration& configuration,
                              const SiteControlState& control);
+// Whether the target may still append redo.
+[[nodiscard]] bool is_target_open(const SiteCopy& copy);
+// Makes the redo of a target outside the current epoch final, which an export requires.
+Task<Result<>> close_target(SiteCopy& copy);
+// Whether a target outside the current epoch has transactions that this command has yet to export. The file
+// of an earlier command may be gone, so its export counts only once the site may be removing them.
+[[nodiscard]] bool is_export_due(const SiteCopy& copy);
+// Adds to a failed check of the source what the operator can do.
+[[nodiscard]] Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome);
 [[nodiscard]] Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<EpochCut>& limit);
 [[nodiscard]] Result<> download_from_target(SiteCopy& copy);
 Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_ids);

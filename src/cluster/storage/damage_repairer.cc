@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "cluster/storage/request_router.h"
 
 namespace redoguard::storage {
@@ -12,6 +14,39 @@ constexpr Duration kReadTimeout = 30s;
 constexpr uint64_t kFrameRepairSize = kMebibyte;
 
 Task<SharedBytes> wait_for_bytes(Future<SharedBytes> bytes) { co_return co_await bytes; }
+
+// Forked histories can have equal epoch numbers, but not equal start SCNs and cuts.
+bool has_same_history(const SiteRecord& first, const SiteRecord& second) {
+  const auto get_identity = [](const ClusterConfiguration& configuration) {
+    return std::tuple(
+        configuration.database_id, configuration.epoch, configuration.primary_site,
+        configuration.get_start_scn(),
+        configuration.cuts.empty() ? std::vector<StreamPosition>() : configuration.cuts.back().ends);
+  };
+  return first.role != SiteRole::kEmpty && second.role != SiteRole::kEmpty &&
+         get_identity(first.configuration) == get_identity(second.configuration);
+}
+
+// The checksum of the frame that ends at an offset. It covers all earlier frames of the stream.
+using ChainChecksums = std::map<RedoOffset, uint32_t>;
+
+ChainChecksums list_recorded_checksums(const SiteRecord& record, StreamIndex stream,
+                                       const StreamPosition& tail) {
+  ChainChecksums checksums{{tail.offset, tail.checksum}};
+  // An empty site gets the new cuts before its redo is reset.
+  if (record.role == SiteRole::kEmpty) return checksums;
+  for (const EpochCut& cut : record.configuration.cuts) {
+    if (stream < cut.ends.size()) checksums.emplace(cut.ends[stream].offset, cut.ends[stream].checksum);
+  }
+  return checksums;
+}
+
+void add_header_checksum(const SharedBytes& block, const ValuePosition& position, ChainChecksums& checksums) {
+  if (block.empty()) return;
+  const auto header = load_unaligned<FrameHeader>(block.data());
+  if (ValuePosition{header.stream, header.offset} == position)
+    checksums.emplace(position.offset, header.previous_checksum);
+}
 
 }  // namespace
 
@@ -36,6 +71,8 @@ RpcClient& DamageRepairer::get_client(const std::string& site, Service service) 
 }
 
 Future<bool> DamageRepairer::fetch_status(Source& source) {
+  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream)
+    source.truncation_counts[stream] = store_.get_stream(stream).get_truncation_count();
   Future<bool> completion;
   get_client(source.site, Service::kStorage)
       .send_request(GetStorageStatus{}, kStatusTimeout, [&source, completion](Result<StorageStatus> status) {
@@ -58,21 +95,59 @@ Future<SharedBytes> DamageRepairer::fetch_blocks(Source& source, const StreamRan
   return blocks;
 }
 
-Task<bool> DamageRepairer::rewrite_bytes(const Source& source, ValuePosition position, ByteSpan bytes) {
-  const Future<Result<>> completion;
-  control_queue_.enqueue_task(
-      forward_result<void>(store_.rewrite_bytes(source.status.view.record, position, bytes),
-                           [this, completion](const Result<>& result) {
-                             context_.loop.post_task([completion, result] { completion.set_value(result); });
-                           }));
-  const Result<> outcome = co_await completion;
+Task<RedoOffset> DamageRepairer::find_common_end(Source& source, StreamIndex stream, RedoOffset min_offset) {
+  const SiteRecord& record = context_.view.record;
+  if (has_same_history(source.status.view.record, record)) co_return kMaxRedoOffset;
+  if (record.role == SiteRole::kEmpty || stream >= source.status.streams.size()) co_return RedoOffset{};
+  ChainChecksums own = list_recorded_checksums(record, stream, store_.get_stream(stream).get_tail());
+  ChainChecksums other =
+      list_recorded_checksums(source.status.view.record, stream, source.status.streams[stream].tail);
+  std::set<RedoOffset> offsets;
+  for (const ChainChecksums* checksums : {&own, &other}) {
+    for (const auto& entry : *checksums) {
+      if (entry.first >= min_offset) offsets.insert(entry.first);
+    }
+  }
+  for (const RedoOffset offset : offsets) {
+    const StreamRange range{stream, offset, {offset.value + kFrameAlignment}};
+    if (!own.contains(offset) && offset < store_.get_stream(stream).get_tail().offset &&
+        context_.segments.get_map().is_stored(range)) {
+      const SharedBytes block = co_await context_.segments.read_range(stream, offset, kFrameAlignment);
+      add_header_checksum(block, {stream, offset}, own);
+    }
+    if (!own.contains(offset)) continue;
+    if (!other.contains(offset) && offset < source.status.streams[stream].tail.offset &&
+        source.is_reachable) {
+      const SharedBytes block = co_await fetch_blocks(source, range);
+      add_header_checksum(block, {stream, offset}, other);
+    }
+    if (other.contains(offset)) co_return own.at(offset) == other.at(offset) ? offset : RedoOffset{};
+  }
+  co_return RedoOffset{};
+}
+
+Task<bool> DamageRepairer::rewrite_bytes(Source& source, ValuePosition position, ByteSpan bytes) {
+  const RedoOffset end{position.offset.value + bytes.size()};
+  const RedoOffset common_end = co_await find_common_end(source, position.stream, end);
+  Result<> outcome =
+      make_error(ErrorCode::kConflict, "the sites may have different histories: epoch={} source_epoch={}",
+                 context_.view.record.configuration.epoch, source.status.view.record.configuration.epoch);
+  if (end <= common_end) {
+    const Future<Result<>> completion;
+    control_queue_.enqueue_task(forward_result<void>(
+        store_.rewrite_bytes(source.truncation_counts[position.stream], position, bytes),
+        [this, completion](const Result<>& result) {
+          context_.loop.post_task([completion, result] { completion.set_value(result); });
+        }));
+    outcome = co_await completion;
+  }
   spdlog::warn("read damaged bytes from site {}: thread={} offset={} size={}; {}", source.site,
                position.stream + 1, position.offset, bytes.size(),
                outcome ? "they are repaired" : "they are not rewritten: " + outcome.error().message);
   co_return outcome.has_value();
 }
 
-Task<Result<>> DamageRepairer::repair_values(std::vector<VerifiedRead> reads) {
+Task<Result<>> DamageRepairer::repair_values(std::vector<VerifiedRead> reads, bool requires_rewrite) {
   std::string unreachable_site;
   std::vector<Source> sources = list_sources();
   for (Source& source : sources) {
@@ -80,18 +155,23 @@ Task<Result<>> DamageRepairer::repair_values(std::vector<VerifiedRead> reads) {
     if (source.is_reachable) {
       const BlockSource blocks{[&](const StreamRange& range) { return fetch_blocks(source, range); }};
       std::vector<VerifiedRead> failed_reads = co_await execute_reads(blocks, reads);
+      std::vector<VerifiedRead> remaining_reads;
       auto failed_read = failed_reads.begin();
       for (const VerifiedRead& read : reads) {
         if (failed_read != failed_reads.end() && failed_read->destination == read.destination &&
             failed_read->reference == read.reference) {
-          ++failed_read;
+          remaining_reads.push_back(*failed_read++);
           continue;
         }
-        ++repair_count_;
         const ByteSpan value(read.destination, read.reference.size);
-        co_await rewrite_bytes(source, read.reference.position, value);
+        const bool is_rewritten = co_await rewrite_bytes(source, read.reference.position, value);
+        if (is_rewritten || !requires_rewrite) {
+          ++repair_count_;
+        } else {
+          remaining_reads.push_back(read);
+        }
       }
-      reads = std::move(failed_reads);
+      reads = std::move(remaining_reads);
       if (reads.empty()) co_return Result<>();
     }
     if (!source.is_reachable) unreachable_site = source.site;
@@ -114,8 +194,10 @@ Task<bool> DamageRepairer::repair_frames(StreamIndex stream, StreamPosition star
   for (Source& source : sources) {
     co_await fetch_status(source);
     if (stream >= source.status.streams.size()) continue;
-    const RedoOffset limit =
-        std::min(source.status.streams[stream].tail.offset, store_.get_stream(stream).get_tail().offset);
+    const RedoOffset min_end{start.offset.value + kFrameAlignment};
+    const RedoOffset common_end = co_await find_common_end(source, stream, min_end);
+    const RedoOffset limit = std::min(common_end, std::min(source.status.streams[stream].tail.offset,
+                                                           store_.get_stream(stream).get_tail().offset));
     if (limit <= start.offset) continue;
     const FrameScanner scanner(context_, stream, FrameLayout::kStored, [&](RedoOffset offset, uint64_t size) {
       return wait_for_bytes(fetch_blocks(source, {stream, offset, {offset.value + size}}));

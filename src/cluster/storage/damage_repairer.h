@@ -11,8 +11,9 @@ class DamageRepairer {
   DamageRepairer(SiteStore& store, SerialQueue& control_queue);
 
   // Completes `reads`, which have failed locally. kCorruption if no site has one of the values, and
-  // kUnavailable if only an unreachable site may have it.
-  Task<Result<>> repair_values(std::vector<VerifiedRead> reads);
+  // kUnavailable if only an unreachable site may have it. With `requires_rewrite`, a value that is not
+  // rewritten counts as not found.
+  Task<Result<>> repair_values(std::vector<VerifiedRead> reads, bool requires_rewrite);
   // Returns whether the frame at `start`, and possibly later ones, have been rewritten.
   Task<bool> repair_frames(StreamIndex stream, StreamPosition start);
 
@@ -25,6 +26,8 @@ class DamageRepairer {
     std::string site;
     bool is_reachable = true;
     StorageStatus status;
+    // Per stream, of this site, when `status` was requested.
+    std::array<uint64_t, kMaxStreamCount> truncation_counts{};
   };
 
   // The other sites, with those that the commits pass through first.
@@ -33,8 +36,10 @@ class DamageRepairer {
   // These clear `source.is_reachable` if it does not answer. The bytes are empty if it lacks them.
   Future<bool> fetch_status(Source& source);
   Future<SharedBytes> fetch_blocks(Source& source, const StreamRange& range);
-  // Replaces the site's bytes at `position` with `bytes` from `source`, if both sites have one history.
-  Task<bool> rewrite_bytes(const Source& source, ValuePosition position, ByteSpan bytes);
+  // An offset of at least `min_offset` before which both sites have the same history of `stream`, or 0.
+  Task<RedoOffset> find_common_end(Source& source, StreamIndex stream, RedoOffset min_offset);
+  // Replaces the site's bytes at `position` with `bytes` from `source`, if they are of the common history.
+  Task<bool> rewrite_bytes(Source& source, ValuePosition position, ByteSpan bytes);
 
   SiteStore& store_;
   const RedoContext& context_;

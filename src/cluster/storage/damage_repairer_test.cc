@@ -76,5 +76,28 @@ TEST_F(DamageRepairTest, ValueOfAnotherHistoryOverwritesNothing) {
   EXPECT_EQ(read_value(12).value(), expected_values[12]);
 }
 
+TEST_F(DamageRepairTest, RewritesTheCommonHistoryFromASiteOfAnotherEpoch) {
+  peer.append_values(1, 600, 8);
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby, {2}));
+  damage_value(*this, 11);
+  site.disk.flip_bit(kFirstContainer, 70);
+  restart_and_open();
+  EXPECT_EQ(read_value(11).value(), expected_values[11]);
+  EXPECT_TRUE(site.read_stream(0));
+  peer.site.crash_storage();
+  EXPECT_TRUE(site.read_stream(0) == expected_frames);
+}
+
+TEST_F(DamageRepairTest, FirstFrameOfAnotherHistoryOverwritesNothing) {
+  const RedoOffset fork_offset = tails[0].offset;
+  append_values(1, 700);
+  peer.append_values(1, 600, 8);
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby, {2}));
+  site.scheduler.run_for(200ms);
+  site.disk.flip_bit(kFirstContainer, fork_offset.value + 70);
+  EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kCorruption);
+  EXPECT_EQ(site.get_status().repair_count, 0);
+}
+
 }  // namespace
 }  // namespace redoguard::storage

@@ -12,6 +12,7 @@ PageImages omit_unchanged_pages(const PageImages& images, DatabaseId database_id
     if (load_unaligned<PageHeader>(page.data()).scn <= unchanged_scn &&
         validate_page(page, database_id, page_id)) {
       append_page_range(result.unchanged_pages, {page_id, {page_id.value + 1}});
+      result.unchanged_scns.push_back(load_unaligned<PageHeader>(page.data()).scn);
     } else {
       result.page_ids.push_back(page_id);
       pages.append(page);

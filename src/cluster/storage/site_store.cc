@@ -5,21 +5,6 @@
 #include "common/base/mutation.h"
 
 namespace redoguard::storage {
-namespace {
-
-// Forked histories can have equal epoch numbers, but not equal start SCNs and cuts.
-bool has_same_history(const SiteRecord& first, const SiteRecord& second) {
-  const auto get_identity = [](const ClusterConfiguration& configuration) {
-    return std::tuple(
-        configuration.database_id, configuration.epoch, configuration.primary_site,
-        configuration.get_start_scn(),
-        configuration.cuts.empty() ? std::vector<StreamPosition>() : configuration.cuts.back().ends);
-  };
-  return first.role != SiteRole::kEmpty && second.role != SiteRole::kEmpty &&
-         get_identity(first.configuration) == get_identity(second.configuration);
-}
-
-}  // namespace
 
 SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
                      const StorageSettings& settings, std::function<void()> on_tail_change)
@@ -388,12 +373,9 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(WriteSegment request) {
                        start);
 }
 
-Task<Result<>> SiteStore::rewrite_bytes(const SiteRecord& source, ValuePosition position, ByteSpan bytes) {
-  if (!has_same_history(source, control_.site)) {
-    co_return make_error(ErrorCode::kConflict,
-                         "the sites may have different histories: epoch={} source_epoch={}",
-                         control_.site.configuration.epoch, source.configuration.epoch);
-  }
+Task<Result<>> SiteStore::rewrite_bytes(uint64_t truncation_count, ValuePosition position, ByteSpan bytes) {
+  if (truncation_count != streams_[position.stream].get_truncation_count())
+    co_return make_error(ErrorCode::kConflict, "the thread was truncated during the repair");
   while (!bytes.empty()) {
     const ByteSpan part = bytes.substr(0, kMebibyte);
     const StreamRange range =

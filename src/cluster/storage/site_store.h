@@ -28,9 +28,9 @@ class SiteStore {
   Task<Result<Checkpoint>> execute_request(ReadCheckpoint request);
   Task<Result<StoredRanges>> execute_request(ReleaseValues request);
   Task<Result<EmptyResponse>> execute_request(WriteSegment request);
-  // Replaces damaged bytes with `bytes` from the site whose record is `source`. kConflict if that site may
-  // have another history, in which the same position holds other bytes.
-  Task<Result<>> rewrite_bytes(const SiteRecord& source, ValuePosition position, ByteSpan bytes);
+  // Replaces damaged bytes. kConflict unless the stream still has `truncation_count`, because the position
+  // may then belong to another history.
+  Task<Result<>> rewrite_bytes(uint64_t truncation_count, ValuePosition position, ByteSpan bytes);
   // Measures the free space and deletes the segments that nobody needs.
   Task<> reclaim_space();
 

@@ -44,6 +44,7 @@ void StreamReadService::route_request(RequestRouter& router, EventLoop& loop, Re
 
 void StreamReadService::route_requests(RequestRouter& router) {
   route_request<ReadFrames>(router, context_.loop, main_scope_);
+  route_request<VerifyFrames>(router, context_.loop, main_scope_);
   route_request<ListSegments>(router, context_.loop, main_scope_);
   route_request<ReadSegment>(router, context_.loop, main_scope_);
   route_request<ReadValues>(router, page_disk_.get_loop(), page_scope_);
@@ -101,6 +102,13 @@ Task<> StreamReadService::retry_repair() {
     }
   }
   is_retrying_repair_ = false;
+}
+
+Task<Result<VerifiedFrames>> StreamReadService::execute_request(VerifyFrames request) {
+  const ReadFrames read{request.stream, request.offset, request.max_size};
+  const Result<FrameRange> range = co_await execute_request(read);
+  if (!range) co_return tl::unexpected(range.error());
+  co_return VerifiedFrames{range->frames.size()};
 }
 
 Task<Result<StoredRanges>> StreamReadService::execute_request(ListSegments /*request*/) {
@@ -182,8 +190,9 @@ Task<Result<StreamBytes>> StreamReadService::execute_request(ReadValues request)
     const auto report_outcome = [this, completion](const Result<>& outcome) {
       page_disk_.get_loop().post_task([completion, outcome] { completion.set_value(outcome); });
     };
-    context_.loop.post_task([this, failed_reads, report_outcome] {
-      main_scope_.tasks.start_task(forward_result<void>(complete_failed_reads(failed_reads), report_outcome));
+    context_.loop.post_task([this, failed_reads, report_outcome, requires_rewrite = request.omits_bytes] {
+      main_scope_.tasks.start_task(
+          forward_result<void>(complete_failed_reads(failed_reads, requires_rewrite), report_outcome));
     });
     const Result<> outcome = co_await completion;
     if (!outcome) co_return tl::unexpected(outcome.error());
@@ -192,7 +201,8 @@ Task<Result<StreamBytes>> StreamReadService::execute_request(ReadValues request)
   co_return StreamBytes{{buffer, {buffer.get(), total_size}}};
 }
 
-Task<Result<>> StreamReadService::complete_failed_reads(std::vector<VerifiedRead> reads) {
+Task<Result<>> StreamReadService::complete_failed_reads(std::vector<VerifiedRead> reads,
+                                                        bool requires_rewrite) {
   for (const VerifiedRead& read : reads) {
     const StreamRange range = read.get_range();
     co_await store_.get_stream(range.stream).wait_until_durable(range.end);
@@ -204,7 +214,7 @@ Task<Result<>> StreamReadService::complete_failed_reads(std::vector<VerifiedRead
     if (Result<> presence = check_stored(read.get_range()); !presence) co_return presence;
   }
   if (failed_reads.empty()) co_return Result<>();
-  co_return co_await repairer_.repair_values(failed_reads);
+  co_return co_await repairer_.repair_values(failed_reads, requires_rewrite);
 }
 
 }  // namespace redoguard::storage

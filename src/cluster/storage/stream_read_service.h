@@ -29,11 +29,12 @@ class StreamReadService {
   template <typename Request>
   void route_request(RequestRouter& router, EventLoop& loop, ReadScope& scope);
   Task<Result<FrameRange>> execute_request(ReadFrames request);
+  Task<Result<VerifiedFrames>> execute_request(VerifyFrames request);
   Task<Result<StoredRanges>> execute_request(ListSegments request);
   Task<Result<StreamBytes>> execute_request(ReadSegment request);
   // Runs on the page loop. Only values that it does not find intact involve the main loop.
   Task<Result<StreamBytes>> execute_request(ReadValues request);
-  Task<Result<>> complete_failed_reads(std::vector<VerifiedRead> reads);
+  Task<Result<>> complete_failed_reads(std::vector<VerifiedRead> reads, bool requires_rewrite);
   [[nodiscard]] Result<> check_stored(const StreamRange& range) const;
   Task<> retry_repair();
 

@@ -7,6 +7,7 @@
 #include "commands/admin/process_description.h"
 #include "commands/admin/progress_bar.h"
 #include "commands/admin/reports.h"
+#include "commands/admin/table_checks.h"
 #include "commands/admin/transaction_export.h"
 #include "platform/config/command.h"
 
@@ -70,6 +71,9 @@ void add_export_option(CLI::App& command, std::filesystem::path& file) {
 
 CopyOptions make_copy_options(const Config& config, const RoleArguments& arguments) {
   CopyOptions options{.discards_data = arguments.discards_data, .on_progress = make_progress_bar()};
+  options.table_checks =
+      make_table_checks(config, std::min(arguments.settings.timeout, arguments.settings.request_timeout));
+  options.has_export_file = !arguments.export_file.empty();
   if (!arguments.skips_export) {
     const ExportOptions export_options{arguments.site, arguments.export_file, arguments.settings.is_dry_run};
     options.export_transactions = std::bind_front(export_transactions, std::cref(config), export_options);

@@ -78,9 +78,20 @@ Result<ExportReport> export_transactions(const Config& config, const ExportOptio
   if (options.is_dry_run) {
     return describe_dry_run(file).map([](const std::string& summary) { return ExportReport{summary}; });
   }
+  if (std::error_code error; request.is_repeated && std::filesystem::file_size(file, error) > 0 && !error) {
+    return ExportReport{
+        fmt::format("an earlier command has exported the dropped transactions, and {} is left unchanged",
+                    file.string()),
+        file.string()};
+  }
+  // A promoted site does not wait for the sites that it has replaced.
+  std::vector<SiteTopology> other_sites = config.get_topology();
+  std::erase_if(other_sites, [&](const SiteTopology& site) {
+    return request.is_limit_adopted || site.name == options.site;
+  });
   const Result<DroppedTail> tail = BlockingClient::create_client(config).and_then([&](const auto& client) {
     return export_dropped_tail(*client, options.site, request.record_revision, request.limit, file,
-                               request.is_limit_adopted);
+                               request.is_limit_adopted, other_sites);
   });
   if (!tail) return tl::unexpected(tail.error());
 

@@ -2,9 +2,9 @@
 
 #include <fstream>
 
+#include "cluster/operator/segment_checker.h"
 #include "commands/backup/backup_readers.h"
 #include "commands/backup/base_plan.h"
-#include "commands/backup/frame_checker.h"
 #include "commands/backup/maintenance.h"
 #include "commands/backup/restore_plan.h"
 #include "common/base/checksum.h"
@@ -237,7 +237,7 @@ TEST_F(BackupTest, RefusesALaterFormatVersion) {
               ThrowsMessage<BackupError>(HasSubstr("format_version=2")));
 }
 
-TEST(FrameCheckerTest, FindsDamageInFramesThatSpanRanges) {
+TEST(SegmentCheckerTest, FindsDamageInFramesThatSpanRanges) {
   Bytes frames;
   StreamPosition tail;
   const Bytes value(2 * kBlockSize, 'v');
@@ -249,7 +249,7 @@ TEST(FrameCheckerTest, FindsDamageInFramesThatSpanRanges) {
   const auto check_with_damage = [&](size_t offset) {
     Bytes bytes = frames;
     bytes[offset] ^= 1;
-    FrameChecker checker;
+    SegmentChecker checker;
     return checker.check_bytes({0, {kBlockSize}}, bytes.substr(kBlockSize, 5 * kBlockSize)) &&
            checker.check_bytes({0, {6 * kBlockSize}}, bytes.substr(6 * kBlockSize));
   };

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/operator/page_transfer.h"
+#include "cluster/operator/pending_writes.h"
+#include "cluster/operator/segment_checker.h"
 #include "cluster/operator/segment_transfer.h"
 #include "commands/backup/base_plan.h"
 #include "common/protocol/stream_positions.h"
@@ -12,19 +14,17 @@ namespace {
 
 using ValueBatch = BaseCopier::ValueBatch;
 
+constexpr uint64_t kMaxPartialFrameSize = 64 * kMebibyte;
+
 struct PageBatch {
   PageId next_page_id;
   uint64_t read_size = 0;  // From the source's disk.
   std::vector<PageImages> images;
+  SkippedPages skipped;
 };
 
-Future<Result<EmptyResponse>> make_finished_write() {
-  Future<Result<EmptyResponse>> write;
-  write.set_value(EmptyResponse{});
-  return write;
-}
-
-Task<Result<PageBatch>> read_page_batch(OperatorContext& context, PageTransfer transfer, PageRange range) {
+Task<Result<PageBatch>> read_page_batch(OperatorContext& context, PageTransfer transfer, PageRange range,
+                                        Checkpoint checkpoint, TableChecks checks) {
   PageBatch batch{range.start};
   const auto page_ids =
       co_await list_stored_pages(context, transfer.source_site, batch.next_page_id, range.end);
@@ -34,7 +34,16 @@ Task<Result<PageBatch>> read_page_batch(OperatorContext& context, PageTransfer t
     batch.images.push_back(std::move(images));
     return make_finished_write();
   };
-  const Result<> outcome = co_await transfer_pages(context, transfer, *page_ids, sink);
+  Result<> outcome = co_await transfer_pages(context, transfer, *page_ids, sink);
+  if (!outcome && outcome.error().code == ErrorCode::kCorruption) {
+    const std::string& site = transfer.source_site;
+    outcome =
+        co_await check_stored_pages(context, site, transfer.database_id, *page_ids, checks, batch.skipped);
+    if (outcome) outcome = co_await check_skipped_pages(context, site, checkpoint, batch.skipped);
+    transfer.may_skip_page = [&](PageId page_id) { return batch.skipped.page_ids.contains(page_id); };
+    batch.images.clear();
+    if (outcome) outcome = co_await transfer_pages(context, transfer, *page_ids, sink);
+  }
   if (!outcome) co_return tl::unexpected(outcome.error());
   co_return batch;
 }
@@ -62,11 +71,19 @@ StreamRange get_range(const ValueBatch::value_type& part) {
   return {position.stream, position.offset, {position.offset.value + bytes.size()}};
 }
 
-bool check_batch(FrameChecker& checker, const ValueBatch& batch) {
-  bool is_intact = true;
-  for (const auto& [position, bytes] : batch)
-    is_intact = checker.check_bytes(position, bytes.get_span()) && is_intact;
-  return is_intact;
+std::vector<StreamRange> list_ranges(const ValueBatch& batch) {
+  std::vector<StreamRange> ranges(batch.size());
+  std::ranges::transform(batch, ranges.begin(), get_range);
+  return ranges;
+}
+
+// Returns the checker after the batch, or nothing if a frame is damaged.
+std::optional<SegmentChecker> check_batch(const ValueBatch& batch) {
+  SegmentChecker checker;
+  for (const auto& [position, bytes] : batch) {
+    if (!checker.check_bytes(position, bytes.get_span())) return std::nullopt;
+  }
+  return checker;
 }
 
 }  // namespace
@@ -112,11 +129,13 @@ void BaseCopier::copy_pages(TimePoint deadline) {
   BaseBackup& base = get_base();
   const PageTransfer transfer{site_, directory_.get_catalog().database_id, true, base.unchanged_scn};
   const auto start_read = [&] {
-    return cluster_.start_task(read_page_batch, transfer, PageRange{base.next_page_id, base.page_limit});
+    return cluster_.start_task(read_page_batch, transfer, PageRange{base.next_page_id, base.page_limit},
+                               base.checkpoint, cluster_.get_table_checks());
   };
   for (auto read = start_read(); read.valid();) {
     const PageBatch batch = get_value<SiteError>(read.get());
     base.next_page_id = batch.next_page_id;
+    base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), batch.skipped.unused_scn);
     throttle_.wait_for_budget(batch.read_size);
     if (base.next_page_id < base.page_limit && Clock::now() < deadline) read = start_read();
     for (const PageImages& images : batch.images) {
@@ -142,6 +161,9 @@ void BaseCopier::copy_values(TimePoint deadline) {
     remaining_value_size_ -= get_total_size(ranges);
     throttle_.wait_for_budget(get_total_size(ranges));
     if (!remaining_ranges_.empty() && Clock::now() < deadline) read = start_read();
+    batch.insert(batch.begin(), partial_frame_.begin(), partial_frame_.end());
+    partial_frame_.clear();
+    if (read.valid() || !remaining_ranges_.empty()) defer_partial_frame(batch);
     replace_damaged_values(batch);
     for (const auto& part : batch) {
       const StreamRange range = get_range(part);
@@ -153,27 +175,47 @@ void BaseCopier::copy_values(TimePoint deadline) {
   files.insert(files.end(), new_value_files_.begin(), new_value_files_.end());
 }
 
-// Storage returns segments unverified. Damage that all sites share may lie in a value that no row references,
-// and must not prevent the backup of everything else.
+void BaseCopier::defer_partial_frame(ValueBatch& batch) {
+  const std::optional<SegmentChecker> checker = check_batch(batch);
+  if (!checker || batch.empty()) return;
+  const ValuePosition start = checker->get_unchecked_start();
+  if (get_range(batch.back()).end.value - start.offset.value > kMaxPartialFrameSize) return;
+  while (!batch.empty() && ValuePosition{batch.back().first.stream, get_range(batch.back()).end} > start) {
+    auto& [position, bytes] = batch.back();
+    const ValuePosition split = std::max(position, start);
+    const uint64_t kept_size = split.offset.value - position.offset.value;
+    partial_frame_.emplace(partial_frame_.begin(), split, bytes.get_slice(kept_size));
+    bytes = bytes.get_slice(0, kept_size);
+    if (kept_size == 0) batch.pop_back();
+  }
+}
+
+// Storage returns segments unverified. A frame that lies partly in a deleted segment can only be compared
+// with the other sites. Damage that no row references must not prevent the backup.
 void BaseCopier::replace_damaged_values(ValueBatch& batch) {
-  const FrameChecker initial_checker = checker_;
-  if (check_batch(checker_, batch)) return;
-  std::vector<StreamRange> ranges(batch.size());
-  std::ranges::transform(batch, ranges.begin(), get_range);
+  const std::vector<StreamRange> ranges = list_ranges(batch);
+  const std::optional<SegmentChecker> checker = check_batch(batch);
+  if (checker && checker->get_checked_size() == get_total_size(ranges)) return;
+  bool may_be_damaged = !checker;
   for (const std::string& site : other_sites_) {
     Result<ValueBatch> other = cluster_.start_task(read_value_batch, site, ranges).get();
-    FrameChecker checker = initial_checker;
-    if (!other || other->size() != batch.size() || !check_batch(checker, *other)) continue;
+    if (!other || other->size() != batch.size()) continue;
+    const auto get_bytes = [](const ValueBatch::value_type& part) { return part.second.get_span(); };
+    if (std::ranges::equal(*other, batch, {}, get_bytes, get_bytes)) {
+      if (!may_be_damaged) return;
+      continue;
+    }
+    may_be_damaged = true;
+    const std::optional<SegmentChecker> other_checker = check_batch(*other);
+    if (!other_checker || other_checker->get_checked_size() != get_total_size(ranges)) continue;
     spdlog::warn("site {} has a damaged segment, which was read from site {} instead; run `redoguard verify`",
                  site_, site);
     batch = std::move(*other);
-    checker_ = checker;
     return;
   }
-  spdlog::warn(
-      "no site returned an intact segment near thread={} offset={}; run `redoguard verify`, and then a "
-      "backup with --full",
-      ranges.front().stream + 1, ranges.front().start);
+  if (!may_be_damaged) return;
+  get_value<SiteError>(cluster_.get_table_checks().check_values(site_));
+  batch = get_value<SiteError>(cluster_.start_task(read_value_batch, site_, ranges).get());
 }
 
 }  // namespace redoguard::backup

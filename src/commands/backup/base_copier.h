@@ -2,7 +2,6 @@
 
 #include "commands/admin/progress_bar.h"
 #include "commands/backup/backup_directory.h"
-#include "commands/backup/frame_checker.h"
 #include "commands/backup/throttle.h"
 
 namespace redoguard::backup {
@@ -24,6 +23,7 @@ class BaseCopier {
   [[nodiscard]] BaseBackup& get_base() { return directory_.get_catalog().series.back().bases.back(); }
   void copy_pages(TimePoint deadline);
   void copy_values(TimePoint deadline);
+  void defer_partial_frame(ValueBatch& batch);
   void replace_damaged_values(ValueBatch& batch);
   void report_progress();
 
@@ -37,7 +37,7 @@ class BaseCopier {
   uint64_t value_size_ = 0;
   uint64_t remaining_value_size_ = 0;
   std::vector<StreamFile> new_value_files_;  // These are also the last value files of the base backup.
-  FrameChecker checker_;
+  ValueBatch partial_frame_;  // Read, and stored once the rest of the frame has been verified with it.
   ProgressCallback on_progress_ = make_progress_bar();
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "commands/admin/cluster_session.h"
+#include "commands/admin/table_checks.h"
 #include "commands/backup/backup_error.h"
 
 namespace redoguard::backup {
@@ -15,7 +16,9 @@ using Clock = std::chrono::steady_clock;
 class ClusterConnection {
  public:
   ClusterConnection(const Config& config, const OperatorSettings& settings)
-      : session_(get_value(IoRuntime::create_for_client(config)), config, settings), settings_(settings) {}
+      : session_(get_value(IoRuntime::create_for_client(config)), config, settings),
+        settings_(settings),
+        table_checks_(make_table_checks(config, settings.request_timeout)) {}
 
   // Starts `coroutine(context, arguments...)`, which must take those arguments by value.
   template <typename T, typename... Arguments>
@@ -49,6 +52,7 @@ class ClusterConnection {
   }
 
   [[nodiscard]] const OperatorSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const TableChecks& get_table_checks() const { return table_checks_; }
 
  private:
   struct Client : OperatorContext {
@@ -64,6 +68,7 @@ class ClusterConnection {
 
   ClusterSession<Client> session_;
   OperatorSettings settings_;
+  TableChecks table_checks_;
 };
 
 }  // namespace redoguard::backup

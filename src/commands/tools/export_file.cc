@@ -59,9 +59,19 @@ Result<> ExportFile::publish_file() {
                       "with --export",
                       file_.string());
   }
+  return rename_temporary_file(file_);
+}
+
+Result<> ExportFile::publish_incomplete_file() {
+  stream_.close();
+  if (!stream_) return make_file_error(file_);
+  return rename_temporary_file(file_.string() + ".incomplete");
+}
+
+Result<> ExportFile::rename_temporary_file(const std::filesystem::path& file) const {
   if (Result<> result = sync_path(temporary_file_); !result) return result;
-  if (rename(temporary_file_.c_str(), file_.c_str()) != 0) return make_file_error(file_);
-  return sync_path(std::filesystem::absolute(file_).parent_path());
+  if (rename(temporary_file_.c_str(), file.c_str()) != 0) return make_file_error(file);
+  return sync_path(std::filesystem::absolute(file).parent_path());
 }
 
 }  // namespace redoguard

@@ -23,8 +23,12 @@ class ExportFile {
   [[nodiscard]] std::ostream& get_stream() { return stream_; }
   // Atomic and durable. Fails with kConflict if the file exists with other content.
   [[nodiscard]] Result<> publish_file();
+  // Like publish_file, but replaces the file with the further extension ".incomplete".
+  [[nodiscard]] Result<> publish_incomplete_file();
 
  private:
+  [[nodiscard]] Result<> rename_temporary_file(const std::filesystem::path& file) const;
+
   std::filesystem::path file_;
   std::string temporary_file_;
   std::ofstream stream_;

@@ -7,6 +7,7 @@
 #include "cluster/control/epoch_history.h"
 #include "commands/tools/current_record.h"
 #include "commands/tools/page_selection.h"
+#include "commands/tools/stored_data.h"
 #include "commands/tools/value_verifier.h"
 #include "common/protocol/applier_messages.h"
 #include "query/collector/reference_scan.h"
@@ -64,10 +65,39 @@ class PageVerifier {
         sites_.push_back({site});
         continue;
       }
-      output_ << fmt::format("skipping site {}: {}\n", site, reason);
-      skipped_sites_.push_back(site);
+      skip_site(site, reason);
     }
     if (sites_.empty()) return make_error(ErrorCode::kUnavailable, "no site can be verified");
+    return {};
+  }
+
+  // Skips each site that stops advancing below the newest commit point, because it would hide all later data.
+  Result<> wait_for_lagging_sites() {
+    std::vector<Scn> published_scns;
+    for (auto deadline = std::chrono::steady_clock::now() + timeout_;;
+         std::this_thread::sleep_for(kRetryInterval)) {
+      const Result<std::vector<Scn>> scns = fetch_published_scns();
+      const auto now = std::chrono::steady_clock::now();
+      if (!scns && now >= deadline) return tl::unexpected(scns.error());
+      if (!scns) continue;
+      published_scns.resize(sites_.size());
+      for (size_t index = 0; index < sites_.size(); ++index) {
+        const Scn scn = std::max(published_scns[index], (*scns)[index]);
+        const Scn previous_scn = std::exchange(published_scns[index], scn);
+        if (previous_scn == Scn{}) min_scn_ = std::max(min_scn_, scn);
+        if (previous_scn < std::min(scn, min_scn_)) deadline = now + timeout_;
+      }
+      if (now >= deadline || std::ranges::min(published_scns) >= min_scn_) break;
+    }
+    for (size_t index = 0; const Address& applier : std::exchange(sites_, {})) {
+      if (const Scn scn = published_scns[index++]; scn < min_scn_) {
+        skip_site(applier.site,
+                  fmt::format("it does not catch up: published_scn={} expected_scn={}", scn, min_scn_));
+      } else {
+        sites_.push_back(applier);
+      }
+    }
+    if (sites_.empty()) return make_error(ErrorCode::kUnavailable, "no site has a current commit point");
     return {};
   }
 
@@ -94,16 +124,23 @@ class PageVerifier {
   Result<> verify_tables() {
     std::vector<std::string> sites(sites_.size());
     std::ranges::transform(sites_, sites.begin(), &Address::site);
-    if (Result<> result = verify_values(client_, sites, timeout_, output_); !result || skipped_sites_.empty())
-      return result;
+    Result<> result = verify_values(client_, {sites, timeout_, min_scn_, true}, output_);
+    for (const std::string& site : sites) {
+      if (result) result = verify_recovery_redo(client_, site, timeout_);
+    }
+    if (!result || skipped_sites_.empty()) return result;
     return make_error(ErrorCode::kUnavailable,
                       "not every site was compared: skipped_sites={}; use --sites to compare only some",
                       absl::StrJoin(skipped_sites_, ","));
   }
 
  private:
-  // The oldest published SCN needs no waiting. The newest needs the fewest old versions.
-  Result<> select_scn(bool selects_newest) {
+  void skip_site(const std::string& site, const std::string& reason) {
+    output_ << fmt::format("skipping site {}: {}\n", site, reason);
+    skipped_sites_.push_back(site);
+  }
+
+  Result<std::vector<Scn>> fetch_published_scns() {
     std::vector<Scn> published_scns;
     for (Address& applier : sites_) {
       const auto storage = client_.send_request({applier.site}, GetStorageStatus{}, timeout_);
@@ -117,9 +154,15 @@ class PageVerifier {
       }
       published_scns.push_back(status->progress.published_scn);
     }
-    scn_ = selects_newest ? std::ranges::max(published_scns) : std::ranges::min(published_scns);
-    free_extent_pages_.reset();
-    return {};
+    return published_scns;
+  }
+
+  // The oldest published SCN needs no waiting. The newest needs the fewest old versions.
+  Result<> select_scn(bool selects_newest) {
+    return fetch_published_scns().map([&](const std::vector<Scn>& scns) {
+      scn_ = std::max(min_scn_, selects_newest ? std::ranges::max(scns) : std::ranges::min(scns));
+      free_extent_pages_.reset();
+    });
   }
 
   // Returns the responses of all sites, from their appliers or their storage.
@@ -162,7 +205,7 @@ class PageVerifier {
     const std::vector<PageId> page_ids = selection_.list_next_pages(max_page_count);
     GetPageDigests request{scn_};
     for (const PageId page_id : page_ids) append_page_range(request.ranges, {page_id, {page_id.value + 1}});
-    const auto chunks = send_to_all_sites(request, Service::kApplier);
+    auto chunks = send_to_all_sites(request, Service::kApplier);
     if (!chunks) return tl::unexpected(chunks.error());
     for (const PageDigests& chunk : *chunks) {
       if (chunk.digests.size() != page_ids.size()) {
@@ -170,7 +213,10 @@ class PageVerifier {
                           chunk.digests.size(), page_ids.size());
       }
     }
-    const Result<std::vector<bool>> is_deleted = find_deleted_pages(page_ids, *chunks);
+    const std::vector<PageDigests> cached_chunks = *chunks;
+    const Result<std::vector<bool>> has_hole = check_stored_pages(page_ids, *chunks);
+    if (!has_hole) return tl::unexpected(has_hole.error());
+    const Result<std::vector<bool>> is_deleted = find_deleted_pages(page_ids, cached_chunks, *has_hole);
     if (!is_deleted) return tl::unexpected(is_deleted.error());
     if (!first_scn_) {
       if (Result<> result = find_page_limit(*chunks); !result) return result;
@@ -184,16 +230,37 @@ class PageVerifier {
     return {};
   }
 
+  // Marks the damage of the stored pages in `chunks`. Returns for each page whether some site stores a hole
+  // instead.
+  Result<std::vector<bool>> check_stored_pages(const std::vector<PageId>& page_ids,
+                                               std::vector<PageDigests>& chunks) {
+    std::vector<std::future<Result<std::vector<size_t>>>> checks;
+    checks.reserve(sites_.size());
+    for (size_t index = 0; index < sites_.size(); ++index) {
+      checks.push_back(std::async(std::launch::async, [&, index] {
+        return mark_damaged_pages(client_, sites_[index].site, page_ids, chunks[index].digests, timeout_);
+      }));
+    }
+    std::vector<bool> has_hole(page_ids.size());
+    for (auto& check : checks) {
+      const Result<std::vector<size_t>> hole_indexes = check.get();
+      if (!hole_indexes) return tl::unexpected(hole_indexes.error());
+      for (const size_t index : *hole_indexes) has_hole[index] = true;
+    }
+    return has_hole;
+  }
+
   // Returns for each page whether it is unused and some site lacks it. Each site deletes such pages at its
   // own time.
   Result<std::vector<bool>> find_deleted_pages(const std::vector<PageId>& page_ids,
-                                               const std::vector<PageDigests>& chunks) try {
+                                               const std::vector<PageDigests>& chunks,
+                                               const std::vector<bool>& has_hole) try {
     std::map<size_t, std::vector<size_t>> page_indexes;  // By the index of a site that has these pages.
     for (size_t index = 0; index < page_ids.size(); ++index) {
       const auto get_digest = [&](const PageDigests& chunk) { return chunk.digests[index]; };
       const auto holder = std::ranges::find_if(
           chunks, [](const PageDigest& digest) { return digest.scn != Scn{}; }, get_digest);
-      if (holder != chunks.end() && std::ranges::any_of(chunks, is_absent, get_digest) &&
+      if (holder != chunks.end() && (has_hole[index] || std::ranges::any_of(chunks, is_absent, get_digest)) &&
           std::ranges::none_of(chunks, &PageDigest::is_damaged, get_digest)) {
         page_indexes[holder - chunks.begin()].push_back(index);
       }
@@ -286,6 +353,7 @@ class PageVerifier {
   std::ostream& output_;
   std::vector<Address> sites_;  // Of their appliers.
   std::vector<std::string> skipped_sites_;
+  Scn min_scn_{1};  // The highest of the commit points that the sites reported first.
   std::optional<Scn> first_scn_;
   Scn scn_;
   std::optional<std::vector<PageRange>> free_extent_pages_;  // As of scn_.
@@ -302,9 +370,10 @@ class PageVerifier {
 Result<> verify_pages(BlockingClient& client, const std::vector<SiteTopology>& sites, Duration timeout,
                       std::ostream& output) {
   PageVerifier verifier(client, timeout, output);
-  return verifier.select_sites(sites).and_then([&] { return verifier.compare_pages(); }).and_then([&] {
-    return verifier.verify_tables();
-  });
+  return verifier.select_sites(sites)
+      .and_then([&] { return verifier.wait_for_lagging_sites(); })
+      .and_then([&] { return verifier.compare_pages(); })
+      .and_then([&] { return verifier.verify_tables(); });
 }
 
 }  // namespace redoguard

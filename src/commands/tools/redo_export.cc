@@ -3,6 +3,8 @@
 #include "cluster/control/cluster_record.h"
 #include "commands/tools/export_file.h"
 #include "commands/tools/redo_reader.h"
+#include "commands/tools/table_definitions.h"
+#include "commands/tools/transaction_assembler.h"
 #include "commands/tools/transaction_formatter.h"
 #include "common/redo/record_parts.h"
 #include "platform/config/files.h"
@@ -19,24 +21,25 @@ Result<> check_record_revision(const std::string& site, const Result<StorageStat
                     status->view.record.revision, expected_revision);
 }
 
-// Visits all records above `scn` that the site retains, and some earlier ones. The data files and the redo
-// after the checkpoint together hold every table definition, so `formatter` is given both.
-Result<> read_transactions(const RedoSource& source, Scn scn, TransactionFormatter& formatter,
-                           const RecordVisitor& visitor, const DamageVisitor& damage_visitor = {}) {
-  const StorageStatus& status = source.status;
-  formatter.load_catalog(status.view.record.configuration.stream_count, source.read_page);
+// All records above `scn` that the site retains, and all after its checkpoint, which may define their tables.
+std::vector<StreamExtent> select_ranges(const StorageStatus& status, Scn scn) {
   std::vector<StreamExtent> ranges = status.streams;
   for (StreamIndex stream = 0; stream < ranges.size() && scn >= status.checkpoint.scn; ++stream) {
     ranges[stream].start = status.checkpoint.starts[stream];
   }
-  std::vector<RecordAssembler> assemblers(ranges.size());
-  const auto visit_record = [&](MergedRecord record) -> Result<bool> {
-    const std::optional<ByteSpan> bytes = assemblers[record.stream].add_record(record.bytes);
-    if (!bytes) return true;
-    record.bytes = *bytes;
-    return visitor(record);
+  return ranges;
+}
+
+// Visits the transactions above `scn`, and the schema changes before them.
+Result<> read_transactions(const RedoSource& source, Scn scn, TransactionFormatter& formatter,
+                           const RecordVisitor& visitor, const DamageVisitor& damage_visitor = {}) {
+  TransactionAssembler assembler(source);
+  const auto visit_record = [&](const MergedRecord& record) -> Result<bool> {
+    if (!assembler.add_record(record) || (record.scn <= scn && !is_schema_change(record.bytes))) return true;
+    return assembler.assemble_record(record).and_then(visitor);
   };
-  const Result<> result = read_merged_redo(source, std::move(ranges), visit_record, damage_visitor);
+  const Result<> result =
+      read_merged_redo(source, select_ranges(source.status, scn), visit_record, damage_visitor);
   const Result<> flush_result = formatter.flush_transactions();
   return result ? flush_result : result;
 }
@@ -58,20 +61,30 @@ StreamPosition get_kept_position(const EpochCut& cut) {
   return kept;
 }
 
-// Hides the redo after `ends`. A void record may reference a value that the site never received, and storage
-// would take the later bytes at its position for damage.
-void restrict_source(RedoSource& source, const std::vector<StreamPosition>& ends) {
-  for (StreamIndex stream = 0; stream < ends.size(); ++stream)
-    source.status.streams[stream].tail = ends[stream];
-  source.read_values = [ends,
-                        read_values = source.read_values](const ReadValues& request) -> Result<StreamBytes> {
-    for (const auto& [position, size, checksum] : request.references) {
-      if (position.offset.value + size > ends.at(position.stream).offset.value)
-        return make_error(ErrorCode::kNotFound, "value after the cut: thread={} offset={}",
-                          position.stream + 1, position.offset);
+// Makes a damaged value that an unreachable site may hold count as lost, and stores that error in `failure`.
+void tolerate_unreachable_values(RedoSource& source, Result<>& failure) {
+  source.read_values = [&failure, read_values = source.read_values,
+                        fetch_status = source.fetch_status](const ReadValues& request) {
+    Result<StreamBytes> values = read_values(request);
+    if (!values && values.error().code == ErrorCode::kUnavailable && fetch_status()) {
+      if (request.references.size() == 1) failure = tl::unexpected(values.error());
+      values.error().code = ErrorCode::kCorruption;
     }
-    return read_values(request);
+    return values;
   };
+}
+
+std::vector<Bytes> collect_definitions(BlockingClient& client, const std::vector<SiteTopology>& sites) {
+  std::vector<Bytes> definitions;
+  for (const auto& [site, status] : fetch_storage_statuses(client, sites)) {
+    if (!status) continue;
+    Result<std::vector<Bytes>> recovered =
+        open_site_redo(client, site).and_then([](const RedoSource& source) {
+          return recover_definitions(source, source.status.streams);
+        });
+    if (recovered) std::ranges::move(*recovered, std::back_inserter(definitions));
+  }
+  return definitions;
 }
 
 }  // namespace
@@ -112,7 +125,10 @@ Result<> dump_redo(const RedoSource& source, const RedoSelection& selection, std
   }
   const Scn skipped_scn = selection.first_scn == Scn{} ? recycled_scn : Scn{selection.first_scn.value - 1};
 
-  TransactionFormatter formatter(source.read_values, output);
+  TransactionFormatter formatter(
+      status.view.record.configuration, source.read_values,
+      [&] { return recover_definitions(source, select_ranges(status, skipped_scn)); }, output);
+  formatter.add_definitions(read_stored_definitions(source));
   uint64_t transaction_count = 0;
   bool has_reached_time = false;
   const auto print_record = [&](const MergedRecord& record) -> Result<bool> {
@@ -134,7 +150,8 @@ Result<> dump_redo(const RedoSource& source, const RedoSelection& selection, std
 
 Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
                                         uint64_t record_revision, const std::optional<EpochCut>& limit,
-                                        const std::filesystem::path& file, bool is_limit_adopted) {
+                                        const std::filesystem::path& file, bool is_limit_adopted,
+                                        const std::vector<SiteTopology>& other_sites) {
   Result<RedoSource> source = open_site_redo(client, site);
   if (!source) return tl::unexpected(source.error());
   const StorageStatus& status = source->status;
@@ -153,13 +170,20 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
       tail.missing_redo.push_back({stream, kept, extent.start});
     }
   }
-  if (is_limit_adopted) restrict_source(*source, cut.ends);
+  const Result<std::vector<Bytes>> definitions =
+      recover_definitions(*source, select_ranges(status, kept.scn));
+  Result<> completeness;
+  tolerate_unreachable_values(*source, completeness);
+  for (StreamIndex stream = 0; is_limit_adopted && stream < cut.ends.size(); ++stream)
+    source->status.streams[stream].tail = cut.ends[stream];
 
   ExportFile export_file(file);
   if (const Result<> opened = export_file.open_file(); !opened) return tl::unexpected(opened.error());
   std::ostream& output = export_file.get_stream();
 
-  TransactionFormatter formatter(source->read_values, output);
+  TransactionFormatter formatter(
+      status.view.record.configuration, source->read_values,
+      [&] { return collect_definitions(client, other_sites); }, output);
   const auto export_record = [&](const MergedRecord& merged) -> Result<bool> {
     ByteSpan bytes = merged.bytes;
     const Record record = take_record(bytes);
@@ -180,20 +204,36 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
       return output.good();
     });
   };
-  const auto add_damage = [&](StreamIndex stream, const StreamPosition& position) {
+  const auto add_damage = [&](StreamIndex stream, const StreamPosition& position, const StreamPosition& end) {
     const StreamPosition& start = position.scn > kept.scn ? position : kept;
-    const StreamPosition& end = status.streams[stream].tail;
     if (end.scn > start.scn) tail.missing_redo.push_back({stream, start, end, true});
   };
-  Result<> result = read_transactions(*source, kept.scn, formatter, export_record, add_damage);
+  Result<> result = definitions.and_then([&](const std::vector<Bytes>& recovered) {
+    formatter.add_definitions(recovered);
+    return read_transactions(*source, kept.scn, formatter, export_record, add_damage);
+  });
   // A concurrent rejoin may have replaced the redo, which makes both an error and the output meaningless.
-  validity = check_record_revision(site, client.send_request({site}, GetStorageStatus{}, kToolRequestTimeout),
-                                   record_revision);
+  validity = check_record_revision(site, source->fetch_status(), record_revision);
   if (!validity) return tl::unexpected(validity.error());
   tail.lost_value_count = formatter.get_lost_value_count();
-  if (result && tail.transaction_count != 0) result = export_file.publish_file();
+  if (formatter.get_undecoded_row_count() != 0) {
+    completeness =
+        make_error(ErrorCode::kNotFound, "no reachable site has the table definition of {} dropped rows",
+                   formatter.get_undecoded_row_count());
+  }
+  if (result && tail.transaction_count != 0)
+    result = completeness ? export_file.publish_file() : export_file.publish_incomplete_file();
   if (result && !tail.missing_redo.empty()) {
     result = write_private_file(file.string() + ".missing", tail.describe_missing_redo());
+  }
+  if (result && !completeness) {
+    return make_error(
+        ErrorCode::kCorruption, "{}; the rest is in {}.incomplete{}", completeness.error().message,
+        file.string(),
+        is_limit_adopted
+            ? ""
+            : fmt::format("\nto give up what it lacks, run `redoguard seed {} --discard-data --no-export`",
+                          site));
   }
   return result.map([&] { return tail; });
 }

@@ -46,10 +46,13 @@ struct DroppedTail {
 // follow its ends; without a limit, all. Writes nothing if there are none. Describes any missing redo in
 // `file`.missing. Fails with kConflict if `file` has other content, and with kUnavailable if the site record
 // does not have `record_revision` throughout. With `is_limit_adopted`, omits the redo after the ends.
+// `other_sites` are asked for table definitions that `site` lacks. If a row still cannot be decoded, or only
+// an unreachable site may have a value, it fails and writes `file`.incomplete.
 [[nodiscard]] Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
                                                       uint64_t record_revision,
                                                       const std::optional<EpochCut>& limit,
                                                       const std::filesystem::path& file,
-                                                      bool is_limit_adopted = false);
+                                                      bool is_limit_adopted = false,
+                                                      const std::vector<SiteTopology>& other_sites = {});
 
 }  // namespace redoguard

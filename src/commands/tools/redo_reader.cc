@@ -1,10 +1,40 @@
 #include "commands/tools/redo_reader.h"
 
+#include "common/redo/record_compression.h"
+
 namespace redoguard {
 namespace {
 
 constexpr Duration kStatusTimeout = 2s;
 constexpr uint64_t kReadSize = 4 * kMebibyte;
+
+// The position before the first intact frame after the damaged one at `offset`, or `tail`.
+Result<StreamPosition> find_damage_end(const RedoSource& source, StreamIndex stream, RedoOffset offset,
+                                       const StreamPosition& tail) {
+  SharedBytes blocks;
+  for (offset.value += kFrameAlignment; offset < tail.offset; offset.value += kFrameAlignment) {
+    if (blocks.empty()) {
+      const Result<StreamBytes> stored =
+          source.read_segment({stream, offset, std::min(tail.offset, RedoOffset{offset.value + kReadSize})});
+      if (!stored) return tl::unexpected(stored.error());
+      blocks = stored->bytes;
+    }
+    const auto header = load_unaligned<FrameHeader>(blocks.data());
+    blocks = blocks.get_slice(kFrameAlignment);
+    if (header.stream != stream || header.offset != offset) continue;
+    const Result<FrameRange> range = source.read_frames(stream, offset).get();
+    if (!range && range.error().code != ErrorCode::kCorruption) return tl::unexpected(range.error());
+    if (!range || range->frames.empty()) continue;
+    ByteSpan frames = range->frames.get_span();
+    return extract_records(take_frame(frames, FrameLayout::kWithoutValues), range->frames)
+        .map([&](const SharedBytes& records) {
+          const Scn scn = records.empty() ? header.last_scn
+                                          : Scn{load_unaligned<RecordHeader>(records.data()).scn.value - 1};
+          return StreamPosition{offset, scn, header.previous_checksum, header.time};
+        });
+  }
+  return tail;
+}
 
 }  // namespace
 
@@ -42,6 +72,12 @@ Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& sit
   source.read_values = [&client, site](const ReadValues& request) {
     return client.send_request({site, {}, Service::kPageStorage}, request, kToolRequestTimeout);
   };
+  source.fetch_status = [&client, site] {
+    return client.send_request({site}, GetStorageStatus{}, kToolRequestTimeout);
+  };
+  source.read_segment = [&client, site](const StreamRange& range) {
+    return client.send_request({site, {}, Service::kPageStorage}, ReadSegment{range}, kToolRequestTimeout);
+  };
   return source;
 }
 
@@ -76,8 +112,13 @@ Result<> read_merged_redo(const RedoSource& source, std::vector<StreamExtent> ra
 
     const Result<FrameRange> range = reads[*next_stream].get();
     if (!range && range.error().code == ErrorCode::kCorruption && damage_visitor) {
-      ranges[*next_stream].tail = merger.get_queue_end(*next_stream);
-      damage_visitor(*next_stream, ranges[*next_stream].tail);
+      const StreamPosition start = merger.get_queue_end(*next_stream);
+      const Result<StreamPosition> end =
+          find_damage_end(source, *next_stream, start.offset, ranges[*next_stream].tail);
+      if (!end) return tl::unexpected(end.error());
+      damage_visitor(*next_stream, start, *end);
+      merger.skip_frames(*next_stream, *end);
+      start_read(*next_stream, end->offset);
       continue;
     }
     if (!range) return tl::unexpected(range.error());

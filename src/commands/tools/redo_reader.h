@@ -25,6 +25,9 @@ struct RedoSource {
   std::function<std::future<Result<FrameRange>>(StreamIndex, RedoOffset)> read_frames;
   std::function<std::optional<Page>(PageId)> read_page;
   std::function<Result<StreamBytes>(ReadValues)> read_values;
+  // Only a site has these.
+  std::function<Result<StorageStatus>()> fetch_status;
+  std::function<Result<StreamBytes>(const StreamRange&)> read_segment;
 };
 
 // `client` must outlive the result.
@@ -32,8 +35,9 @@ struct RedoSource {
 
 // Returns false to stop reading.
 using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
-// Receives the position of a damaged frame, at which the reading of that stream ends.
-using DamageVisitor = std::function<void(StreamIndex, const StreamPosition&)>;
+// Receives a range of damaged frames, after which the reading continues. `end.scn` is an upper bound.
+using DamageVisitor =
+    std::function<void(StreamIndex, const StreamPosition& start, const StreamPosition& end)>;
 
 // Visits in SCN order the records of `source` from each range's start to at least its tail. Without
 // `damage_visitor`, a damaged frame is an error.

@@ -25,10 +25,11 @@ constexpr DatabaseId kDatabaseId{5};
 constexpr StreamIndex kStreamCount = 2;
 constexpr uint64_t kPageCount = 10000;
 
-// A real storage service, and an applier that serves `digests` as of any SCN from `oldest_scn`.
+// A real storage service, and an applier that serves `digests` as of any SCN from `oldest_scn`. Its first
+// status has at most `initial_scn`.
 struct SiteProcesses {
   SiteProcesses(const Config& config, const std::string& site, std::map<PageId, PageDigest> changed_digests,
-                Scn published_scn, Scn oldest_scn)
+                Scn published_scn, Scn oldest_scn, Scn initial_scn)
       : storage_runtime(IoRuntime::create_for_process(config, {site}).value()),
         disk(open_uring_disk(config.credentials.directory.parent_path() / site).value()),
         storage(*storage_runtime, *disk,
@@ -40,7 +41,9 @@ struct SiteProcesses {
         applier_runtime(IoRuntime::create_for_process(config, {site, {1}}).value()),
         applier(applier_runtime->create_loop("applier"), Service::kApplier) {
     applier.handle_request<GetApplierStatus>([=, this](GetApplierStatus, auto responder) {
-      applier.send_response(responder, ApplierStatus{{.published_scn = published_scn}});
+      const Scn scn =
+          std::exchange(has_sent_status, true) ? published_scn : std::min(published_scn, initial_scn);
+      applier.send_response(responder, ApplierStatus{{.published_scn = scn}});
     });
     applier.handle_request<GetPageDigests>([=, this](GetPageDigests request, auto responder) {
       if (request.scn < oldest_scn && request.ranges.front().start != PageId{}) {
@@ -74,6 +77,7 @@ struct SiteProcesses {
   StorageService storage;
   std::unique_ptr<IoRuntime> applier_runtime;
   RpcServer applier;
+  bool has_sent_status = false;
 };
 
 class ToolsTest : public testing::Test {
@@ -89,8 +93,8 @@ class ToolsTest : public testing::Test {
     return client->send_request({site}, request, kToolRequestTimeout);
   }
   SiteView start_site(const std::string& site, std::map<PageId, PageDigest> changed_digests = {},
-                      Scn published_scn = {10}, Scn oldest_scn = {}) {
-    sites.emplace_back(config, site, std::move(changed_digests), published_scn, oldest_scn);
+                      Scn published_scn = {10}, Scn oldest_scn = {}, Scn initial_scn = {10}) {
+    sites.emplace_back(config, site, std::move(changed_digests), published_scn, oldest_scn, initial_scn);
     const auto deadline = std::chrono::steady_clock::now() + kToolRequestTimeout;
     while (!send_request(site, GetStorageStatus{}) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(5ms);
@@ -121,6 +125,29 @@ TEST_F(ToolsTest, MovesToNewerScnWhenVersionsExpire) {
   EXPECT_TRUE(run_verification());
   EXPECT_THAT(output.str(),
               HasSubstr("10000 pages are identical on sites a, b, each at one SCN from 10 to 20"));
+}
+
+TEST_F(ToolsTest, FailsIfASiteStaysBehind) {
+  start_site("a", {}, {20}, {}, {20});
+  start_site("b");
+  EXPECT_FALSE(verify_pages(*client, config.get_topology(), 3s, output));
+  EXPECT_THAT(output.str(), HasSubstr("skipping site b: it does not catch up"));
+  EXPECT_THAT(output.str(), HasSubstr("intact on site a, at SCN 20"));
+}
+
+TEST_F(ToolsTest, NamesAStoredPageThatIsOlderThanTheCachedOne) {
+  std::map<PageId, PageDigest> digests;
+  for (PageId page_id; page_id.value < kPageCount; ++page_id.value) digests[page_id] = {};
+  digests[{3}] = {{8}, 7};
+  const FencingToken token = start_site("a", digests).applier.token;
+  Page page{.header = {.scn = {5}}};
+  seal_page(page, kDatabaseId, {3});
+  ASSERT_TRUE(send_request("a", WritePages{token, false, {{3}}, SharedBytes(Bytes(get_object_bytes(page)))}));
+  EXPECT_TRUE(verify_pages(*client, {{"a", 1}}, 30s, output));
+  ASSERT_TRUE(
+      send_request("a", WriteCheckpoint{token, {{8}, std::vector<StreamPosition>(kStreamCount), {8}}}));
+  EXPECT_FALSE(verify_pages(*client, {{"a", 1}}, 30s, output));
+  EXPECT_THAT(output.str(), HasSubstr("page 3 differs at SCN 10: a=(damaged)"));
 }
 
 TEST_F(ToolsTest, NamesDifferingAndDamagedPages) {
@@ -298,6 +325,47 @@ TEST_F(RedoExportTest, ExportsReadableTransactionsAndNamesDamagedRange) {
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(5));
   EXPECT_THAT(tail.describe_missing_redo(),
               testing::ContainsRegex("thread 1 after SCN 2 .* up to SCN 4 .* damaged"));
+}
+
+TEST_F(RedoExportTest, ExportsTheFramesAfterADamagedOne) {
+  commit_transaction(0, [](TreeStore& store) { store.bump_catalog_stamp(); });
+  std::fstream(config.credentials.directory.parent_path() / "a" / "redo-000000")
+          .seekp(static_cast<std::streamoff>(ends[2].offset.value))
+      << "damage";
+  const DroppedTail tail =
+      export_dropped_tail(*client, "a", view.record.revision, std::nullopt, file).value();
+  std::ifstream input(file);
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(1, 2, 3, 5, 6));
+  EXPECT_THAT(tail.describe_missing_redo(), testing::ContainsRegex("after SCN 2 .* up to SCN 5 .* damaged"));
+}
+
+TEST_F(RedoExportTest, RecoversACatalogWhosePagesHaveDifferentAges) {
+  const auto store_root = [&] {
+    Page root = pages.get_committed_page(kCatalogTree.root)->page;
+    seal_page(root, kDatabaseId, kCatalogTree.root);
+    const Checkpoint checkpoint{{3}, {ends[2], ends[3]}, root.header.scn};
+    ASSERT_TRUE(send_request("a", WriteCheckpoint{view.applier.token, checkpoint}));
+    const SharedBytes image{Bytes(get_object_bytes(root))};
+    ASSERT_TRUE(send_request("a", WritePages{view.applier.token, false, {kCatalogTree.root}, image}));
+  };
+  // The stored root then leads to leaves that only the redo has.
+  commit_transaction(0, [](TreeStore& store) {
+    for (char name = 'a'; name < 'p'; ++name)
+      ASSERT_TRUE(store.insert_derived_row(kCatalogTree, Bytes{'\0', 'i', name}, Bytes(1000, 'x')));
+  });
+  store_root();
+  EXPECT_EQ(dump_transactions({.first_scn = {5}}).at(0)["changes"][0]["table"], "payments");
+}
+
+TEST_F(RedoExportTest, FailsIfADroppedRowHasNoDefinition) {
+  ASSERT_TRUE(send_request("a", WriteCheckpoint{view.applier.token, {{3}, {ends[2], ends[3]}}}));
+  const EpochCut cut{{1}, {ends[4], ends[3]}, {{Scn{4}, Scn{3}}}};
+  const Result<DroppedTail> tail = export_dropped_tail(*client, "a", view.record.revision, cut, file);
+  ASSERT_FALSE(tail);
+  EXPECT_THAT(tail.error().message, HasSubstr("table definition of 1 dropped rows"));
+  EXPECT_FALSE(std::filesystem::exists(file));
+  std::ifstream input(file.string() + ".incomplete");
+  EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(5));
 }
 
 TEST_F(RedoExportTest, WritesNoFileAfterTheSiteRecordHasChanged) {

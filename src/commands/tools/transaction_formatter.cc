@@ -41,47 +41,68 @@ const char* get_operation_name(RowOperation operation) {
 // RecordAssembler removes the marker unless the first part has been recycled.
 bool lacks_parts(ByteSpan record) { return find_part_marker(take_record(record)).has_value(); }
 
+struct DecodedChange {
+  sql::DecodedRow row;
+  std::optional<sql::DecodedRow> old_row;  // Has only the key if the table has one.
+};
+
+Result<DecodedChange> decode_change(const sql::RowDecoder& decoder, const RowChange& change,
+                                    const sql::ValueReader& read_value,
+                                    const sql::ValueReader& read_old_value) {
+  Result<sql::DecodedRow> row = decoder.decode_row(change, read_value);
+  if (!row) return tl::unexpected(row.error());
+  if (!change.old_value) return DecodedChange{std::move(*row)};
+  const RowChange old_version{change.operation, change.tree_stamp, change.key, change.old_value};
+  return decoder.decode_row(old_version, read_old_value, !row->key.empty()).map([&](sql::DecodedRow old_row) {
+    return DecodedChange{std::move(*row), std::move(old_row)};
+  });
+}
+
 }  // namespace
 
-void TransactionFormatter::add_table(ByteSpan catalog_value, bool is_void) {
+void TransactionFormatter::add_table(ByteSpan catalog_value, bool is_void, bool is_fallback) {
   for (std::shared_ptr<sql::RowDecoder>* decoder : {&void_decoder_, &decoder_}) {
     if (decoder->use_count() > 1) *decoder = std::make_shared<sql::RowDecoder>(**decoder);
-    const Result<> result = (*decoder)->add_catalog_row(catalog_value);
+    const Result<> result = (*decoder)->add_catalog_row(catalog_value, is_fallback);
     if (!result) spdlog::warn("skipping a table definition: {}", result.error().message);
     if (!result || is_void) return;
   }
 }
 
-void TransactionFormatter::load_catalog(StreamIndex stream_count, const PageReader& read_page) try {
-  const auto fetch_pages = [&](std::span<const PageId> page_ids) {
-    std::vector<SnapshotPagePointer> pages;
-    for (const PageId page_id : page_ids) {
-      const std::optional<Page> page = read_page(page_id);
-      pages.push_back(page ? std::make_shared<SnapshotPage>(SnapshotPage{*page}) : nullptr);
-    }
-    return pages;
+void TransactionFormatter::add_definitions(const std::vector<Bytes>& definitions) {
+  for (const Bytes& definition : definitions) add_table(definition, false);
+}
+
+Result<> TransactionFormatter::add_missing_definitions(const std::vector<RowChange>& changes, bool is_void) {
+  const auto is_unknown = [&](const RowChange& change) {
+    return change.operation < RowOperation::kCreateTree && change.tree_stamp != kCatalogTree.stamp &&
+           !(is_void ? void_decoder_ : decoder_)->find_table_name(change.tree_stamp);
   };
-  SnapshotPageAccess pages(fetch_pages, stream_count, 0);
-  TreeStore store(pages.get_context());
-  sql::visit_table_records(store, [this](ByteSpan value) { add_table(value, false); });
-} catch (const TreeError& error) {
-  spdlog::warn("the catalog in the data files is incomplete: {}", error.what());
+  if (!find_definitions_ || std::ranges::none_of(changes, is_unknown)) return {};
+  return std::exchange(find_definitions_, {})().map([this](const std::vector<Bytes>& definitions) {
+    std::for_each(definitions.rbegin(), definitions.rend(),
+                  [this](const Bytes& definition) { add_table(definition, false, true); });
+  });
 }
 
 Result<std::vector<RowChange>> TransactionFormatter::decode_changes(ByteSpan record, Epoch epoch,
-                                                                    bool is_void) {
+                                                                    bool is_void,
+                                                                    std::optional<uint64_t> tree_stamp) {
   if (std::exchange(epoch_, epoch) != epoch) void_decoder_ = decoder_;
   if (lacks_parts(record)) return std::vector<RowChange>();
-  Result<std::vector<RowChange>> changes = decode_row_changes(take_record(record));
+  Result<std::vector<RowChange>> changes = decode_row_changes(take_record(record), tree_stamp);
   if (!changes) return changes;
   for (const RowChange& change : *changes) {
-    if (change.tree_stamp == kCatalogTree.stamp && change.value) add_table(*change.value, is_void);
+    if (change.tree_stamp != kCatalogTree.stamp) continue;
+    if (change.old_value) add_table(*change.old_value, is_void);
+    if (change.value) add_table(*change.value, is_void);
   }
   return changes;
 }
 
 Result<> TransactionFormatter::skip_transaction(const MergedRecord& record, bool is_void) {
-  return decode_changes(record.bytes, record.frame->epoch, is_void).map([](const std::vector<RowChange>&) {});
+  return decode_changes(record.bytes, record.frame->epoch, is_void, kCatalogTree.stamp)
+      .map([](const std::vector<RowChange>&) {});
 }
 
 Json TransactionFormatter::describe_change(const RowChange& change, const BufferedTransaction& transaction) {
@@ -95,16 +116,23 @@ Json TransactionFormatter::describe_change(const RowChange& change, const Buffer
     object["index"] = *index_name;
   }
   if (change.operation >= RowOperation::kCreateTree) return object;
+  const auto find_value = [&](const ValueReference& reference) {
+    return transaction.is_after_cut(reference) ? std::nullopt : take_value(reference);
+  };
   const auto read_value = [&](const ValueReference& reference) {
-    std::optional<Bytes> value = take_value(reference);
+    std::optional<Bytes> value = find_value(reference);
     if (!value && !transaction.is_void) ++lost_value_count_;
     return value;
   };
-  if (const auto row = decoder.decode_row(change, read_value)) {
-    object["key"] = describe_columns(row->key);
-    if (change.value) object["values"] = describe_columns(row->values);
-    if (!row->omitted_columns.empty()) object["omitted_columns"] = row->omitted_columns;
+  if (const auto decoded = decode_change(decoder, change, read_value, find_value)) {
+    const auto& [row, old_row] = *decoded;
+    object["key"] = describe_columns(old_row ? old_row->key : row.key);
+    if (row.key.empty()) object["row_id"] = absl::BytesToHexString(change.key);
+    if (row.key.empty() && old_row) object["old_values"] = describe_columns(old_row->values);
+    if (change.value) object["values"] = describe_columns(row.values);
+    if (!row.omitted_columns.empty()) object["omitted_columns"] = row.omitted_columns;
   } else {
+    if (!transaction.is_void) ++undecoded_row_count_;
     object["key_hex"] = absl::BytesToHexString(change.key);
     if (change.value) object["value_hex"] = absl::BytesToHexString(*change.value);
   }
@@ -139,10 +167,13 @@ Result<> TransactionFormatter::write_transaction(const MergedRecord& record, boo
                                    is_void, lacks_parts(record.bytes) ? R"("changes_recycled":true,)" : "");
   transaction.record = record.bytes;
   transaction.is_void = is_void;
+  transaction.cut = configuration_.find_cut(record.frame->epoch);
   Result<std::vector<RowChange>> changes = decode_changes(transaction.record, record.frame->epoch, is_void);
-  if (!changes) {
+  if (Result<> outcome =
+          changes.and_then([&](const auto& decoded) { return add_missing_definitions(decoded, is_void); });
+      !outcome) {
     transactions_.pop_back();
-    return tl::unexpected(changes.error());
+    return outcome;
   }
   transaction.changes = std::move(*changes);
   transaction.decoder = is_void ? void_decoder_ : decoder_;
@@ -155,13 +186,13 @@ Result<> TransactionFormatter::write_transaction(const MergedRecord& record, boo
 Result<> TransactionFormatter::flush_transactions() try {
   const std::deque<BufferedTransaction> transactions = std::exchange(transactions_, {});
   buffered_size_ = 0;
-  const sql::ValueReader add_reference = [this](const ValueReference& reference) {
-    references_.push_back(reference);
-    return std::nullopt;
-  };
   for (const BufferedTransaction& transaction : transactions) {
+    const sql::ValueReader add_reference = [&](const ValueReference& reference) {
+      if (!transaction.is_after_cut(reference)) references_.push_back(reference);
+      return std::nullopt;
+    };
     for (const RowChange& change : transaction.changes)
-      std::ignore = transaction.decoder->decode_row(change, add_reference);
+      std::ignore = decode_change(*transaction.decoder, change, add_reference, add_reference);
   }
   for (const BufferedTransaction& transaction : transactions) {
     output_ << transaction.header;

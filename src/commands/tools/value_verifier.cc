@@ -20,11 +20,14 @@ constexpr Duration kRetryInterval = 100ms;
 
 class ValueVerifier {
  public:
-  ValueVerifier(BlockingClient& client, const std::vector<std::string>& sites, Duration timeout,
-                std::ostream& output)
-      : client_(client), sites_(sites), timeout_(timeout), output_(output) {}
+  ValueVerifier(BlockingClient& client, const ValueVerification& verification, std::ostream& output)
+      : client_(client),
+        sites_(verification.sites),
+        timeout_(verification.timeout),
+        min_scn_(verification.min_scn),
+        output_(output) {}
 
-  Result<> verify_tables() {
+  Result<> verify_tables(bool compares_indexes) {
     std::vector<sql::TableRecord> records;
     std::map<std::string, uint64_t> repair_counts;
     repeat_on_snapshot([&](const RunContext& run) {
@@ -47,7 +50,13 @@ class ValueVerifier {
                              sites_.size() > 1 ? "sites" : "site", absl::StrJoin(sites_, ", "));
     }
     for (const sql::TableRecord& record : records) {
-      if (!record.definition.indexes.empty()) verify_indexes(record.definition.name);
+      if (compares_indexes && !record.definition.indexes.empty()) verify_indexes(record.definition.name);
+    }
+    if (mismatched_indexes_.empty() && !skipped_tables_.empty()) {
+      return make_error(ErrorCode::kSnapshotTooOld,
+                        "not every index was compared: skipped_tables={}; raise snapshot_retention or repeat "
+                        "under less load",
+                        absl::StrJoin(skipped_tables_, ","));
     }
     if (mismatched_indexes_.empty()) return {};
     return make_error(ErrorCode::kCorruption,
@@ -70,6 +79,7 @@ class ValueVerifier {
   } catch (const TreeError& error) {
     if (error.get_code() != ErrorCode::kSnapshotTooOld) throw;
     output_ << fmt::format("skipping the indexes of table {}: {}\n", table_name, error.what());
+    skipped_tables_.push_back(table_name);
   }
 
   StorageStatus get_storage_status(const std::string& site) {
@@ -84,8 +94,8 @@ class ValueVerifier {
       const Address applier{site, view.applier.instance, Service::kApplier};
       const Scn scn = get_value_or_throw(client_.send_request(applier, GetApplierStatus{}, timeout_))
                           .progress.published_scn;
-      if (scn == Scn{})
-        throw TreeError(ErrorCode::kUnavailable, fmt::format("site {} has no commit point", site));
+      if (scn == Scn{} || scn < min_scn_)
+        throw TreeError(ErrorCode::kUnavailable, fmt::format("site {} has no current commit point", site));
       if (oldest_scn && scn >= *oldest_scn) continue;
       oldest_scn = scn;
       applier_ = applier;
@@ -167,6 +177,7 @@ class ValueVerifier {
   BlockingClient& client_;
   const std::vector<std::string>& sites_;
   const Duration timeout_;
+  const Scn min_scn_;
   std::ostream& output_;
   std::optional<Scn> scn_;
   Address applier_;
@@ -175,13 +186,14 @@ class ValueVerifier {
   uint64_t value_count_ = 0;
   std::set<std::pair<std::string, ValueReference>> damaged_values_;
   std::vector<std::string> mismatched_indexes_;
+  std::vector<std::string> skipped_tables_;
 };
 
 }  // namespace
 
-Result<> verify_values(BlockingClient& client, const std::vector<std::string>& sites, Duration timeout,
+Result<> verify_values(BlockingClient& client, const ValueVerification& verification,
                        std::ostream& output) try {
-  return ValueVerifier(client, sites, timeout, output).verify_tables();
+  return ValueVerifier(client, verification, output).verify_tables(verification.compares_indexes);
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "cannot check the values: {}", error.what());
 } catch (const sql::SqlError& error) {

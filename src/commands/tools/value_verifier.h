@@ -6,10 +6,16 @@
 
 namespace redoguard {
 
-// Has each of `sites`, which are open in one epoch, check every value that a row references, and reports to
-// `output`. Storage repairs what it can. Then compares each index with its table. Fails if a value stays
-// damaged or is missing, if an index differs, or if no value can be checked for `timeout`.
-[[nodiscard]] Result<> verify_values(BlockingClient& client, const std::vector<std::string>& sites,
-                                     Duration timeout, std::ostream& output);
+struct ValueVerification {
+  std::vector<std::string> sites;
+  Duration timeout{};  // Without progress.
+  Scn min_scn;         // Of the rows that are read.
+  bool compares_indexes = false;
+};
+
+// Has each site verify and repair every value that a row references. Names each damaged or missing copy in
+// `output`, and then fails with kCorruption.
+[[nodiscard]] Result<> verify_values(BlockingClient& client, const ValueVerification& verification,
+                                     std::ostream& output);
 
 }  // namespace redoguard

@@ -166,6 +166,19 @@ struct ReadFrames {
   FrameLayout layout = FrameLayout::kStored;
 };
 
+struct VerifiedFrames {
+  uint64_t size = 0;  // 0 only at or past the tail.
+};
+
+// Verifies and repairs the frames that ReadFrames would return in FrameLayout::kStored.
+struct VerifyFrames {
+  static constexpr uint16_t kType = 145;
+  using Response = VerifiedFrames;
+  StreamIndex stream = 0;
+  RedoOffset offset;
+  uint64_t max_size = 0;
+};
+
 // Cuts each stream that is longer back to `ends`. Only while the role is kClosed or kEmpty and the record has
 // `record_revision`.
 struct TruncateStreams {
@@ -191,6 +204,7 @@ struct PageImages {
   SharedBytes pages;  // kPageSize bytes for each of `page_ids`, as stored; the caller validates them.
   std::vector<PageId> page_ids;            // Those of the request, in its order, except for omitted ones.
   std::vector<PageRange> unchanged_pages;  // Omitted because of ReadPages::unchanged_scn.
+  std::vector<Scn> unchanged_scns;         // One for each page of `unchanged_pages`.
 };
 
 struct ReadPages {

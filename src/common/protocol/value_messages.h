@@ -26,7 +26,7 @@ struct ReadValues {
   static constexpr uint16_t kType = 140;
   using Response = StreamBytes;
   std::vector<ValueReference> references;
-  bool omits_bytes = false;  // Only verifies and repairs the values.
+  bool omits_bytes = false;  // Only verifies and repairs the values, and fails if one stays damaged.
 };
 
 // As of the commit point (`epoch`, `scn`), rows reference only bytes within `referenced_ranges`. Storage

@@ -4,6 +4,7 @@
 
 #include "common/base/serialization.h"
 #include "query/sql/legacy_table_record.h"
+#include "query/tree/annotation.h"
 #include "query/tree/tree_cursor.h"
 
 namespace redoguard::sql {
@@ -110,12 +111,20 @@ std::optional<std::string> find_indexed_table(TreeStore& store, std::string_view
 
 void replace_table_record(TreeStore& store, const TableRecord* old_record,
                           std::optional<TableRecord> new_record) {
+  const bool keeps_name =
+      old_record != nullptr && new_record && new_record->definition.name == old_record->definition.name;
+  // An export needs the old definition for the earlier rows in the redo.
+  const auto annotate_old_record = [&] {
+    annotate_old_value(store.get_run(), kCatalogTree, encode_value(*old_record));
+  };
   if (old_record != nullptr) {
     erase_index_names(store, *old_record);
     if (old_record->pending_change)
       store.erase_derived_row(kCatalogTree, make_progress_key(old_record->pending_change->id));
-    if (!new_record || new_record->definition.name != old_record->definition.name)
+    if (!keeps_name) {
+      annotate_old_record();
       store.erase_row(kCatalogTree, old_record->definition.name);
+    }
     const std::vector<TreeId> kept_trees = new_record ? list_trees(*new_record) : std::vector<TreeId>();
     for (const TreeId& tree : list_trees(*old_record)) {
       if (std::ranges::count(kept_trees, tree) == 0) store.drop_tree(tree);
@@ -125,6 +134,7 @@ void replace_table_record(TreeStore& store, const TableRecord* old_record,
     const bool keeps_tree = old_record != nullptr && old_record->tree == new_record->tree;
     new_record->definition_stamp = keeps_tree ? store.get_run().control.generate_random() | 1 : 0;
     insert_index_names(store, *new_record);
+    if (keeps_name) annotate_old_record();
     store.put_row(kCatalogTree, new_record->definition.name, encode_value(*new_record));
   }
   store.bump_catalog_stamp();

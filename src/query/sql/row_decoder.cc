@@ -32,8 +32,9 @@ class ChangeValueLoader final : public ValueLoader {
 
 }  // namespace
 
-Result<> RowDecoder::add_catalog_row(ByteSpan value) try {
+Result<> RowDecoder::add_catalog_row(ByteSpan value, bool is_fallback) try {
   const TableRecord record = decode_table_record(value);
+  if (is_fallback && tables_.contains(record.tree.stamp)) return {};
   const auto table = std::make_shared<const Table>(build_table(record));
   tables_[table->tree.stamp] = table;
   for (const Index& index : table->indexes) tables_[index.tree.stamp] = table;
@@ -57,7 +58,8 @@ std::optional<std::string> RowDecoder::find_table_name(uint64_t tree_stamp) cons
   return found->second->name;
 }
 
-Result<DecodedRow> RowDecoder::decode_row(const RowChange& change, const ValueReader& read_value) const try {
+Result<DecodedRow> RowDecoder::decode_row(const RowChange& change, const ValueReader& read_value,
+                                          bool is_key_only) const try {
   const auto found = tables_.find(change.tree_stamp);
   if (found == tables_.end())
     return make_error(ErrorCode::kNotFound, "no table has tree_stamp={}", change.tree_stamp);
@@ -79,7 +81,7 @@ Result<DecodedRow> RowDecoder::decode_row(const RowChange& change, const ValueRe
     decode_row_key(table, change.key, arena, row.data());
   DecodedRow decoded{.table_name = table.name};
   for (const size_t index : table.key_columns) decoded.key.push_back(decode_column(index));
-  for (size_t index = 0; change.value && index < row.size(); ++index) {
+  for (size_t index = 0; change.value && !is_key_only && index < row.size(); ++index) {
     if (is_available(index)) {
       decoded.values.push_back(decode_column(index));
     } else {

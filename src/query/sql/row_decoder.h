@@ -32,15 +32,16 @@ using ValueReader = std::function<std::optional<Bytes>(const ValueReference&)>;
 // decodes any row of that tree, but with its own names and without the columns that were added later.
 class RowDecoder {
  public:
-  // `value` is a value of the catalog tree, whose key is the table name.
-  [[nodiscard]] Result<> add_catalog_row(ByteSpan value);
+  // `value` is a value of the catalog tree, whose key is the table name. With `is_fallback`, it applies only
+  // to trees without a definition.
+  [[nodiscard]] Result<> add_catalog_row(ByteSpan value, bool is_fallback = false);
   // nullopt unless an added catalog row has this tree for an index.
   [[nodiscard]] std::optional<std::string> find_index_name(uint64_t tree_stamp) const;
   // nullopt unless an added catalog row has this tree for its rows or for an index.
   [[nodiscard]] std::optional<std::string> find_table_name(uint64_t tree_stamp) const;
   // kNotFound if no added catalog row has this tree; kCorruption for malformed input.
-  [[nodiscard]] Result<DecodedRow> decode_row(const RowChange& change,
-                                              const ValueReader& read_value = {}) const;
+  [[nodiscard]] Result<DecodedRow> decode_row(const RowChange& change, const ValueReader& read_value = {},
+                                              bool is_key_only = false) const;
 
  private:
   std::map<uint64_t, std::shared_ptr<const Table>> tables_;  // By the stamp of each of their trees.

@@ -5,6 +5,7 @@
 #include "query/sql/row_codec.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
+#include "query/tree/annotation.h"
 #include "query/tree/node.h"
 #include "query/tree/stored_value.h"
 
@@ -116,8 +117,10 @@ class RowWriter {
     if (update.assigns_key) encode_row_key(table_, new_row, buffers_.new_key);
     const ByteSpan old_key = key;
     if (!update.indexes.empty()) encode_changed_entries(update, old_key);
+    const bool keeps_key = !update.assigns_key || buffers_.new_key == key;
+    annotate_old_row(!keeps_key);
     const ByteSpan value = encode_updated_value(update, new_row);
-    if (!update.assigns_key || buffers_.new_key == key) {
+    if (keeps_key) {
       buffers_.store.put_row(table_.tree, key, value);
     } else {
       buffers_.store.erase_row(table_.tree, key);
@@ -135,6 +138,7 @@ class RowWriter {
     buffers_.old_entries.clear();
     for (const Index& index : table_.indexes)
       append_index_entry(table_, index, buffers_.row.data(), key, buffers_.old_entries);
+    annotate_old_row(true);
     buffers_.large_values.replace_values(table_, buffers_.row_value, {});
     buffers_.store.erase_row(table_.tree, key);
     ByteSpan entries = buffers_.old_entries;
@@ -146,6 +150,14 @@ class RowWriter {
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
  private:
+  // Logs the loaded row if an export could not name it otherwise: SQL cannot select by a hidden key, and only
+  // the value has the exact form of some key columns.
+  void annotate_old_row(bool is_erased) {
+    const auto is_in_value = [this](size_t index) { return table_.columns[index].is_in_value; };
+    if (table_.key_columns.empty() || (is_erased && std::ranges::any_of(table_.key_columns, is_in_value)))
+      annotate_old_value(buffers_.store.get_run(), table_.tree, buffers_.row_value);
+  }
+
   // The key of the first row that has the values of `row` in an arbiter index.
   std::optional<Bytes> find_conflicting_row(const InsertPlan& insert, const ProposedRow& row) {
     ByteSpan entries = row.index_entries;

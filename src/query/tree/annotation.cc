@@ -19,6 +19,9 @@ struct [[gnu::packed]] AnnotationHeader {
 };
 static_assert(sizeof(AnnotationHeader) == 13);
 
+// The keys of consecutive entries with this operation, concatenated, are the old value of the next change.
+constexpr RowOperation kOldValueOperation{6};
+
 // Takes the place of an insert's stored value, whose first byte is a depth and so never equals kTag.
 struct [[gnu::packed]] EntryPosition {
   static constexpr char kTag = '\xFF';
@@ -147,6 +150,11 @@ void annotate_row_change(const RunContext& run, RowOperation operation, const Tr
   run.changes.append_annotation({encoded, end});
 }
 
+void annotate_old_value(const RunContext& run, const TreeId& tree, ByteSpan value) {
+  for (size_t offset = 0; offset < value.size(); offset += kMaxKeySize)
+    annotate_row_change(run, kOldValueOperation, tree, value.substr(offset, kMaxKeySize));
+}
+
 void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index,
                              bool is_new_page) {
   const Entry entry = leaf.get_entry(index);
@@ -157,21 +165,28 @@ void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const No
                       entry.value.size() > 2 * sizeof(position) ? get_object_bytes(position) : entry.value);
 }
 
-Result<std::vector<RowChange>> decode_row_changes(const Record& record) {
+Result<std::vector<RowChange>> decode_row_changes(const Record& record, std::optional<uint64_t> tree_stamp) {
   std::vector<RowChange> changes;
+  std::optional<Bytes> old_value;
   for (ByteSpan input = record.annotation; !input.empty();) {
     const auto header = input.size() < sizeof(AnnotationHeader)
                             ? AnnotationHeader{}
                             : load_unaligned<AnnotationHeader>(input.data());
     const size_t size = sizeof(header) + header.key_size + header.value_size;
     if (size > input.size() || header.operation < RowOperation::kInsert ||
-        header.operation > RowOperation::kDropTree) {
+        header.operation > kOldValueOperation) {
       return make_error(ErrorCode::kCorruption, "malformed annotation: scn={} remaining_size={}",
                         record.header.scn, input.size());
     }
-    RowChange& change = changes.emplace_back(
-        RowChange{header.operation, header.tree_stamp, Bytes(input.substr(sizeof(header), header.key_size))});
-    if (header.value_size != 0) change.value = input.substr(size - header.value_size, header.value_size);
+    const ByteSpan key = input.substr(sizeof(header), header.key_size);
+    const bool is_selected = !tree_stamp || *tree_stamp == header.tree_stamp;
+    if (is_selected && header.operation == kOldValueOperation) {
+      (old_value ? *old_value : old_value.emplace()).append(key);
+    } else if (is_selected) {
+      RowChange& change = changes.emplace_back(RowChange{header.operation, header.tree_stamp, Bytes(key)});
+      if (header.value_size != 0) change.value = input.substr(size - header.value_size, header.value_size);
+      change.old_value.swap(old_value);
+    }
     input.remove_prefix(size);
   }
   try {

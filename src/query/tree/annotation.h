@@ -25,15 +25,20 @@ struct RowChange {
   // Resolves a stored value that `value` contains. It gives nullopt or wrong bytes unless the record wrote
   // that value. It borrows the record.
   std::function<std::optional<Bytes>(ByteSpan stored_value)> read_overflow_value;
+  // The value before an update or delete, if annotate_old_value logged it.
+  std::optional<Bytes> old_value;
 };
 
-// `record` passed validate_records.
-[[nodiscard]] Result<std::vector<RowChange>> decode_row_changes(const Record& record);
+// `record` passed validate_records. `tree_stamp` selects the changes of one tree.
+[[nodiscard]] Result<std::vector<RowChange>> decode_row_changes(const Record& record,
+                                                                std::optional<uint64_t> tree_stamp = {});
 
 // `stored_value` is the value as the leaf holds it; empty for operations without one. An insert into a leaf
 // that the record holds in full can omit it.
 void annotate_row_change(const RunContext& run, RowOperation operation, const TreeId& tree, ByteSpan key = {},
                          ByteSpan stored_value = {});
+// Logs the value that the next change, an update or delete in `tree`, replaces.
+void annotate_old_value(const RunContext& run, const TreeId& tree, ByteSpan value);
 // Annotates the insert that has just written the entry at `index`, without repeating a long value.
 // `is_new_page` is the result of ChangeReporter::is_new_page for `leaf`.
 void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index,

@@ -256,6 +256,24 @@ std::vector<PageRange> list_free_extent_pages(const RunContext& run) {
 
 std::vector<PageRange> list_deletable_pages(const RunContext& run) { return list_unused_pages(run, {}); }
 
+std::vector<PageId> list_unused_tree_pages(const RunContext& run, const TreeId& tree) {
+  std::vector<PageId> page_ids;
+  std::vector<PageId> trunk_ids;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+    const PageId state_id = get_tree_allocation_page(tree, stream);
+    const Page& state =
+        *check_tree_page(run, run.pages.read_page(state_id), state_id, PageType::kAllocation, tree);
+    for (auto next = load_field<PageId>(state, kNextPageOffset); next.value % kExtentPageCount != 0;
+         ++next.value)
+      page_ids.push_back(next);
+    std::ranges::copy(PageStack(run.pages, state_id, state, kFreePagesOffset).list_pages(&trunk_ids),
+                      std::back_inserter(page_ids));
+  }
+  std::ranges::sort(trunk_ids);
+  std::erase_if(page_ids, [&](PageId page_id) { return std::ranges::binary_search(trunk_ids, page_id); });
+  return page_ids;
+}
+
 bool is_page_of_earlier_tree(const RunContext& run, PageId page_id) {
   // The owner formats an extent's first page, and the second one too if it makes a trunk of the first.
   PageId first_id{page_id.value / kExtentPageCount * kExtentPageCount};

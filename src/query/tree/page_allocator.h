@@ -25,6 +25,8 @@ void free_tree(const RunContext& run, const TreeId& tree);
 [[nodiscard]] std::vector<PageRange> list_free_extent_pages(const RunContext& run);
 // The same without the spare extents, to which a sliced transaction may be writing.
 [[nodiscard]] std::vector<PageRange> list_deletable_pages(const RunContext& run);
+// The unused pages in the extents of `tree`, in no order.
+[[nodiscard]] std::vector<PageId> list_unused_tree_pages(const RunContext& run, const TreeId& tree);
 // Whether `page_id`, in an extent that a tree owns, is unused and left from an earlier owner.
 [[nodiscard]] bool is_page_of_earlier_tree(const RunContext& run, PageId page_id);
 

@@ -1,12 +1,12 @@
-#include "commands/backup/frame_checker.h"
+#include "cluster/operator/segment_checker.h"
 
 #include <utility>
 
 #include "common/base/checksum.h"
 
-namespace redoguard::backup {
+namespace redoguard {
 
-bool FrameChecker::check_bytes(const ValuePosition& position, ByteSpan bytes) {
+bool SegmentChecker::check_bytes(const ValuePosition& position, ByteSpan bytes) {
   if (std::exchange(position_, position) != position) {
     follows_frame_ = false;
     frame_.reset();
@@ -19,7 +19,7 @@ bool FrameChecker::check_bytes(const ValuePosition& position, ByteSpan bytes) {
   return is_intact;
 }
 
-bool FrameChecker::check_block(ByteSpan block) {
+bool SegmentChecker::check_block(ByteSpan block) {
   if (!frame_) {
     const auto header = load_unaligned<FrameHeader>(block.data());
     if (ValuePosition{header.stream, header.offset} != position_)
@@ -42,8 +42,9 @@ bool FrameChecker::check_block(ByteSpan block) {
   if (block_end < header.get_frame_size()) return true;
   const PartialFrame frame = *std::exchange(frame_, std::nullopt);
   follows_frame_ = true;
+  checked_size_ += header.get_frame_size();
   return frame.checksum == header.checksum &&
          (header.values_size == 0 || frame.stored_values_checksum == get_object_bytes(frame.values_checksum));
 }
 
-}  // namespace redoguard::backup
+}  // namespace redoguard
