@@ -376,6 +376,16 @@ def test_lost_page_write(start_runbook):
     runbook.assert_recovered(ORIGINAL_ROLES)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="nothing shows a lost write without its page SCN")
+def test_primary_serves_no_old_page_after_losing_its_page_scn(start_cluster):
+    settings = {"checkpoint_interval": "500ms", "automatic_failover": False}
+    cluster = start_cluster(instance_count=1, environment=FAULTY_DISK, settings=settings)
+    lose_page_write(cluster)
+    restart_without_files(cluster, "double-write", "page-scn*")
+    with cluster.connect("a.1") as connection, contextlib.suppress(psycopg.errors.DataCorrupted):
+        assert connection.execute("SELECT balance FROM accounts").fetchall() == [(110,)]
+
+
 @pytest.mark.parametrize("restarts_storage", [False, True])
 def test_storage_detects_its_lost_page_write(start_cluster, restarts_storage):
     settings = {"checkpoint_interval": "500ms", "automatic_failover": False}

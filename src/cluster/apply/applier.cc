@@ -224,7 +224,7 @@ class Applier::Implementation {
     if (!is_addressee(request)) return server_.send_response(responder, tl::unexpected(make_role_error()));
     server_.send_response(responder, EmptyResponse{});
     publisher_.add_subscriber(responder.peer, request);
-    snapshots_.set_snapshots(responder.peer, request.snapshot_scns);
+    snapshots_.set_snapshots(responder.peer, request.snapshot_scns, loop_.get_time());
     if (!is_serving_) return;
     update_reader_demand();
     session_->schedule_merge();

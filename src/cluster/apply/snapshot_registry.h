@@ -9,8 +9,12 @@ namespace redoguard {
 class SnapshotRegistry {
  public:
   static constexpr Duration kGracePeriod = 10s;
+  // Above SnapshotSettings::max_snapshot_age, so only the registration of a frozen reader expires.
+  static constexpr Duration kRegistrationLifetime = 4h + 1min;
 
-  void set_snapshots(PeerId peer, std::vector<Scn> scns) { registrations_[peer] = {std::move(scns)}; }
+  void set_snapshots(PeerId peer, std::vector<Scn> scns, TimePoint now) {
+    registrations_[peer] = {std::move(scns), now + kRegistrationLifetime};
+  }
 
   void handle_close(PeerId peer, TimePoint now) {
     if (const auto entry = registrations_.find(peer); entry != registrations_.end())
@@ -34,7 +38,7 @@ class SnapshotRegistry {
  private:
   struct Registration {
     std::vector<Scn> scns;
-    TimePoint deadline = TimePoint::max();
+    TimePoint deadline;
   };
 
   absl::btree_map<PeerId, Registration> registrations_;

@@ -13,11 +13,15 @@ constexpr size_t kJobCount = 2;
 
 TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
   std::map<std::string, uint64_t> branch_counts;
-  run_seeds({}, 150, kJobCount, [&](const SimulationResult& result) {
+  const auto check_result = [&](const SimulationResult& result) {
     EXPECT_EQ(result.failure, "") << "redoguard_simulator --trace --seed " << result.seed;
     for (const BranchCount& branch : result.branch_counts) branch_counts[branch.name] += branch.count;
     return true;
-  });
+  };
+  run_seeds({}, 150, kJobCount, check_result);
+  // Few of those seeds damage a disk, and sometimes none does.
+  run_seeds({.fault_names = {"damage-disk", "lose-page-write", "replace-applier", "lose-power"}}, 20,
+            kJobCount, check_result);
   for (const char* name : {"operator failover finished",
                            "operator forced failover finished",
                            "operator switchover finished",
