@@ -185,6 +185,7 @@ void PageStore::invalidate_outdated_pages(const std::vector<PageId>& page_ids,
 Task<PageStore::StoredPages> PageStore::read_stored_pages(const std::vector<PageId>& page_ids) {
   const auto read = reads_.emplace(reads_.end());
   read->page_ids = page_ids;
+  read->start_time = loop_.get_time();
   read->overlaps_discard = is_discarding_;
   add_replacements(*read);
   const Future<std::vector<ScnRange>> lookup = scn_index_.find_expected_scns(page_ids);
