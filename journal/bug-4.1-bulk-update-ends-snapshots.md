@@ -9,4 +9,7 @@ registered snapshot.
 
 **Tests.** `BulkChangeTest`.
 
-**Cost.** A large record writes the old version of each changed page to disk, even without a reader. With readers, before-images are limited to about half of `cache_size` per second.
+**Failed attempt.** Waiting alone lost a few pages with a small cache, because loading a page applies its buffered changes, also for the archiver. The history therefore continues in a further ring
+instead of overwriting a needed entry.
+
+**Cost.** Such an overflow takes up to four more rings of memory. A large record writes the old version of each changed page to disk, even without a reader. With readers, before-images are limited to about half of `cache_size` per second.

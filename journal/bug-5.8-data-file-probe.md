@@ -9,4 +9,6 @@ hang only on a write that nobody has issued yet is noticed at that write.
 
 **Tests.** `DataFileProbeTest`.
 
+**Mistake.** The first version never stored a read's start time, so any concurrent read failed the probe. Its test also passed with the limit disabled, which revealed that.
+
 **Cost.** One more page read per probe.

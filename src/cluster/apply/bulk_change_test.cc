@@ -3,15 +3,15 @@
 namespace redoguard {
 namespace {
 
-constexpr uint64_t kPageCount = 2000;
+constexpr uint64_t kPageCount = 3000;
 
-// One change of every page takes several times the history. The parameter is the size of the cache in pages.
+// One change of every page takes twice the history. The parameter is the size of the cache in pages.
 class BulkChangeTest : public testing::TestWithParam<uint64_t> {
  protected:
   static ApplierSettings make_settings() {
     ApplierSettings settings = TestSite::make_small_settings();
     settings.cache_size = GetParam() * kPageSize;
-    settings.version_history_size = 256 * kKibibyte;
+    settings.version_history_size = 96 * kKibibyte;
     return settings;
   }
 
