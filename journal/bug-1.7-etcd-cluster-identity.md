@@ -14,7 +14,10 @@ the runbooks, and an operator could reuse it. Adopting the lowest token seen: a 
 
 **Failed attempt.** The monitor at first never saw its peers in `redoguard dev`, whose proxy attributed a peer connection only to etcd's own process. It now also searches the process group.
 The first version also started as soon as a majority had the token. A member that was started at the same time could miss it and had to join as a learner, which made
-`test_removing_a_site` fail once. The majority now waits up to 3 s for the others.
+`test_removing_a_site` fail once. The majority now waits up to 3 s for the others. It also read the mark only once, so `--bootstrap` for a waiting member had no effect, which `test_destroyed_city` showed.
+
+**Independent test.** A second roles tester, a model, upgraded from 0.4.0, replaced members, cut the power and bootstrapped in random orders, with 3 and 5 members. It found that a launcher exited
+on the answer of a waiting 0.4.0 launcher, which is fixed, and suspected that a failed first start used up the mark. The mark now lasts until the member votes (`test_a_failed_first_start_can_be_repeated`).
 
 **Tests.** `tests/deployment/test_etcd_cluster_identity.py`, `BootstrapRulesTest`, and the cluster cases of `StartRulesTest`.
 

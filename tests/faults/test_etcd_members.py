@@ -70,6 +70,20 @@ def test_standby_takes_over_when_the_primary_is_lost_during_a_member_restart(sta
     scenario.check_promises("b", "c")
 
 
+def test_a_failed_first_start_can_be_repeated(start_scenario):
+    scenario = start_scenario(instance_count=1)
+    for site in "abc":
+        scenario.run_dev("destroy", f"{site}.etcd")
+    for site in "ab":
+        scenario.run_command("etcd", "--site", site, "--bootstrap")
+    scenario.run_dev("start", "a.etcd")
+    member = EtcdMember(scenario.cluster, "b")
+    start_failing_etcd(scenario, member)
+    member.start_process()
+    member.write_marker()
+    assert EtcdMember(scenario.cluster, "a").has_marker()
+
+
 def test_new_etcd_cluster_receives_the_record_from_the_sites(start_scenario):
     scenario = start_scenario(instance_count=1)
     for site in "abc":

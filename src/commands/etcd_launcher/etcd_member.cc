@@ -71,8 +71,9 @@ class Launcher {
 
   // Waits until the member may start. Returns the arguments that tell etcd how.
   Result<Arguments> prepare_membership() {
-    if (auto result = read_member_files(); !result) return tl::unexpected(result.error());
     while (true) {
+      // The operator may run --bootstrap while the member waits.
+      if (auto result = read_member_files(); !result) return tl::unexpected(result.error());
       facts_.peers = client_.query_peers();
       if (is_log_current_ && is_log_known_to_all_peers(facts_)) {
         start_from_data("its log matches the exit record");
@@ -103,7 +104,8 @@ class Launcher {
   }
 
   [[nodiscard]] Result<> update_member_files() const {
-    std::filesystem::remove(self_.data_directory / kBootstrapMarker);
+    // A first start that fails before it creates a log can be repeated. The monitor removes that marker.
+    if (!is_bootstrap_) std::filesystem::remove(self_.data_directory / kBootstrapMarker);
     if (facts_.log) return {};
     const auto time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     return write_private_file(self_.data_directory / kLogCreationTimeFile, std::to_string(time_ms));
@@ -144,6 +146,7 @@ class Launcher {
         [[fallthrough]];
       case Action::kBootstrap:
         spdlog::info("etcd member {} starts a new cluster: {}", self_.name, decision.reason);
+        is_bootstrap_ = true;
         set_arguments(list_configured_members(), "new");
         arguments_.push_back("--initial-cluster-token=" + decision.token);
         break;
@@ -238,6 +241,7 @@ class Launcher {
   const EtcdMemberClient client_;
   EtcdStartFacts facts_;
   bool is_log_current_;
+  bool is_bootstrap_ = false;
   std::optional<EtcdLauncherServer> server_;
   Arguments arguments_;  // Empty until the member may start.
   std::string wait_reason_;

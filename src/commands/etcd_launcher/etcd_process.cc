@@ -112,7 +112,7 @@ void promote_until_voter(const Config& config, const EtcdMemberConfig& member) {
     spdlog::info("etcd member {} has caught up and rejoins as a new member", member.name);
     break;
   }
-  ::unlink(kLearnerMarker);
+  for (const char* marker : {kLearnerMarker, kBootstrapMarker}) ::unlink(marker);
 }
 
 // etcd keeps running while the others refuse its messages. The next launcher replaces the member.

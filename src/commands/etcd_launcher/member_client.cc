@@ -93,8 +93,8 @@ EtcdPeer EtcdMemberClient::query_peer(const EtcdMemberConfig& member) const {
   if (const Result<Json> entry = send_request(peer.peer_url, kLastEntryPath)) {
     peer.state = EtcdPeer::State::kWaiting;
     peer.last_entry = {entry->at("term"), entry->at("index")};
-    peer.cluster_id = entry->at("cluster_id");
-    peer.log_creation_time_ms = entry->at("log_creation_time_ms");
+    peer.cluster_id = entry->value("cluster_id", uint64_t{0});
+    peer.log_creation_time_ms = entry->value("log_creation_time_ms", int64_t{0});
     if (entry->contains("bootstrap_token"))
       peer.bootstrap_token = entry->at("bootstrap_token").get<std::string>();
   }

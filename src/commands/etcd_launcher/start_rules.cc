@@ -150,6 +150,11 @@ EtcdStartDecision decide_start_with_leader(const EtcdStartFacts& facts, const Et
 }
 
 EtcdStartDecision decide_start_without_leader(const EtcdStartFacts& facts) {
+  if (facts.bootstrap_token) {
+    return {Action::kWait,
+            "other members already run a cluster, so it waits for a majority of them; if the new cluster "
+            "replaces theirs, stop them"};
+  }
   if (!facts.log) {
     return {Action::kWait,
             fmt::format("it has no data and waits for a majority of the others; if the cluster is "
