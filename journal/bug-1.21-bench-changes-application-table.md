@@ -9,3 +9,5 @@
 **Test.** `test_tables_of_an_application_are_kept`, now also without `--reset`.
 
 **Cost.** Tables that were created by hand, or by `bench` of 0.3.0 and earlier, must be dropped once.
+
+The benchmark suite creates its own variants of `accounts`, and now marks them; `test_cost_lines_cover_threads_and_streams` failed until it did.

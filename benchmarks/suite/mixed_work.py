@@ -7,7 +7,9 @@ from typing import Callable
 from suite import documents
 from suite.concurrent_work import repeat_scan
 from suite.model import Report, Run
-from suite.payments import PaymentLoad, add_load_figures, format_milliseconds, load_tables, start_load
+from suite.payments import (
+    ACCOUNT_KEY_COLUMN, PaymentLoad, add_load_figures, format_milliseconds, load_tables, start_load,
+)
 from suite.pgbench import ScriptLoad, run_script
 
 # Runs beside the load. Returns its figures, and whether its results were correct.
@@ -75,7 +77,7 @@ def add_balance_check(run: Run) -> None:
     with run.system.connect() as connection:
         connection.execute(
             "DROP TABLE accounts; CREATE TABLE accounts "
-            f"(account_id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance > {-10**15}))"
+            f"({ACCOUNT_KEY_COLUMN}, balance bigint NOT NULL CHECK (balance > {-10**15}))"
         )
     load_tables(run.system.get_endpoints("a"), run.system.environment, run.bench_options)
 

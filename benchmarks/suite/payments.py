@@ -19,6 +19,9 @@ from suite.usage_monitor import UsageMonitor
 OVERHEAD_TIMEOUT = 90
 INTERVALS_PER_SECOND = 10
 
+# bench uses an existing table only if its primary key has this name.
+ACCOUNT_KEY_COLUMN = "account_id bigint CONSTRAINT accounts_redoguard_bench_key PRIMARY KEY"
+
 
 def make_bench_command(endpoints: Iterable[Endpoint], options: str) -> list[str]:
     """Of a repeated option, the last value counts."""

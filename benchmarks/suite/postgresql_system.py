@@ -11,7 +11,7 @@ from harness.ports import reserve_ports
 from harness.postgres import create_server_directory
 
 from suite.model import System
-from suite.payments import load_tables
+from suite.payments import ACCOUNT_KEY_COLUMN, load_tables
 
 ROUND_TRIPS = {"b": "2ms", "c": "30ms"}
 # Creating a segment of 16 MiB delays commits, so each site gets this many to recycle before the first case.
@@ -113,7 +113,7 @@ def start_primary(primary: PostgresServer, account_count: int, shared_buffers: s
     with primary.connect() as connection:
         # The free space lets every update of a balance stay on its page.
         connection.execute(
-            "CREATE TABLE accounts (account_id bigint PRIMARY KEY, balance bigint NOT NULL) "
+            f"CREATE TABLE accounts ({ACCOUNT_KEY_COLUMN}, balance bigint NOT NULL) "
             "WITH (fillfactor = 90)"
         )
         load_tables([primary.endpoint], primary.environment, f"--accounts {account_count}")
