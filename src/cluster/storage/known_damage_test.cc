@@ -95,8 +95,8 @@ TEST_F(KnownDamageTest, PageLimitCoversALostDataFile) {
 }
 
 TEST_F(KnownDamageTest, FramesSurviveRestartsAndRepairsOfOtherFrames) {
-  std::vector<RedoOffset> offsets;
-  for (int count = 0; count < 3; ++count) offsets.push_back(append_frames(1, 100).offset);
+  std::vector<RedoOffset> offsets(3);
+  for (RedoOffset& offset : offsets) offset = append_frames(1, 100).offset;
   append_frames(1, 100);
   site.scheduler.run_for(200ms);
   // In descending order, because a read reports the first damaged frame of its segment.
