@@ -10,6 +10,9 @@ branch that the failover dropped.
 **Fix.** `check_lossless_promotion` gives the verdict to `status`, to manual and automatic failovers and to the restart. The dry run is now a request to the target's coordinator, which plans the
 promotion with the code and the evidence of the real one, and returns the epoch without storing it. Both get the forks that only the command can see.
 
+The failover tester, a model, then found two places that still had their own logic. The dry run answered locally for a primary whose storage was open, also if it had been deposed unnoticed. The line `Would lose`
+started at the watermark even with a fork. Both now use the shared code (`DryRunOnAnIsolatedOldPrimaryReportsALoss`, `LossStartsWhereTheHistoryHasForked`).
+
 **Tests.** `RoleCommandsTest.DryRunReports*`, and the three `StatusSummaryTest` cases about `holds_all_commits`.
 
 **Cost.** Directly after the loss of etcd's majority, a dry run waits up to 3 s until the target has noticed it, as the failover does. There is one new message.

@@ -12,8 +12,11 @@ because c's new record was then no descendant of b's.
 it reaches, with the function that the target uses, and reports them in its next request. It also sends the records that the target lacks, which the promotion supersedes. A site that cannot be fenced
 keeps the target closed, and the command fails. Two related refusals are new: for a running site that the target's configuration does not list, and for a known detached primary that is neither reachable nor named.
 
+**A hole in the first fix,** found by the failover tester, a model: the waiting promotion never expired. Site a reopened, b lost its disk, and c then fenced the empty b and opened too. The cut now needs a recent request
+with the same statement, and the command fails if a site's storage restarts meanwhile.
+
 **Rejected.** Requiring that the target itself reaches every unnamed site is simpler, but refuses commands that the documents of 0.4.0 allow.
 
-**Tests.** Both tests of `sites_off_test.cc` failed in 8 of 8 seeds before the fix.
+**Tests.** Each test of `sites_off_test.cc` failed before its fix.
 
 **Cost.** An interrupted command can leave all sites closed until it is repeated. `StartFailover` has four more fields.

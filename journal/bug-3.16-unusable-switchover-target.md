@@ -8,6 +8,9 @@
 
 **Fix.** Both refuse a full disk. Both commands wait for the condition that failover readiness uses for apply: the data files answer, and apply is at most 1 s behind the redo.
 
+That first took a silent applier for a healthy one, as the failover tester, a model, showed. The commands now also wait while the applier does not answer or every instance has stalled
+(`SiteWhoseOnlyInstanceHasStalledGetsNoRole`).
+
 **Tests.** `RoleRulesTest.SiteWithAFullDiskGetsNoRole` and `RoleCommandsTest.SiteWithHangingDataFilesGetsNoRole`.
 
 **Cost.** A switchover first collects the status, which takes 0.8 s while some process is silent. Commits continue meanwhile.

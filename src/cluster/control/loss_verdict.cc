@@ -48,6 +48,21 @@ Result<> check_lossless_promotion(const PromotionEvidence& evidence, const std::
   return check_record_current(evidence.record, evidence.sites, evidence.statuses, evidence.confirmations);
 }
 
+std::optional<LossStart> find_branch_loss(const PromotionEvidence& evidence, const std::string& site) {
+  const SiteStatus* status = find_site_status(evidence.statuses, site);
+  if (status == nullptr || status->is_empty() || status->is_foreign_to(evidence.record)) return std::nullopt;
+  const bool abandons_epochs = is_deposed(evidence.record, site, evidence.statuses);
+  if (!abandons_epochs && evidence.forks.empty() && evidence.record.unreported_losses.empty())
+    return std::nullopt;
+  ClusterRecord next = evidence.record;
+  next.promotion = {
+      .target = site, .reason = PromotionReason::kManualFailover, .abandons_epochs = abandons_epochs};
+  for (const ClusterRecord& fork : evidence.forks) supersede_fork(next, fork);
+  const EpochRecord epoch = begin_epoch(next, evidence.sites, evidence.statuses).history.back();
+  if (epoch.complete_scn >= status->get_watermark()) return std::nullopt;
+  return LossStart{epoch.complete_scn, epoch.complete_time};
+}
+
 tl::unexpected<Error> add_promotion_advice(const PromotionEvidence& evidence, const std::string& site,
                                            const Error& error) {
   return make_error(error.code, "{}; {}", error.message,

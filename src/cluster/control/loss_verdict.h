@@ -20,6 +20,10 @@ struct PromotionEvidence {
 // kUnavailable while outstanding confirmations can change the result.
 [[nodiscard]] Result<> check_lossless_promotion(const PromotionEvidence& evidence, const std::string& site,
                                                 PromotionReason reason);
+// Where the loss of a forced promotion of `site` would start, if it would drop a branch of the history that
+// its watermark does not cover.
+[[nodiscard]] std::optional<LossStart> find_branch_loss(const PromotionEvidence& evidence,
+                                                        const std::string& site);
 // Adds the command that opens `site` without the evidence that `error` names.
 [[nodiscard]] tl::unexpected<Error> add_promotion_advice(const PromotionEvidence& evidence,
                                                          const std::string& site, const Error& error);

@@ -12,6 +12,8 @@ namespace {
 constexpr int kLivePrimaryLeaseCount = 5;
 // Marks a lease that a standby has released after its expiry. That is no sign of a failure of the primary.
 constexpr uint64_t kNoHolderId = 0;
+// A command repeats its request much more often, even while a site does not answer it.
+constexpr Duration kConfirmationLifetime = 3s;
 
 bool is_undecided(const Result<>& outcome) {
   return !outcome && outcome.error().code == ErrorCode::kUnavailable;
@@ -41,10 +43,9 @@ bool PromotionDriver::is_promoted(const RoleInputs& inputs, const FailoverOption
       (!inputs.forks.empty() && !context_.is_serving(inputs))) {
     return false;
   }
-  if (options.sites_off.empty()) return true;
   // A promotion that lost the store or another site halfway can only be finished without it.
-  return record.is_detached ? !record.promotion || promotion.sites_off == options.sites_off
-                            : context_.has_store_majority();
+  if (record.is_detached) return !record.promotion || promotion.sites_off == options.sites_off;
+  return options.sites_off.empty() || context_.has_store_majority();
 }
 
 PromotionEvidence PromotionDriver::collect_evidence(const RoleInputs& inputs, const SiteStatuses& statuses) {
@@ -94,8 +95,10 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
 
 Task<StepResult> PromotionDriver::start_manual_failover(RoleInputs inputs, const StartFailover& request) {
   add_unknown_records(inputs, request);
-  for (const std::string& site : request.fenced_sites) relayed_promotion_ids_[site] = request.promotion_id;
-  if (is_promoted(inputs, request.options)) co_return Duration::zero();
+  if (is_promoted(inputs, request.options)) {
+    confirmation_ = {request.promotion_id, request.fenced_sites, context_.loop.get_time()};
+    co_return Duration::zero();
+  }
   // The promotion was cancelled, which the command reports once it has read the site record again.
   if (request.promotion_id != 0 && inputs.record.get_next_primary() != inputs.site)
     co_return Duration::zero();
@@ -111,7 +114,6 @@ Task<Result<EpochRecord>> PromotionDriver::preview_manual_failover(RoleInputs in
   Result<ClusterRecord> next = inputs.record;
   if (!is_promoted(inputs, request.options)) next = plan_requested_failover(inputs, request);
   if (!next) co_return tl::unexpected(next.error());
-  if (!next->promotion) co_return next->history.back();
   if (next->is_restart_pending())
     co_return make_error(ErrorCode::kUnavailable, "site {} is restarting", inputs.site);
   if (!next->is_detached) {
@@ -121,6 +123,7 @@ Task<Result<EpochRecord>> PromotionDriver::preview_manual_failover(RoleInputs in
     const Result<bool> response = co_await task;
     if (!response) co_return make_error(ErrorCode::kUnavailable, "{}", response.error().message);
   }
+  if (!next->promotion) co_return next->history.back();
   co_return begin_epoch(*next, context_.identity.sites, inputs.statuses).history.back();
 }
 
@@ -195,12 +198,14 @@ Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& 
 
 Result<> PromotionDriver::check_all_sites_fenced(const Promotion& promotion,
                                                  const SiteStatuses& statuses) const {
+  // After the command, a named site may have opened on the evidence of a site that has since lost its disk.
+  const bool is_command_running = confirmation_.promotion_id == promotion.id &&
+                                  context_.loop.get_time() - confirmation_.time < kConfirmationLifetime;
   for (const SiteTopology& site : context_.identity.sites) {
-    const auto relayed = relayed_promotion_ids_.find(site.name);
-    if (statuses.contains(site.name) || std::ranges::count(promotion.sites_off, site.name) != 0 ||
-        (relayed != relayed_promotion_ids_.end() && relayed->second == promotion.id)) {
+    if (site.name == promotion.target || std::ranges::count(promotion.sites_off, site.name) != 0) continue;
+    if (is_command_running &&
+        (statuses.contains(site.name) || std::ranges::count(confirmation_.fenced_sites, site.name) != 0))
       continue;
-    }
     return make_error(
         ErrorCode::kUnavailable,
         "site {0} has not learned of the promotion of site {1}; repeat the failover command on a "

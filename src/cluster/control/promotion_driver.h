@@ -25,6 +25,13 @@ class PromotionDriver {
   Task<StepResult> continue_promotion(const RoleInputs& inputs);
 
  private:
+  // The last request of a command that has seen a pending promotion with its own --sites-off statement.
+  struct CommandConfirmation {
+    uint64_t promotion_id = 0;
+    std::vector<std::string> fenced_sites;
+    TimePoint time;
+  };
+
   // Whether the promotion that `options` asks for is in progress or complete.
   [[nodiscard]] bool is_promoted(const RoleInputs& inputs, const FailoverOptions& options) const;
   // The result refers to its arguments.
@@ -39,7 +46,8 @@ class PromotionDriver {
   // Stores the record on the reachable other sites. Returns their statuses, with final tails, and this
   // site's.
   Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
-  // Fails unless every site is in `statuses`, was fenced by the command, or is named as off.
+  // Fails unless every other site is named as off, or is fenced while the command still runs. `statuses` has
+  // the sites that this one has fenced.
   [[nodiscard]] Result<> check_all_sites_fenced(const Promotion& promotion,
                                                 const SiteStatuses& statuses) const;
   // Fails if the writer of one member of `primary` does not answer.
@@ -57,8 +65,7 @@ class PromotionDriver {
   std::optional<uint64_t> uncopied_promotion_id_;
   uint64_t fenced_promotion_id_ = 0;
   WallTime fenced_time_{};
-  std::map<std::string, uint64_t>
-      relayed_promotion_ids_;  // By site, the last that a command has stored there.
+  CommandConfirmation confirmation_;
 };
 
 }  // namespace redoguard

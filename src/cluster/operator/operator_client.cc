@@ -300,6 +300,11 @@ Task<Result<EmptyResponse>> OperatorClient::send_failover_request(const std::str
     const Result<std::optional<SiteStatus>> fenced =
         co_await context_.clients.fence_site(other, record, context_.settings.status_timeout);
     if (fenced && *fenced) {
+      if ((*fenced)->storage.view.storage_start_id != entry.second.storage.view.storage_start_id) {
+        co_return make_error(ErrorCode::kConflict,
+                             "the storage of site {} restarted during the promotion; repeat this command",
+                             other);
+      }
       request.fenced_sites.push_back(other);
     } else {
       fence = make_error(ErrorCode::kUnavailable,
@@ -320,6 +325,8 @@ Task<OperatorClient::Outcome> OperatorClient::preview_failover(const std::string
     const Result<SiteStatus> status = co_await fetch_target_status(site);
     if (!status) co_return tl::unexpected(status.error());
     const Result<EpochRecord> epoch = co_await send_to_coordinator(site, *status, plan);
+    const ClusterRecord& record = *status->control.newest_record;
+    if (epoch && epoch->promotion.id == record.get_epoch_id()) co_return describe_epoch(record);
     if (epoch) co_return fmt::format("site {} would become the primary; {}", site, epoch->describe_loss());
     const Result<> retry = co_await context_.wait_before_retry(epoch.error());
     if (!retry) co_return tl::unexpected(retry.error());
@@ -356,7 +363,6 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
       request.unknown_records = state->list_unknown_records(*status.control.newest_record);
   }
   if (context_.settings.is_dry_run) {
-    if (is_promoted) co_return describe_epoch(*state->record);
     validity = check_complete_copy(*state->record, site, state->statuses);
     if (!validity) co_return tl::unexpected(validity.error());
     co_return co_await preview_failover(site, request);
@@ -383,7 +389,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
 
 Task<Result<>> OperatorClient::wait_for_apply(const std::string& site, ClusterStatus status) {
   while (true) {
-    const Result<> progress = std::ranges::find(status.sites, site, &SiteReport::name)->apply_progress;
+    const Result<> progress = std::ranges::find(status.sites, site, &SiteReport::name)->role_readiness;
     if (progress || context_.settings.is_dry_run) co_return progress;
     const Result<> retry = co_await context_.wait_before_retry(progress.error());
     if (!retry) co_return retry;

@@ -37,12 +37,13 @@ struct SiteReport {
   std::string name;
   // primary, synchronous, asynchronous, promoting, deposed, empty or unreachable.
   std::string role;
-  bool holds_all_commits = false;  // Promoting the site loses nothing.
+  bool holds_all_commits = false;        // Promoting the site loses nothing.
+  std::optional<LossStart> branch_loss;  // See find_branch_loss.
   // If the primary site were lost now, this site would acknowledge commits within the takeover time.
   std::optional<bool> is_failover_ready;
   std::vector<std::string> reasons;  // Why the site is not ready for a failover, then its other problems.
   bool needs_seed = false;
-  Result<> apply_progress;  // See check_apply_progress.
+  Result<> role_readiness;  // See check_role_readiness.
   std::optional<InstanceId> receiver;
   std::optional<Scn> watermark_scn;
   std::optional<Scn> published_scn;

@@ -27,6 +27,16 @@ void add_unreachable_site(Readiness& readiness, const std::string& site, const C
   readiness.add_uncertainty(fmt::format("the storage of site {} is unreachable from this machine", site));
 }
 
+Result<> check_any_instance_running(const std::string& site, const SiteView& view,
+                                    const SiteResponses& responses) {
+  const auto has_fault = [&](const Assignment& member) {
+    return responses.agents.contains(member.instance) &&
+           !responses.agents.at(member.instance).instance_fault.empty();
+  };
+  if (!std::ranges::all_of(view.members, has_fault)) return {};
+  return make_error(ErrorCode::kUnavailable, "every instance of site {} has stalled", site);
+}
+
 // What both the new primary and its standby need.
 void assess_apply(Readiness& readiness, const ClusterStatus& cluster, const SiteReport& site,
                   const ClusterResponses& all_responses) {
@@ -39,13 +49,8 @@ void assess_apply(Readiness& readiness, const ClusterStatus& cluster, const Site
   }
   const SiteResponses& responses = all_responses.at(site.name);
   const SiteView& view = cluster.state.statuses.at(site.name).storage.view;
-  const auto has_fault = [&](const Assignment& member) {
-    return responses.agents.contains(member.instance) &&
-           !responses.agents.at(member.instance).instance_fault.empty();
-  };
-  if (std::ranges::all_of(view.members, has_fault)) {
-    readiness.add_failure(fmt::format("every instance of site {} has stalled", site.name));
-  }
+  if (const Result<> health = check_any_instance_running(site.name, view, responses); !health)
+    readiness.add_failure(health.error().message);
   if (const Result<> progress = check_apply_progress(cluster, site, responses); !progress) {
     readiness.add_failure(progress.error().message);
   } else if (!responses.agents.contains(view.applier.instance)) {
@@ -235,6 +240,19 @@ Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& si
   if (lag <= kMaxTakeoverLag) return {};
   return make_error(ErrorCode::kUnavailable, "apply on site {} is {} ms behind the redo on its disk",
                     site.name, lag / 1ms);
+}
+
+Result<> check_role_readiness(const ClusterStatus& cluster, const SiteReport& site,
+                              const SiteResponses& responses) {
+  const SiteStatus* status = find_site_status(cluster.state.statuses, site.name);
+  // The role rules refuse such a site, and say why.
+  if (status == nullptr || status->get_role() != SiteRole::kStandby || status->storage.view.members.empty())
+    return {};
+  const SiteView& view = status->storage.view;
+  if (Result<> health = check_any_instance_running(site.name, view, responses); !health) return health;
+  if (!responses.appliers.contains(view.applier.instance))
+    return make_error(ErrorCode::kUnavailable, "the applier of site {} does not answer", site.name);
+  return check_apply_progress(cluster, site, responses);
 }
 
 }  // namespace redoguard

@@ -25,5 +25,9 @@ struct Readiness {
 // may apply.
 [[nodiscard]] Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& site,
                                             const SiteResponses& responses);
+// Whether `site` would serve commits as the primary or the synchronous standby. Unlike check_apply_progress,
+// it also fails if the applier is silent or every instance has stalled.
+[[nodiscard]] Result<> check_role_readiness(const ClusterStatus& cluster, const SiteReport& site,
+                                            const SiteResponses& responses);
 
 }  // namespace redoguard

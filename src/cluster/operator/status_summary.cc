@@ -123,17 +123,19 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   return report;
 }
 
-bool holds_all_commits(const std::vector<SiteTopology>& sites, const ClusterState& state,
-                       const std::string& site, const SiteResponses& responses) {
+void describe_loss(SiteReport& report, const std::vector<SiteTopology>& sites, const ClusterState& state,
+                   const SiteResponses& responses) {
   const LinkReport* coordinator = responses.find_coordinator();
-  const RecordConfirmations confirmations{.is_store_continuous =
-                                              coordinator != nullptr && coordinator->is_store_continuous};
+  const bool is_store_continuous = coordinator != nullptr && coordinator->is_store_continuous;
   const std::vector<ClusterRecord> forks = state.list_unknown_records(*state.record);
-  const PromotionEvidence evidence{*state.record, sites,         state.statuses,
-                                   forks,         confirmations, state.has_store_majority};
+  const PromotionEvidence evidence{
+      *state.record,           sites, state.statuses, forks, {.is_store_continuous = is_store_continuous},
+      state.has_store_majority};
   // A returning standby holds every commit only after its promotion has copied some.
-  return check_eligibility(*state.record, site, state.statuses) &&
-         check_lossless_promotion(evidence, site, PromotionReason::kManualFailover);
+  report.holds_all_commits =
+      check_eligibility(*state.record, report.name, state.statuses) &&
+      check_lossless_promotion(evidence, report.name, PromotionReason::kManualFailover);
+  report.branch_loss = find_branch_loss(evidence, report.name);
 }
 
 void refuse_commits(ClusterStatus& cluster, std::string refusal) {
@@ -204,7 +206,8 @@ std::string describe_commit_risk(const ClusterStatus& cluster, const ClusterResp
     fault = describe_applier_fault(cluster.state, configuration.synchronous_site, responses);
   if (!fault.empty() || !cluster.state.statuses.contains(site)) return fault;
   const SiteReport& primary = *std::ranges::find(cluster.sites, site, &SiteReport::name);
-  if (responses.at(site).has_page_read_failed) return primary.apply_progress.error().message;
+  if (responses.at(site).has_page_read_failed)
+    return check_apply_progress(cluster, primary, responses.at(site)).error().message;
   if (!primary.published_scn)
     return fmt::format("commits need pages, but the applier of site {} reports no commit point", site);
   return {};
@@ -260,8 +263,10 @@ void describe_readiness(ClusterStatus& cluster, SiteReport& report, const Cluste
     add_reason(report, problem);
   }
   const SiteResponses& instances = responses.at(report.name);
-  report.apply_progress = check_apply_progress(cluster, report, instances);
-  if (!report.apply_progress) add_reason(report, report.apply_progress.error().message);
+  report.role_readiness = check_role_readiness(cluster, report, instances);
+  if (const Result<> progress = check_apply_progress(cluster, report, instances); !progress) {
+    add_reason(report, progress.error().message);
+  }
   const LinkReport* coordinator = instances.find_coordinator();
   if (coordinator != nullptr && report.name == cluster.state.record->configuration.synchronous_site) {
     cluster.is_failover_automatic = coordinator->is_automatic_failover_enabled;
@@ -339,8 +344,7 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
     return cluster;
   }
   for (SiteReport& report : cluster.sites) {
-    report.holds_all_commits =
-        holds_all_commits(sites, cluster.state, report.name, responses.at(report.name));
+    describe_loss(report, sites, cluster.state, responses.at(report.name));
     describe_readiness(cluster, report, responses);
   }
   advise_successor(cluster, sites);

@@ -274,6 +274,18 @@ TEST_F(StatusSummaryTest, AdviceToSeedNamesWhatThePrimaryLacks) {
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once a primary is open"));
 }
 
+TEST_F(StatusSummaryTest, LossStartsWhereTheHistoryHasForked) {
+  const ClusterRecord common_record = record_;
+  promote_site("a", {.accepts_data_loss = true});
+  record_ = common_record;
+  promote_site("b");
+  adopt_record("c");
+  set_tails("c", 2 * kCurrentScn, 2 * kCurrentScn);
+  EXPECT_EQ(get_status().sites[2].branch_loss.value().scn, Scn{kCurrentScn});
+  hide_site("a");
+  EXPECT_FALSE(get_status().sites[2].branch_loss);
+}
+
 TEST_F(StatusSummaryTest, NamesAFork) {
   const ClusterRecord common_record = record_;
   promote_site("c", {.accepts_data_loss = true});

@@ -71,6 +71,9 @@ std::string describe_loss(const ClusterStatus& status) {
   for (const SiteReport& site : status.sites) {
     if (site.holds_all_commits) {
       parts.push_back(fmt::format("nothing with site {}", site.name));
+    } else if (is_standby(site) && site.branch_loss) {
+      parts.push_back(fmt::format("commits after SCN {} ({}) with site {}", site.branch_loss->scn,
+                                  format_wall_time(site.branch_loss->time), site.name));
     } else if (is_standby(site)) {
       parts.push_back(fmt::format("commits after SCN {} (the last {}) with site {}",
                                   format_figure(site.watermark_scn), format_figure(get_transport_lag(site)),

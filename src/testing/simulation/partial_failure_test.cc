@@ -49,11 +49,6 @@ class MembershipObserver {
   std::shared_ptr<std::set<uint64_t>> membership_ids_ = std::make_shared<std::set<uint64_t>>();
 };
 
-void stall_loop(Scenario& scenario, const Host& host, const std::string& name, Duration duration) {
-  std::list<SimulatedLoop>& loops = scenario.cluster.get_node(host).process->get_loops();
-  std::ranges::find(loops, name, &SimulatedLoop::get_name)->stall_thread(duration);
-}
-
 // Submits payments on all instances of site a for kFaultDuration.
 void check_commit_gap(Scenario& scenario, Duration max_gap = kMaxRecoveryTime) {
   Scheduler& scheduler = scenario.environment.get_scheduler();

@@ -213,5 +213,36 @@ TEST(RoleCommandsTest, StatusAdvisesAPromotionWhenThePrimaryHasNoCopy) {
   });
 }
 
+TEST(RoleCommandsTest, SiteWhoseOnlyInstanceHasStalledGetsNoRole) {
+  for (const char* loop_name : {"apply", "writer"}) {
+    check_scenario(
+        [loop_name](Scenario& scenario) {
+          settle_cluster(scenario);
+          stall_loop(scenario, {"c", {1}}, loop_name, 15s);
+          scenario.run_for(2s);
+          expect_refused_switchover(scenario, "c", "site c");
+          expect_refused_protection(scenario, ProtectionMode::kMaximumProtection, "c", "site c");
+          EXPECT_EQ(scenario.cluster_operator.get_configuration().primary_site, "a");
+        },
+        {.adjust_settings = [](ClusterSettings& settings) {
+          settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+        }});
+  }
+}
+
+TEST(RoleCommandsTest, DryRunOnAnIsolatedOldPrimaryReportsALoss) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    set_isolation(scenario, "a", true);
+    scenario.run_until_primary("b");
+    set_site_power(scenario, {"b", "c"}, false);
+    EXPECT_THAT(
+        run_command(scenario, kDryRun, &OperatorClient::promote_site, "a", FailoverOptions{true, {"b", "c"}}),
+        HasSubstr("may be lost"));
+    set_site_power(scenario, {"b", "c"}, true);
+    set_isolation(scenario, "a", false);
+  });
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -160,6 +160,11 @@ inline void set_isolation(Scenario& scenario, const std::string& site, bool is_i
   }
 }
 
+inline void stall_loop(Scenario& scenario, const Host& host, const std::string& name, Duration duration) {
+  std::list<SimulatedLoop>& loops = scenario.cluster.get_node(host).process->get_loops();
+  std::ranges::find(loops, name, &SimulatedLoop::get_name)->stall_thread(duration);
+}
+
 inline bool is_writable(Scenario& scenario, const std::string& site) {
   return scenario.workload.get_access_mode({site, {1}}) == AccessMode::kReadWrite;
 }
