@@ -22,6 +22,8 @@ struct ClientTransaction : TransactionNode {
   State state{};
   bool needs_coordinator = false;
   bool needs_acceptance = false;  // It was found to run on another instance.
+  // After the failure of its executor. The program may be the cause, so that happens at most once.
+  bool allows_redispatch = true;
   uint64_t number = 0;
   TimePoint arrival_time;
   TimePoint deadline;

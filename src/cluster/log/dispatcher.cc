@@ -24,7 +24,8 @@ Dispatcher::Dispatcher(LogContext& context, const RouteTable& routes, Contention
       forwarded_programs_(context.links),
       recovery_(context, transactions_,
                 {std::bind_front(&Dispatcher::process_receipt, this),
-                 std::bind_front(&Dispatcher::report_unknown_outcome, this), std::move(on_progress)}) {}
+                 std::bind_front(&Dispatcher::report_unknown_outcome, this),
+                 std::bind_front(&Dispatcher::refuse_redispatch, this), std::move(on_progress)}) {}
 
 void Dispatcher::add_request(CommitRequest request, CommitCallback callback, TimePoint now) {
   if (context_.state.is_draining)
@@ -194,6 +195,16 @@ void Dispatcher::report_unknown_outcome(ClientTransaction& transaction) {
   fail_transaction(
       transaction, CommitOutcome::kUnknown,
       fmt::format("instance {} ran the transaction and did not answer", transaction.executor.instance));
+}
+
+void Dispatcher::forbid_redispatch(const TransactionId& id) {
+  if (ClientTransaction* transaction = find_transaction(id)) transaction->allows_redispatch = false;
+}
+
+void Dispatcher::refuse_redispatch(ClientTransaction& transaction) {
+  fail_transaction(transaction, CommitOutcome::kUnavailable,
+                   fmt::format("instance {} failed while it ran the transaction, possibly because of it",
+                               transaction.executor.instance));
 }
 
 void Dispatcher::erase_transaction(ClientTransaction& transaction) {

@@ -38,10 +38,12 @@ void OutcomeRecovery::start_next_scan() {
 void OutcomeRecovery::finish_scan(bool is_complete) {
   scanner_.reset();
   while (ClientTransaction* transaction = transactions_.find_first(State::kRecovering)) {
-    if (is_complete) {
+    if (!is_complete) {
+      callbacks_.on_unknown_outcome(*transaction);
+    } else if (std::exchange(transaction->allows_redispatch, false)) {
       transactions_.set_state(*transaction, State::kAwaitingDispatch);
     } else {
-      callbacks_.on_unknown_outcome(*transaction);
+      callbacks_.on_refusal(*transaction);
     }
   }
   callbacks_.on_progress();

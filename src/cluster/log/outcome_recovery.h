@@ -7,12 +7,13 @@
 namespace redoguard {
 
 // Finds out whether the programs of an executor that has left were committed. Those that were not are
-// dispatched again.
+// dispatched again if ClientTransaction::allows_redispatch.
 class OutcomeRecovery {
  public:
   struct Callbacks {
     std::function<void(const Receipt&)> on_receipt;              // Ends the transaction, if it is an own one.
     std::function<void(ClientTransaction&)> on_unknown_outcome;  // Ends the transaction.
+    std::function<void(ClientTransaction&)> on_refusal;          // Ends a transaction that has not committed.
     std::function<void()> on_progress;
   };
 

@@ -69,6 +69,7 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   transaction.was_unblocked = false;
   clear_buffer(output_, kMebibyte);
   run_.start_run(context_.settings.max_unsliced_work_count, &transaction);
+  const auto run_record = context_.channel.get_running_program().record_run(transaction.task.header.id);
   const ProgramOutcome outcome = run_.execute_program(context_.executor, prepared_index, output_);
   if (!run_.is_incomplete()) return reservations_.finish_run(transaction, run_, outcome, output_);
 
@@ -92,7 +93,7 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
 
 // While the transaction waited for its missing pages, the next sliced run would lock the others again.
 bool ShortRunner::needs_escalation(const WriterTransaction& transaction) const {
-  return transaction.has_waited_for_sliced_run &&
+  return transaction.has_waited_for_sliced_run && transaction.task.header.kind != TaskKind::kShortRead &&
          context_.transactions.has_transactions(ExecutionState::kAwaitingSlicedRun);
 }
 
@@ -123,6 +124,11 @@ void ShortRunner::wait_for_values(WriterTransaction& transaction) {
 }
 
 void ShortRunner::queue_for_slices(WriterTransaction& transaction) {
+  // A sliced run would lock its pages against writes. The session reads from a snapshot instead.
+  if (transaction.task.header.kind == TaskKind::kShortRead) {
+    return context_.committer.answer_transaction(transaction, CommitOutcome::kUnavailable,
+                                                 kShortReadLimitReason);
+  }
   transaction.is_sliced = true;
   transaction.run_count = 0;
   context_.acquirer.release_pages(transaction);

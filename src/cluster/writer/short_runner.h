@@ -5,6 +5,8 @@
 
 namespace redoguard {
 
+inline constexpr const char* kShortReadLimitReason = "the read exceeds the limits of a short run";
+
 // Runs the ready transactions in batches, and decides what each one that is incomplete waits for.
 class ShortRunner {
  public:

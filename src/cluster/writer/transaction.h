@@ -51,7 +51,9 @@ struct WriterTransaction : TransactionNode {
   TimePoint
       resumption_deadline;  // After it, a granted reservation answers the session instead of running again.
 
+  // A short read takes no locks.
   void escalate_to_slices() {
+    if (task.header.kind == TaskKind::kShortRead) return;
     is_sliced = is_escalated = true;
     run_count = 0;
   }

@@ -15,6 +15,7 @@
 #include "platform/etcd/etcd_store.h"
 #include "platform/io/io_runtime.h"
 #include "query/program/program_executor.h"
+#include "query/sql/computation.h"
 
 namespace redoguard {
 namespace {
@@ -39,6 +40,7 @@ Result<> run_instance_process(const Config& config, const ProcessName& process) 
 
   const InstanceIdentity identity{config.get_topology(), process.site, process.instance};
   const ConfigurationStoreFactory create_store = make_etcd_store_factory(config, process);
+  sql::set_helper_threads_enabled(true);
   const std::unique_ptr<ProgramExecutor> executor = make_sql_program_executor();
   Instance instance(**runtime, identity, make_instance_settings(config), *executor, create_store);
   const ValueCollector collector(**runtime, identity, {}, instance, [&] { return instance.get_view(); });

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/base/coroutine_local.h"
 
 #ifdef __has_feature
 #define REDOGUARD_HAS_FEATURE(feature) __has_feature(feature)
@@ -96,6 +97,7 @@ void Coroutine::resume_body() {
   REDOGUARD_CHECK(!is_finished_);
   is_started_ = true;
   Coroutine* const caller = std::exchange(current_coroutine, this);
+  void* const caller_pointer = std::exchange(coroutine_local_pointer, nullptr);
   REDOGUARD_IF_ASAN(void* fake_stack = nullptr);
   REDOGUARD_IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackSize));
   REDOGUARD_IF_TSAN(void* outer_fiber = std::exchange(caller_sanitizer_fiber, __tsan_get_current_fiber()));
@@ -104,6 +106,7 @@ void Coroutine::resume_body() {
   REDOGUARD_IF_TSAN(caller_sanitizer_fiber = outer_fiber);
   REDOGUARD_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
   current_coroutine = caller;
+  coroutine_local_pointer = caller_pointer;
 }
 
 void Coroutine::prefetch_stack() const {
@@ -121,12 +124,14 @@ void Coroutine::trim_stack() {
 void Coroutine::suspend_current() { current_coroutine->switch_to_caller(); }
 
 void Coroutine::switch_to_caller() {
+  void* const own_pointer = coroutine_local_pointer;
   REDOGUARD_IF_ASAN(void* fake_stack = nullptr);
   REDOGUARD_IF_ASAN(__sanitizer_start_switch_fiber(is_finished_ ? nullptr : &fake_stack, caller_stack_,
                                                    caller_stack_size_));
   REDOGUARD_IF_TSAN(__tsan_switch_to_fiber(caller_sanitizer_fiber, 0));
   caller_context_ = context::jump_fcontext(caller_context_, nullptr).fctx;
   REDOGUARD_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, &caller_stack_, &caller_stack_size_));
+  coroutine_local_pointer = own_pointer;
 }
 
 }  // namespace redoguard

@@ -6,6 +6,7 @@
 
 #include "query/sql/copy.h"
 #include "query/sql/value_codec.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard {
 namespace {
@@ -16,6 +17,29 @@ void append_report_field(char code, std::string_view value, Bytes& output) {
   if (value.empty()) return;
   output.push_back(code);
   append_c_string(value, output);
+}
+
+// Calls `append_value` with each index of `values`.
+template <typename AppendValue>
+void append_row_values(std::span<const sql::Value> values, const Bytes& output, RowSizeCheck check_size,
+                       AppendValue append_value) {
+  const size_t row_offset = output.size();
+  const auto check_growth = [&](size_t added_size) {
+    const size_t row_size = output.size() - row_offset + added_size;
+    if (row_size <= kMebibyte) return;
+    size_t values_size = 0;
+    for (const sql::Value value : values) values_size += value.get_size();
+    sql::add_current_cost(values.size());
+    sql::check_work_memory(values_size, "a result row");
+    if (row_size > kGibibyte)
+      sql::throw_error(sql::sqlstate::kProgramLimitExceeded, "result row is larger than {} bytes", kGibibyte);
+    check_size(row_size);
+  };
+  for (size_t index = 0; index < values.size(); ++index) {
+    check_growth(values[index].get_size());
+    append_value(index);
+  }
+  check_growth(0);
 }
 
 }  // namespace
@@ -116,31 +140,31 @@ void append_copy_response(BackendMessage type, size_t column_count, Bytes& outpu
 }
 
 void append_data_row(std::span<const sql::ResultColumn> columns, FormatCodes formats, sql::TimeZone time_zone,
-                     std::span<const sql::Value> values, Bytes& output) {
+                     std::span<const sql::Value> values, Bytes& output, RowSizeCheck check_size) {
   const size_t length_offset = begin_message(BackendMessage::kDataRow, output);
   append_int16(values.size(), output);
-  for (size_t index = 0; index < values.size(); ++index) {
+  append_row_values(values, output, check_size, [&](size_t index) {
     append_int32(kNullLength, output);
-    if (values[index].is_null()) continue;
+    if (values[index].is_null()) return;
     const size_t value_offset = output.size();
     sql::append_wire_value(columns[index].type.id, get_format(formats, index), values[index], time_zone,
                            output);
     store_unaligned(output.data() + value_offset - sizeof(uint32_t), htobe32(output.size() - value_offset));
-    if (output.size() - length_offset > kGibibyte) {
-      sql::throw_error(sql::sqlstate::kProgramLimitExceeded, "result row is larger than {} bytes", kGibibyte);
-    }
-  }
+  });
   end_message(length_offset, output);
 }
 
 void append_result_row(const sql::Plan& plan, FormatCodes formats, sql::TimeZone time_zone,
-                       std::span<const sql::Value> values, Bytes& output) {
+                       std::span<const sql::Value> values, Bytes& output, RowSizeCheck check_size) {
   if (plan.kind != sql::StatementKind::kCopyTo) {
-    append_data_row(plan.columns, formats, time_zone, values, output);
+    append_data_row(plan.columns, formats, time_zone, values, output, check_size);
     return;
   }
   const size_t length_offset = begin_message(BackendMessage::kCopyData, output);
-  sql::append_copy_row(plan, values, time_zone, output);
+  append_row_values(values, output, check_size, [&](size_t index) {
+    sql::append_copy_field(plan, index, values[index], time_zone, output);
+  });
+  output.push_back('\n');
   end_message(length_offset, output);
 }
 

@@ -63,11 +63,16 @@ void append_row_description(std::span<const sql::ResultColumn> columns, FormatCo
 void append_copy_response(BackendMessage type, size_t column_count, Bytes& output);
 // The CopyOutResponse and the header line of COPY TO.
 void append_copy_out_start(const sql::Plan& plan, Bytes& output);
-void append_data_row(std::span<const sql::ResultColumn> columns, FormatCodes formats, sql::TimeZone time_zone,
-                     std::span<const sql::Value> values, Bytes& output);
-// A DataRow, or a CopyData for COPY TO.
-void append_result_row(const sql::Plan& plan, FormatCodes formats, sql::TimeZone time_zone,
-                       std::span<const sql::Value> values, Bytes& output);
+// Called before a row grows to `row_size` bytes, and again if it has grown further; throws to refuse that.
+// It is not called for rows of up to 1 MiB.
+using RowSizeCheck = absl::FunctionRef<void(size_t row_size)>;
+void append_data_row(
+    std::span<const sql::ResultColumn> columns, FormatCodes formats, sql::TimeZone time_zone,
+    std::span<const sql::Value> values, Bytes& output, RowSizeCheck check_size = [](size_t) {});
+// A DataRow, or a CopyData for COPY TO. Throws 54000 if the values exceed 256 MiB, or the message 1 GiB.
+void append_result_row(
+    const sql::Plan& plan, FormatCodes formats, sql::TimeZone time_zone, std::span<const sql::Value> values,
+    Bytes& output, RowSizeCheck check_size = [](size_t) {});
 void append_command_complete(std::string_view tag, Bytes& output);
 // Adds `row_count` to the tag if the statement's kind reports one.
 void append_command_complete(const sql::Statement& statement, uint64_t row_count, Bytes& output);

@@ -78,7 +78,10 @@ class MessageWriter final : public sql::RowSink {
   }
 
   void write_row(std::span<const sql::Value> values) override {
-    append_result_row(plan_, logged_.result_formats, logged_.time_zone.zone, values, messages);
+    append_result_row(plan_, logged_.result_formats, logged_.time_zone.zone, values, messages,
+                      [](size_t row_size) {
+                        if (row_size > kMaxProgramOutputSize) throw PreviewRequired{};
+                      });
   }
 
   Bytes messages;

@@ -39,6 +39,17 @@ class LookupValues final : public ValueAccess {
   std::optional<LookupRow> row_;
 };
 
+// For the work of a run outside the execution of a statement.
+class RunMeter final : public sql::WorkMeter {
+ public:
+  explicit RunMeter(RunControl& control) : control_(control) {}
+
+ private:
+  void report_work(size_t unit_count) override { control_.count_work(unit_count); }
+
+  RunControl& control_;
+};
+
 class SqlProgramExecutor final : public ProgramExecutor {
  public:
   ProgramOutcome execute_program(ByteSpan encoded_program, std::optional<size_t> batch_index,
@@ -48,6 +59,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
       Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
       return {};
     }
+    RunMeter meter(run.control);
     const ProgramKind kind = program->header.reservation.kind;
     if (kind > ProgramKind::kPreview) return {execute_service_program(*program, run, output)};
     if (kind != ProgramKind::kLookup) return execute_statements(*program, batch_index, run, output);

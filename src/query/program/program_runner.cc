@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxRetainedResultSize = kMebibyte;
 constexpr size_t kMaxTemporaryValuesSize = RecordingPageAccess::kMaxPreviewPageCount * kPageSize;
-// Larger programs and statements are planned only when they run.
+// Later and larger statements are planned only when they run.
 constexpr uint32_t kMaxPreplannedStatementCount = 256;
 constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
 
@@ -84,7 +84,15 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
   void write_row(std::span<const sql::Value> values) override {
     if (is_at_row_limit()) return;
-    append_result_row(plan_, statement_.options.result_formats, time_zone_, values, messages_);
+    append_result_row(plan_, statement_.options.result_formats, time_zone_, values, messages_,
+                      [this](size_t row_size) {
+                        // A verified row only enters the digest.
+                        if (statement_.action < StatementAction::kVerify && row_size > max_message_size_)
+                          throw StatementStopped{ProgramStatus::kNeedsSession};
+                        // A reallocation would copy the row without yielding. Only the touched pages take
+                        // memory.
+                        if (row_size > kMaxProgramOutputSize) messages_.reserve(kGibibyte);
+                      });
     ++row_count_;
     if (statement_.action >= StatementAction::kVerify) {
       digest_.add_row(messages_);
@@ -121,6 +129,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   std::string get_database_name() override { return get_answers().database_name; }
   std::string get_setting(std::string_view name) override {
     for (const SessionAnswers::Setting& setting : get_answers().settings) {
+      sql::add_current_cost(sql::WorkMeter::kOperandCost);
       if (setting.name == name) return setting.value;
     }
     throw StatementStopped{ProgramStatus::kNeedsSession};
@@ -130,6 +139,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
     for (const SessionAnswers::TimeZoneVersion& version : get_answers().time_zones) {
+      sql::add_current_cost(sql::WorkMeter::kOperandCost);
       if (version.requested_name != name) continue;
       if (version.name.empty()) return std::nullopt;
       return sql::find_time_zone_version(version.name, version.checksum)
@@ -218,6 +228,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     }
     const LeafHint& leaf_hint = located_rows.front().leaf;
     located_rows = located_rows.subspan(1);
+    sql::add_current_cost(sql::WorkMeter::kOperandCost);
     outcome.statement_index = index;
     outcome.status = ProgramStatus::kMalformed;
     if (!take_statement(program, statements, statement) || !pages.start_ranges(statement.options.rollbacks))
@@ -262,9 +273,10 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
 // never has a run without one.
 void ProgramRunner::plan_statements(const DecodedProgram& program, uint64_t catalog_stamp,
                                     const RunContext& run) {
-  if (program.header.statement_count > kMaxPreplannedStatementCount) return;
+  ByteSpan statements = program.statements;
   ProgramStatement statement;
-  for (ByteSpan statements = program.statements; take_statement(program, statements, statement);) {
+  for (uint32_t count = 0;
+       count < kMaxPreplannedStatementCount && take_statement(program, statements, statement); ++count) {
     if (statement.definition.size() > kMaxPreplannedTextSize ||
         capture_statement_error([&] { std::ignore = registry_.get_plan(statement, catalog_stamp, run); }) ||
         run.control.is_incomplete()) {
@@ -292,7 +304,7 @@ std::span<const RowAddress> ProgramRunner::take_index_addresses(std::span<const 
 sql::TimeZone ProgramRunner::select_time_zone(const StatementOptions& options) {
   if (options.time_zone != time_zone_.name || options.time_zone_checksum != time_zone_.checksum) {
     const auto zone = sql::find_time_zone_version(options.time_zone, options.time_zone_checksum);
-    if (!zone) return sql::TimeZone::make_unavailable(unavailable_time_zone_name_.assign(options.time_zone));
+    if (!zone) return sql::TimeZone::make_unavailable(std::string(options.time_zone));
     time_zone_ = {*zone, std::string(options.time_zone), options.time_zone_checksum};
   }
   return time_zone_.zone;

@@ -51,7 +51,6 @@ class ProgramRunner {
   sql::Executor executor_;
   sql::RandomSource random_;
   sql::NamedTimeZone time_zone_;  // The last one that was available.
-  std::string unavailable_time_zone_name_;
   Bytes messages_;
   Bytes results_;
   Bytes temporary_values_;

@@ -8,7 +8,7 @@ namespace {
 
 // After this many answers of kOutdatedPlan the tables change too often, and nothing is precomputed.
 constexpr uint32_t kMaxOutdatedPlanCount = 2;
-// Parsing cannot yield, and such a statement is rarely repeated.
+// A longer statement is rarely repeated, so only the writer plans it.
 constexpr size_t kMaxPlannedTextSize = kMebibyte;
 // A program up to this size shares the allocation of the values.
 constexpr size_t kMaxCopiedProgramSize = 64 * kKibibyte;
@@ -65,8 +65,8 @@ std::vector<std::string> ProgramSubmission::plan_statements(absl::FunctionRef<vo
   for (const std::shared_ptr<CachedStatement>& cached : std::span(statements_).first(plannable_count_)) {
     if (cached->plan != nullptr || cached->statement->text.size() > kMaxPlannedTextSize) continue;
     check_for_interrupt();
-    auto [plan, table_name] = cache_.planner.plan_statement(
-        cached->statement->text, get_types(cached->parameter_types), check_for_interrupt);
+    auto [plan, table_name] =
+        cache_.planner.plan_statement(cached->statement->text, get_types(cached->parameter_types));
     // The parameters, COPY data and result formats are encoded for the described plan.
     if (plan != nullptr && (cached->described_plan == nullptr ||
                             encode_plan_signature(*plan) == encode_plan_signature(*cached->described_plan))) {

@@ -14,6 +14,7 @@ struct PreparedStatement {
   sql::PlanPointer plan;                            // Gives the description. nullptr unless sql::is_planned.
   bool is_replaceable = false;  // The client may consider it absent, so a Parse of its name is no error.
   bool needs_planning = false;  // No program has confirmed `plan`, and the client has not seen it.
+  std::shared_ptr<SessionMemory::Reservation> memory;
 };
 
 struct Portal {

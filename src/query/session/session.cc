@@ -94,6 +94,7 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
 }
 
 std::vector<sql::ParsedStatement> Session::parse_query(std::string_view query) {
+  context_.start_statement_timer();
   std::vector<sql::ParsedStatement> statements = context_.environment.parser.parse_simple_query(query);
   if (statements.empty()) {
     if (coordinator_.has_postponed_commits() && !coordinator_.stop_deferring()) return statements;
@@ -176,11 +177,11 @@ void Session::parse_statement(std::string_view name, std::string_view query,
                               std::span<const uint32_t> type_oids) {
   // After a failed Parse, a Bind must not find the previous unnamed statement.
   if (name.empty()) coordinator_.prepared_statements.set_entry(name, nullptr);
+  context_.start_statement_timer();
   auto prepared = std::make_shared<PreparedStatement>();
   prepared->statement = context_.environment.parser.parse_prepared_statement(query);
   if (prepared->statement) transaction_.check_not_failed(prepared->statement.get());
   transaction_.ensure_started();
-  context_.start_statement_timer();
   std::ranges::transform(type_oids, std::back_inserter(prepared->parameter_types), sql::get_type_by_oid);
   if (prepared->statement && prepared->statement->kind == StatementKind::kUnsupported) {
     sql::throw_unsupported(prepared->statement->name);
@@ -201,8 +202,17 @@ void Session::parse_statement(std::string_view name, std::string_view query,
     sql::throw_error(sqlstate::kProgramLimitExceeded, "a session can have at most {} prepared statements",
                      kMaxPreparedStatementCount);
   }
+  reserve_memory(*prepared, prepared->plan.get());
   coordinator_.prepared_statements.set_entry(name, std::move(prepared));
   append_message(BackendMessage::kParseComplete, {}, context_.output);
+}
+
+void Session::reserve_memory(PreparedStatement& prepared, const sql::Plan* plan) {
+  if (!prepared.statement) return;
+  // A batch may parse one statement many times in a round, which keeps them all.
+  const auto memory = context_.memory.get_shared_reservation({prepared.statement.get(), plan});
+  memory->set_size(prepared.statement->memory_size + (plan != nullptr ? sql::get_own_memory_size(*plan) : 0));
+  prepared.memory = memory;
 }
 
 void Session::plan_prepared_statement(PreparedStatement& prepared) {
@@ -263,6 +273,7 @@ void Session::bind_portal(const BindRequest& request) {
     // Nothing refers to earlier parameters, so a long read-only transaction stays small.
     transaction_.program.clear_program();
   }
+  context_.start_statement_timer();
   const sql::TimeZone time_zone = context_.variables.get_values().time_zone.zone;
   portal->parameters = transaction_.program.append_parameters([&](Bytes& buffer) {
     for (size_t index = 0; index < request.parameters.size(); ++index) {
@@ -362,6 +373,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
       throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
                           {.routine = "RevalidateCachedQuery"});
     }
+    reserve_memory(prepared, plan.get());
     prepared.planning_types = resolved_types;
     prepared.plan = std::move(plan);
   }

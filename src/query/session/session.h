@@ -34,8 +34,10 @@ class Session {
   // TransactionCoordinator::take_rewind_position.
   template <typename Request>
   bool run_step(uint64_t position, Request&& request) {
+    Fiber::get_current().yield_after_time_slice();
     coordinator_.begin_step(position);
     std::optional<sql::SqlError> error = capture_statement_error([&] {
+      SessionMeter meter(context_);
       request();
       transaction_.charge_memory();
     });
@@ -69,6 +71,7 @@ class Session {
   // Returns false if the round was rewound instead.
   bool report_error(sql::SqlError error);
   const std::shared_ptr<PreparedStatement>& get_prepared_statement(std::string_view name);
+  void reserve_memory(PreparedStatement& prepared, const sql::Plan* plan);
   void plan_prepared_statement(PreparedStatement& prepared);
   const std::shared_ptr<Portal>& get_portal(std::string_view name) const;
   void append_result_description(const PreparedStatement& prepared, FormatCodes formats);

@@ -8,7 +8,7 @@
 #include "common/protocol/engine.h"
 #include "query/program/statement_cache.h"
 #include "query/session/session_activity.h"
-#include "query/session/session_parser.h"
+#include "query/session/session_memory.h"
 #include "query/session/session_settings.h"
 #include "query/session/session_variables.h"
 #include "query/sql/executor.h"
@@ -35,7 +35,7 @@ struct SessionEnvironment {
   MemoryBudget& transaction_budget;
   MemoryBudget& portal_stack_budget;  // In bytes of address space.
   CommitCounters counters;
-  SessionParser parser;
+  sql::QueryParser parser;
   sql::PlanCache plans;
   // The plan that each statement last had. It may be outdated, so only a program can confirm it.
   sql::BoundedCache<sql::Plan> recent_plans;
@@ -124,6 +124,7 @@ class SessionContext {
   std::atomic<bool> is_terminated = false;  // Set by pg_terminate_backend, on any thread.
   uint32_t process_id = 0;
   SessionActivity activity;
+  SessionMemory memory;
   std::optional<Scn> last_commit_scn;
   Bytes output;
   // The output of the completed steps. An error discards the rest, which may be unconfirmed.
@@ -135,6 +136,22 @@ class SessionContext {
   TimePoint statement_deadline_ = kNoDeadline;
   TimePoint retry_deadline_ = kNoDeadline;
   TimePoint disconnection_deadline_ = kNoDeadline;
+};
+
+// For the work of a step outside the execution of a statement. Such work must follow start_statement_timer.
+class SessionMeter final : public sql::WorkMeter {
+ public:
+  explicit SessionMeter(SessionContext& context) : context_(context) {}
+
+  void wait_for_poll_interval() override {
+    Fiber::get_current().wait_for_wake(TimePoint::clock::now() + 1ms);
+    context_.check_for_cancellation();
+  }
+
+ private:
+  void report_work(size_t /*unit_count*/) override { context_.yield_to_other_sessions(); }
+
+  SessionContext& context_;
 };
 
 }  // namespace redoguard

@@ -132,16 +132,21 @@ uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& 
 
 void SnapshotExecution::write_row(std::span<const sql::Value> values) {
   if (is_buffering_) {
-    append_result_row(plan_, request_.result_formats, time_zone_, values, buffered_rows_);
+    const size_t old_size = buffered_rows_.size();
+    append_result_row(plan_, request_.result_formats, time_zone_, values, buffered_rows_,
+                      [&](size_t row_size) { buffer_memory_.set_size(old_size + row_size); });
     const uint64_t max_size = context_.environment.settings.max_buffered_result_size;
-    if (buffered_rows_.size() <= max_size) return;
+    if (buffered_rows_.size() <= max_size) return buffer_memory_.set_size(buffered_rows_.size());
     sql::throw_error(
         sqlstate::kProgramLimitExceeded,
         "a result that is fetched in parts after a write in the same transaction exceeds {} bytes", max_size);
   }
   const size_t row_offset = context_.output.size();
-  append_result_row(plan_, request_.result_formats, time_zone_, values, context_.output);
+  SessionMemory::Reservation row_memory(context_.memory);
+  append_result_row(plan_, request_.result_formats, time_zone_, values, context_.output,
+                    [&](size_t row_size) { row_memory.set_size(row_size); });
   finish_row(row_offset);
+  row_memory.set_size(0);
   if (is_fetch_complete()) generator_->pause_body();
 }
 
@@ -332,6 +337,7 @@ void SnapshotExecution::change_setting(std::string_view name, std::string_view v
 
 std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_view name) {
   std::vector<SessionAnswers::TimeZoneVersion>& versions = get_answers().time_zones;
+  sql::add_current_cost(versions.size() * sql::WorkMeter::kOperandCost);
   const auto found = std::ranges::find(versions, name, &SessionAnswers::TimeZoneVersion::requested_name);
   if (found != versions.end()) return sql::find_time_zone_version(found->name, found->checksum);
   const std::optional<sql::NamedTimeZone> current = sql::find_time_zone(name);

@@ -92,6 +92,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   // A result that is fetched in parts is either produced on demand or buffered.
   bool is_buffering_ = false;
   Bytes buffered_rows_;
+  SessionMemory::Reservation buffer_memory_{context_.memory};
   size_t buffered_row_offset_ = 0;
   MemoryCharge stack_charge_{context_.environment.portal_stack_budget};
   std::unique_ptr<Generator> generator_;

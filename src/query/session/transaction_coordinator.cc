@@ -30,6 +30,7 @@ void TransactionCoordinator::begin_step(uint64_t position) {
   if (is_rewind_pending_)
     terminate_session(sqlstate::kInternalError, "a step began during a rewind: position={}", position);
   context_.completed_output_size = context_.output.size();
+  step_portal_change_count_ = portals.get_change_count();
   if (mode_ != Mode::kBetweenRounds) return;
   const TransactionState& state = transaction.state;
   if (state.block == TransactionBlock::kFailed || transaction.snapshot.is_scn_revealed() ||
@@ -48,6 +49,12 @@ void TransactionCoordinator::begin_step(uint64_t position) {
 }
 
 void TransactionCoordinator::end_step() {
+  portals.visit_transient_entries(
+      step_portal_change_count_, [](const Portal& portal) { return portal.suspended_execution != nullptr; },
+      [](Portal& portal) {
+        portal.suspended_execution.reset();
+        portal.has_failed = true;
+      });
   if (is_deferring() && context_.output.size() > kMaxProgramOutputSize && !stop_deferring()) return;
   context_.completed_output_size = context_.output.size();
   if (!is_deferring() && !is_rewind_pending_ && context_.output.size() >= context_.flush_threshold) {

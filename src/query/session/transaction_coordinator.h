@@ -152,6 +152,7 @@ class TransactionCoordinator {
   TransactionGroup group_;
   std::vector<PreviewedRow> previewed_rows_;  // Valid while TransactionState::is_previewed.
   uint64_t deferral_id_ = 1;
+  size_t step_portal_change_count_ = 0;  // When the current step began.
   uint32_t retry_count_ = 0;
 };
 

@@ -150,10 +150,12 @@ void TransactionCoordinator::record_conflict(const StatementConflict& conflict) 
 }
 
 bool TransactionCoordinator::choose_short_read(const sql::Statement& statement, const sql::Plan& plan) {
+  // The writer would refuse a read whose planning exceeds the work of a short run.
+  constexpr size_t kMaxPlanSize = 64 * kKibibyte;
   if (!is_deferring() || has_postponed_commits() || context_.is_on_standby ||
       transaction.state.block != TransactionBlock::kImplicit || transaction.state.has_statement ||
       statement.locks_rows || plan.uses_session_functions || !sql::is_key_lookup(plan) ||
-      !context_.environment.engine.is_commit_point_behind()) {
+      plan.memory_size > kMaxPlanSize || !context_.environment.engine.is_commit_point_behind()) {
     return false;
   }
   short_read_deferral_id_ = deferral_id_;

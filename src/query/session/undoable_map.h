@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -58,6 +59,17 @@ class UndoableMap {
       entries.emplace_back(changes_[index].first, find_entry(changes_[index].first));
     return entries;
   }
+  // Visits the entries that the changes from `first_change_index` on have removed, if an earlier change had
+  // added them. So undoing all changes would not restore them.
+  template <typename Predicate, typename Visitor>
+  void visit_transient_entries(size_t first_change_index, Predicate predicate, Visitor visitor) {
+    for (size_t index = first_change_index; index < changes_.size(); ++index) {
+      const auto& [name, entry] = changes_[index];
+      if (entry && predicate(*entry) &&
+          &*std::ranges::find(changes_, name, &Change::first) != &changes_[index])
+        visitor(*entry);
+    }
+  }
   void undo_changes(size_t kept_change_count) {
     for (; changes_.size() > kept_change_count; changes_.pop_back()) {
       exchange_entry(changes_.back().first, std::move(changes_.back().second));
@@ -76,6 +88,8 @@ class UndoableMap {
   }
 
  private:
+  using Change = std::pair<std::string, Pointer>;  // A name and its previous entry.
+
   static constexpr size_t kMaxRetainedChangeCount = 64;
 
   Pointer exchange_entry(std::string_view name, Pointer entry) {
@@ -88,7 +102,7 @@ class UndoableMap {
 
   Pointer unnamed_;
   absl::flat_hash_map<std::string, Pointer> named_;
-  std::vector<std::pair<std::string, Pointer>> changes_;
+  std::vector<Change> changes_;
 };
 
 }  // namespace redoguard

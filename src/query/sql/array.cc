@@ -7,11 +7,11 @@
 
 #include "query/sql/byte_order.h"
 #include "query/sql/text.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
 
-// Bounds the time for which a conversion of one array keeps its thread.
 constexpr size_t kMaxElementCount = 250'000;
 
 void check_element_count(size_t element_count) {
@@ -37,6 +37,7 @@ class ArraySplitter {
       require_syntax(elements.empty() || skip_symbol(','));
       elements.push_back(skip_symbol('"') ? take_quoted_element(arena) : take_unquoted_element(arena));
       check_element_count(elements.size());
+      add_current_cost(WorkMeter::kOperandCost);
     }
     skip_whitespace();
     require_syntax(rest_.empty());
@@ -102,6 +103,18 @@ void require_binary_field(bool is_valid, std::string_view name, int64_t value) {
     throw_error(sqlstate::kInvalidBinaryRepresentation, "invalid binary array: {}={}", name, value);
 }
 
+Value make_converted_array(TypeId element_type, std::vector<Value> elements, Arena& arena,
+                           absl::FunctionRef<Value(Value)> convert_element) {
+  size_t total_size = 0;
+  for (Value& element : elements) {
+    if (!element.is_null()) element = convert_element(element);
+    add_current_cost(WorkMeter::kRowCost + element.get_size());
+    total_size += element.get_size();
+    check_value_size(total_size);
+  }
+  return make_array(element_type, elements, arena);
+}
+
 }  // namespace
 
 Value make_array(TypeId element_type, std::span<const Value> elements, Arena& arena) {
@@ -123,21 +136,16 @@ std::vector<Value> list_elements(TypeId element_type, Value array) {
 
 Value convert_elements(TypeId element_type, TypeId result_element_type, Value array, Arena& arena,
                        absl::FunctionRef<Value(Value)> convert_element) {
-  std::vector<Value> elements = list_elements(element_type, array);
-  for (Value& element : elements) {
-    if (!element.is_null()) element = convert_element(element);
-  }
-  return make_array(result_element_type, elements, arena);
+  return make_converted_array(result_element_type, list_elements(element_type, array), arena,
+                              convert_element);
 }
 
 Value parse_text_array(TypeId element_type, std::string_view text, TimeZone time_zone, Arena& arena,
                        TimeZoneResolver* resolver) {
-  std::vector<Value> elements = ArraySplitter(text).split_elements(arena);
-  for (Value& element : elements) {
-    if (!element.is_null())
-      element = parse_text_value(element_type, element.get_bytes(), time_zone, arena, resolver);
-  }
-  return make_array(element_type, elements, arena);
+  return make_converted_array(
+      element_type, ArraySplitter(text).split_elements(arena), arena, [&](Value element) {
+        return parse_text_value(element_type, element.get_bytes(), time_zone, arena, resolver);
+      });
 }
 
 Value parse_binary_array(TypeId element_type, ByteSpan input, Arena& arena) {

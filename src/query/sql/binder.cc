@@ -86,6 +86,7 @@ void check_target_count(size_t count) {
 }
 
 void Binder::add_bound_size(size_t size) {
+  add_current_cost(size);
   bound_size_ += size;
   check_work_memory(bound_size_, "planning");
 }

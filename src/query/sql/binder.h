@@ -62,7 +62,7 @@ class Binder {
   // A cast of the whole constructor gives `element_type`.
   Expression bind_array(const PgQuery__AArrayExpr& node, std::optional<Type> element_type);
   Expression bind_operator(const PgQuery__AExpr& node);
-  Expression bind_binary_operator(std::string_view name, const Node& left, const Node& right);
+  Expression bind_binary_operator(std::string_view name, Expression left, const Node& right);
   Expression bind_distinct(const Node& left, const Node& right);
   Expression bind_nullif(const PgQuery__AExpr& node);
   Expression bind_in(const PgQuery__AExpr& node, std::string_view name);

@@ -9,6 +9,7 @@
 #include "query/sql/functions.h"
 #include "query/sql/numeric.h"
 #include "query/sql/operators.h"
+#include "query/sql/repeated_operand.h"
 #include "query/sql/value_codec.h"
 
 namespace redoguard::sql {
@@ -50,13 +51,13 @@ bool is_null_literal(const Node& node) {
 
 }  // namespace
 
-// Constructs that repeat an operand, such as BETWEEN, bind it again. Counting here bounds their total size.
+// Constructs that repeat an operand, such as BETWEEN, may bind it again. Counting here bounds the total.
 Expression Binder::bind_node(const Node& node) {
   add_bound_size(sizeof(Expression));
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST: {
       Expression literal = bind_literal(*node.a_const);
-      bound_size_ += literal.bytes.size();
+      add_bound_size(literal.bytes.size());
       return literal;
     }
     case PG_QUERY__NODE__NODE_PARAM_REF: {
@@ -143,7 +144,7 @@ Expression Binder::bind_operator(const PgQuery__AExpr& node) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
       if (node.lexpr == nullptr) return make_prefix_operator(name, bind_node(*node.rexpr));
-      return bind_binary_operator(name, *node.lexpr, *node.rexpr);
+      return bind_binary_operator(name, bind_node(*node.lexpr), *node.rexpr);
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
       Expression left = bind_node(*node.lexpr);
@@ -167,55 +168,53 @@ Expression Binder::bind_operator(const PgQuery__AExpr& node) {
   }
 }
 
-Expression Binder::bind_binary_operator(std::string_view name, const Node& left, const Node& right) {
-  Expression left_operand = bind_node(left);
-  Expression right_operand = bind_node(right);
-  return make_binary_operator(coercer_, name, std::move(left_operand), std::move(right_operand));
+Expression Binder::bind_binary_operator(std::string_view name, Expression left, const Node& right) {
+  return make_binary_operator(coercer_, name, std::move(left), bind_node(right));
 }
 
 Expression Binder::bind_distinct(const Node& left, const Node& right) {
   if (is_null_literal(left) || is_null_literal(right))
     return make_negation(make_null_test(bind_node(is_null_literal(right) ? left : right)));
-  Expression comparison = bind_binary_operator("<>", left, right);
+  Expression comparison = bind_binary_operator("<>", bind_node(left), right);
   comparison.kind = ExpressionKind::kIsDistinct;
   return comparison;
 }
 
 Expression Binder::bind_nullif(const PgQuery__AExpr& node) {
-  Expression comparison = bind_binary_operator("=", *node.lexpr, *node.rexpr);
-  Expression result = bind_node(*node.lexpr);
+  RepeatedOperand left([&] { return bind_node(*node.lexpr); });
+  left.set_use_count(2);
+  Expression comparison = bind_binary_operator("=", left.make_use(), *node.rexpr);
+  Expression result = left.make_use();
   // The result has the operator's left type, and PostgreSQL has operators across integer and datetime types.
   const TypeId type = comparison.operand_type;
   if (is_untyped(result.type.id) || !is_stored_as_integer(type))
     result = coercer_.coerce_expression(std::move(result), {type});
   const Type result_type = result.type;
-  return make_operation(ExpressionKind::kCase, result_type,
-                        make_list(std::move(comparison), Expression{}, std::move(result)));
+  return left.finish_construct(make_operation(
+      ExpressionKind::kCase, result_type, make_list(std::move(comparison), Expression{}, std::move(result))));
 }
 
 // Like PostgreSQL, gives the elements without columns one common type if there are several, and compares the
 // others one by one.
 Expression Binder::bind_in(const PgQuery__AExpr& node, std::string_view name) {
-  Expression left = bind_node(*node.lexpr);
+  RepeatedOperand left([&] { return bind_node(*node.lexpr); });
   std::vector<Expression> elements = bind_nodes({node.rexpr->list->items, node.rexpr->list->n_items});
   const auto has_no_column = [](const Expression& element) {
     return !contains_kind(element, ExpressionKind::kColumn);
   };
-  std::vector<TypeId> types{left.type.id};
+  std::vector<TypeId> types{left.get_type()};
   for (const Expression& element : elements) {
     if (has_no_column(element)) types.push_back(element.type.id);
   }
   const std::optional<TypeId> common_type = select_common_type(types);
-  std::optional<Expression> unused_left = std::move(left);
-  const auto take_left = [&] {
-    return unused_left ? *std::exchange(unused_left, std::nullopt) : bind_node(*node.lexpr);
-  };
+  const bool has_list = common_type && types.size() > 2;
+  left.set_use_count(elements.size() - (has_list ? types.size() - 2 : 0));
   std::vector<Expression> alternatives;
   auto separate_begin = elements.begin();
-  if (common_type && types.size() > 2) {
+  if (has_list) {
     separate_begin = std::stable_partition(elements.begin(), elements.end(), has_no_column);
     const TypeId type = resolve_comparison_type(name, types[0], *common_type);
-    std::vector<Expression> arguments = make_list(coerce_for_comparison(coercer_, take_left(), type));
+    std::vector<Expression> arguments = make_list(coerce_for_comparison(coercer_, left.make_use(), type));
     for (Expression& element : std::span(elements.begin(), separate_begin)) {
       arguments.push_back(coerce_for_comparison(
           coercer_, coercer_.coerce_expression(std::move(element), {*common_type}), type));
@@ -223,16 +222,20 @@ Expression Binder::bind_in(const PgQuery__AExpr& node, std::string_view name) {
     alternatives.push_back(make_operation(ExpressionKind::kIn, kBoolean, std::move(arguments), type));
   }
   for (Expression& element : std::span(separate_begin, elements.end())) {
-    alternatives.push_back(make_binary_operator(coercer_, "=", take_left(), std::move(element)));
+    alternatives.push_back(make_binary_operator(coercer_, "=", left.make_use(), std::move(element)));
   }
-  return alternatives.size() == 1 ? std::move(alternatives[0])
-                                  : make_operation(ExpressionKind::kOr, kBoolean, std::move(alternatives));
+  return left.finish_construct(alternatives.size() == 1
+                                   ? std::move(alternatives[0])
+                                   : make_operation(ExpressionKind::kOr, kBoolean, std::move(alternatives)));
 }
 
 Expression Binder::bind_between(const PgQuery__AExpr& node) {
-  Expression lower = bind_binary_operator(">=", *node.lexpr, *node.rexpr->list->items[0]);
-  Expression upper = bind_binary_operator("<=", *node.lexpr, *node.rexpr->list->items[1]);
-  return make_operation(ExpressionKind::kAnd, kBoolean, make_list(std::move(lower), std::move(upper)));
+  RepeatedOperand left([&] { return bind_node(*node.lexpr); });
+  left.set_use_count(2);
+  Expression lower = bind_binary_operator(">=", left.make_use(), *node.rexpr->list->items[0]);
+  Expression upper = bind_binary_operator("<=", left.make_use(), *node.rexpr->list->items[1]);
+  return left.finish_construct(
+      make_operation(ExpressionKind::kAnd, kBoolean, make_list(std::move(lower), std::move(upper))));
 }
 
 Expression Binder::bind_logical_operator(const PgQuery__BoolExpr& node) {
@@ -287,15 +290,21 @@ Type Binder::unify_types(std::span<Expression> expressions, std::string_view con
 Expression Binder::bind_case(const PgQuery__CaseExpr& node) {
   std::vector<Expression> conditions;
   std::vector<Expression> results(1);  // The default comes first in type resolution.
+  std::optional<RepeatedOperand> subject;
+  if (node.arg != nullptr) {
+    subject.emplace([&] {
+      Expression operand = bind_node(*node.arg);
+      resolve_untyped(operand);
+      return operand;
+    });
+    subject->set_use_count(node.n_args);
+  }
   for (const Node* branch : NodeList(node.args, node.n_args)) {
-    if (node.arg == nullptr) {
+    if (!subject) {
       conditions.push_back(
           coerce_argument(bind_node(*branch->case_when->expr), TypeId::kBoolean, "CASE/WHEN"));
     } else {
-      Expression subject = bind_node(*node.arg);
-      resolve_untyped(subject);
-      conditions.push_back(
-          make_binary_operator(coercer_, "=", std::move(subject), bind_node(*branch->case_when->expr)));
+      conditions.push_back(bind_binary_operator("=", subject->make_use(), *branch->case_when->expr));
     }
     results.push_back(bind_node(*branch->case_when->result));
   }
@@ -307,7 +316,8 @@ Expression Binder::bind_case(const PgQuery__CaseExpr& node) {
     arguments.push_back(std::move(results[index + 1]));
   }
   arguments.push_back(std::move(results[0]));
-  return make_operation(ExpressionKind::kCase, type, std::move(arguments));
+  Expression choice = make_operation(ExpressionKind::kCase, type, std::move(arguments));
+  return subject ? subject->finish_construct(std::move(choice)) : std::move(choice);
 }
 
 Expression Binder::bind_choice(ExpressionKind kind, NodeList nodes, std::string_view construct,

@@ -42,7 +42,6 @@ Value convert_value(TypeId source, TypeId target, Value value, const Call& call)
   if (is_array_type(target)) {
     return convert_elements(
         get_element_type(source), get_element_type(target), value, call.arena, [&](Value element) {
-          call.context.add_cost(WorkMeter::kRowCost);
           return convert_value(get_element_type(source), get_element_type(target), element, call);
         });
   }

@@ -45,6 +45,12 @@ std::optional<Value> fold_short_circuit(const Evaluator& evaluator, const Expres
   return is_constant ? std::optional(result) : std::nullopt;
 }
 
+std::optional<Value> fold_let(Evaluator evaluator, const std::vector<Expression>& arguments) {
+  const std::optional<Value> operand = fold_constants(evaluator, arguments[0]);
+  evaluator.let_operand = operand ? &*operand : nullptr;
+  return fold_constants(evaluator, arguments[1]);
+}
+
 std::optional<Value> fold_operation(const Evaluator& evaluator, const Expression& expression) {
   std::vector<Value> values;
   for (const Expression& argument : expression.arguments) {
@@ -70,9 +76,9 @@ bool has_immutable_condition(const Expression& expression) {
   const std::vector<Expression>& arguments = expression.arguments;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const bool is_last = index + 1 == arguments.size();
-    const bool is_condition =
-        is_junction(expression.kind) ||
-        (!is_last && (expression.kind == kCoalesce || (expression.kind == kCase && index % 2 == 0)));
+    const bool is_condition = is_junction(expression.kind) ||
+                              (!is_last && (expression.kind == kCoalesce || expression.kind == kLet ||
+                                            (expression.kind == kCase && index % 2 == 0)));
     if ((is_condition && arguments[index].is_immutable) || has_immutable_condition(arguments[index]))
       return true;
   }
@@ -81,6 +87,9 @@ bool has_immutable_condition(const Expression& expression) {
 
 std::optional<Value> fold_constants(const Evaluator& evaluator, const Expression& expression) {
   if (expression.is_immutable) return evaluator.evaluate_expression(expression);
+  if (expression.kind == kLet) return fold_let(evaluator, expression.arguments);
+  if (expression.kind == kLetOperand)
+    return evaluator.let_operand != nullptr ? std::optional(*evaluator.let_operand) : std::nullopt;
   if (expression.kind == kCase) return fold_case(evaluator, expression.arguments);
   if (expression.kind == kCoalesce || is_junction(expression.kind))
     return fold_short_circuit(evaluator, expression);

@@ -30,7 +30,7 @@ class CopyParser {
 
 // Appends the header line of a COPY TO, or nothing if the statement has no HEADER option.
 void append_copy_header(const Plan& plan, Bytes& output);
-// Appends one row of a COPY TO with its line terminator.
-void append_copy_row(const Plan& plan, std::span<const Value> values, TimeZone time_zone, Bytes& output);
+// Appends one field of a COPY TO and the delimiter before it. A line feed ends the row.
+void append_copy_field(const Plan& plan, size_t column_index, Value value, TimeZone time_zone, Bytes& output);
 
 }  // namespace redoguard::sql

@@ -9,6 +9,7 @@
 #include "query/sql/plan_body.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
@@ -254,6 +255,7 @@ class CopyParser::Implementation {
   void parse_lines(Bytes& batch) {
     try {
       for (; const std::optional<std::string_view> line = lines_.read_line(); ++line_number_) {
+        add_current_cost(WorkMeter::kRowCost + line->size());
         validate_utf8(*line);
         if (line_number_ > 1 || options_.header == CopyHeader::kNone) {
           parse_row(*line, batch);

@@ -77,22 +77,21 @@ void append_copy_header(const Plan& plan, Bytes& output) {
   output.push_back('\n');
 }
 
-void append_copy_row(const Plan& plan, std::span<const Value> values, TimeZone time_zone, Bytes& output) {
+void append_copy_field(const Plan& plan, size_t column_index, Value value, TimeZone time_zone,
+                       Bytes& output) {
   const CopyOptions& options = plan.body->copy;
-  for (size_t index = 0; index < values.size(); ++index) {
-    if (index > 0) output.push_back(options.delimiter);
-    if (values[index].is_null()) {
-      output.append(options.null_text);
-      continue;
-    }
-    const size_t offset = output.size();
-    append_wire_value(plan.columns[index].type.id, WireFormat::kText, values[index], time_zone, output);
-    if (!options.force_quote[index] && !may_need_escaping(options, ByteSpan(output).substr(offset))) continue;
-    const Bytes text = output.substr(offset);
-    output.resize(offset);
-    append_field(plan, text, options.force_quote[index], output);
+  if (column_index > 0) output.push_back(options.delimiter);
+  if (value.is_null()) {
+    output.append(options.null_text);
+    return add_current_cost(options.null_text.size());
   }
-  output.push_back('\n');
+  const size_t offset = output.size();
+  append_wire_value(plan.columns[column_index].type.id, WireFormat::kText, value, time_zone, output);
+  const bool forces_quote = options.force_quote[column_index];
+  if (!forces_quote && !may_need_escaping(options, ByteSpan(output).substr(offset))) return;
+  const Bytes text = output.substr(offset);
+  output.resize(offset);
+  append_field(plan, text, forces_quote, output);
 }
 
 }  // namespace redoguard::sql

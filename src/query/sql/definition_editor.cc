@@ -195,9 +195,10 @@ void DefinitionEditor::declare_column(const PgQuery__ColumnDef& node,
 
 void DefinitionEditor::add_column(const PgQuery__ColumnDef& node, bool is_conditional) {
   if (is_conditional && get_columns().find_column(node.colname)) {
-    return environment_.context.report_notice(
-        sqlstate::kDuplicateColumn, fmt::format(R"(column "{}" of relation "{}" already exists, skipping)",
-                                                node.colname, definition_.name));
+    notices.emplace_back(sqlstate::kDuplicateColumn,
+                         fmt::format(R"(column "{}" of relation "{}" already exists, skipping)", node.colname,
+                                     definition_.name));
+    return;
   }
   std::vector<DeclaredConstraint> constraints;
   declare_column(node, constraints);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "query/sql/expression_text.h"
 #include "query/sql/table_definition.h"
@@ -12,7 +13,7 @@ void check_storage_parameters(NodeList options);
 
 // Applies one CREATE TABLE, ALTER TABLE, ALTER INDEX or CREATE INDEX to a definition, with PostgreSQL's
 // default names and errors. It reads no row: whatever the rows must satisfy becomes a pending part of the
-// definition, and new indexes have no tree. Methods throw SqlError.
+// definition, and new indexes have no tree. It runs in a computation. Methods throw SqlError.
 class DefinitionEditor {
  public:
   struct Environment {
@@ -28,6 +29,8 @@ class DefinitionEditor {
       : definition_(definition), statement_(statement), locator_(statement), environment_(environment) {}
 
   void apply_statement();
+
+  std::vector<SqlError> notices;  // For the client.
 
  private:
   struct DeclaredConstraint {
@@ -81,6 +84,8 @@ class DefinitionEditor {
   std::string_view statement_;
   ExpressionLocator locator_;
   const Environment& environment_;
+  // By column name: the first number that the default name of a check can still have.
+  std::map<std::string, size_t> next_check_numbers_;
   std::optional<Table> columns_;  // From build_columns; reset by a change of a name or type.
 };
 

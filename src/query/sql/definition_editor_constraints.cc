@@ -16,10 +16,11 @@ std::string_view truncate_name(std::string_view name, size_t size) {
 }
 
 // The first unused one of "table_columns_suffix", "table_columns_suffix1" and so on. The longer of the first
-// two parts is shortened until the name fits an identifier.
+// two parts is shortened until the name fits an identifier. The search starts at `number`, and advances it.
 std::string choose_default_name(std::string_view table_name, std::string_view column_names,
-                                std::string_view suffix, absl::FunctionRef<bool(std::string_view)> is_used) {
-  for (size_t number = 0;; ++number) {
+                                std::string_view suffix, size_t& number,
+                                absl::FunctionRef<bool(std::string_view)> is_used) {
+  for (;; ++number) {
     const std::string ending = fmt::format("_{}{}", suffix, number == 0 ? "" : std::to_string(number));
     const std::string_view separator = column_names.empty() ? "" : "_";
     size_t table_size = table_name.size();
@@ -127,6 +128,7 @@ void DefinitionEditor::add_check(const PgQuery__Constraint& node) {
       column_name =
           definition_.columns[std::find(is_used.begin(), is_used.end(), true) - is_used.begin()].name;
     check.name = choose_default_name(definition_.name, column_name, "check",
+                                     next_check_numbers_[std::string(column_name)],
                                      [this](std::string_view name) { return has_constraint(name); });
   }
   check_new_constraint_name(check.name);
@@ -171,8 +173,9 @@ void DefinitionEditor::create_index(const PgQuery__IndexStmt& node) {
                              get_sort_order(element.ordering, element.nulls_ordering)});
   }
   if (node.if_not_exists != 0 && has_relation(index.name)) {
-    return environment_.context.report_notice(
-        sqlstate::kDuplicateTable, fmt::format("relation \"{}\" already exists, skipping", index.name));
+    notices.emplace_back(sqlstate::kDuplicateTable,
+                         fmt::format("relation \"{}\" already exists, skipping", index.name));
+    return;
   }
   add_index(std::move(index));
 }
@@ -189,9 +192,10 @@ void DefinitionEditor::add_index(Index index) {
 
 void DefinitionEditor::drop_constraint(const std::string& name, bool is_conditional) {
   if (is_conditional && !has_constraint(name)) {
-    return environment_.context.report_notice(
+    notices.emplace_back(
         sqlstate::kSuccessfulCompletion,
         fmt::format(R"(constraint "{}" of relation "{}" does not exist, skipping)", name, definition_.name));
+    return;
   }
   require_constraint(name);
   if (name == definition_.key_name) throw_unsupported("DROP CONSTRAINT of a primary key");
@@ -228,7 +232,8 @@ void DefinitionEditor::rename_index(const std::string& old_name, const std::stri
 std::string DefinitionEditor::choose_index_name(const std::string& given_name, std::string_view column_names,
                                                 std::string_view suffix, bool is_constraint) const {
   if (given_name.empty()) {
-    return choose_default_name(definition_.name, column_names, suffix, [&](std::string_view name) {
+    size_t number = 0;
+    return choose_default_name(definition_.name, column_names, suffix, number, [&](std::string_view name) {
       return has_relation(name) || (is_constraint && has_constraint(name));
     });
   }

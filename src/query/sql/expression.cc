@@ -129,6 +129,12 @@ Value evaluate_comparison(const Evaluator& evaluator, const Expression& expressi
   return result;
 }
 
+[[gnu::noinline]] Value evaluate_let(Evaluator evaluator, const std::vector<Expression>& arguments) {
+  const Value operand = evaluator.evaluate_expression(arguments[0]);
+  evaluator.let_operand = &operand;
+  return evaluator.evaluate_expression(arguments[1]);
+}
+
 }  // namespace
 
 Expression make_constant(Type type, Value value) {
@@ -171,6 +177,7 @@ Expression mark_stable_if(bool is_stable, Expression call) {
 }
 
 bool are_equivalent(const Expression& left, const Expression& right) {
+  add_current_cost(1);
   return left.kind == right.kind && left.operand_type == right.operand_type &&
          left.integer == right.integer && left.function == right.function && left.bytes == right.bytes &&
          std::ranges::equal(left.arguments, right.arguments, are_equivalent);
@@ -231,6 +238,10 @@ Value Evaluator::evaluate_operation(const Expression& expression) const {
       return {};
     case ExpressionKind::kExtremum:
       return evaluate_extremum(*this, expression);
+    case ExpressionKind::kLet:
+      return evaluate_let(*this, expression.arguments);
+    case ExpressionKind::kLetOperand:
+      return *let_operand;
     default:
       REDOGUARD_CHECK(false, "kind={} is not an operation", static_cast<int>(expression.kind));
   }

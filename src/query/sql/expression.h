@@ -28,7 +28,9 @@ enum class ExpressionKind : uint8_t {
   kIsNull,
   kCase,  // Pairs of condition and result, then the default.
   kCoalesce,
-  kExtremum,   // GREATEST or LEAST; `integer` is Comparison::kGreater or Comparison::kLess.
+  kExtremum,  // GREATEST or LEAST; `integer` is Comparison::kGreater or Comparison::kLess.
+  kLet,       // The second argument, in which kLetOperand is the value of the first.
+  kLetOperand,
   kAggregate,  // `integer` is an AggregateFunction. The planner replaces it by a column.
 };
 
@@ -110,6 +112,7 @@ struct Evaluator {
   Arena& arena;
   std::span<const Value> slots;
   std::span<const Value> row;
+  const Value* let_operand = nullptr;  // Of the innermost kLet.
 };
 
 }  // namespace redoguard::sql

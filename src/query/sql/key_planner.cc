@@ -54,6 +54,7 @@ std::optional<KeyBound> match_key_comparison(const Table& table, size_t column_i
 // Returns whether `condition` holds exactly for the values of the key column that it appends to `values`.
 bool match_key_values(const Table& table, size_t column_index, const Expression& condition,
                       std::vector<Expression>& values) {
+  add_current_cost(WorkMeter::kOperandCost * condition.arguments.size());
   if (condition.kind == kOr) {
     return std::ranges::all_of(condition.arguments, [&](const Expression& alternative) {
       return match_key_values(table, column_index, alternative, values);

@@ -1,8 +1,9 @@
 #include "query/sql/legacy_table_record.h"
 
-#include <algorithm>
+#include <absl/container/flat_hash_map.h>
 
 #include "common/base/serialization.h"
+#include "query/sql/computation.h"
 #include "query/sql/datetime.h"
 #include "query/sql/definition_editor.h"
 
@@ -24,27 +25,33 @@ TimeZone load_recorded_time_zone(const std::string& name) {
   throw_error(sqlstate::kInvalidParameterValue, "time zone \"{}\" is not installed", name);
 }
 
-int64_t read_recorded_timestamp(const LegacyTableRecord& legacy, std::string_view text) {
-  const auto found = std::ranges::find(legacy.timestamp_literals, text, &TimestampLiteral::text);
-  if (found != legacy.timestamp_literals.end()) return found->value;
-  return parse_datetime(TypeId::kTimestampTz, text, load_recorded_time_zone(legacy.time_zone_name), nullptr);
-}
-
-}  // namespace
-
-TableRecord convert_legacy_table_record(ByteSpan value) {
+TableRecord compute_table_record(ByteSpan value) {
+  add_current_cost(value.size());
   Bytes complete_value(value);
   if (value.starts_with(char{1})) complete_value += encode_value(std::vector<TimestampLiteral>());
   const Result<LegacyTableRecord> legacy = decode_value<LegacyTableRecord>(complete_value);
   if (!legacy) throw_error(sqlstate::kDataCorrupted, "malformed catalog row: {}", legacy.error().message);
+  absl::flat_hash_map<std::string_view, int64_t> timestamps;
+  for (const TimestampLiteral& literal : legacy->timestamp_literals)
+    timestamps.emplace(literal.text, literal.value);
   const ExecutionContext context;
   const DefinitionEditor::Environment environment{
-      context, [&](std::string_view text) { return read_recorded_timestamp(*legacy, text); }};
+      context, [&](std::string_view text) {
+        if (const auto found = timestamps.find(text); found != timestamps.end()) return found->second;
+        return parse_datetime(TypeId::kTimestampTz, text, load_recorded_time_zone(legacy->time_zone_name),
+                              nullptr);
+      }};
   TableRecord record{.tree = legacy->tree};
   for (const std::string& statement : legacy->statements)
     DefinitionEditor(record.definition, statement, environment).apply_statement();
   record.definition.complete_pending_parts();
   return record;
+}
+
+}  // namespace
+
+TableRecord convert_legacy_table_record(ByteSpan value) {
+  return run_computation([](ByteSpan row) { return compute_table_record(row); }, value);
 }
 
 }  // namespace redoguard::sql

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "query/sql/bounded_cache.h"
+#include "query/sql/computation.h"
 #include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/scanner.h"
@@ -118,7 +119,13 @@ int32_t resolve_type_modifier(TypeId type, NodeList nodes) {
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
-  check_nesting_depth(scan_tokens(text));
+  // A token takes about ten times its cost, so that an ordinary statement stays far below a run's work limit.
+  constexpr size_t kSetupTokenCount = 8;
+  add_current_cost(text.size());
+  const std::vector<Token> tokens = scan_tokens(text);
+  token_cost = (kSetupTokenCount + tokens.size()) * WorkMeter::kUnitCost;
+  add_current_cost(token_cost);
+  check_nesting_depth(tokens);
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(std::string(text).c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) throw_parse_error(result.error->message);
@@ -140,14 +147,26 @@ std::shared_ptr<const ParseTree> get_parse_tree(std::string_view text) {
   constexpr size_t kMinSharedTextSize = kKibibyte;
   static std::mutex mutex;
   static BoundedCache<ParseTree> shared_trees(32 * kMebibyte);
-  if (text.size() < kMinSharedTextSize) return std::make_shared<const ParseTree>(text);
-  std::unique_lock lock(mutex);
-  if (auto tree = shared_trees.find_entry(text, {})) return tree;
-  lock.unlock();
-  auto tree = std::make_shared<const ParseTree>(text);
-  lock.lock();
-  shared_trees.store_entry(text, {}, tree);
-  return tree;
+  return run_computation(
+      [](std::string_view statement) {
+        if (statement.size() < kMinSharedTextSize) return std::make_shared<const ParseTree>(statement);
+        // The lookup hashes the text.
+        add_current_cost(statement.size());
+        std::unique_lock lock(mutex);
+        std::shared_ptr<const ParseTree> tree = shared_trees.find_entry(statement, {});
+        lock.unlock();
+        if (tree != nullptr) {
+          // The work of a run must not depend on what other threads, or earlier simulations, have parsed.
+          add_current_cost(statement.size());
+          add_current_cost(tree->token_cost);
+          return tree;
+        }
+        tree = std::make_shared<const ParseTree>(statement);
+        lock.lock();
+        shared_trees.store_entry(statement, {}, tree);
+        return tree;
+      },
+      text);
 }
 
 void require_only_fields(const ProtobufCMessage& message,

@@ -19,21 +19,22 @@ namespace redoguard::sql {
 using Node = PgQuery__Node;
 using NodeList = std::span<Node* const>;
 
-// Owns the tree of one statement.
+// Owns the tree of one statement. Unless the text is short, construct it only in a computation.
 class ParseTree {
  public:
   explicit ParseTree(std::string_view text);
   [[nodiscard]] const Node& get_root() const { return *root_; }
 
   size_t memory_size = 0;
+  size_t token_cost = 0;  // What the constructor has added to the current WorkMeter for the tokens.
 
  private:
   std::pmr::monotonic_buffer_resource memory_;
   const Node* root_ = nullptr;
 };
 
-// Like the constructor, but the trees of recent long statements are shared by all threads of the process. So
-// a writer plans a statement that a session has classified without parsing it again.
+// Runs the constructor as a computation. The trees of recent long statements are shared by all threads of the
+// process. So a writer plans a statement that a session has classified without parsing it again.
 [[nodiscard]] std::shared_ptr<const ParseTree> get_parse_tree(std::string_view text);
 
 // Throws 0A000 if a field of `message` outside `handled_fields` differs from its default. Every consumer of a

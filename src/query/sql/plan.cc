@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/sql/catalog.h"
+#include "query/sql/computation.h"
 #include "query/sql/planner.h"
 
 namespace redoguard::sql {
@@ -72,14 +73,11 @@ void plan_schema_change(Planner& planner, const Node& node, std::string_view tex
     throw_unsupported(fmt::format("a change of the view {}", kReplicationViewName));
   }
   planner.plan.reads_table = true;
-  planner.plan.catalog_stamp = read_catalog_stamp(*planner.run).value_or(0);
   planner.body.operation = std::move(change);
   planner.finish_binding();
 }
 
-PlanPointer make_plan(Planner& planner, std::string_view text) {
-  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
-  const Node& node = tree->get_root();
+Plan plan_node(Planner& planner, const Node& node, std::string_view text) {
   StatementKind& kind = planner.plan.kind;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
@@ -112,8 +110,35 @@ PlanPointer make_plan(Planner& planner, std::string_view text) {
   }
   if (can_precompute(planner.plan)) plan_transferred_slots(planner);
   planner.plan.memory_size += sizeof(PlanBody) + text.size();
-  planner.plan.body = std::make_shared<const PlanBody>(std::move(planner.body));
-  return std::make_shared<const Plan>(std::move(planner.plan));
+  planner.plan.body = share_computed_value(std::move(planner.body), planner.plan.memory_size);
+  return std::move(planner.plan);
+}
+
+using TablePointer = std::shared_ptr<const Table>;
+
+// The result has no catalog stamp.
+Plan make_plan(std::string_view text, std::span<const TypeId> parameter_types,
+               absl::FunctionRef<TablePointer(const std::string& name)> get_table) {
+  const auto compute_plan = [](const std::shared_ptr<const ParseTree>& tree, std::string_view statement,
+                               const std::vector<TypeId>& types, const TablePointer& table) {
+    add_current_cost(statement.size() + tree->token_cost / 4);
+    Planner planner(types, table);
+    return plan_node(planner, tree->get_root(), statement);
+  };
+  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
+  const std::vector types(parameter_types.begin(), parameter_types.end());
+  std::string table_name;
+  try {
+    return run_computation(compute_plan, tree, text, types, TablePointer());
+  } catch (TableRequired& required) {
+    table_name = std::move(required.name);
+  }
+  return run_computation(compute_plan, tree, text, types, get_table(table_name));
+}
+
+TablePointer share_table(Table table) {
+  const size_t memory_size = table.memory_size;
+  return share_computed_value(std::move(table), memory_size);
 }
 
 }  // namespace
@@ -133,6 +158,12 @@ bool writes_other_keys(const Plan& plan) {
 
 size_t get_index_count(const Plan& plan) { return plan.body->table ? plan.body->table->indexes.size() : 0; }
 
+size_t get_own_memory_size(const Plan& plan) {
+  const size_t table_size = plan.body->table ? plan.body->table->memory_size : 0;
+  // A large table does not stay in the cache, so each plan may have its own copy.
+  return plan.memory_size - (table_size <= kMebibyte ? table_size : 0);
+}
+
 bool is_key_lookup(const Plan& plan) {
   const auto* select = std::get_if<SelectPlan>(&plan.body->operation);
   return plan.kind == StatementKind::kSelect && select->source.is_single_key;
@@ -149,28 +180,53 @@ PlanPointer PlanCache::get_plan(std::string_view text, std::span<const TypeId> p
                                 const RunContext& run) {
   PlanPointer plan = plans_.find_entry(text, parameter_types);
   if (plan != nullptr && is_plan_valid(*plan, run)) return plan;
-  const auto end_slice = [&run] {
-    if (run.control.is_sliced()) run.control.count_work(1);
-  };
-  Planner planner(parameter_types, &run, tables_, end_slice);
-  plan = make_plan(planner, text);
+  Plan new_plan =
+      make_plan(text, parameter_types, [&](const std::string& name) { return get_table(name, run); });
+  if (new_plan.reads_table) new_plan.catalog_stamp = read_catalog_stamp(run).value_or(0);
+  plan = std::make_shared<const Plan>(std::move(new_plan));
   // After a missing page, the stamp may not describe the catalog: a schema change may have been partly
   // applied.
   if (!run.control.is_incomplete()) plans_.store_entry(text, parameter_types, plan);
   return plan;
 }
 
+TablePointer PlanCache::get_table(const std::string& name, const RunContext& run) {
+  TreeStore store(run);
+  if (name == kReplicationViewName) return share_table(load_table(store, name));
+  const uint64_t catalog_stamp = store.get_catalog_stamp().value_or(0);
+  const std::shared_ptr<const CachedTable> cached = tables_.find_entry(name, {});
+  if (cached != nullptr && cached->catalog_stamp == catalog_stamp) return cached->table;
+  const std::optional<ByteSpan> row = store.find_value(kCatalogTree, name);
+  if (!row) {
+    check_not_index(store, name);
+    throw_undefined_table(name);
+  }
+  CachedTable entry{.catalog_row = Bytes(*row)};
+  entry.table = cached != nullptr && cached->catalog_row == entry.catalog_row
+                    ? cached->table
+                    : share_table(build_table(decode_table_record(entry.catalog_row)));
+  if (!run.control.is_incomplete()) entry.catalog_stamp = catalog_stamp;
+  entry.memory_size = entry.catalog_row.size() + entry.table->memory_size;
+  const auto shared_entry = std::make_shared<const CachedTable>(std::move(entry));
+  tables_.store_entry(name, {}, shared_entry);
+  add_current_cost(shared_entry->catalog_row.size() / WorkMeter::kOperandCost);
+  return shared_entry->table;
+}
+
 DetachedPlanner::Outcome DetachedPlanner::plan_statement(std::string_view text,
-                                                         std::span<const TypeId> parameter_types,
-                                                         absl::FunctionRef<void()> check_for_interrupt) {
-  Planner planner(parameter_types, nullptr, tables_, check_for_interrupt);
+                                                         std::span<const TypeId> parameter_types) {
   Outcome outcome;
   try {
-    outcome.plan = make_plan(planner, text);
+    outcome.plan =
+        std::make_shared<const Plan>(make_plan(text, parameter_types, [&](const std::string& name) {
+          outcome.table_name = name;
+          TablePointer table = tables_.find_entry(name, {});
+          if (table == nullptr) throw_undefined_table(name);
+          return table;
+        }));
   } catch (const SqlError& error) {
     if (error.code == sqlstate::kQueryCanceled) throw;
   }
-  outcome.table_name = std::move(planner.table_name);
   return outcome;
 }
 
@@ -179,9 +235,11 @@ void DetachedPlanner::add_table(const Plan& plan) {
 }
 
 void DetachedPlanner::add_catalog_row(ByteSpan value) try {
-  const auto table = std::make_shared<const Table>(build_table(decode_table_record(value)));
+  const TablePointer table = share_table(build_table(decode_table_record(value)));
   tables_.store_entry(table->name, {}, table);
-} catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): the statements on that table report it.
+} catch (const SqlError& error) {
+  // The statements on that table report any other error.
+  if (error.code == sqlstate::kQueryCanceled) throw;
 }
 
 }  // namespace redoguard::sql

@@ -56,6 +56,8 @@ using PlanPointer = std::shared_ptr<const Plan>;
 [[nodiscard]] bool writes_other_keys(const Plan& plan);
 // Of the table whose rows `plan` accesses.
 [[nodiscard]] size_t get_index_count(const Plan& plan);
+// Plan::memory_size without the table, which other plans share.
+[[nodiscard]] size_t get_own_memory_size(const Plan& plan);
 // Whether `plan` is a SELECT of at most one row by its whole key.
 [[nodiscard]] bool is_key_lookup(const Plan& plan);
 // Whether `plan` scans a table or an index instead of finding its rows by unique keys.
@@ -75,8 +77,18 @@ class PlanCache {
   }
 
  private:
+  // A table depends only on its catalog row, so an incomplete run can cache it too.
+  struct CachedTable {
+    std::shared_ptr<const Table> table;
+    Bytes catalog_row;
+    std::optional<uint64_t> catalog_stamp;  // Of a catalog that is known to have this row.
+    size_t memory_size = 0;
+  };
+
+  std::shared_ptr<const Table> get_table(const std::string& name, const RunContext& run);
+
   BoundedCache<Plan> plans_;
-  BoundedCache<Table> tables_;  // By name.
+  BoundedCache<CachedTable> tables_;  // By name.
 };
 
 // Plans statements on rows without a run, from catalog rows that may be outdated. Its plans serve only to
@@ -88,9 +100,8 @@ class DetachedPlanner {
     std::string table_name;  // Empty if planning did not reach a table.
   };
 
-  // Throws only for `check_for_interrupt`.
-  [[nodiscard]] Outcome plan_statement(std::string_view text, std::span<const TypeId> parameter_types,
-                                       absl::FunctionRef<void()> check_for_interrupt);
+  // Throws only what the current WorkMeter throws.
+  [[nodiscard]] Outcome plan_statement(std::string_view text, std::span<const TypeId> parameter_types);
   // `plan` satisfies can_precompute.
   void add_table(const Plan& plan);
   // Ignores a malformed row.

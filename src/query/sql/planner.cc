@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "query/sql/catalog.h"
 #include "query/sql/constant_folding.h"
 #include "query/sql/functions.h"
 
@@ -28,26 +27,10 @@ bool is_immutable_operation(const Expression& expression) {
 }  // namespace
 
 const Table& Planner::open_table(const PgQuery__RangeVar& relation) {
-  table_name = get_table_name(relation);
-  body.table = tables.find_entry(table_name, {});
-  if (run == nullptr) {
-    if (body.table == nullptr) throw_undefined_table(table_name);
-    plan.memory_size += body.table->memory_size;
-    return *body.table;
-  }
-  TreeStore store(*run);
-  if (table_name == kReplicationViewName) {
-    plan.uses_session_functions = true;
-  } else {
-    plan.reads_table = true;
-    plan.catalog_stamp = store.get_catalog_stamp().value_or(0);
-  }
-  if (body.table == nullptr || body.table->catalog_stamp != plan.catalog_stamp) {
-    Table table = load_table(store, table_name);
-    table.catalog_stamp = plan.catalog_stamp;
-    body.table = std::make_shared<const Table>(std::move(table));
-    if (!run->control.is_incomplete()) tables.store_entry(table_name, {}, body.table);
-  }
+  if (body.table == nullptr) throw TableRequired{get_table_name(relation)};
+  // Planning visits the table's checks and copies its defaults.
+  add_current_cost(body.table->memory_size / WorkMeter::kOperandCost);
+  (body.table->is_replication_view ? plan.uses_session_functions : plan.reads_table) = true;
   plan.memory_size += body.table->memory_size;
   return *body.table;
 }
@@ -80,7 +63,9 @@ void Planner::finish_binding() {
 
 void Planner::hoist_invariants(Expression& expression) {
   // Hoisting and key conditions add up to one node per node.
-  plan.memory_size += 2 * measure_expression(expression);
+  const size_t size = measure_expression(expression);
+  add_current_cost(size / WorkMeter::kOperandCost);
+  plan.memory_size += 2 * size;
   number_random_calls(expression, plan.random_call_count);
   hoist_subexpressions(*this, expression, is_literal_conversion);
   if (has_immutable_condition(expression)) {

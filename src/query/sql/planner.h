@@ -7,17 +7,20 @@
 
 namespace redoguard::sql {
 
-struct Planner {
-  // Without `run_context` it knows only the tables in `table_cache`, and must not get a schema change.
-  Planner(std::span<const TypeId> parameter_types, const RunContext* run_context,
-          BoundedCache<Table>& table_cache, absl::FunctionRef<void()> interrupt_check)
-      : declared_parameter_types(parameter_types),
-        binder(parameter_types),
-        run(run_context),
-        tables(table_cache),
-        check_for_interrupt(interrupt_check) {}
+// Ends a planning attempt that lacks the statement's table.
+struct TableRequired {
+  std::string name;
+};
 
-  // Loads the statement's table into `body`.
+// It reads no page, so that it can run in a computation.
+struct Planner {
+  // `table` is nullptr, or the one that an earlier attempt has required.
+  Planner(std::span<const TypeId> parameter_types, std::shared_ptr<const Table> table)
+      : declared_parameter_types(parameter_types), binder(parameter_types) {
+    body.table = std::move(table);
+  }
+
+  // May throw TableRequired.
   const Table& open_table(const PgQuery__RangeVar& relation);
   const Table& open_table_for_write(const PgQuery__RangeVar& relation);
   // Makes `targets` the result columns and returns their expressions.
@@ -32,11 +35,6 @@ struct Planner {
 
   std::span<const TypeId> declared_parameter_types;
   Binder binder;
-  const RunContext* run;
-  BoundedCache<Table>& tables;
-  absl::FunctionRef<void()> check_for_interrupt;
-
-  std::string table_name;
   Plan plan;
   PlanBody body;
 };

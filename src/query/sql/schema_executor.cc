@@ -2,8 +2,7 @@
 #include <set>
 
 #include "common/base/serialization.h"
-#include "query/sql/datetime.h"
-#include "query/sql/definition_editor.h"
+#include "query/sql/definition_change.h"
 #include "query/sql/execution.h"
 #include "query/sql/pending_change.h"
 #include "query/sql/row_codec.h"
@@ -26,16 +25,9 @@ bool is_other_relation(TreeStore& store, std::string_view name, std::string_view
 
 TableDefinition apply_statement(Execution& execution, const SchemaPlan& change,
                                 const TableDefinition& current) {
-  const ExecutionContext& context = execution.context;
-  const DefinitionEditor::Environment environment{
-      context,
-      [&](std::string_view text) {
-        return parse_datetime(TypeId::kTimestampTz, text, context.time_zone, context.session);
-      },
-      [&](std::string_view name) { return is_other_relation(execution.buffers.store, name, current.name); }};
-  TableDefinition definition = current;
-  DefinitionEditor(definition, change.text, environment).apply_statement();
-  return definition;
+  return change_definition(current, change.text, execution.context, [&](std::string_view name) {
+    return is_other_relation(execution.buffers.store, name, current.name);
+  });
 }
 
 void create_index_trees(TreeStore& store, TableDefinition& definition) {
@@ -261,6 +253,7 @@ uint64_t execute_schema_change(Execution& execution, const SchemaPlan& change) {
   const StatementKind kind = execution.plan.kind;
   std::set<std::string_view> changed_names;
   for (const std::string& name : change.relation_names) {
+    execution.add_cost(WorkMeter::kUnitCost);
     if (!changed_names.insert(name).second) continue;
     if (kind == StatementKind::kCreateTable) {
       create_table(execution, change);

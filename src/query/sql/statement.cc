@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "query/sql/computation.h"
 #include "query/sql/parse_tree.h"
 #include "query/sql/scanner.h"
 #include "query/sql/value_codec.h"
@@ -138,9 +139,31 @@ Statement classify_statement(const Node& node) {
   }
 }
 
+// Scanning cannot yield, so a query of this size or more is parsed in a computation.
+constexpr size_t kMinLongQuerySize = 64 * kKibibyte;
+
+// For that computation, which this call moves to the helper thread.
+QueryParser& get_long_query_parser() {
+  add_current_cost(2 * kMaxInlineCost);
+  thread_local QueryParser parser;
+  return parser;
+}
+
 }  // namespace
 
 std::vector<ParsedStatement> QueryParser::parse_simple_query(std::string_view query) {
+  if (query.size() < kMinLongQuerySize) return split_query(query);
+  return run_computation([](std::string_view text) { return get_long_query_parser().split_query(text); },
+                         query);
+}
+
+std::shared_ptr<const Statement> QueryParser::parse_prepared_statement(std::string_view query) {
+  if (query.size() < kMinLongQuerySize) return parse_single_statement(query);
+  return run_computation(
+      [](std::string_view text) { return get_long_query_parser().parse_single_statement(text); }, query);
+}
+
+std::vector<ParsedStatement> QueryParser::split_query(std::string_view query) {
   validate_utf8(query);
   const std::vector<Token> tokens = scan_tokens(query);
   std::vector<ParsedStatement> statements;
@@ -160,7 +183,7 @@ std::vector<ParsedStatement> QueryParser::parse_simple_query(std::string_view qu
   return statements;
 }
 
-std::shared_ptr<const Statement> QueryParser::parse_prepared_statement(std::string_view query) {
+std::shared_ptr<const Statement> QueryParser::parse_single_statement(std::string_view query) {
   validate_utf8(query);
   const std::vector<Token> tokens = scan_tokens(query);
   const std::vector<std::span<const Token>> statements = split_statements(tokens);

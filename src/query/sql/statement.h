@@ -76,7 +76,7 @@ struct ParsedStatement {
   Bytes literals;  // The parameter block for Statement::literal_types.
 };
 
-// Caches its results. Not thread-safe, and never blocks: the sessions of one thread share one.
+// Caches its results. Not thread-safe, but reentrant: the sessions of one thread share one.
 // Its methods validate UTF-8, and throw SqlError for a syntax error or an exceeded limit.
 class QueryParser {
  public:
@@ -87,6 +87,8 @@ class QueryParser {
   [[nodiscard]] std::shared_ptr<const Statement> parse_prepared_statement(std::string_view query);
 
  private:
+  std::vector<ParsedStatement> split_query(std::string_view query);
+  std::shared_ptr<const Statement> parse_single_statement(std::string_view query);
   std::shared_ptr<const Statement> get_statement(std::string_view text,
                                                  std::span<const TypeId> literal_types);
 

@@ -70,8 +70,10 @@ TEST(QueryParserTest, LimitsSize) {
   TestDatabase database;
   EXPECT_EQ(database.get_error_code("SELECT 1" + repeat_text(",1", kMaxTokenCount / 2)), "54000");
   EXPECT_EQ(database.get_error_code(std::string(kMaxQuerySize + 1, ' ')), "54000");
-  // Each level binds its operand twice.
-  EXPECT_EQ(database.get_error_code("SELECT " + repeat_text("nullif(", 100) + "1" + repeat_text(", 2)", 100)),
+  // Each comparison has its own copy of the literal.
+  const std::string literal = "'" + std::string(kMebibyte, 'x') + "'";
+  EXPECT_EQ(database.get_error_code("CREATE TABLE t (a text CHECK (" + literal + " IN (a" +
+                                    repeat_text(", a", 300) + ")))"),
             "54000");
   EXPECT_EQ(database.get_error_code("SELECT true" + repeat_text(" AND 1 < 2", 5000)), "");
 }

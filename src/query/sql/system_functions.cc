@@ -80,8 +80,8 @@ Value find_type(SystemExecution& execution, Arguments arguments) try {
   constexpr size_t kParseCost = 30'000;
   execution.context.add_cost(kParseCost);
   check_search_size({}, arguments[0].get_bytes());
-  const ParseTree tree(fmt::format("SELECT NULL::{}", arguments[0].get_bytes()));
-  const PgQuery__SelectStmt& select = *tree.get_root().select_stmt;
+  const auto tree = get_parse_tree(fmt::format("SELECT NULL::{}", arguments[0].get_bytes()));
+  const PgQuery__SelectStmt& select = *tree->get_root().select_stmt;
   require_only_fields(select.base, {"target_list"});
   const Node& cast = *select.target_list[0]->res_target->val;
   if (cast.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return {};

@@ -79,8 +79,6 @@ void plan_system_query(Planner& planner, const PgQuery__SelectStmt& node) try {
   planner.plan.parameter_types = system_planner.get_parameter_types();
   planner.plan.returns_rows = planner.plan.uses_session_functions = true;
   planner.plan.reads_table = system_planner.reads_schema();
-  if (planner.plan.reads_table && planner.run != nullptr)
-    planner.plan.catalog_stamp = read_catalog_stamp(*planner.run).value_or(0);
   planner.plan.memory_size += 2 * system_planner.get_bound_size();
   planner.body.operation = SelectPlan{.system_plan = std::move(plan)};
 } catch (const UnsupportedError& error) {

@@ -60,6 +60,11 @@ Expression lower_type(Expression expression) {
 Expression restore_type(Expression choice) {
   constexpr std::array kKinds{ExpressionKind::kCase, ExpressionKind::kCoalesce, ExpressionKind::kExtremum,
                               ExpressionKind::kArray};
+  if (choice.kind == ExpressionKind::kLet) {
+    Expression& construct = choice.arguments[1];
+    construct = restore_type(std::move(construct));
+    choice.type = construct.type;
+  }
   if (std::ranges::count(kKinds, choice.kind) == 0) return choice;
   std::optional<int32_t> modifier;
   for (size_t index = 0; index < choice.arguments.size(); ++index) {

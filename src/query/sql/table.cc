@@ -18,6 +18,7 @@ std::vector<IndexColumn> make_index_columns(std::span<const size_t> column_index
 }
 
 std::optional<size_t> Table::find_column(std::string_view column_name) const {
+  add_current_cost(columns.size());
   const auto column = std::ranges::find(columns, column_name, &Column::name);
   if (column == columns.end()) return std::nullopt;
   return column - columns.begin();

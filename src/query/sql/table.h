@@ -68,7 +68,6 @@ struct Table {
   TreeId tree;
   // Random, or 0 for the first definition of the tree. With the tree it identifies the definition.
   uint64_t definition_stamp = 0;
-  uint64_t catalog_stamp = 0;  // Of the catalog that it was read from.
   std::vector<Column> columns;
   size_t added_column_count = 0;    // The last columns, which have an initial value.
   std::vector<size_t> key_columns;  // Empty without a primary key.

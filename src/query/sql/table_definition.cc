@@ -1,10 +1,13 @@
 #include "query/sql/table_definition.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "query/sql/array.h"
 #include "query/sql/binder.h"
 #include "query/sql/column_codec.h"
+#include "query/sql/computation.h"
 #include "query/sql/expression_text.h"
 #include "query/sql/operators.h"
 
@@ -34,12 +37,17 @@ void convert_literals(Expression& expression, TimestampReader read_timestamp) {
 }
 
 Expression load_expression(Table& table, const StoredExpression& stored, const Column* default_column) {
+  absl::flat_hash_map<std::string_view, int64_t> timestamps;
+  for (const TimestampLiteral& literal : stored.timestamp_literals) {
+    add_current_cost(WorkMeter::kRowCost);
+    timestamps.emplace(literal.text, literal.value);
+  }
   Expression expression =
       bind_stored_expression(table, stored.text, default_column, [&](std::string_view text) {
-        const auto found = std::ranges::find(stored.timestamp_literals, text, &TimestampLiteral::text);
-        if (found == stored.timestamp_literals.end())
+        const auto found = timestamps.find(text);
+        if (found == timestamps.end())
           throw_error(sqlstate::kDataCorrupted, "the catalog lacks the value of the literal '{}'", text);
-        return found->value;
+        return found->second;
       });
   table.memory_size += stored.text.size() + measure_expression(expression);
   return expression;
@@ -52,6 +60,34 @@ CheckConstraint make_not_null_check(const Table& table, size_t column_index) {
           .is_valid = false,
           .is_pending = true,
           .not_null_column = table.columns[column_index].name};
+}
+
+Table compute_table(const TableDefinition& definition, const TreeId& tree) {
+  Table table = build_columns(definition);
+  table.tree = tree;
+  table.key_columns = definition.key_columns;
+  table.key_name = definition.key_name;
+  table.indexes = definition.indexes;
+  table.memory_size += table.indexes.size() * sizeof(Index);
+  for (const size_t index : table.key_columns) {
+    Column& column = table.columns[index];
+    column.is_in_value = column.type.id == TypeId::kNumeric || column.type.id == TypeId::kInterval ||
+                         column.type == Type{TypeId::kChar};
+  }
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    Column& column = table.columns[index];
+    table.can_have_large_values |= column.is_in_value && can_be_large(column.type.id);
+    if (!column.default_text.empty())
+      column.default_value = load_expression(table, definition.columns[index].default_value, &column);
+    if (definition.columns[index].is_not_null_pending)
+      table.checks.push_back(make_not_null_check(table, index));
+  }
+  for (const CheckDefinition& check : definition.checks) {
+    table.checks.push_back({check.name, load_expression(table, check.condition, nullptr),
+                            check.condition.text, check.is_valid, check.is_pending});
+  }
+  std::ranges::stable_sort(table.checks, {}, &CheckConstraint::name);
+  return table;
 }
 
 }  // namespace
@@ -87,6 +123,8 @@ std::vector<std::string> TableDefinition::list_index_names() const {
 Table build_columns(const TableDefinition& definition) {
   Table table{.name = definition.name};
   for (const ColumnDefinition& column : definition.columns) {
+    add_current_cost(WorkMeter::kOperandCost + column.default_value.text.size() +
+                     column.initial_value.size());
     table.columns.push_back({.name = column.name,
                              .type = column.get_type(),
                              .is_not_null = column.is_not_null,
@@ -99,31 +137,19 @@ Table build_columns(const TableDefinition& definition) {
 }
 
 Table build_table(const TableDefinition& definition, const TreeId& tree) {
+  return run_computation([](const auto&... arguments) { return compute_table(arguments...); }, definition,
+                         tree);
+}
+
+void check_table_memory(const TableDefinition& definition) {
   Table table = build_columns(definition);
-  table.tree = tree;
-  table.key_columns = definition.key_columns;
-  table.key_name = definition.key_name;
-  table.indexes = definition.indexes;
-  table.memory_size += table.indexes.size() * sizeof(Index);
-  for (const size_t index : table.key_columns) {
-    Column& column = table.columns[index];
-    column.is_in_value = column.type.id == TypeId::kNumeric || column.type.id == TypeId::kInterval ||
-                         column.type == Type{TypeId::kChar};
-  }
-  for (size_t index = 0; index < table.columns.size(); ++index) {
-    Column& column = table.columns[index];
-    table.can_have_large_values |= column.is_in_value && can_be_large(column.type.id);
-    if (!column.default_text.empty())
-      column.default_value = load_expression(table, definition.columns[index].default_value, &column);
-    if (definition.columns[index].is_not_null_pending)
-      table.checks.push_back(make_not_null_check(table, index));
-  }
-  for (const CheckDefinition& check : definition.checks) {
-    table.checks.push_back({check.name, load_expression(table, check.condition, nullptr),
-                            check.condition.text, check.is_valid, check.is_pending});
-  }
-  std::ranges::stable_sort(table.checks, {}, &CheckConstraint::name);
-  return table;
+  const auto add_expression = [&table](const StoredExpression& stored, const Column* default_column) {
+    if (!stored.text.empty()) load_expression(table, stored, default_column);
+    check_work_memory(table.memory_size, "the definition of a table");
+  };
+  for (size_t index = 0; index < table.columns.size(); ++index)
+    add_expression(definition.columns[index].default_value, &table.columns[index]);
+  for (const CheckDefinition& check : definition.checks) add_expression(check.condition, nullptr);
 }
 
 Expression bind_stored_expression(const Table& table, std::string_view text, const Column* default_column,

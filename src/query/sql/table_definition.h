@@ -58,8 +58,10 @@ struct TableDefinition {
 
 // A table with only the name and the columns of `definition`, which is enough to bind its expressions.
 [[nodiscard]] Table build_columns(const TableDefinition& definition);
-// Throws SqlError.
+// Runs as a computation. Throws SqlError.
 [[nodiscard]] Table build_table(const TableDefinition& definition, const TreeId& tree);
+// Throws 54000 if the table would exceed the memory limit of planning.
+void check_table_memory(const TableDefinition& definition);
 
 // Gives the value of a timestamptz literal.
 using TimestampReader = absl::FunctionRef<int64_t(std::string_view text)>;

@@ -16,7 +16,11 @@ class TextSink final : public RowSink {
 
   void write_row(std::span<const Value> values) override {
     std::string& row = rows.emplace_back();
-    if (plan_.kind == StatementKind::kCopyTo) return append_copy_row(plan_, values, {}, row);
+    if (plan_.kind == StatementKind::kCopyTo) {
+      for (size_t index = 0; index < values.size(); ++index)
+        append_copy_field(plan_, index, values[index], {}, row);
+      return row.push_back('\n');
+    }
     for (size_t index = 0; index < values.size(); ++index) {
       if (index > 0) row += '|';
       row += values[index].is_null() ? "NULL" : format_value(plan_.columns[index].type.id, values[index], {});

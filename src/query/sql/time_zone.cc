@@ -13,9 +13,11 @@
 #include <map>
 #include <mutex>
 #include <regex>
+#include <set>
 
 #include "common/base/checksum.h"
 #include "query/sql/sql_error.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
@@ -63,6 +65,7 @@ class ZoneFileCache {
     if (absl::TimeZone rules; absl::LoadTimeZone(path, &rules)) {
       file.current = {TimeZone(rules), name, compute_rules_checksum(rules)};
       file.versions.emplace(file.current->checksum, rules);
+      file_names_[absl::AsciiStrToLower(name)] = name;
     }
     return file.current;
   }
@@ -72,6 +75,13 @@ class ZoneFileCache {
     const auto file = files_.find(name);
     if (file == files_.end() || !file->second.versions.contains(checksum)) return std::nullopt;
     return file->second.versions.at(checksum);
+  }
+
+  // The name of a zone file that was loaded earlier, from its name in any letter case.
+  std::optional<std::string> find_file_name(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    const auto found = file_names_.find(absl::AsciiStrToLower(name));
+    return found == file_names_.end() ? std::nullopt : std::optional(found->second);
   }
 
  private:
@@ -86,6 +96,7 @@ class ZoneFileCache {
 
   std::mutex mutex_;
   std::map<std::string, ZoneFile, std::less<>> files_;
+  std::map<std::string, std::string> file_names_;  // By their lowercase form.
 };
 
 ZoneFileCache& get_zone_file_cache() {
@@ -95,6 +106,11 @@ ZoneFileCache& get_zone_file_cache() {
 
 // Only listed directory entries are followed, so `name` cannot leave the database.
 std::optional<NamedTimeZone> find_database_zone(const std::string& name) {
+  // It is the same for a known name, so that the work of a run does not depend on other threads.
+  constexpr size_t kLookupCost = 32 * WorkMeter::kUnitCost;
+  add_current_cost(kLookupCost);
+  if (const std::optional<std::string> file_name = get_zone_file_cache().find_file_name(name))
+    return get_zone_file_cache().load_current_version(*file_name);
   const std::filesystem::path root = get_zone_directory();
   std::filesystem::path relative_path;
   for (const absl::string_view component : absl::StrSplit(name, '/')) {
@@ -135,8 +151,12 @@ std::optional<NamedTimeZone> parse_posix_zone(const std::string& name) {
 }  // namespace
 
 TimeZone TimeZone::make_unavailable(const std::string& name) {
+  // A computation may use the zone after its caller has ended. The names are those of other machines' files.
+  static std::mutex mutex;
+  static std::set<std::string> names;
+  const std::lock_guard lock(mutex);
   TimeZone zone;
-  zone.unavailable_name_ = &name;
+  zone.unavailable_name_ = &*names.insert(name).first;
   return zone;
 }
 

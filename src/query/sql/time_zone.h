@@ -16,8 +16,7 @@ class TimeZone {
  public:
   TimeZone() = default;
   explicit TimeZone(absl::TimeZone rules) : rules_(rules) {}
-  // Represents rules that this process lacks, so that only the statements that need them fail. `name` must
-  // outlive the result.
+  // Represents rules that this process lacks, so that only the statements that need them fail.
   [[nodiscard]] static TimeZone make_unavailable(const std::string& name);
 
   // Throws 55000 if they are unavailable.
@@ -35,8 +34,8 @@ struct NamedTimeZone {
 };
 
 // Resolves a value of SET TimeZone: a name of the IANA database in any letter case, a number of hours east of
-// UTC, or a POSIX offset such as "GMT-08:00". The rules are those that the zone's file has now. Takes a lock
-// and reads directories, so cache the result.
+// UTC, or a POSIX offset such as "GMT-08:00". The rules are those that the zone's file has now. Takes a lock,
+// accesses files, and adds to the current WorkMeter.
 [[nodiscard]] std::optional<NamedTimeZone> find_time_zone(std::string_view name);
 // The current version of `zone` if its rules have changed. Costs at most one stat call otherwise.
 [[nodiscard]] std::optional<NamedTimeZone> find_changed_time_zone(const NamedTimeZone& zone);

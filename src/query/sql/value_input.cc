@@ -12,6 +12,7 @@
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
@@ -94,15 +95,22 @@ Bytes parse_bytea(std::string_view text) {
   return bytes;
 }
 
+// A short input such as 1e999 can have a long result.
+Value store_numeric(ByteSpan numeric, Arena& arena) {
+  add_current_cost(WorkMeter::kOperandCost * numeric.size());
+  return arena.copy_bytes(numeric);
+}
+
 }  // namespace
 
 Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena) {
+  add_current_cost(WorkMeter::kOperandCost + input.size());
   if (is_array_type(type)) return parse_binary_array(get_element_type(type), input, arena);
   if (is_string_type(type) || type == TypeId::kName || type == TypeId::kInternalChar) {
     validate_utf8(input);
     return parse_text_value(type, input, {}, arena);
   }
-  if (type == TypeId::kNumeric) return arena.copy_bytes(parse_binary_numeric(input));
+  if (type == TypeId::kNumeric) return store_numeric(parse_binary_numeric(input), arena);
   const int16_t length = get_type_length(type);
   if (length < 0) check_value_size(input.size());
   if (length >= 0 && std::ssize(input) != length) {
@@ -123,6 +131,7 @@ Value parse_binary_value(TypeId type, ByteSpan input, Arena& arena) {
 
 Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, Arena& arena,
                        TimeZoneResolver* resolver) {
+  add_current_cost(WorkMeter::kRowCost + text.size());
   if (is_integer_type(type) || type == TypeId::kOid) return Value::make_integer(parse_integer(type, text));
   if (is_datetime_type(type)) return Value::make_integer(parse_datetime(type, text, time_zone, resolver));
   if (is_array_type(type)) return parse_text_array(get_element_type(type), text, time_zone, arena, resolver);
@@ -132,7 +141,7 @@ Value parse_text_value(TypeId type, std::string_view text, TimeZone time_zone, A
     case TypeId::kBoolean:
       return Value::make_boolean(parse_boolean(text));
     case TypeId::kNumeric:
-      return arena.copy_bytes(parse_numeric(text));
+      return store_numeric(parse_numeric(text), arena);
     case TypeId::kBytea:
       return arena.copy_bytes(parse_bytea(text));
     case TypeId::kUuid:

@@ -8,6 +8,7 @@
 #include "query/sql/interval.h"
 #include "query/sql/numeric.h"
 #include "query/sql/value_codec.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
@@ -44,6 +45,7 @@ void append_text_value(TypeId type, Value value, TimeZone time_zone, Bytes& outp
 }  // namespace
 
 void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone time_zone, Bytes& output) {
+  const size_t offset = output.size();
   if (format == WireFormat::kText) {
     append_text_value(type, value, time_zone, output);
   } else if (is_stored_as_integer(type)) {
@@ -56,11 +58,12 @@ void append_wire_value(TypeId type, WireFormat format, Value value, TimeZone tim
   } else {
     output.append(value.get_bytes());
   }
+  add_current_cost(WorkMeter::kOperandCost + output.size() - offset);
 }
 
 std::string format_value(TypeId type, Value value, TimeZone time_zone) {
   std::string text;
-  append_text_value(type, value, time_zone, text);
+  append_wire_value(type, WireFormat::kText, value, time_zone, text);
   return text;
 }
 

@@ -3,31 +3,56 @@
 #include <cstddef>
 #include <utility>
 
+#include "common/base/coroutine_local.h"
+
 namespace redoguard::sql {
 
 // Adds up the work of one statement and reports it about every 10 microseconds, so that no statement keeps
 // its thread from other work or from a cancellation. A cost of 1 is about a nanosecond, or one byte.
+//
+// A meter is a local variable. The innermost one of a coroutine is its current meter.
 class WorkMeter {
  public:
   static constexpr size_t kOperandCost = 8;
   static constexpr size_t kRowCost = 64;
+  static constexpr size_t kUnitCost = 256;  // Of one unit of RunControl::count_work.
 
-  virtual ~WorkMeter() = default;
+  WorkMeter() : outer_meter_(std::exchange(coroutine_local_pointer, this)) {}
+  WorkMeter(const WorkMeter&) = delete;
+  WorkMeter& operator=(const WorkMeter&) = delete;
+  virtual ~WorkMeter() { coroutine_local_pointer = outer_meter_; }
+
+  // nullptr if the caller does not share its thread.
+  [[nodiscard]] static WorkMeter* find_current() { return static_cast<WorkMeter*>(coroutine_local_pointer); }
+
   // May block, and may throw to end the statement.
   void add_cost(size_t cost) {
     pending_cost_ += cost;
     if (pending_cost_ >= kReportedUnitCount * kUnitCost)
       report_work(std::exchange(pending_cost_, 0) / kUnitCost);
   }
+  // Reports more work than any run may do without an interruption.
+  void end_slice() { report_work(kSliceEndUnitCount); }
+  // Lets the thread do its other work for a short time. May throw like add_cost.
+  virtual void wait_for_poll_interval();
+
+ protected:
+  [[nodiscard]] size_t get_pending_cost() const { return pending_cost_; }
 
  private:
-  static constexpr size_t kUnitCost = 256;
   static constexpr size_t kReportedUnitCount = 32;
+  static constexpr size_t kSliceEndUnitCount = size_t{1} << 24;
 
   // The units are those of RunControl::count_work.
   virtual void report_work(size_t unit_count) = 0;
 
+  void* outer_meter_;
   size_t pending_cost_ = 0;
 };
+
+// WorkMeter::add_cost of the current meter, if there is one.
+inline void add_current_cost(size_t cost) {
+  if (WorkMeter* meter = WorkMeter::find_current()) meter->add_cost(cost);
+}
 
 }  // namespace redoguard::sql

@@ -98,7 +98,6 @@ void bind_values(Planner& planner, const Table& table, const PgQuery__InsertStmt
     std::iota(insert.target_columns.begin(), insert.target_columns.end(), 0);
   }
   for (const Node* list : NodeList(source.values_lists, source.n_values_lists)) {
-    planner.check_for_interrupt();
     std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
     for (const Node* item : NodeList(list->list->items, list->list->n_items))
       row.push_back(bind_value(binder, *item, "VALUES"));

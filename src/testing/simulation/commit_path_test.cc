@@ -105,6 +105,56 @@ TEST(CommitPathTest, SurvivorsCommitEachPaymentOfAKilledExecutorOnce) {
   check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
 }
 
+// Submits one payment at `origin` that stalls the writer of each other instance that receives it. Returns
+// the number of those instances.
+size_t run_stalling_payment(Scenario& scenario, const Host& origin, bool is_stall_reported) {
+  struct State {
+    bool is_active = true;
+    TransactionId payment_id;
+    std::vector<Host> executors;
+    std::deque<RpcClient> clients;
+  };
+  ConflictingPayments payments(scenario);
+  scenario.run_for(100ms);
+  const auto state = std::make_shared<State>();
+  scenario.environment.get_network().add_observer(
+      [=, &scenario](const Host& source, const Host& executor, const Message& message) {
+        if (!state->is_active || source != origin || message.type != ForwardedPrograms::kType) return;
+        const TransactionId id = decode_value<ForwardedPrograms>(message.header).value().headers.front().id;
+        // The collector submits programs too.
+        if (state->executors.empty()) state->payment_id = id;
+        if (id != state->payment_id) return;
+        state->executors.push_back(executor);
+        scenario.get_loop(executor, "writer").change_stall_count(1);
+        if (!is_stall_reported) return;
+        // A simulated writer stalls only between its tasks, so RunningProgram cannot notice it.
+        SimulatedLoop& loop = scenario.get_loop(executor, "log");
+        loop.post_task([=, &loop] {
+          state->clients.emplace_back(loop, Address{origin.site, id.origin, Service::kLog})
+              .send_notification(ReportStalledProgram{id});
+        });
+      });
+  const size_t attempt_index = scenario.history.attempts.size();
+  payments.submit_payment(origin);
+  scenario.run_for(5s);
+  state->is_active = false;
+  state->clients.clear();
+  for (const Host& executor : state->executors) scenario.get_loop(executor, "writer").change_stall_count(-1);
+  EXPECT_EQ(scenario.history.attempts[attempt_index].outcome, CommitOutcome::kUnavailable);
+  return state->executors.size();
+}
+
+TEST(CommitPathTest, ProgramThatHasStalledItsExecutorIsNotDispatchedAgain) {
+  check_scenario([](Scenario& scenario) { EXPECT_EQ(run_stalling_payment(scenario, kOtherOrigin, true), 1); },
+                 {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, ProgramIsRefusedAfterItsSecondExecutorHasFailed) {
+  check_scenario(
+      [](Scenario& scenario) { EXPECT_EQ(run_stalling_payment(scenario, kOtherOrigin, false), 2); },
+      {.adjust_settings = use_forwarding});
+}
+
 // After an unknown outcome, the session would start its next transaction while this one is still runnable.
 TEST(CommitPathTest, OriginWaitsPastItsDeadlineForAnExecutorThatIsStillAMember) {
   check_scenario(

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/writer/short_runner.h"
 #include "testing/simulation/snapshot_query.h"
 
 namespace redoguard {
@@ -84,7 +85,14 @@ void Workload::submit_program(const Host& host, Program program,
                                   CommitRequest request, CommitCallback handle_result) {
       request.placement.is_short_read = is_short_read;
       loop->post_task([instance, request = std::move(request), handle_result = std::move(handle_result)] {
-        instance->submit_commit(request, handle_result);
+        instance->submit_commit(request,
+                                [instance, request = request, handle_result](CommitResult result) mutable {
+                                  if (result.output != kShortReadLimitReason)
+                                    return handle_result(std::move(result));
+                                  // Every audit is checked, also with a small max_unsliced_work_count.
+                                  request.placement.is_short_read = false;
+                                  instance->submit_commit(request, handle_result);
+                                });
       });
     };
     node.submitter(make_transaction(program), node.session_loop->get_wall_time(), send_request,

@@ -1,0 +1,68 @@
+#include "query/session/session_memory.h"
+
+#include "query/pgwire/testing/server_fixture.h"
+
+namespace redoguard {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+
+// Exhausts the shared budget, so that each session has only SessionMemory::kUnchargedSize.
+class SessionMemoryTest : public ServerFixture {
+ protected:
+  SessionMemoryTest() { EXPECT_TRUE(other_sessions_charge_.set_size(other_sessions_charge_.get_limit())); }
+
+  // Each portal of the unnamed statement buffers 24 MB, and has a short first row.
+  WireClient connect_with_write() {
+    WireClient client = connect_client();
+    client.run_query("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1");
+    client.send_bytes(make_parse("SELECT repeat('x', 120000 * balance::int) FROM accounts"));
+    return client;
+  }
+
+  static Bytes make_first_fetch(std::string_view portal_name) {
+    return make_bind({}, "", portal_name) + make_execute(portal_name, 1);
+  }
+
+  MemoryCharge other_sessions_charge_{SessionMemory::get_budget()};
+};
+
+TEST_F(SessionMemoryTest, OpenPortalsAreCharged) {
+  const Bytes request = make_first_fetch("a") + make_first_fetch("b") + make_first_fetch("c") + make_sync();
+  EXPECT_EQ(connect_with_write().exchange_messages(request), "1 2 D() s 2 D() s 2 E(53200) Z(E)");
+  other_sessions_charge_.release_memory();
+  WireClient client = connect_with_write();
+  EXPECT_THAT(client.exchange_messages(request), EndsWith("s Z(T)"));
+  client.run_query("ROLLBACK");
+  EXPECT_EQ(SessionMemory::get_budget().used_size, 0);
+}
+
+TEST_F(SessionMemoryTest, ReplacedPortalsReleaseTheirRows) {
+  Bytes request;
+  for (int index = 0; index < 5; ++index) request += make_first_fetch("");
+  EXPECT_THAT(connect_with_write().exchange_messages(request + make_sync()), EndsWith("s Z(T)"));
+}
+
+TEST_F(SessionMemoryTest, WideRowIsCharged) {
+  std::string query = "SELECT 1";
+  for (int index = 0; index < 5; ++index) query += ", repeat('x', 16000000)";
+  EXPECT_THAT(connect_client().run_query(query), EndsWith("E(53200) Z(I)"));
+}
+
+TEST_F(SessionMemoryTest, DistinctPreparedStatementsAreChargedUntilTheyAreClosed) {
+  WireClient client = connect_client();
+  const auto prepare_statement = [&](int index) {
+    const std::string query = fmt::format("SELECT {}, '{}'", index, std::string(5'000'000, 'x'));
+    return client.exchange_messages(make_parse(query, fmt::format("s{}", index)) + make_sync());
+  };
+  EXPECT_EQ(prepare_statement(1), "1 Z(I)");
+  EXPECT_EQ(prepare_statement(2), "1 Z(I)");
+  EXPECT_EQ(prepare_statement(3), "E(53200) Z(I)");
+  EXPECT_THAT(client.run_query("DEALLOCATE s1"), Not(HasSubstr("E(")));
+  EXPECT_EQ(prepare_statement(3), "1 Z(I)");
+}
+
+}  // namespace
+}  // namespace redoguard

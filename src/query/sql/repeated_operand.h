@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+
+#include "query/sql/expression.h"
+
+namespace redoguard::sql {
+
+// The operand that NULLIF, BETWEEN, IN or CASE uses several times. A small one is bound once per use, so that
+// each use can infer a parameter's type or become a key condition. A large one is bound once and shared
+// through a kLet. Otherwise nested constructs would grow exponentially.
+class RepeatedOperand {
+ public:
+  // The first call of `bind_operand` is immediate.
+  explicit RepeatedOperand(std::function<Expression()> bind_operand)
+      : bind_operand_(std::move(bind_operand)), operand_(bind_operand_()) {}
+
+  [[nodiscard]] TypeId get_type() const { return operand_.type.id; }
+  // Precedes the first make_use.
+  void set_use_count(size_t use_count);
+  [[nodiscard]] Expression make_use();
+  // Called last. `construct` contains all uses.
+  [[nodiscard]] Expression finish_construct(Expression construct);
+
+ private:
+  std::function<Expression()> bind_operand_;
+  Expression operand_;
+  bool is_shared_ = false;
+  bool is_used_ = false;
+};
+
+}  // namespace redoguard::sql
