@@ -11,3 +11,7 @@
 
 A time-based slice was rejected, because the simulator must be deterministic. A cancelled parse still occupies its helper thread until libpg_query returns.
 A table whose expressions exceed 8 MiB is not cached, so each statement builds it again. A catalog query holds all tables at once, outside any budget.
+
+The new work counts changed the simulator's schedules, and `DistantOldPrimaryCountsAsStableDespiteItsLag` then failed with seed 1; before, it failed with seed 15.
+The message trace shows the send window's drain, whose pause of 0.4 s rightly restarts the stable period. Allowing for one restart was too little:
+that seed has two such pauses and one late sample. The test now keeps its load until the site is stable, for at most 15 s.

@@ -303,7 +303,10 @@ TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) {
         };
         set_delay(115ms);
         scenario.start_site("c");
-        for (int count = 0; count < 500; ++count) {
+        // The longer path makes SendWindow drain the link twice, and each pause restarts the stable period.
+        for (int count = 0; count < 1500; ++count) {
+          const auto record = scenario.cluster_operator.get_status().state.record;
+          if (record && record->preferred_standby.empty()) break;
           scenario.workload.submit_program({"a", {2}}, scenario.workload.draw_payment(0),
                                            [](const CommitAttempt&) {});
           scenario.run_for(10ms);
