@@ -256,11 +256,17 @@ void run_delayed_update(ValueScenario& scenario) {
     }
   };
   hold_reservation(400ms);
-  const auto result = scenario.start_transaction(
-      {{{"UPDATE documents SET content = $1 WHERE id = 1", {make_content(1, 1)}}}, UINT32_MAX - 1});
+  const SqlTransaction update{{{"UPDATE documents SET content = $1 WHERE id = 1", {make_content(1, 1)}}},
+                              UINT32_MAX - 1};
+  auto result = scenario.start_transaction(update);
   hold_reservation(800ms);
   EXPECT_FALSE(result->has_value());
   scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
+  // The writer does not resume a sliced program; its session repeats it.
+  if ((*result)->outcome == CommitOutcome::kRolledBack && decode_sql_output((*result)->output).is_queued) {
+    result = scenario.start_transaction(update);
+    scenario.wait_until("the repeated UPDATE", [&] { return result->has_value(); });
+  }
   EXPECT_EQ((*result)->outcome, CommitOutcome::kCommitted);
 }
 
