@@ -90,7 +90,8 @@ ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
             handoff_writer_.invalidate_log();
             spdlog::critical("apply has stopped: {}", failure);
             callbacks_.on_failure(failure);
-          })};
+          }),
+          .partial_progress_count = partial_progress_count_};
 }
 
 bool ApplySession::update_record(const SiteRecord& record) {
@@ -419,7 +420,8 @@ ApplierStatus ApplySession::get_status() const {
           .applied_record_count = applied_record_count_,
           .backlog_time = credit_controller_.get_backlog_time(),
           .failure = std::move(failure),
-          .has_newer_page = has_newer_page_};
+          .has_newer_page = has_newer_page_,
+          .partial_progress_count = *partial_progress_count_};
 }
 
 }  // namespace redoguard

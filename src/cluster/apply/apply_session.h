@@ -119,6 +119,8 @@ class ApplySession {
   std::unique_ptr<Timer> merge_timer_;
   std::string failure_;
   bool has_newer_page_ = false;  // See ApplierStatus.
+  const std::shared_ptr<std::atomic<uint64_t>> partial_progress_count_ =
+      std::make_shared<std::atomic<uint64_t>>();
 
   uint64_t tick_count_ = 0;
   uint32_t unreported_worker_count_ = 0;  // Of the running collect_write_progress.

@@ -118,7 +118,9 @@ bool ApplyShard::apply_changes() {
       is_background_io_paused_ = false;
       return false;
     }
-    if (++next_change_index_ < changes.size()) continue;
+    constexpr size_t kChangesPerProgressReport = 128;
+    if (++next_change_index_ % kChangesPerProgressReport == 0) ++*context_.partial_progress_count;
+    if (next_change_index_ < changes.size()) continue;
     next_change_index_ = 0;
     if (batch.merged_period_count > kLongRecoveryPeriodCount) is_background_io_paused_ = false;
     writer_.advance_redo_clock(batch.merged_period_count, handoff_buffer_.get_total_size());

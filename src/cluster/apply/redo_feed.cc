@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/protocol/value_messages.h"
+
 namespace redoguard {
 namespace {
 
 constexpr uint64_t kMinLargeFrameSize = kMebibyte;
+constexpr uint64_t kMinProbedGapSize = 32 * kMebibyte;
 // The timeout doubles after each expiry, because storage sends nothing until it has read the whole frame.
 constexpr int kMaxTimeoutCount = 7;
 // A read covers up to this many times `redo_read_size` if the frames are mostly values.
@@ -44,11 +47,28 @@ RedoFeed::RedoFeed(EventLoop& loop, const ApplierSettings& settings, const std::
 
 std::optional<FrameHeader> RedoFeed::scan_frames(ByteSpan frames) {
   std::optional<FrameHeader> header;
-  while (!frames.empty() && (header = skip_frame(frames))) {
-    if (header->records_size > kMinLargeFrameSize)
-      large_frame_sizes_[header->last_scn] = header->records_size;
-  }
+  while (!frames.empty() && (header = skip_frame(frames))) record_frame_size(*header);
   return header;
+}
+
+void RedoFeed::record_frame_size(const FrameHeader& header) {
+  if (header.records_size > kMinLargeFrameSize) large_frame_sizes_[header.last_scn] = header.records_size;
+}
+
+// Unread bytes count as backlog at once, so a large frame would end the credit until all of it has arrived.
+void RedoFeed::probe_frame_size(StreamIndex stream) {
+  const RedoOffset offset = merger_.get_queue_end(stream).offset;
+  sources_[stream].storage->send_request(
+      ReadSegment{{stream, offset, {offset.value + kFrameAlignment}}}, settings_.storage_timeout,
+      [this, stream, offset](const Result<StreamBytes>& block) {
+        if (!block || block->bytes.size() < sizeof(FrameHeader)) return;
+        // Only the whole frame has a checksum.
+        const auto header = load_unaligned<FrameHeader>(block->bytes.data());
+        const StreamPosition& tail = sources_[stream].tail;
+        if (header.offset == offset && header.get_end_position().offset <= tail.offset &&
+            header.last_scn <= tail.scn)
+          record_frame_size(header);
+      });
 }
 
 void RedoFeed::offer_frames(StreamIndex stream, const SharedBytes& frames) {
@@ -98,6 +118,7 @@ void RedoFeed::read_frames(StreamIndex stream, uint64_t max_size) {
   Source& source = sources_[stream];
   if (source.is_reading || source.is_waiting_to_retry) return;
   source.is_reading = true;
+  if (max_size >= kMinProbedGapSize) probe_frame_size(stream);
   const double read_size =
       static_cast<double>(settings_.redo_read_size) * std::min(1 / source.get_density(), kMaxReadFactor);
   max_size = std::min(max_size, static_cast<uint64_t>(read_size));

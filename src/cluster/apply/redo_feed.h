@@ -49,6 +49,8 @@ class RedoFeed {
   // Records the large frames. Returns the last header, or nothing unless `frames` is one or more whole
   // frames.
   std::optional<FrameHeader> scan_frames(ByteSpan frames);
+  void record_frame_size(const FrameHeader& header);
+  void probe_frame_size(StreamIndex stream);
   void fill_queue(StreamIndex stream);
   void read_frames(StreamIndex stream, uint64_t max_size);
   // Skips the frames that the merger already has.

@@ -12,6 +12,7 @@ constexpr Duration kRequestTimeout = 2s;
 // A response may follow the largest frame. check_ingest notices a dead connection much earlier.
 constexpr Duration kIngestTimeout = 120s;
 constexpr Duration kApplierCheckInterval = 100ms;
+constexpr uint64_t kMinLargeBatchSize = 32 * kMebibyte;
 
 }  // namespace
 
@@ -110,6 +111,12 @@ void Receiver::process_report(const ShipperReport& report) {
 
 void Receiver::process_stored_frames(FramesStored stored) {
   if (stored.stream >= role_->ingest->streams.size()) return;
+  const uint64_t size = stored.end.offset.value - role_->ingest->streams[stored.stream].durable.offset.value;
+  if (size >= kMinLargeBatchSize) {
+    const Duration read_time =
+        failure_timing::kBulkWorkTimePerMebibyte * static_cast<int64_t>(size / kMebibyte);
+    role_->read_deadline = std::max(role_->read_deadline, loop_.get_time() + read_time);
+  }
   role_->ingest->streams[stored.stream] = {stored.end, stored.shipper};
   role_->feed->offer_frames_without_values(stored.stream, role_->apply_limit, std::move(stored.frames));
   check_barrier();
@@ -130,18 +137,23 @@ void Receiver::check_barrier() {
 void Receiver::check_applier() {
   if (loop_.get_time() < role_->next_applier_check_time) return;
   role_->next_applier_check_time = TimePoint::max();
-  role_->applier->send_request(GetApplierStatus{}, kRequestTimeout,
-                               [this](const Result<ApplierStatus>& status) {
-                                 role_->next_applier_check_time = loop_.get_time() + kApplierCheckInterval;
-                                 if (status) role_->apply_failure = status->failure;
-                               });
+  role_->applier->send_request(
+      GetApplierStatus{}, kRequestTimeout, [this](const Result<ApplierStatus>& status) {
+        role_->next_applier_check_time = loop_.get_time() + kApplierCheckInterval;
+        if (!status) return;
+        role_->apply_failure = status->failure;
+        if (std::exchange(role_->partial_progress_count, status->partial_progress_count) !=
+            status->partial_progress_count)
+          role_->apply_detector.record_progress(loop_.get_time());
+      });
 }
 
 // An applier without a commit point is recovering, and holds back no commit.
 void Receiver::check_apply_progress() {
   const Scn published_scn = role_->feed->get_progress().published_scn;
   if (std::exchange(role_->published_scn, published_scn) != published_scn || published_scn == Scn{} ||
-      published_scn >= std::min(get_watermark(), role_->apply_limit)) {
+      published_scn >= std::min(get_watermark(), role_->apply_limit) ||
+      loop_.get_time() < role_->read_deadline) {
     return role_->apply_detector.record_progress(loop_.get_time());
   }
   role_->apply_detector.count_silence(loop_.get_time());

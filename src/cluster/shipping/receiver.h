@@ -49,6 +49,8 @@ class Receiver {
     std::string apply_failure;
     Scn apply_limit;
     Scn published_scn;  // At the last renewal.
+    uint64_t partial_progress_count = 0;
+    TimePoint read_deadline;  // Until then the applier may be reading and validating a large frame.
     FailureDetector apply_detector{
         failure_timing::kDowngradeTimeout, failure_timing::kStandbySilenceLimit, {}};
   };

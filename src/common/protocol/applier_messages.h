@@ -81,6 +81,8 @@ struct ApplierStatus {
   bool has_newer_page = false;
   // The oldest snapshot that a reader of this site has registered. Its values must not be deleted.
   Scn oldest_snapshot_scn = kMaxScn;
+  // Increases while the workers advance inside a batch, which publishes nothing before its end.
+  uint64_t partial_progress_count = 0;
 };
 
 struct GetApplierStatus {
