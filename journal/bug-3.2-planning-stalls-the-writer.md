@@ -15,3 +15,6 @@ A table whose expressions exceed 8 MiB is not cached, so each statement builds i
 The new work counts changed the simulator's schedules, and `DistantOldPrimaryCountsAsStableDespiteItsLag` then failed with seed 1; before, it failed with seed 15.
 The message trace shows the send window's drain, whose pause of 0.4 s rightly restarts the stable period. Allowing for one restart was too little:
 that seed has two such pauses and one late sample. The test now keeps its load until the site is stable, for at most 15 s.
+
+A later probe with 14 statements near the limits found that the digest of a verified row was hashed in one step; it is now metered (`ResultDigestTest`).
+The longest remaining delay of another client was 0.25 s, for a verified row of 15 `bytea` values of 16 MB in text format. The others stayed below 0.12 s.

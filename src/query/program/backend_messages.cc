@@ -21,7 +21,7 @@ void append_report_field(char code, std::string_view value, Bytes& output) {
 
 // Calls `append_value` with each index of `values`.
 template <typename AppendValue>
-void append_row_values(std::span<const sql::Value> values, const Bytes& output, RowSizeCheck check_size,
+void append_row_values(std::span<const sql::Value> values, Bytes& output, RowSizeCheck check_size,
                        AppendValue append_value) {
   const size_t row_offset = output.size();
   const auto check_growth = [&](size_t added_size) {
@@ -34,6 +34,8 @@ void append_row_values(std::span<const sql::Value> values, const Bytes& output, 
     if (row_size > kGibibyte)
       sql::throw_error(sql::sqlstate::kProgramLimitExceeded, "result row is larger than {} bytes", kGibibyte);
     check_size(row_size);
+    // A reallocation would copy the row without yielding. Hexadecimal and escaped values double in size.
+    if (values_size > 32 * kMebibyte) output.reserve(row_offset + 2 * values_size + kMebibyte);
   };
   for (size_t index = 0; index < values.size(); ++index) {
     check_growth(values[index].get_size());

@@ -89,13 +89,10 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
                         // A verified row only enters the digest.
                         if (statement_.action < StatementAction::kVerify && row_size > max_message_size_)
                           throw StatementStopped{ProgramStatus::kNeedsSession};
-                        // A reallocation would copy the row without yielding. Only the touched pages take
-                        // memory.
-                        if (row_size > kMaxProgramOutputSize) messages_.reserve(kGibibyte);
                       });
     ++row_count_;
     if (statement_.action >= StatementAction::kVerify) {
-      digest_.add_row(messages_);
+      digest_.add_metered_row(messages_);
       messages_.clear();
     }
     if (messages_.size() > max_message_size_) throw StatementStopped{ProgramStatus::kNeedsSession};

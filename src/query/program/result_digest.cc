@@ -6,6 +6,7 @@
 #include <array>
 
 #include "common/base/check.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard {
 namespace {
@@ -27,6 +28,15 @@ void ResultDigest::add_row(ByteSpan encoded_row) {
     REDOGUARD_CHECK(EVP_DigestUpdate(hash_.get(), short_result_.data(), short_result_.size()) == 1);
   }
   REDOGUARD_CHECK(EVP_DigestUpdate(hash_.get(), encoded_row.data(), encoded_row.size()) == 1);
+}
+
+void ResultDigest::add_metered_row(ByteSpan encoded_row) {
+  constexpr size_t kChunkSize = 256 * kKibibyte;
+  for (; encoded_row.size() > kChunkSize; encoded_row.remove_prefix(kChunkSize)) {
+    add_row(encoded_row.substr(0, kChunkSize));
+    sql::add_current_cost(kChunkSize);
+  }
+  add_row(encoded_row);
 }
 
 Bytes ResultDigest::compute_digest(uint64_t row_count) const {

@@ -12,6 +12,8 @@ namespace redoguard {
 class ResultDigest {
  public:
   void add_row(ByteSpan encoded_row);
+  // Like add_row, but reports a wide row to the current sql::WorkMeter, so it may yield and throw.
+  void add_metered_row(ByteSpan encoded_row);
   // The digest of the rows so far and of the command tag's `row_count`. More rows may follow.
   [[nodiscard]] Bytes compute_digest(uint64_t row_count) const;
 

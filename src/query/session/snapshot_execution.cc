@@ -162,7 +162,7 @@ bool SnapshotExecution::fetch_buffered_rows() {
 }
 
 void SnapshotExecution::finish_row(size_t row_offset) {
-  if (transaction_.may_commit_writes()) digest_.add_row(ByteSpan(context_.output).substr(row_offset));
+  if (transaction_.may_commit_writes()) digest_.add_metered_row(ByteSpan(context_.output).substr(row_offset));
   ++fetched_row_count_;
   ++sent_row_count_;
   if (context_.output.size() < context_.flush_threshold) return;
