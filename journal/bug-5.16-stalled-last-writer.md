@@ -11,3 +11,4 @@
 
 Still open: a stalled log thread answers nothing, because it owns the requests and alone knows which of them have records.
 The rule that gives a primary with running members about 6 s before a takeover is unchanged.
+`test_commit_is_answered_while_the_log_loop_is_stalled` shows the stalled log, as an expected failure.

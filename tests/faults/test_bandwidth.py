@@ -4,6 +4,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 from harness import wait_until
 
@@ -71,3 +72,14 @@ def test_returning_standby_catches_up_over_a_slow_link_without_retransmission(st
         ignored=(psycopg.OperationalError, psycopg.errors.UndefinedTable),
     )
     assert_no_retransmission(cluster, "c")
+
+
+@pytest.mark.xfail(strict=False, reason="a frame that takes more than 1 s to ship counts as standby lag")
+def test_one_large_frame_does_not_degrade_maximum_availability(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    create_table(cluster)
+    cluster.run_command("set-protection", "maximum-availability")
+    cluster.run_dev("link", "a", "b", "--bandwidth", "6MiB")
+    with cluster.connect() as connection:
+        connection.execute("INSERT INTO documents VALUES (1, %s)", (os.urandom(15 * MEBIBYTE),))
+    assert "stops waiting for site b" not in cluster.read_log("a.1")

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -143,3 +144,19 @@ def test_maximum_availability_degrades_while_apply_stalls_on_the_standby(start_s
         assert "maximum availability resumes" not in log
     scenario.wait_for_failover_readiness("b")
     scenario.check_promises("a", "bc")
+
+
+@pytest.mark.xfail(strict=False, reason="only the log's thread can answer a commit request")
+def test_commit_is_answered_while_the_log_loop_is_stalled(start_scenario):
+    scenario = start_scenario(instance_count=2)
+    with scenario.cluster.connect("a.2") as connection, ThreadPoolExecutor(1) as executor:
+        connection.execute("CREATE TABLE stall_probes (id int)")
+        connection.execute("INSERT INTO stall_probes VALUES (1)")
+        with stall_loop(scenario, "a.2", "log"):
+            # The stall begins asynchronously, so the first INSERTs may succeed.
+            deadline = time.monotonic() + MAX_COMMIT_GAP
+            while time.monotonic() < deadline:
+                insert = executor.submit(connection.execute, "INSERT INTO stall_probes VALUES (1)")
+                if insert.exception(timeout=MAX_COMMIT_GAP):
+                    return
+            pytest.fail("the stall did not begin")
