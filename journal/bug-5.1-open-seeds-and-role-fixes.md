@@ -1,6 +1,6 @@
 # 5.1: two open seeds, and two fixes without a test
 
-**Found by** the [simulator](simulation-runs.md#open-failures). Both seeds reproduce at `ce4c048`.
+**Found by** the [simulator](simulation-runs.md#open-failures). Both seeds reproduce at `ce4c048`, and pass there with the new advice, ranking and check below.
 
 **91300395.** The record named b as the primary, and b had no complete copy. Only a primary's coordinator advised a forced promotion, and it runs no step on an empty site. `status` now gives that
 advice itself once every site answers. Its advice to seed also says when the primary must first be opened or repaired. Tests: `RoleCommandsTest.StatusAdvisesAPromotionWhenThePrimaryHasNoCopy`
