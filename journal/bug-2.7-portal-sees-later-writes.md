@@ -11,3 +11,4 @@ Found by the clients tester, a model.
 - **Not changed.** A prepared statement whose columns have changed gets 0A000 at Execute instead of Bind. PostgreSQL hides the writes of a suspended
   `UPDATE ... RETURNING` from the next statement unless a Parse intervenes ([sessions](sessions.md)). Copying that would make a transaction miss its own
   writes and silently skip an update, so `WritesOfSuspendedUpdateAreVisible` asserts the opposite, and docs/sql.md lists the difference.
+- **Regression.** The protocol tester, a model, found that pinning at Sync used the expired timer of the previous statement. It now starts its own.

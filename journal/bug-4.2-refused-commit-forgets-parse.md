@@ -9,3 +9,5 @@ Found by the clients tester, a model.
 - **Rejected.** Sending the responses up to the first Execute keeps only the first Parse of a transaction, and none of the later transactions of a group.
 - **Test.** `RetryTest.StatementsOfRefusedCommitCanBeBoundOrParsedAgain`.
 - **Cost.** None.
+- **Follow-up.** The protocol tester, a model, found that a name which the round closed and redefined ran its old SQL. Such a name is now removed
+  (`NameThatRefusedCommitHasRedefinedIsRemoved`).

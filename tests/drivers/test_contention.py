@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable
 
 import psycopg
+import pytest
 
 from drivers.clients import create_payment_schema
 from harness import Cluster
@@ -122,3 +123,20 @@ def test_large_update_commits_although_some_row_is_always_reserved(shared_cluste
             is_finished.set()
         list(holders)
         connection.execute("DROP TABLE fees")
+
+
+@pytest.mark.xfail(strict=False, reason="results above 64 KiB are sent before the commit")
+def test_one_round_trip_with_rollback_to_and_large_result_never_conflicts(shared_cluster: Cluster) -> None:
+    create_payment_schema(shared_cluster, 1)
+
+    def run_transactions(_client_index: int) -> None:
+        with shared_cluster.connect() as connection:
+            for _ in range(20):
+                connection.execute(
+                    "BEGIN; SAVEPOINT s; ROLLBACK TO s;"
+                    "UPDATE accounts SET balance = balance + 1 RETURNING balance, repeat('x', 70000); COMMIT",
+                    prepare=False,
+                )
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(run_transactions, range(4)))

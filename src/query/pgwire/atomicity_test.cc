@@ -58,5 +58,20 @@ TEST_F(AtomicityTest, SavepointAfterFailedStatementIsSkipped) {
   EXPECT_EQ(client.run_query("ROLLBACK TO s"), "E(3B001) Z(E)");
 }
 
+TEST_F(AtomicityTest, CancelledPreviewKeepsTheStepsBeforeItsStatement) {
+  WireClient client = connect_client();
+  WireClient holder = connect_client();
+  holder.run_query("BEGIN; SELECT id FROM accounts WHERE id = 2 FOR UPDATE");
+  client.run_query("BEGIN; SAVEPOINT s; UPDATE accounts SET balance = 0 WHERE id = 1");
+  client.send_bytes(
+      make_query("UPDATE accounts SET balance = 200 WHERE id = 3; RELEASE s; SAVEPOINT s;"
+                 "SELECT id FROM accounts WHERE id = 2 FOR UPDATE; RELEASE s"));
+  wait_until([&] { return engine_.get_counters().suspension_count > 0; });
+  client.cancel_statement();
+  EXPECT_EQ(client.read_responses(), "C(UPDATE 1) C(RELEASE) C(SAVEPOINT) E(57014) Z(E)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s; COMMIT"), "C(ROLLBACK) C(COMMIT) Z(I)");
+  EXPECT_EQ(read_balances(), "D(0) D(100) D(200)");
+}
+
 }  // namespace
 }  // namespace redoguard

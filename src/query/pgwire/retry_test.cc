@@ -107,5 +107,15 @@ TEST_F(RetryTest, StatementsOfRefusedCommitCanBeBoundOrParsedAgain) {
   EXPECT_EQ(client.exchange_messages(parse + parse + make_sync()), "1 E(42P05) Z(I)");
 }
 
+TEST_F(RetryTest, NameThatRefusedCommitHasRedefinedIsRemoved) {
+  WireClient client = connect_client();
+  const Bytes execution = make_bind({}, "s") + make_execute() + make_sync();
+  client.exchange_messages(make_parse("DELETE FROM accounts", "s") + make_sync());
+  engine_.set_behavior({.commit_outcome = CommitOutcome::kUnavailable});
+  client.exchange_messages(make_message('C', Bytes("Ss\0", 3)) + make_parse(kIncrement, "s") + execution);
+  engine_.set_behavior({});
+  EXPECT_EQ(client.exchange_messages(execution), "E(26000) Z(I)");
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -97,6 +97,7 @@ bool run_statement(const LoggedStatement& logged, const sql::Plan& plan, ByteSpa
                    WallTime transaction_time, StatementCache::Workspace& workspace,
                    std::vector<PreviewedRow>& rows, const LookupAccess* lookup, Bytes& output) {
   sql::ExecutionContext context{transaction_time, logged.time_zone.zone};
+  context.literal_time_zone = logged.find_literal_time_zone();
   Bytes block;
   if (workspace.executor.precompute_block(plan, parameters, context, {block},
                                           [] { throw PreviewRequired{}; }) < sql::BlockKind::kSingleKey) {

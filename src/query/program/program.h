@@ -96,6 +96,8 @@ struct StatementOptions {
   RollbackMarks rollbacks;
   sql::RandomBlock random_seed{};      // All zero if the statement needs none.
   bool allows_pending_change = false;  // See sql::ExecutionContext.
+  ByteSpan literal_time_zone;          // Likewise. Empty if it is `time_zone`.
+  uint32_t literal_time_zone_checksum = 0;
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };

@@ -26,14 +26,16 @@ Bytes encode_definition(const LoggedStatement& logged) {
 
 ProgramStatement make_program_statement(const LoggedStatement& logged) {
   const bool may_return_rows = logged.plan == nullptr || logged.plan->returns_rows;
-  return {.action = logged.action,
-          .reserves_rows = logged.reserves_rows,
-          .needs_description = logged.plan == nullptr,
-          .block = logged.parameters,
-          .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
-                      logged.time_zone.checksum, logged.row_limit, logged.time_offset, logged.digest,
-                      logged.session_answers, logged.rollbacks, logged.random_seed,
-                      logged.allows_pending_change}};
+  return {
+      .action = logged.action,
+      .reserves_rows = logged.reserves_rows,
+      .needs_description = logged.plan == nullptr,
+      .block = logged.parameters,
+      .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
+                  logged.time_zone.checksum, logged.row_limit, logged.time_offset, logged.digest,
+                  logged.session_answers, logged.rollbacks, logged.random_seed, logged.allows_pending_change,
+                  logged.literal_time_zone ? ByteSpan(logged.literal_time_zone->name) : ByteSpan(),
+                  logged.literal_time_zone ? logged.literal_time_zone->checksum : 0}};
 }
 
 void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {

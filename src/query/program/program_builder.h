@@ -9,6 +9,10 @@ namespace redoguard {
 
 // One statement of a transaction; the fields are those of ProgramStatement.
 struct LoggedStatement {
+  [[nodiscard]] std::optional<sql::TimeZone> find_literal_time_zone() const {
+    return literal_time_zone ? std::optional(literal_time_zone->zone) : std::nullopt;
+  }
+
   StatementAction action = StatementAction::kReport;
   bool reserves_rows = false;
   std::shared_ptr<const sql::Statement> statement;
@@ -24,6 +28,7 @@ struct LoggedStatement {
   RollbackMarks rollbacks;
   sql::RandomBlock random_seed{};
   bool allows_pending_change = false;
+  std::shared_ptr<const sql::NamedTimeZone> literal_time_zone;
   bool awaits_fetch = false;  // Logged as kDescribe by a portal that keeps the index for its result.
 };
 

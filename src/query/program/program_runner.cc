@@ -131,7 +131,8 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     }
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
-  void change_setting(std::string_view /*name*/, std::string_view /*value*/, bool /*is_local*/) override {
+  void change_setting(std::string_view /*name*/, std::optional<std::string_view> /*value*/,
+                      bool /*is_local*/) override {
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
@@ -330,6 +331,13 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
                        ? nullptr
                        : &(random_ = sql::RandomSource(options.random_seed));
   context.allows_pending_change = options.allows_pending_change;
+  const std::string literal_zone_name(options.literal_time_zone);
+  context.literal_time_zone.reset();
+  if (!literal_zone_name.empty()) {
+    context.literal_time_zone =
+        sql::find_time_zone_version(literal_zone_name, options.literal_time_zone_checksum)
+            .value_or(sql::TimeZone::make_unavailable(literal_zone_name));
+  }
   std::span<const RowAddress> index_addresses;
   if (statement.block_kind == sql::BlockKind::kIndexedInsert) {
     index_addresses = index_addresses_.first(std::min(sql::get_index_count(plan), index_addresses_.size()));

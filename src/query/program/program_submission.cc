@@ -115,9 +115,13 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
     if (plan != nullptr) {
       statement.tree = plan->tree;
       statement.definition_stamp = plan->definition_stamp;
-      statement.block_kind = workspace->executor.precompute_block(
-          *plan, parameters, {transaction_time_ + logged.time_offset, logged.time_zone.zone, origin_}, output,
-          check_for_interrupt);
+      statement.block_kind =
+          workspace->executor.precompute_block(*plan, parameters,
+                                               {.transaction_time = transaction_time_ + logged.time_offset,
+                                                .time_zone = logged.time_zone.zone,
+                                                .origin = origin_,
+                                                .literal_time_zone = logged.find_literal_time_zone()},
+                                               output, check_for_interrupt);
       const ByteSpan block = ByteSpan(program).substr(statement.block.offset);
       request.placement.add_row(plan->key_tree_stamp,
                                 block.empty() ? block : sql::get_precomputed_key(block));

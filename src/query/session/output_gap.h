@@ -7,6 +7,7 @@ namespace redoguard {
 
 // Where the result that a program reports belongs, and the state of the session at its statement.
 struct OutputGap {
+  uint64_t step_position = 0;
   size_t statement_index = 0;
   size_t output_offset = 0;
   size_t prepared_change_count = 0;

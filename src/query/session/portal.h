@@ -12,6 +12,7 @@ struct PreparedStatement {
   std::vector<sql::TypeId> parameter_types;         // As described to the client.
   Bytes planning_types;                             // The types to plan with, which may be the declared ones.
   sql::PlanPointer plan;                            // Gives the description. nullptr unless sql::is_planned.
+  sql::NamedTimeZone time_zone;                     // At Parse; it determines the values of literals.
   bool is_replaceable = false;  // The client may consider it absent, so a Parse of its name is no error.
   bool needs_planning = false;  // No program has confirmed `plan`, and the client has not seen it.
   std::shared_ptr<SessionMemory::Reservation> memory;

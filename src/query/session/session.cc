@@ -142,7 +142,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
        (is_last && !ends_with_program(statement) && !choose_short_query(statement))) &&
       !coordinator_.stop_deferring())
     return;
-  coordinator_.reserve_conflicting_leaves();
+  coordinator_.begin_statement();
   transaction_.state.is_ending = is_committed_next;
   if (changes_portal_rows) start_bound_portals();
   LoggedStatement request{.statement = parsed.statement,
@@ -218,6 +218,7 @@ void Session::reserve_memory(PreparedStatement& prepared, const sql::Plan* plan)
 void Session::plan_prepared_statement(PreparedStatement& prepared) {
   prepared.plan = plan_for_description(prepared.statement, prepared.planning_types);
   prepared.parameter_types = prepared.plan->parameter_types;
+  prepared.time_zone = context_.variables.get_values().time_zone;
   prepared.needs_planning = false;
 }
 
@@ -358,7 +359,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
 
 void Session::start_portal(Portal& portal, uint64_t row_limit) {
   PreparedStatement& prepared = *portal.prepared;
-  coordinator_.reserve_conflicting_leaves();
+  coordinator_.begin_statement();
   transaction_.admit_statement(*prepared.statement);
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   if (!coordinator_.is_deferring() &&
@@ -384,6 +385,8 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
                           .result_formats = portal.result_formats,
                           .time_zone = context_.variables.get_values().time_zone,
                           .row_limit = row_limit};
+  if (prepared.time_zone.name != request.time_zone.name)
+    request.literal_time_zone = std::make_shared<const sql::NamedTimeZone>(prepared.time_zone);
   if (coordinator_.is_deferring()) {
     portal.deferral_id = coordinator_.get_deferral_id();
     coordinator_.defer_statement(std::move(request));
@@ -434,6 +437,7 @@ bool Session::complete_responses() {
     // A locking clause reads the values that are current at Execute.
     if (!portal.is_unstarted_select(coordinator_.get_deferral_id()) || portal.prepared->statement->locks_rows)
       return;
+    context_.start_statement_timer();
     coordinator_.prepare_snapshot();
     transaction_.snapshot.pin_snapshot();
     portal.has_pinned_snapshot = true;

@@ -28,6 +28,10 @@ void run_set(const sql::Statement& statement, SessionVariables& variables, Trans
   const std::string value = absl::StrJoin(statement.values, ", ");
   if (statement.name.empty()) {
     variables.reset_all_variables();
+  } else if (statement.values.empty() && statement.name == "transaction_read_only") {
+    transaction.set_read_only(transaction.state.is_on_standby);
+  } else if (statement.values.empty() && statement.name == "transaction_isolation") {
+    transaction.state.isolation_level = {};
   } else if (statement.values.empty()) {
     variables.set_variable(statement.name, std::nullopt, statement.is_local);
   } else if (statement.name == "transaction_read_only") {
@@ -71,6 +75,22 @@ bool run_savepoint_command(const sql::Statement& statement, TransactionCoordinat
     if (!coordinator.stop_deferring()) return false;
     coordinator.roll_back_to_savepoint(statement.name);
   }
+  return true;
+}
+
+// Also for ANALYZE. Returns false if the round was rewound.
+bool check_vacuum_arguments(const sql::Statement& statement, SessionContext& context,
+                            TransactionCoordinator& coordinator) {
+  if (!statement.name.empty())
+    sql::throw_error(sqlstate::kSyntaxError, R"(unrecognized {} option "{}")", statement.command_tag,
+                     statement.name);
+  if (statement.values.empty()) return true;
+  if (!coordinator.stop_deferring()) return false;
+  coordinator.prepare_snapshot();
+  TransactionSnapshot& snapshot = coordinator.transaction.snapshot;
+  for (const std::string& query : statement.values)
+    std::ignore = context.environment.plans.get_plan(query, {}, snapshot.get_run());
+  snapshot.confirm_reads();
   return true;
 }
 
@@ -148,8 +168,9 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
       break;
     case StatementKind::kVacuum:
       check_outside_block(statement, transaction.state);
-      break;
+      [[fallthrough]];
     case StatementKind::kNoOperation:
+      if (!check_vacuum_arguments(statement, context, coordinator)) return;
       break;
     default:
       sql::throw_unsupported(statement.name);

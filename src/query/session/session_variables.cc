@@ -52,14 +52,15 @@ constexpr std::array<TimeUnit, 6> kTimeUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
 
 std::string normalize_duration(const Assignment& assignment, Duration& duration) {
-  const absl::string_view text = absl::StripAsciiWhitespace(convert_view(assignment.value));
-  const size_t number_size = std::min(text.find_first_not_of("+-.0123456789"), text.size());
-  const std::string unit_name(absl::StripAsciiWhitespace(text.substr(number_size)));
+  // As in PostgreSQL, an integer can be octal or hexadecimal.
+  const std::string text(assignment.value);
+  char* number_end = nullptr;
+  auto number = static_cast<double>(std::strtol(text.c_str(), &number_end, 0));
+  if (*number_end == '.' || *number_end == 'e' || *number_end == 'E')
+    number = std::strtod(text.c_str(), &number_end);
+  const std::string unit_name(absl::StripAsciiWhitespace(number_end));
   const auto* unit = std::ranges::find(kTimeUnits, unit_name.empty() ? "ms" : unit_name, &TimeUnit::name);
-  double number = 0;
-  if (unit == kTimeUnits.end() || !absl::SimpleAtod(text.substr(0, number_size), &number)) {
-    assignment.throw_invalid_value();
-  }
+  if (unit == kTimeUnits.end() || number_end == text.c_str()) assignment.throw_invalid_value();
   const double milliseconds = std::nearbyint(number * unit->milliseconds);
   if (milliseconds < 0 || milliseconds > std::numeric_limits<int32_t>::max())
     assignment.throw_invalid_value();
@@ -86,7 +87,13 @@ std::string normalize_lock_timeout(const Assignment& assignment) {
 
 std::string normalize_time_zone(const Assignment& assignment) {
   std::optional<sql::NamedTimeZone> time_zone = sql::find_time_zone(assignment.value);
-  if (!time_zone) assignment.throw_invalid_value();
+  if (!time_zone) {
+    // A POSIX zone with daylight saving time has a second name after its offset.
+    const std::string_view value = assignment.value;
+    const auto* offset = std::ranges::find_if(value, absl::ascii_isdigit);
+    if (std::any_of(offset, value.end(), absl::ascii_isalpha)) assignment.throw_unsupported_value();
+    assignment.throw_invalid_value();
+  }
   assignment.values.time_zone = std::move(*time_zone);
   return assignment.values.time_zone.name;
 }
@@ -293,8 +300,10 @@ void SessionVariables::report_changes(Bytes& output) {
 }
 
 bool parse_boolean_setting(std::string_view name, std::string_view value) {
-  static constexpr std::array<std::string_view, 6> kTrueNames{"on", "true", "yes", "1", "t", "y"};
-  static constexpr std::array<std::string_view, 6> kFalseNames{"off", "false", "no", "0", "f", "n"};
+  static constexpr auto kTrueNames =
+      std::to_array<std::string_view>({"on", "1", "t", "tr", "tru", "true", "y", "ye", "yes"});
+  static constexpr auto kFalseNames =
+      std::to_array<std::string_view>({"of", "off", "0", "f", "fa", "fal", "fals", "false", "n", "no"});
   if (find_choice(value, kTrueNames) != nullptr) return true;
   if (find_choice(value, kFalseNames) != nullptr) return false;
   sql::throw_error(sqlstate::kInvalidParameterValue, R"(parameter "{}" requires a Boolean value, not "{}")",

@@ -118,7 +118,9 @@ uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& 
                                           .origin = context_.environment.settings.origin,
                                           .row_sequence = transaction_.state.row_sequence,
                                           .session = this,
-                                          .random = plan_.random_call_count > 0 ? &random_ : nullptr};
+                                          .random = plan_.random_call_count > 0 ? &random_ : nullptr,
+                                          .copied_row_count = result_row_count_,
+                                          .literal_time_zone = request_.find_literal_time_zone()};
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
@@ -297,9 +299,10 @@ std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
 
 uint32_t SnapshotExecution::get_process_id() { return context_.process_id; }
 
-void SnapshotExecution::check_session_access() const {
-  if (plan_.reads_table && transaction_.may_commit_writes())
-    sql::throw_unsupported("a query on both sessions and the schema in a transaction that may write");
+void SnapshotExecution::check_session_access() {
+  if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
+  is_accessing_setting_ = true;
+  sql::throw_unsupported("a query on both sessions and the schema in a transaction that may write");
 }
 
 std::vector<sql::InstanceSessions> SnapshotExecution::fetch_site_sessions() {
@@ -326,7 +329,8 @@ std::string SnapshotExecution::get_setting(std::string_view name) {
   return settings.back().value;
 }
 
-void SnapshotExecution::change_setting(std::string_view name, std::string_view value, bool is_local) {
+void SnapshotExecution::change_setting(std::string_view name, std::optional<std::string_view> value,
+                                       bool is_local) {
   is_accessing_setting_ = true;
   // SessionAnswers has one value per variable.
   if (plan_.reads_table) sql::throw_unsupported("set_config in a statement that reads a table");

@@ -51,7 +51,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   LoggedStatement& get_logged_statement();
   SessionAnswers& get_answers();
   // Throws 0A000 if a commit may run the statement again, because a writer has no access to sessions.
-  void check_session_access() const;
+  void check_session_access();
 
   void write_row(std::span<const sql::Value> values) override;
   void check_for_interrupt() override;
@@ -67,7 +67,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::string get_user_name() override;
   std::string get_database_name() override;
   std::string get_setting(std::string_view name) override;
-  void change_setting(std::string_view name, std::string_view value, bool is_local) override;
+  void change_setting(std::string_view name, std::optional<std::string_view> value, bool is_local) override;
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override;
 
   SessionContext& context_;
@@ -84,7 +84,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::optional<SessionAnswers> answers_;
   std::optional<sql::SqlError> start_error_;  // Of start_without_fetch; the first fetch reports it.
   bool is_started_ = false;
-  bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable.
+  bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable or sessions.
   uint64_t row_limit_ = 0;             // Of the current fetch.
   uint64_t fetched_row_count_ = 0;     // Of the current fetch.
   uint64_t sent_row_count_ = 0;        // Of all fetches.

@@ -31,6 +31,7 @@ void TransactionCoordinator::begin_step(uint64_t position) {
     terminate_session(sqlstate::kInternalError, "a step began during a rewind: position={}", position);
   context_.completed_output_size = context_.output.size();
   step_portal_change_count_ = portals.get_change_count();
+  step_position_ = position;
   if (mode_ != Mode::kBetweenRounds) return;
   const TransactionState& state = transaction.state;
   if (state.block == TransactionBlock::kFailed || transaction.snapshot.is_scn_revealed() ||
@@ -85,7 +86,8 @@ OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output
   // The messages of a schema change are notices.
   const bool has_notices = transaction.program.get_statements()[statement_index].statement->kind >=
                            sql::StatementKind::kCreateTable;
-  return {statement_index,
+  return {step_position_,
+          statement_index,
           output_offset,
           prepared_statements.get_change_count(),
           portals.get_change_count(),
@@ -383,6 +385,9 @@ void TransactionCoordinator::withdraw_prepared_statements(size_t kept_change_cou
       prepared_statements.remove_unnamed_entry();
     } else if (const auto& restored = prepared_statements.find_entry(name)) {
       restored->is_replaceable = true;
+      // The two assumptions give the name different statements, so neither may run.
+      if (prepared && prepared->statement != restored->statement)
+        prepared_statements.set_entry(name, nullptr);
     } else if (prepared && prepared_statements.get_named_count() < kMaxPreparedStatementCount) {
       prepared->is_replaceable = true;
       prepared->needs_planning = prepared->plan != nullptr;
@@ -396,11 +401,6 @@ void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock ne
     // The deferred statements have no results, so the error answers the first step of the round.
     withdraw_prepared_statements(0);
     context_.completed_output_size = rewind_point_->output_size;
-    if (next_block == TransactionBlock::kFailed) {
-      transaction.state.savepoint = rewind_point_->state.savepoint;
-      transaction.program.truncate_to(rewind_point_->program_position);
-      if (transaction.state.savepoint) portals.undo_changes(0);
-    }
   } else if (!gaps_.empty()) {
     withdraw_prepared_statements(gaps_.front().prepared_change_count);
   }
@@ -411,6 +411,7 @@ void TransactionCoordinator::fail_round(sql::SqlError error, TransactionBlock ne
     append_message(BackendMessage::kReadyForQuery, "I", context_.output);
   }
   group_.finish_group(false);
+  transaction.state.savepoint.reset();
   roll_back_transaction(next_block);
   throw std::move(error);
 }
@@ -459,6 +460,7 @@ void TransactionCoordinator::end_round() {
   has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
   clear_buffer(unsent_results_, SessionContext::kMaxRetainedBufferSize);
   should_advance_snapshot_ = false;
+  pending_failure_.reset();
   retry_count_ = 0;
   context_.reset_retry_deadline();
   context_.flush_threshold = SessionContext::kFlushThreshold;

@@ -69,7 +69,7 @@ class TransactionCoordinator {
 
   // Called before a statement runs or is deferred; only the first one of a retry can wait. BEGIN must not,
   // because the statements that are pipelined behind a failed BEGIN would commit one by one.
-  void reserve_conflicting_leaves();
+  void begin_statement();
   // Returns false if the round was rewound.
   [[nodiscard]] bool commit_transaction();
   // The client must not see the output yet.
@@ -98,6 +98,12 @@ class TransactionCoordinator {
     ProgramBuilder::Position program_position;
     SessionVariables variables;
   };
+  // The error of a preview, which the repetition of the round reports at its statement.
+  struct PendingFailure {
+    uint64_t step_position = 0;
+    sql::SqlError error;
+  };
+
   [[nodiscard]] bool can_rewind() const {
     return rewind_point_ && rewind_point_->flush_count == context_.flush_count;
   }
@@ -121,6 +127,7 @@ class TransactionCoordinator {
   [[nodiscard]] std::optional<StatementConflict> replay_statements();
   // Moves to a new snapshot unless a logged result differs on it.
   void advance_snapshot();
+  void postpone_failure(uint64_t step_position, sql::SqlError error);
   [[nodiscard]] OutputGap make_gap(size_t statement_index, size_t output_offset) const;
   // Rewinds a round that arrived with its commit. Its results stay replaceable as long as deferred ones
   // would.
@@ -132,6 +139,7 @@ class TransactionCoordinator {
       const StatementConflict& conflict) const;
   void record_conflict(const StatementConflict& conflict);
   [[noreturn]] void fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error);
+  // Ends the transaction, with its savepoints.
   [[noreturn]] void fail_round(sql::SqlError error, TransactionBlock next_block);
   void end_transaction(TransactionBlock next_block);
 
@@ -139,6 +147,8 @@ class TransactionCoordinator {
   ProgramSubmitter submitter_;
   Mode mode_ = Mode::kBetweenRounds;
   std::optional<RewindPoint> rewind_point_;
+  uint64_t step_position_ = 0;
+  std::optional<PendingFailure> pending_failure_;
   bool is_rewind_pending_ = false;
   bool has_deferred_statement_ = false;
   bool has_deferred_schema_change_ = false;

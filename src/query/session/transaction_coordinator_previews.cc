@@ -67,7 +67,7 @@ bool TransactionCoordinator::preview_round() {
     return transaction.program.get_statement(gap.statement_index).reserves_rows;
   });
   context_.start_timer(waiting_gap->statement_timeout);
-  context_.set_retry_deadline();
+  if (!has_mixed_timeouts_) context_.set_retry_deadline();
   std::optional<Bytes> output;
   if (transaction.state.is_previewed) {
     output = preview_on_rows(std::move(previewed_rows_), transaction.program,
@@ -78,6 +78,10 @@ bool TransactionCoordinator::preview_round() {
     if (output) return transaction.snapshot.confirm_lease();
     output = submitter_.submit_preview(transaction.program, transaction.state.start_time);
   });
+  if (error && waiting_gap->has_savepoint) {
+    postpone_failure(waiting_gap->step_position, std::move(*error));
+    return stop_deferring();
+  }
   if (error) fail_round(std::move(*error), TransactionBlock::kFailed);
   // On the snapshot, an error or a conflict is reported at the statement that causes it.
   std::optional<Decoder> results = open_results(output, gaps_.size());
@@ -175,7 +179,16 @@ bool TransactionCoordinator::run_short_read() {
   return true;
 }
 
-void TransactionCoordinator::reserve_conflicting_leaves() {
+// The client may continue with ROLLBACK TO, so the steps before the failed statement must take effect.
+void TransactionCoordinator::postpone_failure(uint64_t step_position, sql::SqlError error) {
+  pending_failure_ = PendingFailure{step_position, std::move(error)};
+  context_.client.clear_cancel_request();
+  context_.reset_retry_deadline();
+}
+
+void TransactionCoordinator::begin_statement() {
+  if (pending_failure_ && pending_failure_->step_position == step_position_)
+    throw sql::SqlError(pending_failure_->error);
   const TransactionState& state = transaction.state;
   const bool is_explicit = state.block == TransactionBlock::kExplicit;
   if (!(is_explicit || retry_count_ > 0) || state.is_read_only || state.has_statement ||
@@ -185,6 +198,10 @@ void TransactionCoordinator::reserve_conflicting_leaves() {
   std::optional<sql::SqlError> error = capture_statement_error([&] {
     if (submitter_.reserve_leaves(state.start_time)) transaction.snapshot.release_unpinned_snapshot();
   });
+  if (error && state.savepoint) {
+    postpone_failure(step_position_, *error);
+    throw std::move(*error);
+  }
   if (error) fail_round(std::move(*error), is_explicit ? TransactionBlock::kFailed : TransactionBlock::kIdle);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -51,12 +52,11 @@ class UndoableMap {
   }
 
   [[nodiscard]] size_t get_change_count() const { return changes_.size(); }
-  // The name and the current entry, possibly nullptr, for each change from `first_change_index` on.
-  [[nodiscard]] std::vector<std::pair<std::string, Pointer>> list_changed_entries(
-      size_t first_change_index) const {
-    std::vector<std::pair<std::string, Pointer>> entries;
+  // The name and the current entry, possibly nullptr, of each name changed from `first_change_index` on.
+  [[nodiscard]] std::map<std::string, Pointer> list_changed_entries(size_t first_change_index) const {
+    std::map<std::string, Pointer> entries;
     for (size_t index = first_change_index; index < changes_.size(); ++index)
-      entries.emplace_back(changes_[index].first, find_entry(changes_[index].first));
+      entries.emplace(changes_[index].first, find_entry(changes_[index].first));
     return entries;
   }
   // Visits the entries that the changes from `first_change_index` on have removed, if an earlier change had

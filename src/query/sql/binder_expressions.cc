@@ -128,12 +128,6 @@ Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
   if (is_array_type(type.id) && node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR)
     return bind_array(*node.arg->a_array_expr, Type{get_element_type(type.id), type.modifier});
   Expression operand = bind_node(*node.arg);
-  // Unlike PostgreSQL, libpg_query accepts a parameter in the notation DATE '2024-01-31', which has no
-  // location.
-  if (node.location < 0 && node.arg->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
-      operand.type.id != TypeId::kUnknown) {
-    throw_error(sqlstate::kSyntaxError, "syntax error: only a string literal may follow a type name");
-  }
   return coercer_.coerce_expression(std::move(operand), type, CastContext::kExplicit);
 }
 

@@ -58,6 +58,11 @@ Value convert_value(TypeId source, TypeId target, Value value, const Call& call)
 
 // The `integer` of the call is the target type.
 Value call_cast(const Call& call) {
+  if (call.context.literal_time_zone && call.expression.operand_type == TypeId::kUnknown) {
+    ExecutionContext context = call.context;
+    context.time_zone = *std::exchange(context.literal_time_zone, std::nullopt);
+    return call_cast({call.expression, context, call.arena, call.arguments});
+  }
   return convert_value(call.expression.operand_type, static_cast<TypeId>(call.expression.integer),
                        call.arguments[0], call);
 }

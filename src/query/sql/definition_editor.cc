@@ -59,6 +59,11 @@ bool is_widening(Type source, Type target) {
   return keeps_scale && target.modifier >= source.modifier;
 }
 
+void replace_varchar_operands(Expression& expression) {
+  if (expression.operand_type == TypeId::kVarchar) expression.operand_type = TypeId::kText;
+  std::ranges::for_each(expression.arguments, replace_varchar_operands);
+}
+
 }  // namespace
 
 void check_storage_parameters(NodeList options) {
@@ -223,9 +228,24 @@ void DefinitionEditor::change_type(ColumnDefinition& column, const PgQuery__Colu
   const Type type = resolve_type_name(*node.type_name);
   if (!is_widening(column.get_type(), type))
     throw_unsupported("ALTER COLUMN ... TYPE other than to a wider varchar, text or a wider numeric");
+  const auto bind_checks = [this] {
+    std::vector<Expression> conditions;
+    for (const CheckDefinition& check : definition_.checks) {
+      replace_varchar_operands(conditions.emplace_back(
+          bind_stored_expression(get_columns(), check.condition.text, nullptr,
+                                 [](std::string_view /*text*/) { return int64_t{0}; })));
+    }
+    return conditions;
+  };
+  const bool changes_operators = column.get_type().id != type.id;
+  const std::vector<Expression> old_conditions =
+      changes_operators ? bind_checks() : std::vector<Expression>();
   column.type_oid = get_type_oid(type.id);
   column.type_modifier = type.modifier;
   columns_.reset();
+  // A comparison with char ignores the trailing spaces of a varchar, but not those of a text.
+  if (changes_operators && !std::ranges::equal(old_conditions, bind_checks(), are_equivalent))
+    throw_unsupported("ALTER COLUMN ... TYPE that changes the meaning of a CHECK");
 }
 
 void DefinitionEditor::drop_not_null(size_t column_index) {

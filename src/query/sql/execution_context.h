@@ -47,8 +47,9 @@ class SessionFunctions : public TimeZoneResolver {
   virtual bool signal_session(int32_t process_id, SessionSignal signal) = 0;  // False if there is none.
   virtual std::string get_user_name() = 0;
   virtual std::string get_database_name() = 0;
-  virtual std::string get_setting(std::string_view name) = 0;                                     // As SHOW.
-  virtual void change_setting(std::string_view name, std::string_view value, bool is_local) = 0;  // As SET.
+  virtual std::string get_setting(std::string_view name) = 0;  // As SHOW.
+  virtual void change_setting(std::string_view name, std::optional<std::string_view> value,
+                              bool is_local) = 0;  // As SET.
 };
 
 struct Expression;
@@ -88,6 +89,9 @@ struct ExecutionContext {
   // A schema change may leave a pending change, whose identifier is then its row count.
   bool allows_pending_change = false;
   ExternalEvaluator* external_evaluator = nullptr;
+  uint64_t copied_row_count = 0;  // Of the earlier batches of a COPY FROM.
+  // For the literals of a statement that was prepared in another zone than `time_zone`.
+  std::optional<TimeZone> literal_time_zone;
 };
 
 class RowSink {

@@ -95,8 +95,12 @@ Value call_current_setting(const Call& call) {
   return call.arena.copy_bytes(
       get_session(call).get_setting(absl::AsciiStrToLower(std::string(call.get_bytes(0)))));
 }
+// Replaces a NULL argument of set_config. No text contains a zero byte.
+constexpr ByteSpan kResetMarker("\0", 1);
+
 Value call_set_config(const Call& call) {
-  get_session(call).change_setting(absl::AsciiStrToLower(std::string(call.get_bytes(0))), call.get_bytes(1),
+  const auto value = call.get_bytes(1) == kResetMarker ? std::nullopt : std::optional(call.get_bytes(1));
+  get_session(call).change_setting(absl::AsciiStrToLower(std::string(call.get_bytes(0))), value,
                                    call.arguments[2].is_true());
   return call_current_setting(call);
 }
@@ -180,6 +184,12 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"set_config", call_set_config, kText, {kText, kText, kBoolean}, Rule::kNeedsSession},
 });
 
+void replace_null(Expression& argument, Value replacement) {
+  const Type type = argument.type;
+  argument = make_operation(ExpressionKind::kCoalesce, type,
+                            make_list(std::move(argument), make_constant(type, replacement)));
+}
+
 bool matches_signature(const Signature& signature, const std::vector<Expression>& arguments) {
   if (std::ssize(arguments) !=
       std::ranges::find(signature.parameters, kUnspecified) - signature.parameters.begin())
@@ -215,6 +225,10 @@ Expression make_function_call(TypeCoercer& coercer, std::string_view name,
     for (size_t index = 0; index < arguments.size(); ++index) {
       arguments[index] =
           coercer.coerce_expression(std::move(arguments[index]), {signature.parameters[index]});
+    }
+    if (signature.function == call_set_config) {
+      replace_null(arguments[1], Value::make_bytes(kResetMarker));
+      replace_null(arguments[2], Value::make_boolean(false));
     }
     const bool is_volatile = signature.function == call_random_uuid;
     Expression call =

@@ -1,5 +1,6 @@
 #include <absl/container/btree_map.h>
 
+#include "query/sql/column_codec.h"
 #include "query/sql/execution.h"
 #include "query/sql/interval.h"
 #include "query/sql/numeric.h"
@@ -27,7 +28,9 @@ class Accumulator {
       return;
     }
     const int direction = function == AggregateFunction::kMaximum ? 1 : -1;
-    if (!is_first && compare_values(type, value, get_value(type)) * direction <= 0) return;
+    // Of equal values, PostgreSQL keeps the first char and the last numeric or interval.
+    const int min_order = type == TypeId::kNumeric || type == TypeId::kInterval ? 0 : 1;
+    if (!is_first && compare_values(type, value, get_value(type)) * direction < min_order) return;
     if (is_stored_as_integer(type)) {
       integer_ = value.get_integer();
     } else {
@@ -108,7 +111,8 @@ class GroupTable {
       execution_.start_row();
       ByteSpan values = group.retained_values;
       for (const size_t index : grouping_.retained_columns)
-        row[index] = take_encoded_value(get_column_type(index), values);
+        row[index] = take_stored_value(get_column_type(index), values, execution_.buffers.row_arena,
+                                       &execution_.buffers.large_values);
       for (size_t index = 0; index < grouping_.aggregates.size(); ++index) {
         row[column_count + index] = group.accumulators[index].compute_result(grouping_.aggregates[index],
                                                                              execution_.buffers.row_arena);
@@ -138,7 +142,7 @@ class GroupTable {
     const ByteSpan key = memory_.copy_bytes(key_);
     key_.clear();
     for (const size_t index : grouping_.retained_columns)
-      append_encoded_value(get_column_type(index), execution_.buffers.row[index], key_);
+      append_stored_value(get_column_type(index), execution_.buffers.row[index], key_);
     const size_t aggregate_count = grouping_.aggregates.size();
     const Group group{memory_.copy_bytes(key_),
                       std::pmr::polymorphic_allocator<Accumulator>(&memory_).allocate(aggregate_count)};

@@ -19,14 +19,17 @@ namespace redoguard::sql {
 namespace {
 
 // libpg_query reports no SQLSTATE.
-[[noreturn]] void throw_parse_error(std::string_view message) {
+[[noreturn]] void throw_parse_error(std::string_view message, std::string_view statement_text) {
   const std::string_view summary = message.substr(0, message.find(" at or near "));
   const auto mentions = [summary](std::string_view text) {
     return summary.find(text) != std::string_view::npos;
   };
   std::string_view code = sqlstate::kSyntaxError;
   if (mentions("invalid byte sequence")) code = sqlstate::kCharacterNotInRepertoire;
-  if (summary == "invalid Unicode escape") code = sqlstate::kInvalidEscapeSequence;
+  // In U&'...' and U&"...", unlike E'...', that message has 42601.
+  const bool has_unicode_prefix = statement_text.find("&'") != std::string_view::npos ||
+                                  statement_text.find("&\"") != std::string_view::npos;
+  if (summary == "invalid Unicode escape" && !has_unicode_prefix) code = sqlstate::kInvalidEscapeSequence;
   if (mentions("implemented") || mentions("supported")) code = sqlstate::kFeatureNotSupported;
   throw SqlError(code, abbreviate_text(message));
 }
@@ -128,7 +131,7 @@ ParseTree::ParseTree(std::string_view text) {
   check_nesting_depth(tokens);
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(std::string(text).c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
-  if (result.error != nullptr) throw_parse_error(result.error->message);
+  if (result.error != nullptr) throw_parse_error(result.error->message, text);
   ProtobufCAllocator allocator{[](void* owner, size_t size) {
                                  auto* tree = static_cast<ParseTree*>(owner);
                                  tree->memory_size += round_up(size + 1, alignof(std::max_align_t));
@@ -208,7 +211,7 @@ std::string format_identifier(std::string_view name) {
   if (std::string quoted_name = quote_identifier(name); quoted_name != name) return quoted_name;
   const PgQueryScanResult result = pg_query_scan(std::string(name).c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) throw_parse_error(result.error->message);
+  if (result.error != nullptr) throw_parse_error(result.error->message, name);
   PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
       nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
   const absl::Cleanup free_scan = [scan] { pg_query__scan_result__free_unpacked(scan, nullptr); };

@@ -276,6 +276,15 @@ class RowScanner {
   absl::FunctionRef<bool(ByteSpan)> visit_row_;
 };
 
+// These conjuncts may guard the expressions of the keys, which are evaluated before any row.
+bool satisfies_invariant_conjuncts(const Execution& execution, const Expression& condition) {
+  if (condition.is_invariant) return execution.evaluate_expression(condition).is_true();
+  return condition.kind != ExpressionKind::kAnd ||
+         std::ranges::all_of(condition.arguments, [&](const Expression& argument) {
+           return satisfies_invariant_conjuncts(execution, argument);
+         });
+}
+
 }  // namespace
 
 bool encode_first_key(Execution& execution, const RowSource& source) {
@@ -299,7 +308,7 @@ void scan_rows(Execution& execution, const RowSource& source,
     if (execution.satisfies_condition(source.filter)) visit_row({});
   } else if (execution.body.table->is_replication_view) {
     RowScanner(execution, source, visit_row).scan_replication_view();
-  } else if (!source.filter || !source.filter->is_invariant || execution.satisfies_condition(source.filter)) {
+  } else if (!source.filter || satisfies_invariant_conjuncts(execution, *source.filter)) {
     RowScanner(execution, source, visit_row).scan_table();
   }
 }

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "query/sql/functions.h"
 #include "query/sql/planner.h"
 
 namespace redoguard::sql {
@@ -159,7 +160,25 @@ class SelectPlanner {
     return count;
   }
 
+  // As in PostgreSQL, a conjunct of HAVING without an aggregate also filters the rows before their
+  // aggregation.
+  static void copy_conjuncts_to_filter(const Expression& condition, std::vector<Expression>& conjuncts) {
+    if (condition.kind == ExpressionKind::kAnd) {
+      for (const Expression& argument : condition.arguments) copy_conjuncts_to_filter(argument, conjuncts);
+    } else if (!has_aggregate(condition)) {
+      uint32_t random_call_count = 0;
+      number_random_calls(conjuncts.emplace_back(condition), random_call_count);
+      if (random_call_count > 0) conjuncts.pop_back();
+    }
+  }
+
   void plan_grouping(Grouping& grouping) {
+    std::vector<Expression> conjuncts;
+    if (grouping.having) copy_conjuncts_to_filter(*grouping.having, conjuncts);
+    if (std::optional<Expression>& filter = select_.source.filter; !conjuncts.empty()) {
+      if (filter) conjuncts.insert(conjuncts.begin(), std::move(*filter));
+      filter = make_operation(ExpressionKind::kAnd, {TypeId::kBoolean}, std::move(conjuncts));
+    }
     // Grouping by the primary key determines all other columns.
     is_grouped_by_key_ = table_ != nullptr && !table_->key_columns.empty();
     for (size_t position = 0; is_grouped_by_key_ && position < table_->key_columns.size(); ++position) {
@@ -188,7 +207,9 @@ class SelectPlanner {
       return;
     }
     const auto is_matching_key = [&](const Expression& key) {
-      return are_equivalent(key, expression) && (!is_cast_column(key) || key.type.id == expression.type.id);
+      // A key of type char ignores trailing spaces, which the same expression as text does not.
+      const bool needs_same_type = is_cast_column(key) || key.type.id == TypeId::kChar;
+      return are_equivalent(key, expression) && (!needs_same_type || key.type.id == expression.type.id);
     };
     if (std::ranges::any_of(grouping.keys, is_matching_key)) return;
     if (expression.kind == ExpressionKind::kColumn && !is_grouped_by_key_) {

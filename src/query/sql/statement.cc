@@ -2,7 +2,11 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <chrono>
+
 #include "query/sql/computation.h"
+#include "query/sql/interval.h"
 #include "query/sql/parse_tree.h"
 #include "query/sql/scanner.h"
 #include "query/sql/value_codec.h"
@@ -51,6 +55,17 @@ Statement classify_transaction_statement(const PgQuery__TransactionStmt& node) {
   }
 }
 
+// For SET TIME ZONE INTERVAL '...', which is the only cast in a SET, returns the number of hours.
+std::string get_setting_text(const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return get_option_text(node);
+  const Interval offset = parse_interval(get_option_text(*node.type_cast->arg),
+                                         resolve_type_name(*node.type_cast->type_name).modifier);
+  if (offset.months != 0 || offset.days != 0) return "an interval with months or days";
+  return fmt::to_string(
+      std::chrono::duration<double, std::ratio<3600>>(std::chrono::microseconds(offset.microseconds))
+          .count());
+}
+
 Statement classify_set_statement(const PgQuery__VariableSetStmt& node) {
   Statement statement{.kind = kSet, .command_tag = "SET", .is_local = node.is_local != 0};
   const std::string name = absl::AsciiStrToLower(node.name);
@@ -63,7 +78,7 @@ Statement classify_set_statement(const PgQuery__VariableSetStmt& node) {
   }
   if (node.kind >= PG_QUERY__VARIABLE_SET_KIND__VAR_RESET) statement.command_tag = "RESET";
   statement.name = name;
-  for (const Node* argument : arguments) statement.values.push_back(get_option_text(*argument));
+  for (const Node* argument : arguments) statement.values.push_back(get_setting_text(*argument));
   return statement;
 }
 
@@ -78,6 +93,45 @@ Statement classify_discard_statement(const PgQuery__DiscardStmt& node) {
     default:
       return {.kind = kDiscardAll, .command_tag = "DISCARD ALL"};
   }
+}
+
+Statement classify_vacuum_statement(const PgQuery__VacuumStmt& node) {
+  static constexpr std::array<std::string_view, 10> kOptions{
+      "verbose",       "skip_locked",   "analyze",  "freeze",  "full", "disable_page_skipping",
+      "index_cleanup", "process_toast", "truncate", "parallel"};
+  constexpr size_t kAnalyzeOptionCount = 2;
+  const bool is_vacuum = node.is_vacuumcmd != 0;
+  Statement statement{.kind = is_vacuum ? kVacuum : kNoOperation,
+                      .command_tag = is_vacuum ? "VACUUM" : "ANALYZE"};
+  const auto options = std::span(kOptions).first(is_vacuum ? kOptions.size() : kAnalyzeOptionCount);
+  for (const Node* option : NodeList(node.options, node.n_options)) {
+    if (std::ranges::count(options, option->def_elem->defname) == 0)
+      statement.name = option->def_elem->defname;
+  }
+  for (const Node* item : NodeList(node.rels, node.n_rels)) {
+    const PgQuery__VacuumRelation& relation = *item->vacuum_relation;
+    std::string query = "SELECT 1";
+    for (const std::string& column : get_strings({relation.va_cols, relation.n_va_cols}))
+      query += ", " + format_identifier(column);
+    query += " FROM ";
+    if (*relation.relation->schemaname != '\0')
+      query += format_identifier(relation.relation->schemaname) + ".";
+    statement.values.push_back(query + format_identifier(relation.relation->relname));
+  }
+  return statement;
+}
+
+// Unlike PostgreSQL, libpg_query accepts a parameter in the notation DATE '2024-01-31'. Only that cast has no
+// location although its type name has one.
+void check_typed_literal(const Node& node, std::span<const TypeId> literal_types) {
+  if (node.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return;
+  const PgQuery__TypeCast& cast = *node.type_cast;
+  if (cast.location >= 0 || cast.type_name->location < 0 ||
+      cast.arg->node_case != PG_QUERY__NODE__NODE_PARAM_REF)
+    return;
+  const size_t index = static_cast<size_t>(cast.arg->param_ref->number) - 1;
+  if (index >= literal_types.size() || literal_types[index] != TypeId::kUnknown)
+    throw_error(sqlstate::kSyntaxError, "syntax error: only a string literal may follow a type name");
 }
 
 Statement classify_statement(const Node& node) {
@@ -132,8 +186,7 @@ Statement classify_statement(const Node& node) {
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return {.kind = kNoOperation, .command_tag = "UNLISTEN"};
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
-      if (node.vacuum_stmt->is_vacuumcmd != 0) return {.kind = kVacuum, .command_tag = "VACUUM"};
-      return {.kind = kNoOperation, .command_tag = "ANALYZE"};
+      return classify_vacuum_statement(*node.vacuum_stmt);
     default:
       throw_unsupported(describe_node(node));
   }
@@ -196,6 +249,7 @@ std::shared_ptr<const Statement> QueryParser::get_statement(std::string_view tex
                                                             std::span<const TypeId> literal_types) {
   if (auto cached = cache_.find_entry(text, literal_types)) return cached;
   const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
+  visit_nodes(tree->get_root().base, [&](const Node& node) { check_typed_literal(node, literal_types); });
   auto statement = std::make_shared<Statement>();
   try {
     *statement = classify_statement(tree->get_root());

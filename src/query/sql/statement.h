@@ -61,10 +61,12 @@ struct Statement {
   bool locks_rows = false;  // SELECT FOR UPDATE or FOR SHARE: it writes nothing, but is 25006 if read-only.
   bool is_concurrent = false;  // CONCURRENTLY, which a transaction block refuses.
   // kSet, kShow: the variable in lower case. kDeallocate: the prepared statement. Empty for ALL.
-  // The savepoint kinds: the savepoint.
+  // The savepoint kinds: the savepoint. VACUUM and ANALYZE: an unknown option, if any.
   std::string name;
-  std::vector<std::string> values;  // kSet: the arguments. Empty for RESET and DEFAULT.
-  bool is_local = false;            // SET LOCAL.
+  // kSet: the arguments. Empty for RESET and DEFAULT. VACUUM and ANALYZE: a SELECT of each table and its
+  // columns.
+  std::vector<std::string> values;
+  bool is_local = false;  // SET LOCAL.
   // kBegin, kSetTransaction, kSetSessionCharacteristics.
   std::optional<bool> is_read_only;
   std::optional<std::string> isolation_level;  // Such as "read committed".

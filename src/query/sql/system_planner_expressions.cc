@@ -319,9 +319,15 @@ Expression SystemPlanner::bind_system_function(const PgQuery__FuncCall& node) {
     if (query == nullptr) throw_unsupported(fmt::format("the function {} at this position", name));
     scope_->query = nullptr;
   }
+  const Position start = get_position();
   std::vector<Expression> arguments;
   for (const Node* argument : NodeList(node.args, node.n_args))
     arguments.push_back(bind_typed_node(*argument));
+  // Such an aggregate belongs to the outer query.
+  if (const std::optional<size_t> dependency = aggregate_kind ? find_last_dependency(start) : std::nullopt;
+      dependency && std::ranges::count(scope_->columns, *dependency, &VisibleColumn::register_index) == 0) {
+    throw_unsupported("an aggregate of only outer columns");
+  }
   if (aggregate_kind) return bind_aggregate(node, name, {*aggregate_kind, std::move(arguments)}, *query);
   if (is_set_function) return bind_set_function(name, std::move(arguments), *query);
   if (node.over != nullptr) return bind_window(*node.over, *query);

@@ -291,6 +291,59 @@ void evaluate_columns(Execution& execution, const InsertPlan& insert, size_t row
   }
 }
 
+// Returns the row count after `write_rows`. An error of COPY FROM gets the line of the first unwritten row.
+uint64_t insert_with_error_context(const Execution& execution, const RowWriter& writer,
+                                   absl::FunctionRef<void()> write_rows) try {
+  write_rows();
+  return writer.get_row_count();
+} catch (SqlError& error) {
+  if (execution.plan.kind == StatementKind::kCopyFrom) {
+    const uint64_t first_line_number = execution.body.copy.header == CopyHeader::kNone ? 1 : 2;
+    error.context =
+        fmt::format("COPY {}, line {}", execution.body.table->name,
+                    first_line_number + execution.context.copied_row_count + writer.get_row_count());
+  }
+  throw;
+}
+
+void insert_precomputed_rows(Execution& execution, const InsertPlan& insert, ByteSpan rows,
+                             RowWriter& writer) {
+  const Table& table = *execution.body.table;
+  TreeStore& store = execution.buffers.store;
+  std::vector<RowAddress>& group = execution.buffers.row_addresses;
+  std::vector<Entry>& entries = execution.buffers.row_entries;
+  std::vector<ByteSpan>& index_entries = execution.buffers.row_index_entries;
+  if (ByteSpan input = rows; is_bulk_insert(execution, insert, rows))
+    store.prepare_bulk_insert(table.tree, take_proposed_row(table, input).key);
+  for (size_t group_index = 0, next_request_index = 0; !rows.empty(); ++group_index) {
+    group.clear();
+    entries.clear();
+    index_entries.clear();
+    while (!rows.empty() && group.size() < kLeafRequestGroupSize) {
+      const ProposedRow row = take_proposed_row(table, rows);
+      group.push_back({table.tree, row.key, true});
+      entries.push_back({row.key, row.value});
+      index_entries.push_back(row.index_entries);
+    }
+    const bool requests_leaves =
+        group.size() > 1 && !table.key_columns.empty() && group_index >= next_request_index;
+    if (requests_leaves) {
+      request_leaves(store.get_run().pages, group);
+      if (group.front().leaf.page_id == group.back().leaf.page_id && group.front().leaf.page_id != PageId{})
+        next_request_index = group_index + 1 + kUnrequestedGroupCount;
+    }
+    PageId previous_leaf;
+    for (size_t index = 0; index < group.size(); ++index) {
+      const RowAddress& row = group[index];
+      // Once that leaf has split, the leaf of the previous row is the better hint.
+      if (std::exchange(previous_leaf, row.leaf.page_id) != row.leaf.page_id) store.set_leaf_hint(row.leaf);
+      execution.start_row();
+      writer.insert_row(insert, {entries[index].key, entries[index].value, index_entries[index]});
+      index += writer.append_rows(insert, std::span(entries).subspan(index + 1));
+    }
+  }
+}
+
 // A row that moves in the scanned tree could be met again by the scan, so the keys are collected first.
 void update_keys(Execution& execution, const ModifyPlan& modify, RowWriter& writer) {
   const Table& table = *execution.body.table;
@@ -352,51 +405,19 @@ void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSp
 uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch) {
   RowWriter writer(execution);
   bool starts_bulk_insert = is_bulk_insert(execution, insert, copy_batch);
-  encode_proposed_rows(execution, insert, copy_batch, nullptr, [&](const ProposedRow& row) {
-    if (std::exchange(starts_bulk_insert, false))
-      execution.buffers.store.prepare_bulk_insert(execution.body.table->tree, row.key);
-    writer.insert_row(insert, row);
+  return insert_with_error_context(execution, writer, [&] {
+    encode_proposed_rows(execution, insert, copy_batch, nullptr, [&](const ProposedRow& row) {
+      if (std::exchange(starts_bulk_insert, false))
+        execution.buffers.store.prepare_bulk_insert(execution.body.table->tree, row.key);
+      writer.insert_row(insert, row);
+    });
   });
-  return writer.get_row_count();
 }
 
 uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows) {
-  const Table& table = *execution.body.table;
-  TreeStore& store = execution.buffers.store;
-  std::vector<RowAddress>& group = execution.buffers.row_addresses;
-  std::vector<Entry>& entries = execution.buffers.row_entries;
-  std::vector<ByteSpan>& index_entries = execution.buffers.row_index_entries;
   RowWriter writer(execution);
-  if (ByteSpan input = rows; is_bulk_insert(execution, insert, rows))
-    store.prepare_bulk_insert(table.tree, take_proposed_row(table, input).key);
-  for (size_t group_index = 0, next_request_index = 0; !rows.empty(); ++group_index) {
-    group.clear();
-    entries.clear();
-    index_entries.clear();
-    while (!rows.empty() && group.size() < kLeafRequestGroupSize) {
-      const ProposedRow row = take_proposed_row(table, rows);
-      group.push_back({table.tree, row.key, true});
-      entries.push_back({row.key, row.value});
-      index_entries.push_back(row.index_entries);
-    }
-    const bool requests_leaves =
-        group.size() > 1 && !table.key_columns.empty() && group_index >= next_request_index;
-    if (requests_leaves) {
-      request_leaves(store.get_run().pages, group);
-      if (group.front().leaf.page_id == group.back().leaf.page_id && group.front().leaf.page_id != PageId{})
-        next_request_index = group_index + 1 + kUnrequestedGroupCount;
-    }
-    PageId previous_leaf;
-    for (size_t index = 0; index < group.size(); ++index) {
-      const RowAddress& row = group[index];
-      // Once that leaf has split, the leaf of the previous row is the better hint.
-      if (std::exchange(previous_leaf, row.leaf.page_id) != row.leaf.page_id) store.set_leaf_hint(row.leaf);
-      execution.start_row();
-      writer.insert_row(insert, {entries[index].key, entries[index].value, index_entries[index]});
-      index += writer.append_rows(insert, std::span(entries).subspan(index + 1));
-    }
-  }
-  return writer.get_row_count();
+  return insert_with_error_context(execution, writer,
+                                   [&] { insert_precomputed_rows(execution, insert, rows, writer); });
 }
 
 uint64_t execute_modification(Execution& execution, const ModifyPlan& modify) {
