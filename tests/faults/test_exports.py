@@ -26,7 +26,7 @@ def promote_c_and_restart_a(cluster):
     wait_until(lambda: cluster.get_status()["sites"]["a"]["role"] == "deposed", "role=deposed on a")
 
 
-def test_promoted_site_exports_the_commits_that_its_cut_voids(start_cluster):
+def start_cluster_with_partly_shipped_commit(start_cluster):
     cluster = start_cluster(instance_count=2, settings={"assisted_shipping": "false"})
     content = random.Random(1).randbytes(20000).hex()
 
@@ -39,11 +39,33 @@ def test_promoted_site_exports_the_commits_that_its_cut_voids(start_cluster):
         cluster.run_dev("link", "a.2", "c", "--cut")
         connection.execute("INSERT INTO receipts VALUES (1, %s)", [content])
     wait_until(lambda: content in dump_redo("--include-void"), "the commit on c")
+    return cluster, content
+
+
+def test_promoted_site_exports_the_commits_that_its_cut_voids(start_cluster):
+    cluster, content = start_cluster_with_partly_shipped_commit(start_cluster)
     promote_c(cluster)
     export_file = cluster.directory / "c.storage" / "exports" / "dropped-c-epoch-2.jsonl"
     wait_until(export_file.exists, "the export")
     (line,) = export_file.read_text().splitlines()
     assert content in line
+
+
+def test_seed_waits_for_the_export_of_a_forced_promotion(start_cluster):
+    cluster, content = start_cluster_with_partly_shipped_commit(start_cluster)
+    export_directory = cluster.directory / "c.storage" / "exports"
+    export_directory.write_text("not a directory")
+    promote_c(cluster)
+    cluster.run_dev("link", "a.2", "c", "--reset")
+    for site in "ab":
+        cluster.run_dev("start", site)
+    cluster.run_command("seed", "a", "--discard-data", "--no-export")
+    wait_until(lambda: cluster.run_command("switchover", "--to", "a"), "a failback", ignored=(RuntimeError,))
+    result = cluster.run_command("seed", "c", "--discard-data", "--timeout", "2s", check=False)
+    assert result.returncode == 1
+    export_directory.unlink()
+    cluster.run_command("seed", "c", "--discard-data")
+    assert content in (export_directory / "dropped-c-epoch-2.jsonl").read_text()
 
 
 def test_rejoin_exports_commits_of_every_missed_epoch(start_cluster):

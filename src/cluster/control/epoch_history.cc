@@ -293,9 +293,13 @@ bool is_automatic_export_due(const ClusterRecord& record, const std::string& sit
 std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record, const std::string& site,
                                                const SiteStatus& status) {
   std::vector<EpochCut> cuts;
-  if (status.is_empty() || !status.is_in_epoch_of(record)) return cuts;
-  for (auto cut = record.configuration.cuts.rbegin(); cut != record.configuration.cuts.rend(); ++cut) {
-    const Promotion& promotion = record.get_epoch({cut->epoch.value + 1}).promotion;
+  if (status.is_empty()) return cuts;
+  const Epoch common_epoch = find_last_common_epoch(record, status);
+  const std::vector<EpochCut>& own_cuts = status.get_configuration().cuts;
+  for (auto cut = own_cuts.rbegin(); cut != own_cuts.rend(); ++cut) {
+    const Epoch new_epoch{cut->epoch.value + 1};
+    if (new_epoch > common_epoch || new_epoch < record.get_first_epoch()) continue;
+    const Promotion& promotion = record.get_epoch(new_epoch).promotion;
     if (promotion.target != site) continue;
     bool has_void_redo = false;
     for (StreamIndex stream = 0; stream < cut->ends.size(); ++stream) {

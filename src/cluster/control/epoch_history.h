@@ -38,7 +38,7 @@ struct FollowPlan {
 // Whether it has not made that export yet.
 [[nodiscard]] bool is_automatic_export_due(const ClusterRecord& record, const std::string& site,
                                            const SiteStatus& status);
-// If `site` is in the current epoch: the cuts of its forced promotions that may void redo which it retains.
+// The cuts of the forced promotions of `site` in the history of `record` that may void redo which it retains.
 [[nodiscard]] std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record,
                                                              const std::string& site,
                                                              const SiteStatus& status);

@@ -42,7 +42,7 @@ Task<> AutomaticRejoiner::run_monitor_loop() {
         co_await clients_.fetch_site_status(site_, failure_timing::kStorageRequestTimeout);
     if (!status) continue;
     const std::optional<ClusterRecord>& record = status->control.newest_record;
-    if (record && status->is_in_epoch_of(*record) && !status->is_empty()) {
+    if (record && !status->is_empty() && !is_automatic_export_due(*record, site_, *status)) {
       const Result<> result = export_void_transactions(*record, *status);
       // The site record changes a few times after a promotion, and each change interrupts an export.
       const bool has_failed = !result && result.error().code != ErrorCode::kUnavailable;
@@ -86,7 +86,7 @@ Result<> AutomaticRejoiner::export_void_transactions(const ClusterRecord& record
     if (!report) return get_outcome(report);
     exported_epoch_ids_.insert(epoch_id);
   }
-  complete_epoch_id_ = record.get_epoch_id();
+  complete_epoch_id_ = status.control.epoch_ids.back();
   return {};
 }
 

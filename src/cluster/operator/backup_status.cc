@@ -1,12 +1,25 @@
 #include "cluster/operator/backup_status.h"
 
+#include "cluster/control/role_rules.h"
+
 namespace redoguard {
 namespace {
 
 constexpr Duration kGapReportDuration = 24h;
 
 std::string describe_gap(const ClusterState& state, const BackupClaim& claim, WallTime now) {
-  const auto retains_redo = [&](const auto& entry) { return retains_claimed_redo(entry.second, claim); };
+  const SiteStatus* primary =
+      state.record ? find_site_status(state.statuses, state.record->configuration.primary_site) : nullptr;
+  // The redo of a site that needs a seed ends before the primary's, so another site must have the rest.
+  const auto is_continued = [&](const SiteStatus& status) {
+    return primary == nullptr || std::ranges::any_of(state.statuses, [&](const auto& other) {
+             return !other.second.is_empty() && !has_redo_gap(other.second, status) &&
+                    !has_redo_gap(*primary, other.second);
+           });
+  };
+  const auto retains_redo = [&](const auto& entry) {
+    return retains_claimed_redo(entry.second, claim) && is_continued(entry.second);
+  };
   if (std::ranges::none_of(state.statuses, retains_redo)) {
     return fmt::format("no reachable site retains the redo after SCN {}", claim.archived_scn);
   }

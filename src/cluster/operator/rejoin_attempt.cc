@@ -62,6 +62,7 @@ Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
     clamp_cut(limit, {limit.epoch, limit.ends, ScnVector::make_uniform(previous_scn, limit.ends.size())});
   const Scn common_scn = get_kept_scn(limit);
   Result<> outcome = check_rewind(copy.site, copy.target, common_scn);
+  if (outcome) outcome = co_await check_void_export(copy);
   if (!outcome) co_return tl::unexpected(outcome.error());
   const auto starts = find_common_starts(copy.site, copy.target.storage, limit);
   if (!starts) co_return make_seed_refusal(copy.site, "{}", starts.error().message);

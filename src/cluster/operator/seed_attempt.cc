@@ -238,7 +238,8 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
       co_return Result<>();
     }
   }
-  Result<> outcome;
+  Result<> outcome = co_await check_void_export(copy);
+  if (!outcome) co_return outcome;
   if (!copy.source_check.is_redo_checked) {
     outcome = co_await check_source(copy);
     // The check can take long enough for the target to become the primary.

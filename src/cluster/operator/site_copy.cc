@@ -1,5 +1,7 @@
 #include "cluster/operator/site_copy.h"
 
+#include "cluster/control/epoch_history.h"
+#include "cluster/control/messages.h"
 #include "cluster/control/record_order.h"
 #include "cluster/operator/page_transfer.h"
 
@@ -94,6 +96,21 @@ bool is_export_due(const SiteCopy& copy) {
   if (control.exported_epoch_id != copy.record.get_epoch_id()) return true;
   return copy.options.export_transactions && !copy.has_exported && control.export_file.empty() &&
          (copy.target.get_role() == SiteRole::kClosed || control.copy);
+}
+
+Task<Result<>> check_void_export(const SiteCopy& copy) {
+  if (!copy.options.export_transactions ||
+      list_cuts_with_void_redo(copy.record, copy.site, copy.target).empty())
+    co_return Result<>();
+  const auto response = copy.context.clients.send_request(
+      copy.site, {}, Service::kProcess, GetVoidExportStatus{}, copy.context.get_request_timeout());
+  const Result<VoidExportStatus> status = co_await response;
+  if (!status || status->epoch_id == copy.target.control.epoch_ids.back()) co_return get_outcome(status);
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "site {0} has not exported the transactions that its promotion dropped; see `redoguard status`, "
+      "or give them up with `redoguard seed {0} --discard-data --no-export`",
+      copy.site);
 }
 
 Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome) {

@@ -75,6 +75,8 @@ Task<Result<>> close_target(SiteCopy& copy);
 // Whether a target outside the current epoch has transactions that this command has yet to export. The file
 // of an earlier command may be gone, so its export counts only once the site may be removing them.
 [[nodiscard]] bool is_export_due(const SiteCopy& copy);
+// Fails with kUnavailable until the target's storage has exported what its own forced promotions voided.
+Task<Result<>> check_void_export(const SiteCopy& copy);
 // Adds to a failed check of the source what the operator can do.
 [[nodiscard]] Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome);
 [[nodiscard]] Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<EpochCut>& limit);
