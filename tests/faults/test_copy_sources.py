@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import psycopg
+import pytest
 
 from faults.disk_images import flip_bit, write_bulk_redo
 from faults.pause_points import PausePoint, PausePoints
@@ -128,6 +129,16 @@ def test_refused_rejoin_leaves_a_site_that_can_be_promoted(start_cluster):
     wait_until(lambda: get_site_status(cluster, "c")["retained_redo_bytes"] < 120 * 2**20, "recycled redo")
     cluster.run_dev("start", "a")
     assert_refusal(cluster, ["rejoin", "a"], "the primary has recycled")
+    assert get_site_status(cluster, "a")["role"] == "deposed"
+
+
+@pytest.mark.xfail(strict=False, reason="a rewind stores the empty role before its first page write")
+def test_rejoin_that_wrote_no_page_leaves_a_site_that_can_be_promoted(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    commit_dropped_tail(cluster)
+    promote_c_and_restart_a(cluster)
+    with pause_command(cluster, "a", PausePoint("before", "WritePages"), "rejoin", "a"):
+        pass
     assert get_site_status(cluster, "a")["role"] == "deposed"
 
 

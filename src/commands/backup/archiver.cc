@@ -39,6 +39,7 @@ class Archiver {
         redo_copier_(cluster_, directory_, throttle_) {}
 
   std::string run_steps() {
+    if (options_.is_full) remove_damaged_unfinished_base();
     const Series* series = catalog_.find_open_series();
     const bool resumes = series != nullptr && !series->is_restorable(series->bases.back());
     needs_base_ =
@@ -220,8 +221,7 @@ class Archiver {
     if (catalog_.find_open_series() != nullptr && get_base().next_page_id < get_base().page_limit &&
         source.page_deletion_scn > get_base().checkpoint.scn) {
       spdlog::warn("site {} has deleted pages that the base backup needs, so it starts again", source_site_);
-      get_series().bases.pop_back();
-      if (get_series().bases.empty()) close_series(catalog_);
+      remove_newest_base();
       needs_base_ = true;
     }
     catalog_.is_followed = catalog_.is_followed || options_.follows;
@@ -236,6 +236,27 @@ class Archiver {
     commit_structure();
     needs_base_ = false;
     store_claims();
+  }
+
+  void remove_newest_base() {
+    get_series().bases.pop_back();
+    if (get_series().bases.empty()) close_series(catalog_);
+  }
+
+  void remove_damaged_unfinished_base() {
+    if (catalog_.find_open_series() == nullptr || get_series().is_restorable(get_base())) return;
+    const auto is_damaged = [this](const auto& entry) {
+      return find_file_damage(directory_, entry.file).has_value();
+    };
+    const BaseBackup& base = get_base();
+    if (std::ranges::none_of(base.page_layers.back(), is_damaged) &&
+        std::ranges::none_of(base.value_files, is_damaged) &&
+        std::ranges::none_of(get_series().list_redo_files(base.checkpoint), is_damaged)) {
+      return;
+    }
+    spdlog::warn("the unfinished base backup is damaged, so it starts again");
+    remove_newest_base();
+    commit_structure();
   }
 
   // A base backup shares the archived redo after its checkpoint. A new series copies that redo again.

@@ -22,7 +22,7 @@ bool shows_all_acknowledged_commits(const ClusterState& state) {
   const SiteStatus* standby = find_site_status(state.statuses, configuration.synchronous_site);
   const bool has_primary = primary != nullptr && primary->is_open_primary_of(record);
   const bool has_standby = standby != nullptr && is_possible_source(*standby, record) &&
-                           configuration.requires_standby() &&
+                           standby->is_verified() && configuration.requires_standby() &&
                            has_passed_barrier(configuration, configuration.synchronous_site, *standby);
   // Without etcd, either site alone may have missed a promotion or a degradation.
   return state.has_store_majority || record.is_detached ? has_primary || has_standby
