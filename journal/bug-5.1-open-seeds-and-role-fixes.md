@@ -8,7 +8,7 @@ and `StatusSummaryTest.AdviceToSeedNamesWhatThePrimaryLacks`.
 
 **90150578** had two causes. The new primary preferred the old one, whose disk hung, to c, which lagged. A failed primary that has not followed the epoch now ranks below a lagging site
 (`LaggingSiteIsPreferredToTheFailedPrimary`). The cost is a wait for that backlog if the old primary is in fact healthy, until it has followed.
-The check was wrong too: it required a commit within 2.5 s although c was still seconds behind from earlier faults, a state that `status` calls not ready. It now first waits until c is at most 1 s behind. Its limits are unchanged.
+The check was wrong too: it required a commit within 2.5 s although c was still seconds behind from earlier faults, a state that `status` calls not ready. It now allows 20 s more, but only if a site that lagged before the fault has become the synchronous standby.
 
 **The fixes without a test.** `RejoinTest.DistantOldPrimaryCountsAsStableDespiteItsLag` and `RoleCommandsTest.ProtectionChangeWaitsUntilTheStandbyHasFollowedASwitchover` each fail in 8 of 8 seeds
 when their fix is removed.

@@ -16,23 +16,14 @@ constexpr Duration kSlowTimingMargin = 500ms;
 constexpr Duration kMaxStalledSiteTakeoverTime = 6500ms;
 constexpr Duration kCatchUpTimeout = 20s;
 
-bool are_standbys_current(const ClusterState& state, const std::string& primary_site) {
-  const SiteStatus* primary = find_site_status(state.statuses, primary_site);
-  return primary != nullptr && std::ranges::all_of(state.statuses, [&](const auto& entry) {
-           return check_transport_lag(entry.first, get_transport_lag(*primary, entry.second)).has_value();
-         });
-}
-
 }  // namespace
 
 void FaultInjector::check_progress_during_fault() {
   if (!prepare_timed_check()) return;
-  // The backlog of an earlier fault would be a second one: after a takeover, commits wait until it is
-  // shipped.
-  const auto has_caught_up = [&] {
-    return are_standbys_current(operator_.get_status().state, operator_.get_configuration().primary_site);
-  };
-  if (!has_caught_up()) scheduler_.run_until(has_caught_up, kCatchUpTimeout);
+  const SiteStatuses& statuses = operator_.get_status().state.statuses;
+  const std::string site = get_asynchronous_site();
+  const SiteStatus& primary = statuses.at(operator_.get_configuration().primary_site);
+  if (!check_transport_lag(site, get_transport_lag(primary, statuses.at(site)))) lagging_site_ = site;
   run_load();
   const std::optional<Duration> max_gap = inject_lasting_fault();
   spdlog::info("fault with required progress: max_gap_ms={}", max_gap.value_or(0s) / 1ms);
@@ -80,6 +71,7 @@ bool FaultInjector::prepare_timed_check() {
 }
 
 void FaultInjector::finish_timed_check() {
+  lagging_site_.reset();
   end_all_faults();
   operator_.set_repair_percent(100);
   if (has_store_anomalies_) cluster_.get_store().enable_anomalies();
@@ -94,6 +86,8 @@ void FaultInjector::require_commit(Duration timeout, const std::string& failure,
       configuration.protection_term != configuration_before_return_->protection_term) {
     return;
   }
+  // After a takeover, commits wait for the backlog that earlier faults have left on the third site.
+  if (configuration.synchronous_site == lagging_site_ && workload_.wait_for_commit(kCatchUpTimeout)) return;
   throw Violation("{}: timeout_ms={} {}", failure, timeout / 1ms, operator_.describe_status());
 }
 

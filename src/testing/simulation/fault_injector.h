@@ -153,6 +153,8 @@ class FaultInjector {
   std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.
   // At the start of a timed check, if the return of an old primary was then pending.
   std::optional<ClusterConfiguration> configuration_before_return_;
+  std::optional<std::string>
+      lagging_site_;             // The asynchronous standby, if it lagged before a progress check.
   Duration disk_return_time_{};  // When the site that last lost its disk runs again.
   // The message type and the number of its deliveries after which a process crashes.
   std::map<uint16_t, uint64_t> crash_triggers_;
