@@ -9,4 +9,5 @@ Found by the clients and transactions testers, both models.
 - **Not changed.** The transactions of a split group get new timers, because each must get the result that it would get alone. A group is cancelled after 200 ms.
 - **Test.** `CancellationTest.InternalRetriesShareOneTimeout`.
 - **Cost.** None.
-- **Regression.** The protocol tester, a model, found that a preview's deadline then also ended later statements with another timeout. Such a round keeps no deadline.
+- **Regression.** The protocol tester, a model, found that a preview's deadline then also ended later statements with another timeout. Such a round
+  keeps no deadline, and continues on the snapshot without its reservation if the preview times out (`TimeoutOfPreviewDoesNotEndLaterStatementWithoutTimeout`).

@@ -75,5 +75,13 @@ TEST_F(CancellationTest, InternalRetriesShareOneTimeout) {
   EXPECT_THAT(client.run_query("SELECT current_scn(); DELETE FROM accounts"), EndsWith("E(57014) Z(I)"));
 }
 
+TEST_F(CancellationTest, TimeoutOfPreviewDoesNotEndLaterStatementWithoutTimeout) {
+  engine_.set_behavior({.holds_commits = true});
+  EXPECT_THAT(
+      connect_client().run_query("BEGIN; SET statement_timeout = '2s'; SELECT id FROM accounts FOR UPDATE;"
+                                 "SET statement_timeout = 0; SELECT count(*) FROM accounts"),
+      EndsWith("D(3) C(SELECT 1) Z(T)"));
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -78,6 +78,8 @@ bool TransactionCoordinator::preview_round() {
     if (output) return transaction.snapshot.confirm_lease();
     output = submitter_.submit_preview(transaction.program, transaction.state.start_time);
   });
+  // A later statement with another timeout may have used the time. On the snapshot each has its own timer.
+  if (error && waiting_gap->statement_timeout != gaps_.back().statement_timeout) return stop_deferring();
   if (error && waiting_gap->has_savepoint) {
     postpone_failure(waiting_gap->step_position, std::move(*error));
     return stop_deferring();
