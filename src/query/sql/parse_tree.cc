@@ -119,6 +119,26 @@ int32_t resolve_type_modifier(TypeId type, NodeList nodes) {
   return (values[0] << 16 | values[1]) + kModifierOffset;
 }
 
+// libpg_query takes quadratic time for adjacent or nested comments. Spaces keep the offsets of all tokens.
+std::string blank_block_comments(std::string_view text, std::span<const Token> tokens) {
+  std::string result(text);
+  size_t gap_start = 0;
+  const auto blank_gap = [&](size_t gap_end) {
+    const size_t size = gap_end - gap_start;
+    if (text.substr(gap_start, size).find("/*") != std::string_view::npos)
+      result.replace(gap_start, size, size, ' ');
+  };
+  for (const Token& token : tokens) {
+    const size_t offset = token.text.data() - text.data();
+    blank_gap(offset);
+    // An unterminated comment is the last token, and its start suffices for the syntax error.
+    if (token.text.starts_with("/*")) return result.substr(0, offset + 2);
+    gap_start = offset + token.text.size();
+  }
+  blank_gap(text.size());
+  return result;
+}
+
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
@@ -129,7 +149,8 @@ ParseTree::ParseTree(std::string_view text) {
   token_cost = (kSetupTokenCount + tokens.size()) * WorkMeter::kUnitCost;
   add_current_cost(token_cost);
   check_nesting_depth(tokens);
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(std::string(text).c_str());
+  const PgQueryProtobufParseResult result =
+      pg_query_parse_protobuf(blank_block_comments(text, tokens).c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) throw_parse_error(result.error->message, text);
   ProtobufCAllocator allocator{[](void* owner, size_t size) {
