@@ -83,13 +83,14 @@ ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
               bind_to_loop([](const std::shared_ptr<PageQuery>& query) { query->on_finished(*query); }),
           .on_page_scn_limit_needed = bind_to_loop(
               [this](Scn scn, bool is_urgent) { checkpointer_.request_page_scn_limit(scn, is_urgent); }),
-          .on_failure = bind_to_loop([this](const std::string& failure, bool has_newer_page) {
+          .on_failure = bind_to_loop([this](const PageMismatch& mismatch) {
             if (!failure_.empty()) return;
-            failure_ = failure;
-            has_newer_page_ = has_newer_page;
+            failure_ = mismatch.message;
+            has_newer_page_ = mismatch.has_newer_page;
+            checkpointer_.record_mismatch(mismatch);
             handoff_writer_.invalidate_log();
-            spdlog::critical("apply has stopped: {}", failure);
-            callbacks_.on_failure(failure);
+            spdlog::critical("apply has stopped: {}", failure_);
+            callbacks_.on_failure(failure_);
           }),
           .partial_progress_count = partial_progress_count_};
 }

@@ -292,7 +292,7 @@ bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, co
           : history_.save_before_image(is_valid ? cached.page : nullptr, cached.metadata, change);
   const Scn previous_scn = cached.page->header.scn;
   if (apply_page_change(*cached.page, change, scn) != ChangeOutcome::kApplied) {
-    report_mismatch(cached, change, scn);
+    report_mismatch(cached, change, combined_scn > context_.written_scn ? std::min(combined_scn, scn) : scn);
     return false;
   }
   cached.state = PageState::kValid;
@@ -333,9 +333,9 @@ void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, S
   const bool has_newer_page = expected_scn < page_scn && page_scn < scn;
   const char* cause = has_newer_page ? "the primary changed an outdated page"
                                      : "page SCN mismatch (lost page write or redo of another history)";
-  context_.on_failure(fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}", cause,
-                                  cached.page_id, page_scn, expected_scn, scn),
-                      has_newer_page);
+  context_.on_failure({fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}", cause,
+                                   cached.page_id, page_scn, expected_scn, scn),
+                       scn, has_newer_page});
   loader_.mark_damaged(cached);
 }
 

@@ -79,7 +79,15 @@ void Checkpointer::limit_uncovered_periods(double period_count) {
     request_page_scn_limit(std::min(applied_scn_, write_limit_), false);
 }
 
+void Checkpointer::record_mismatch(const PageMismatch& mismatch) {
+  storage_.send_request(RecordPageMismatch{token_, mismatch}, settings_.storage_timeout,
+                        [this, mismatch](const Result<EmptyResponse>& response) {
+                          if (!response) unrecorded_mismatch_ = mismatch;
+                        });
+}
+
 void Checkpointer::advance_checkpoint(Scn written_scn) {
+  if (const auto mismatch = std::exchange(unrecorded_mismatch_, std::nullopt)) record_mismatch(*mismatch);
   const Scn limit = std::min(written_scn, std::max(write_limit_, durable_.page_scn_limit));
   while (candidates_.size() > 1 && candidates_[1].scn <= limit) candidates_.pop_front();
   if (epoch_ != Epoch{} && !candidates_.empty() && candidates_.front().scn <= limit) {

@@ -48,6 +48,8 @@ class Checkpointer {
   void limit_uncovered_periods(double period_count);
   // The data files hold every change up to `written_scn`, which is applied.
   void advance_checkpoint(Scn written_scn);
+  // Stores why the checkpoint stays below a record. advance_checkpoint repeats a failed request.
+  void record_mismatch(const PageMismatch& mismatch);
   // No applied record lies beyond `cut`.
   void apply_cut(const EpochCut& cut);
 
@@ -81,6 +83,7 @@ class Checkpointer {
   TimePoint last_advance_time_;
   TimePoint last_raise_time_;
   Scn urgent_page_scn_;  // Up to it, page_scn_limit is raised without delay.
+  std::optional<PageMismatch> unrecorded_mismatch_;
   bool needs_write_ = false;
   bool is_writing_ = false;
   bool has_write_failed_ = false;

@@ -93,7 +93,9 @@ class OutdatedPageTest : public testing::Test {
     extend_handoff_log();
     start_successor();
     EXPECT_TRUE(site.wait_until(&ApplierStatus::has_newer_page));
+    site.scheduler.run_for(1s);
     EXPECT_EQ(site.storage.checkpoint.scn, Scn{2});
+    EXPECT_EQ(site.storage.mismatch.value().record_scn, Scn{3});
     EXPECT_TRUE(validate_page(get_object_bytes(site.storage.pages[PageId{0}]), kTestDatabaseId, {0}));
   }
 

@@ -95,7 +95,7 @@ struct ShardContext {
   std::function<void()> on_batch_applied;
   std::function<void(std::shared_ptr<PageQuery>)> on_query_finished;
   std::function<void(Scn, bool is_urgent)> on_page_scn_limit_needed;
-  std::function<void(std::string, bool has_newer_page)> on_failure;
+  std::function<void(PageMismatch)> on_failure;
   std::shared_ptr<std::atomic<uint64_t>> partial_progress_count;  // See ApplierStatus.
 
   [[nodiscard]] Address get_page_storage_address() const { return {site, {}, Service::kPageStorage}; }

@@ -25,6 +25,7 @@ class MemoryStorage {
     serve_request<ReadFrames>(page_server_);
     serve_request<ReadCheckpoint>(redo_server_);
     serve_request<WriteCheckpoint>(redo_server_);
+    serve_request<RecordPageMismatch>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
     serve_request<RecordSkippedChanges>(page_server_);
@@ -62,6 +63,7 @@ class MemoryStorage {
   std::vector<StreamPosition> tails;
   FencingToken applier_token;
   Checkpoint checkpoint;
+  std::optional<PageMismatch> mismatch;
   std::map<PageId, Page> pages;
   std::map<uint32_t, std::map<uint32_t, Page>> version_files;  // By file index and slot.
   std::map<uint32_t, Bytes> version_lists;                     // By file index.
@@ -194,6 +196,11 @@ class MemoryStorage {
       if (page != pages.end()) store_unaligned(&images[index * kPageSize], page->second);
     }
     return PageImages{SharedBytes(std::move(images)), request.page_ids};
+  }
+
+  Result<EmptyResponse> execute_request(const RecordPageMismatch& request) {
+    mismatch = request.mismatch;
+    return EmptyResponse{};
   }
 
   Result<EmptyResponse> execute_request(const RecordSkippedChanges& request) {

@@ -11,8 +11,7 @@ namespace redoguard {
 struct SiteStatus {
   StorageStatus storage;
   SiteControlState control;
-  Duration round_trip{};        // From the agent that polls the site; 0 if unknown.
-  bool has_newer_page = false;  // See ApplierStatus.
+  Duration round_trip{};  // From the agent that polls the site; 0 if unknown.
 
   [[nodiscard]] SiteRole get_role() const { return storage.view.record.role; }
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {
@@ -32,8 +31,8 @@ struct SiteStatus {
   }
   // Only the applier detects a lost page write, so its failure counts as damage of the site's storage.
   void add_apply_failure(const ApplierStatus& applier) {
-    has_newer_page = applier.has_newer_page;
-    if (storage.damage.empty() || has_newer_page) storage.damage = applier.failure;
+    storage.has_newer_page |= applier.has_newer_page;
+    if (storage.damage.empty() || applier.has_newer_page) storage.damage = applier.failure;
   }
   // Where the site needs redo from. During a seed or rewind, `storage.checkpoint` can still be that of the
   // dropped history. `starts` is empty while the copy has not selected them.

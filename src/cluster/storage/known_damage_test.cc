@@ -85,6 +85,18 @@ TEST_F(KnownDamageTest, PageBeyondTheCapacityOfTheSetIsRemembered) {
   EXPECT_EQ(site.get_status().damage, "");
 }
 
+TEST_F(KnownDamageTest, MismatchLastsUntilTheCheckpointReachesItOrTheSiteIsEmptied) {
+  ASSERT_TRUE(site.send_request(RecordPageMismatch{view.applier.token, {"first mismatch", {2}, true}}));
+  restart_and_open();
+  EXPECT_EQ(site.get_status().damage, "first mismatch");
+  EXPECT_TRUE(site.get_status().has_newer_page);
+  ASSERT_TRUE(write_checkpoint(append_frames(1)));
+  EXPECT_EQ(site.get_status().damage, "");
+  ASSERT_TRUE(site.send_request(RecordPageMismatch{view.applier.token, {"second mismatch", {3}}}));
+  EXPECT_EQ(site.set_role(SiteRole::kClosed).value().damage, "second mismatch");
+  EXPECT_EQ(site.set_role(SiteRole::kEmpty).value().damage, "");
+}
+
 TEST_F(KnownDamageTest, PageLimitCoversALostDataFile) {
   site.crash_storage();
   SimulatedDisk::Image image = site.disk.copy_image();

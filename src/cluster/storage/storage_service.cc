@@ -4,6 +4,7 @@
 
 #include "cluster/storage/backup_claims.h"
 #include "cluster/storage/early_shipping_gate.h"
+#include "cluster/storage/mismatch_record.h"
 #include "cluster/storage/stream_read_service.h"
 #include "common/protocol/loop_monitor.h"
 
@@ -49,6 +50,7 @@ class StorageServer {
     co_await store_.recover_site();
     co_await pages_.check_known_damage();
     co_await stream_reads_.check_known_damage();
+    co_await mismatch_record_.load_mismatch();
     co_await backup_claims_.load_claims();
     server_.emplace(loop_, Service::kStorage);
     router_.emplace(loop_, page_loop_, *server_);
@@ -64,6 +66,7 @@ class StorageServer {
     register_control_handler<WriteCheckpoint>();
     register_control_handler<ReleaseValues>();
     register_control_handler<WriteSegment>();
+    register_control_handler<RecordPageMismatch>(mismatch_record_);
     register_control_handler<StoreBackupClaim>(backup_claims_);
     register_control_handler<RemoveBackupClaim>(backup_claims_);
     server_->handle_request<GetStorageStatus>([this](GetStorageStatus, auto responder) {
@@ -179,6 +182,7 @@ class StorageServer {
           control_queue_.enqueue_task(forward_result<Response>(
               handler.execute_request(std::move(request)), [this, respond](Result<Response> response) {
                 stream_reads_.get_damaged_frames().remove_erased_frames();
+                mismatch_record_.remove_outdated_mismatch();
                 if (response) complete_response(*response);
                 respond(std::move(response));
               }));
@@ -187,6 +191,7 @@ class StorageServer {
 
   void complete_response(StorageStatus& status) const {
     stream_reads_.add_status(status);
+    mismatch_record_.add_status(status);
     status.backup_claims = backup_claims_.get_claims();
     status.is_early_shipping_drained = early_shipping_.is_drained();
   }
@@ -242,6 +247,7 @@ class StorageServer {
   Membership membership_;
   SiteStore store_;
   BackupClaims backup_claims_;
+  MismatchRecord mismatch_record_{store_};
   EarlyShippingGate early_shipping_{membership_.get_view(), store_};
   SerialQueue control_queue_;
   StreamReadService stream_reads_;

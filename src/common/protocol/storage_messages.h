@@ -86,6 +86,7 @@ struct StorageStatus {
   bool has_seeding_peer = false;  // From the last ReleaseRedo.
   std::vector<BackupClaim> backup_claims;
   bool is_early_shipping_drained = false;  // See DrainEarlyShipping.
+  bool has_newer_page = false;             // Of the recorded PageMismatch, which `damage` then names.
 };
 
 struct GetStorageStatus {
@@ -259,6 +260,21 @@ struct RecordSkippedChanges {
   using Response = EmptyResponse;
   FencingToken token;
   std::vector<SkippedChange> changes;
+};
+
+// A change that does not continue the site's version of its page, and so has stopped apply.
+struct PageMismatch {
+  std::string message;
+  Scn record_scn;
+  bool has_newer_page = false;  // See ApplierStatus.
+};
+
+// `mismatch` counts as damage until the checkpoint reaches its record, or the role becomes kEmpty.
+struct RecordPageMismatch {
+  static constexpr uint16_t kType = 127;
+  using Response = EmptyResponse;
+  FencingToken token;  // The applier's.
+  PageMismatch mismatch;
 };
 
 // `token` as in WritePages. Page writes of earlier appliers have ended before the response.
