@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+import re
 import struct
 from collections import Counter
 from typing import Any, Iterator, Sequence
@@ -51,7 +52,12 @@ def decode_results(steps: Sequence[Observation], responses: list[tuple[bytes, An
 
 class InterleavedSession:
     def __init__(
-        self, client: wire.WireClient, history: History, generator: random.Random, outcomes: Counter[str]
+        self,
+        client: wire.WireClient,
+        history: History,
+        seed: int,
+        generator: random.Random,
+        outcomes: Counter[str],
     ) -> None:
         self.client = client
         self.history = history
@@ -59,6 +65,11 @@ class InterleavedSession:
         self.outcomes = outcomes
         self.prepared_statements: dict[str, tuple[str, list[str]]] = {}  # Name and columns, by text.
         self.portal_count = 0
+        # With few templates, a particular sequence of statements is much more likely.
+        key_templates = [t for t in TEMPLATES if t.text.endswith(("id = $1", "*", "$1 FOR UPDATE"))]
+        row_count_templates = [t for t in TEMPLATES if re.search("DELETE|CONFLICT|FOR UPDATE", t.text)]
+        self.templates = [TEMPLATES, key_templates, row_count_templates][seed % 3]
+        self.key_bias = 4 if self.templates is key_templates else 0
 
     def prepare_statements(self) -> None:
         self.client.exchange_messages(wire.make_query("DEALLOCATE ALL"))
@@ -72,11 +83,11 @@ class InterleavedSession:
     def generate_statement(self, templates: Sequence[Template], key: int) -> Observation:
         template = self.generator.choice(templates)
         (table,) = self.generator.choices(sorted(self.history.current_state), [6, 1])
-        arguments = self.generator.choice([key, *KEYS]), self.generator.randrange(1, 1000)
+        arguments = self.generator.choice([key] * self.key_bias + [*KEYS]), self.generator.randrange(1, 1000)
         return Observation(template.text.format(table=table), template, table, arguments)
 
     def generate_block(self) -> list[Observation]:
-        steps, templates, key = [Observation("BEGIN")], TEMPLATES, self.generator.choice(KEYS)
+        steps, templates, key = [Observation("BEGIN")], self.templates, self.generator.choice(KEYS)
         has_portal = has_savepoint = False
         if self.generator.random() < 0.15:
             steps.append(Observation(CURRENT_SCN))
@@ -151,7 +162,7 @@ class InterleavedSession:
     def run_pipeline(self) -> None:
         """Sends several implicit transactions before it reads a response."""
         transactions = [
-            [self.generate_statement(TEMPLATES, key) for _ in range(self.generator.randint(1, 4))]
+            [self.generate_statement(self.templates, key) for _ in range(self.generator.randint(1, 4))]
             for key in self.generator.choices(KEYS, k=self.generator.randint(1, 3))
         ]
         self.client.socket.sendall(b"".join(map(self.encode_round_trip, transactions)))
@@ -199,7 +210,7 @@ class InterleavedSession:
         """Yields after each round trip, without end."""
         self.prepare_statements()
         while True:
-            if self.generator.random() < 0.05:
+            if self.generator.random() < 0.03:
                 self.prepare_statements()
             if self.generator.random() < 0.4:
                 self.run_pipeline()

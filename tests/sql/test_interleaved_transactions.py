@@ -71,10 +71,11 @@ def run_seed(cluster: Cluster, seed: int) -> Counter[str]:
         sessions = []
         for instance in ("a.1", "a.1", generator.choice(["a.1", "a.2"])):
             client = stack.enter_context(WireClient(cluster.connect(instance, sslmode="disable")))
-            sessions.append(InterleavedSession(client, history, generator, outcomes).run_transactions())
-        for _ in range(ROUND_TRIP_COUNT):
+            sessions.append(InterleavedSession(client, history, seed, generator, outcomes).run_transactions())
+        for round_trip_index in range(ROUND_TRIP_COUNT):
             next(generator.choice(sessions))
-            if generator.random() < 0.05:
+            # An early change leaves the most time to use the outdated prepared statements.
+            if round_trip_index == 8 or generator.random() < 0.04:
                 history.current_state = copy_state(history.current_state)
                 migrator.execute(change_schema(history.current_state, generator), prepare=False)
                 if history.current_state != history.versions[-1][1]:
