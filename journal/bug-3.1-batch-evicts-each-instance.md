@@ -11,3 +11,5 @@
 
 A crashed executor reports nothing, so a program that crashes it can still reach one more instance. Refusing all programs of a crashed executor
 would turn every instance failure into errors on the other instances. No test stalls a real writer inside a program: the simulator test injects the report.
+`test_program_that_crashes_its_executor_reaches_no_other_instance` shows the crash, as an expected failure. It kills each instance whose memory grows by 96 MiB,
+and one batch ends both its executor and then its origin.

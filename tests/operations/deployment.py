@@ -34,11 +34,12 @@ class Deployment:
         instance_counts: Mapping[str, int],
         host: str = "127.0.0.1",
         creates_database: bool = True,
+        process_hosts: Mapping[str, str] | None = None,
     ) -> None:
         self.stack = stack
         self.directory = directory
         self.instance_counts = dict(instance_counts)
-        self.hosts: dict[str, str] = collections.defaultdict(lambda: host)
+        self.hosts: dict[str, str] = collections.defaultdict(lambda: host, process_hosts or {})
         self.base_port = stack.enter_context(reserve_ports())
         self.config_file = directory / "redoguard.toml"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -118,7 +119,7 @@ class Deployment:
         kill_process_group(self.processes[name])
         self.start_processes(name)
 
-    def execute_statement(self, instance: str, statement: str) -> Any:
+    def execute_statement(self, instance: str, statement: str, timeout: float = 60.0) -> Any:
         """Repeats the idempotent `statement` until it succeeds, and returns its rows."""
         options = {"sslmode": "verify-full", "sslrootcert": self.directory / "credentials" / "ca.crt"}
 
@@ -127,7 +128,7 @@ class Deployment:
                 cursor = connection.execute(statement)
                 return [cursor.fetchall() if cursor.description else None]
 
-        return wait_until(try_statement, f"{statement} on {instance}", ignored=(psycopg.Error,))[0]
+        return wait_until(try_statement, f"{statement} on {instance}", timeout, ignored=(psycopg.Error,))[0]
 
     def insert_row(self, instance: str, row_id: int) -> None:
         self.execute_statement(instance, "CREATE TABLE IF NOT EXISTS receipts (id integer PRIMARY KEY)")

@@ -1,0 +1,59 @@
+"""A program that causes the death of each instance that runs it."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+from harness.memory import MEBIBYTE, read_peak_memory
+
+MAX_MEMORY_GROWTH = 96 * MEBIBYTE
+
+
+def run_batch(cluster, origin, string_size):
+    """Computes 12 strings of `string_size` bytes. Programs above 8 KiB that name a key share one executor."""
+    total_size = " + ".join([f"length(repeat(memo, {string_size}))"] * 12)
+    update = f"UPDATE notes SET size = {total_size}, padding = %s WHERE id = %s"
+    with cluster.connect(origin) as connection:
+        connection.execute("SET statement_timeout = '8s'")
+        connection.cursor().executemany(update, [("y" * 200, "1")] * 60)
+
+
+def find_forwarding_instance(cluster, instances):
+    for instance in instances:
+        initial_count = cluster.read_metric(instance, "writer_forwarded_total")
+        run_batch(cluster, instance, 1)
+        if cluster.read_metric(instance, "writer_forwarded_total") > initial_count:
+            return instance
+    return None
+
+
+@pytest.mark.xfail(strict=False, reason="the origin dispatches a program again after it crashed its executor")
+def test_program_that_crashes_its_executor_reaches_no_other_instance(start_cluster):
+    cluster = start_cluster(instance_count=3)
+    processes = cluster.list_processes()
+    pids = {instance: processes[instance]["pid"] for instance in ("a.1", "a.2", "a.3")}
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE TABLE notes (id int PRIMARY KEY, memo text DEFAULT 'x', size int, padding text)"
+        )
+        connection.execute("INSERT INTO notes (id) VALUES (1)")
+    origin = wait_until(lambda: find_forwarding_instance(cluster, pids), "a forwarded batch", timeout=5)
+    memory_limits = {instance: read_peak_memory(pid) + MAX_MEMORY_GROWTH for instance, pid in pids.items()}
+    killed_instances = []
+
+    with ThreadPoolExecutor(1) as thread_pool:
+        update = thread_pool.submit(run_batch, cluster, origin, 16 * MEBIBYTE)
+
+        def enforce_memory_limits():
+            """Emulates the kernel's OOM killer. Returns whether the UPDATE has ended."""
+            for instance, pid in pids.items():
+                if instance not in killed_instances and read_peak_memory(pid) > memory_limits[instance]:
+                    os.kill(pid, signal.SIGKILL)
+                    killed_instances.append(instance)
+            return update.done()
+
+        wait_until(enforce_memory_limits, "the end of the UPDATE", interval=0.005)
+    assert len(killed_instances) == 1, f"{origin=} {killed_instances=} error={update.exception()!r}"
