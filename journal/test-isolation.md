@@ -15,3 +15,6 @@ These possible causes come from reading. None of the changes alters a limit, a w
 One intermittent failure did occur, and was a fault of the product: [bug-etcd-removal-during-election.md](bug-etcd-removal-during-election.md).
 
 The rewrite of the etcd launcher had dropped the test that loses the responses of membership changes. `test_etcd_lost_responses.py` restores it against real members, for the removal, the addition and the promotion.
+
+`UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout` failed once under ThreadSanitizer, after exactly the child's 7 s. The likely cause is that the sanitizer holds its locks around `clone`, so the observing thread
+was blocked too and the result was a race. The test now waits in `posix_spawn`, with the same durations and assertions.

@@ -1,7 +1,8 @@
 #include "platform/io/io_runtime.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
-#include <sched.h>
+#include <spawn.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -326,14 +327,18 @@ TEST(CredentialsTest, ArePrivateAndNeverReplaced) {
   EXPECT_THAT(IoRuntime::create_for_client(config).error().message, testing::HasSubstr("chmod 600"));
 }
 
-// CLONE_VFORK keeps the caller in state D, as a wait for mmap_lock does, until the child has ended.
-void wait_uninterruptibly() {
-  std::vector<char> stack(kMebibyte);
-  const auto run_child = [](void* /*argument*/) {
-    return usleep((failure_timing::kMemoryWaitTimeout + 2s) / 1us);
-  };
-  const int child = clone(run_child, stack.data() + stack.size(), CLONE_VFORK | SIGCHLD, nullptr);
-  REDOGUARD_CHECK(child > 0, "errno={}", errno);
+// posix_spawn keeps the caller in state D, as a wait for mmap_lock does, while the child waits to open
+// `fifo`. With clone, ThreadSanitizer would block all other threads for that time.
+void wait_uninterruptibly(const std::filesystem::path& fifo) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, fifo.c_str(), O_RDONLY, 0);
+  std::string program = "/bin/true";
+  const std::array<char*, 2> arguments = {program.data(), nullptr};
+  pid_t child = 0;
+  const int error_number = posix_spawn(&child, program.c_str(), &actions, nullptr, arguments.data(), environ);
+  REDOGUARD_CHECK(error_number == 0, "errno={}", error_number);
+  posix_spawn_file_actions_destroy(&actions);
   waitpid(child, nullptr, 0);
 }
 
@@ -343,9 +348,15 @@ TEST(LoopThreadTest, UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout) {
   EventLoop& loop = runtime->create_loop("waiting");
   std::promise<TimePoint> started;
   std::atomic<bool> has_finished = false;
+  const std::filesystem::path fifo = cluster.get_config().credentials.directory / "fifo";
+  ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
+  const std::jthread fifo_writer([&] {
+    std::this_thread::sleep_for(failure_timing::kMemoryWaitTimeout + 2s);
+    close(open(fifo.c_str(), O_WRONLY));
+  });
   loop.post_task([&] {
     started.set_value(loop.get_time());
-    wait_uninterruptibly();
+    wait_uninterruptibly(fifo);
     has_finished = true;
   });
   runtime->start_threads();

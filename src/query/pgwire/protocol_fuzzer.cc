@@ -19,7 +19,7 @@ class ScriptedClient final : InputSource, SessionClient {
   ScriptedClient(ServerState& server, SessionEnvironment& environment, ByteSpan input, size_t piece_size)
       : input_(input),
         piece_size_(piece_size),
-        reader_(*this, server.input_budget),
+        reader_(*this, server.input_budget, server.transaction_budget),
         session_(environment, *this, {"writer", "redoguard", false, true, server.engine.get_access()}) {}
 
   void run_script() {
