@@ -10,6 +10,7 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <future>
+#include <thread>
 
 #include "common/protocol/failure_timing.h"
 #include "platform/config/files.h"
