@@ -14,3 +14,4 @@ which also selects a new synchronous standby, is the minimum of the last 5 s.
 **Tests.** `test_slow_etcd.py`, which fails with the previous program, and `store_member_health_test.cc`.
 
 **Cost.** About 18 more small requests per second to three members. Commits still pause until two probes have been slow: 3.2 s in one run with the slow links, which is longer than after the loss of that member.
+`test_a_slow_member_stops_commits_for_less_than_two_seconds` shows that pause as an expected failure; it measured 4.8 s on a busy machine.

@@ -8,3 +8,5 @@ None of these loses data or gives a wrong result.
 | An autocommit write with over 64 MiB of `RETURNING` | The same | Even held output is sent at that size | Spill the output |
 | A write with `current_scn()` whose reads span over 256 busy leaves | Reading | Its 1,000 attempts cannot reserve all leaves | Reserve a whole tree |
 | An online index build that waits over 10 s for a large transaction | The tester of the SQL of 0.5.0, a model | The collector takes the waiting step for a dead session | Make the abort read the pages of the next step, so that it waits too |
+
+`test_autocommit_write_with_a_very_large_result_never_conflicts` and `test_a_schema_change_outlasts_a_long_transaction` show the second and the last row, as expected failures.

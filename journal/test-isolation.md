@@ -18,3 +18,15 @@ The rewrite of the etcd launcher had dropped the test that loses the responses o
 
 `UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout` failed once under ThreadSanitizer, after exactly the child's 7 s. The likely cause is that the sanitizer holds its locks around `clone`, so the observing thread
 was blocked too and the result was a race. The test now waits in `posix_spawn`, with the same durations and assertions.
+
+## Review of changed tests
+
+The second SQL tester, a model, read the 14 changes that the fixes made to existing tests and checkers. It judged these weaker, and the others as strict or stricter.
+
+| Change | Verdict | State |
+|---|---|---|
+| `check_progress_during_fault` waited for lagging standbys before every fault | Weaker | Narrowed to a lagging site that becomes the synchronous standby. Not reviewed again |
+| `DistantOldPrimaryCountsAsStableDespiteItsLag` waits up to 15 s instead of 5 s | Weaker: a stable period that restarts falsely can pass | To be replaced. It still fails with the original bug |
+| `run_delayed_update` repeats a queued UPDATE | Possibly weaker | The mutation build still detects both mutations |
+| `get_reachable_sites` | Slightly weaker: a site may be unreachable for 5 s at each sample | Kept |
+| The simulator repeats an audit that is refused as a short read | Slightly less coverage of short reads | Kept |

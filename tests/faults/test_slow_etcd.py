@@ -1,6 +1,9 @@
 """A slow etcd member stops no commits, and counts as absent for failover readiness."""
 
+import time
+
 import psycopg
+import pytest
 
 from harness import wait_until
 from harness.etcd import EtcdMember
@@ -43,3 +46,21 @@ def test_failover_is_not_ready_while_it_would_need_a_slow_member(start_cluster):
     wait_until(reports_slow_member, "a report of the slow member", timeout=30)
     cluster.run_dev("link", "c.etcd", "a", "b", "--reset")
     wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "failover_ready on b")
+
+
+@pytest.mark.xfail(strict=False, reason="the leader moves only after two slow probes")
+def test_a_slow_member_stops_commits_for_less_than_two_seconds(start_cluster):
+    cluster = start_cluster(instance_count=1, settings={"automatic_failover": "false"})
+    wait_for_leader(cluster, "b")
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE payments (payment_id bigint)")
+
+    def commit_row():
+        with cluster.connect("a.1") as connection:
+            return connection.execute("INSERT INTO payments VALUES (1)").rowcount
+
+    cluster.run_dev("link", "b.etcd", "a", "c", "--rtt", "400ms")
+    end_time = time.monotonic() + 5
+    while (start_time := time.monotonic()) < end_time:
+        wait_until(commit_row, "a commit", ignored=(psycopg.OperationalError,))
+        assert time.monotonic() - start_time < 2

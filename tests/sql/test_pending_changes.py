@@ -10,16 +10,20 @@ from harness import wait_until
 ROW_COUNT = 50_000
 
 
-@pytest.fixture
-def slow_cluster(start_cluster):
+def start_slow_cluster(start_cluster, instance_count):
     """An online validation of the table takes 50 commits of at least 100 ms."""
-    cluster = start_cluster(instance_count=1)
+    cluster = start_cluster(instance_count=instance_count)
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE orders (id int PRIMARY KEY, status text)")
         with connection.cursor().copy("COPY orders FROM STDIN") as copy:
             copy.write("".join(f"{number}\tdone\n" for number in range(ROW_COUNT)))
     cluster.run_dev("link", "a", "b", "--rtt", "100ms")
     return cluster
+
+
+@pytest.fixture
+def slow_cluster(start_cluster):
+    return start_slow_cluster(start_cluster, instance_count=1)
 
 
 def is_default_refused(connection):
@@ -54,4 +58,23 @@ def test_a_new_constraint_never_meets_the_default_that_its_statement_replaces(sl
         change = executor.submit(migration.execute, statement)
         while not change.done():
             assert not is_default_refused(writer)
+        change.result()
+
+
+@pytest.mark.xfail(strict=False, reason="the collector takes a waiting schema change for an abandoned one")
+def test_a_schema_change_outlasts_a_long_transaction(start_cluster):
+    cluster = start_slow_cluster(start_cluster, instance_count=2)
+    with (
+        cluster.connect("a.2") as migration,
+        cluster.connect("a.1") as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        change = executor.submit(migration.execute, "ALTER TABLE orders ALTER status SET NOT NULL")
+        wait_until(lambda: is_default_refused(writer), "the pending constraint")
+        writer.execute("SET statement_timeout = '25s'")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            writer.execute(
+                f"UPDATE orders SET status = 'x' WHERE id >= {ROW_COUNT // 2} "
+                "AND length(upper(repeat(status, 2000000))) > 0"
+            )
         change.result()
