@@ -19,6 +19,9 @@ The rewrite of the etcd launcher had dropped the test that loses the responses o
 `UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout` failed once under ThreadSanitizer, after exactly the child's 7 s. The likely cause is that the sanitizer holds its locks around `clone`, so the observing thread
 was blocked too and the result was a race. The test now waits in `posix_spawn`, with the same durations and assertions.
 
+`SnapshotReaderTest.EveryVersionMatchesModel` failed in the Clang build, whose random draws differ. Seed 10 replaced the applier in its last round, and the test, which plays the receiver, then never told it the protected SCN.
+The applier rightly stayed at SCN 980, and a fetch at 994 timed out. The test now sends that one message; its seeds, redo and assertions are the same.
+
 ## Review of changed tests
 
 The second SQL tester, a model, read the 14 changes that the fixes made to existing tests and checkers. It judged these weaker, and the others as strict or stricter.

@@ -417,6 +417,8 @@ TEST(SnapshotReaderTest, EveryVersionMatchesModel) {
         });
       }
     }
+    // As a receiver does, tell an applier from the last round which SCN is protected.
+    site.offer_frames(0, {});
     EXPECT_TRUE(site.scheduler.run_until([&] { return pending_count == 0; }, 10s));
   }
   EXPECT_GT(hit_count, 10000);
