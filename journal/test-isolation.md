@@ -20,7 +20,9 @@ The rewrite of the etcd launcher had dropped the test that loses the responses o
 was blocked too and the result was a race. The test now waits in `posix_spawn`, with the same durations and assertions.
 
 `SnapshotReaderTest.EveryVersionMatchesModel` failed in the Clang build, whose random draws differ. Seed 10 replaced the applier in its last round, and the test, which plays the receiver, then never told it the protected SCN.
-The applier rightly stayed at SCN 980, and a fetch at 994 timed out. The test now sends that one message; its seeds, redo and assertions are the same.
+The applier stayed at SCN 980, and a fetch at 994 timed out. The test now sends that one message; its seeds, redo and assertions are the same.
+Blaming only the test was a wrong guess. A reviewer, a model, showed from the code that a standby which is cut off from the primary sends no such message either. That bug is **open**, and has not been run on real processes:
+`CutOffStandbyServesItsCommitPointAfterAHandoff` shows it as an expected failure. The successor needs the last published SCN, for example from the readers' subscriptions.
 
 ## Review of changed tests
 
@@ -28,7 +30,7 @@ The second SQL tester, a model, read the 14 changes that the fixes made to exist
 
 | Change | Verdict | State |
 |---|---|---|
-| `check_progress_during_fault` waited for lagging standbys before every fault | Weaker | Narrowed to a lagging site that becomes the synchronous standby. Not reviewed again |
+| `check_progress_during_fault` waited for lagging standbys before every fault | Weaker | Narrowed to a lagging site that becomes the synchronous standby. A second review found it still weaker: its extra 20 s should require a new primary, and end at the first commit |
 | `DistantOldPrimaryCountsAsStableDespiteItsLag` waits up to 15 s instead of 5 s | Weaker: a stable period that restarts falsely can pass | To be replaced. It still fails with the original bug |
 | `run_delayed_update` repeats a queued UPDATE | Possibly weaker | The mutation build still detects both mutations |
 | `get_reachable_sites` | Slightly weaker: a site may be unreachable for 5 s at each sample | Kept |

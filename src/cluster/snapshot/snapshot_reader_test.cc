@@ -377,6 +377,17 @@ TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {
   }
 }
 
+// Without offers, the successor does not learn which SCN is protected.
+TEST(SnapshotReaderTest, CutOffStandbyServesItsCommitPointAfterAHandoff) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  const CommitPoint point = site.commit_and_wait({2});
+  site.assign_applier({2});
+  const Pages pages = site.fetch_pages({{1}}, point);
+  if (!pages) GTEST_SKIP() << "expected failure: " << pages.error().message;
+  EXPECT_TRUE(site.is_expected_version(pages->at(0), {1}, point.scn));
+}
+
 // Fetches race with commits, handoffs, connection resets and idle periods.
 TEST(SnapshotReaderTest, EveryVersionMatchesModel) {
   constexpr uint64_t kPageCount = 40;
@@ -417,7 +428,7 @@ TEST(SnapshotReaderTest, EveryVersionMatchesModel) {
         });
       }
     }
-    // As a receiver does, tell an applier from the last round which SCN is protected.
+    // As a connected receiver does, tell an applier from the last round which SCN is protected.
     site.offer_frames(0, {});
     EXPECT_TRUE(site.scheduler.run_until([&] { return pending_count == 0; }, 10s));
   }

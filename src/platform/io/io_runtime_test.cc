@@ -351,10 +351,6 @@ TEST(LoopThreadTest, UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout) {
   std::atomic<bool> has_finished = false;
   const std::filesystem::path fifo = cluster.get_config().credentials.directory / "fifo";
   ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
-  const std::jthread fifo_writer([&] {
-    std::this_thread::sleep_for(failure_timing::kMemoryWaitTimeout + 2s);
-    close(open(fifo.c_str(), O_WRONLY));
-  });
   loop.post_task([&] {
     started.set_value(loop.get_time());
     wait_uninterruptibly(fifo);
@@ -362,6 +358,10 @@ TEST(LoopThreadTest, UninterruptibleWaitCountsAsBlockingOnlyAfterItsTimeout) {
   });
   runtime->start_threads();
   const TimePoint start_time = wait_for_value(started);
+  const std::jthread fifo_writer([&] {
+    std::this_thread::sleep_for(failure_timing::kMemoryWaitTimeout + 2s);
+    close(open(fifo.c_str(), O_WRONLY));
+  });
   while (loop.get_cpu_time_if_runnable()) std::this_thread::sleep_for(10ms);
   EXPECT_FALSE(has_finished);
   EXPECT_GE(loop.get_time() - start_time, failure_timing::kMemoryWaitTimeout);
