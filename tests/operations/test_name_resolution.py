@@ -23,16 +23,28 @@ def blocked_hosts_directory(output_directory, monkeypatch):
     return directory
 
 
-@pytest.mark.xfail(strict=False, reason="all internal connections of a process share one resolver thread")
-def test_failover_completes_while_lookups_of_the_failed_site_hang(output_directory, blocked_hosts_directory):
+@pytest.fixture
+def deployment(output_directory, blocked_hosts_directory):
     with contextlib.ExitStack() as stack:
         # etcd does not use the mock, and neither does this process, which connects to b.1.
         hosts = {name: f"{name[0]}.test" for name in ("a.1", "a.storage", "b.storage", "c.1", "c.storage")}
-        deployment = Deployment(stack, output_directory, {"a": 1, "b": 1, "c": 1}, process_hosts=hosts)
-        wait_until(lambda: deployment.get_status()["sites"]["b"]["failover_ready"], "failover_ready on b")
+        result = Deployment(stack, output_directory, {"a": 1, "b": 1, "c": 1}, process_hosts=hosts)
+        wait_until(lambda: result.get_status()["sites"]["b"]["failover_ready"], "failover_ready on b")
+        yield result
 
-        (blocked_hosts_directory / "a.test").touch()
-        for name in deployment.list_processes("a"):
-            kill_process_group(deployment.processes[name])
 
-        deployment.execute_statement("b.1", "CREATE TABLE IF NOT EXISTS receipts (id integer)", timeout=6)
+@pytest.mark.parametrize("blocked_sites", ["a", "abc"])
+def test_failover_completes_while_lookups_hang(deployment, blocked_hosts_directory, blocked_sites):
+    for site in blocked_sites:
+        (blocked_hosts_directory / f"{site}.test").touch()
+    for name in deployment.list_processes("a"):
+        kill_process_group(deployment.processes[name])
+
+    deployment.execute_statement("b.1", "CREATE TABLE IF NOT EXISTS receipts (id integer)", timeout=6)
+
+
+def test_instance_starts_while_lookups_of_another_site_hang(deployment, blocked_hosts_directory):
+    (blocked_hosts_directory / "c.test").touch()
+    deployment.crash_and_restart("b.1")
+
+    assert deployment.execute_statement("b.1", "SELECT 1", timeout=30) == [(1,)]

@@ -1,25 +1,17 @@
 #include "platform/config/host_check.h"
 
-#include <netdb.h>
-#include <netinet/in.h>
-
 #include <set>
+#include <thread>
+
+#include "platform/config/host_addresses.h"
 
 namespace redoguard {
 namespace {
 
-// A process listens on the first address of its host.
-bool resolves_to_loopback(const std::string& host, int flags = 0) {
-  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
-  addrinfo* addresses = nullptr;
-  if (getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
-  const bool is_loopback =
-      addresses->ai_family == AF_INET
-          ? ntohl(reinterpret_cast<sockaddr_in*>(addresses->ai_addr)->sin_addr.s_addr) >> IN_CLASSA_NSHIFT ==
-                IN_LOOPBACKNET
-          : IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<sockaddr_in6*>(addresses->ai_addr)->sin6_addr);
-  freeaddrinfo(addresses);
-  return is_loopback;
+constexpr Duration kLookupTimeout = 1s;
+
+bool is_loopback_address(const std::string& address) {
+  return address.starts_with("127.") || address == "::1";
 }
 
 }  // namespace
@@ -34,10 +26,22 @@ Result<> check_host_names(const Config& config) {
 
   std::string loopback_name;
   std::string other_host;
-  for (const std::string& host : hosts) {
-    // A literal loopback address is deliberate, for example behind a relay.
-    if (resolves_to_loopback(host, AI_NUMERICHOST)) continue;
-    (resolves_to_loopback(host) ? loopback_name : other_host) = host;
+  const auto classify_host = [&](const std::string& host) {
+    const std::optional<Result<HostAddresses>> addresses = poll_host_addresses(host);
+    if (!addresses) return false;
+    // A process listens on the first address of its host.
+    if (!*addresses || !is_loopback_address((*addresses)->front())) {
+      other_host = host;
+    } else if (!is_literal_address(host)) {
+      // A literal loopback address is deliberate, for example behind a relay.
+      loopback_name = host;
+    }
+    return true;
+  };
+  for (Duration elapsed{}; elapsed < kLookupTimeout; elapsed += kHostLookupPollInterval) {
+    std::erase_if(hosts, classify_host);
+    if (hosts.empty()) break;
+    std::this_thread::sleep_for(kHostLookupPollInterval);
   }
   if (loopback_name.empty() || other_host.empty()) return {};
   return make_error(ErrorCode::kInvalidArgument,

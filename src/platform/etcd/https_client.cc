@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "platform/config/host_addresses.h"
 
 namespace redoguard {
 namespace {
@@ -15,12 +16,33 @@ constexpr long kMaxCachedConnectionCount = 32;
 // overloaded.
 constexpr long kMaxIdleConnectionSeconds = 86400;
 constexpr int kIdlePollMilliseconds = 1000;
+constexpr Duration kMaxAddressAge = 10s;
 
 size_t append_response(char* data, size_t /*element_size*/, size_t size, void* response_body) {
   auto& body = *static_cast<std::string*>(response_body);
   if (body.size() + size > kMaxResponseSize) return 0;
   body.append(data, size);
   return size;
+}
+
+std::string get_url_part(const std::string& url, CURLUPart part) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed_url(curl_url(), curl_url_cleanup);
+  curl_url_set(parsed_url.get(), CURLUPART_URL, url.c_str(), 0);
+  char* text = nullptr;
+  if (curl_url_get(parsed_url.get(), part, &text, CURLU_DEFAULT_PORT) != CURLUE_OK) return {};
+  return std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get();
+}
+
+// An entry of CURLOPT_RESOLVE stays in libcurl's cache until another replaces it. libcurl's own entries
+// expire after a minute, and a new connection would then depend on the name server.
+curl_slist* create_resolve_list(const std::string& url) {
+  const std::string host = get_url_part(url, CURLUPART_HOST);
+  if (host.starts_with('[') || is_literal_address(host)) return nullptr;
+  const std::optional<Result<HostAddresses>> addresses = poll_host_addresses(host, kMaxAddressAge);
+  if (!addresses || !*addresses) return nullptr;
+  const std::string entry =
+      fmt::format("{}:{}:[{}]", host, get_url_part(url, CURLUPART_PORT), fmt::join(**addresses, "],["));
+  return curl_slist_append(nullptr, entry.c_str());
 }
 
 }  // namespace
@@ -78,6 +100,8 @@ void HttpsClient::start_transfer(Transfer transfer) {
   REDOGUARD_CHECK(handle != nullptr);
   Transfer& stored = transfers_.emplace(handle, std::move(transfer)).first->second;
   curl_easy_setopt(handle, CURLOPT_URL, stored.url.c_str());
+  stored.resolve_list.reset(create_resolve_list(stored.url), curl_slist_free_all);
+  curl_easy_setopt(handle, CURLOPT_RESOLVE, stored.resolve_list.get());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, stored.request_body.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);

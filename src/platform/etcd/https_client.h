@@ -33,6 +33,7 @@ class HttpsClient {
     Duration timeout{};
     Callback callback;
     std::string response_body;
+    std::shared_ptr<curl_slist> resolve_list;
   };
 
   void run_transfers();

@@ -7,6 +7,7 @@
 #include <asio/read.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "platform/config/host_addresses.h"
 #include "platform/io/context_thread.h"
 
 namespace redoguard {
@@ -93,16 +94,21 @@ std::unique_ptr<Connection> SocketNetwork::open_connection(LoopThread& loop, con
 }
 
 void SocketNetwork::resolve_endpoint(const SetupPointer& setup, const Endpoint& endpoint) {
-  std::error_code parse_error;
-  const asio::ip::address address = asio::ip::make_address(endpoint.host, parse_error);
-  if (!parse_error) return connect_socket(setup, {tcp::endpoint(address, endpoint.port)});
-  auto resolver = std::make_shared<tcp::resolver>(context_);
-  resolver->async_resolve(
-      endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service,
-      [this, resolver, setup, endpoint](std::error_code error, const tcp::resolver::results_type& results) {
-        if (error) log_failure(format_endpoint(endpoint), {ErrorCode::kNotFound, error.message()});
-        connect_socket(setup, {results.begin(), results.end()});
-      });
+  const std::optional<Result<HostAddresses>> result = poll_host_addresses(endpoint.host);
+  if (!result) {
+    auto timer = std::make_shared<asio::steady_timer>(context_, kHostLookupPollInterval);
+    return timer->async_wait([this, timer, setup, endpoint](std::error_code) {
+      if (setup->callback) resolve_endpoint(setup, endpoint);
+    });
+  }
+  if (!*result) {
+    log_failure(format_endpoint(endpoint), result->error());
+    return setup->end_setup(false);
+  }
+  std::vector<tcp::endpoint> addresses;
+  for (const std::string& address : **result)
+    addresses.emplace_back(asio::ip::make_address(address), endpoint.port);
+  connect_socket(setup, addresses);
 }
 
 void SocketNetwork::connect_socket(const SetupPointer& setup, const std::vector<tcp::endpoint>& addresses) {
