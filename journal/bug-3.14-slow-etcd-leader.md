@@ -13,5 +13,20 @@ which also selects a new synchronous standby, is the minimum of the last 5 s.
 
 **Tests.** `test_slow_etcd.py`, which fails with the previous program, and `store_member_health_test.cc`.
 
-**Cost.** About 18 more small requests per second to three members. Commits still pause until two probes have been slow: 3.2 s in one run with the slow links, which is longer than after the loss of that member.
-`test_a_slow_member_stops_commits_for_less_than_two_seconds` shows that pause as an expected failure; it measured 4.8 s on a busy machine.
+**Cost.** About 18 more small requests per second to three members.
+
+## The pause before the transfer
+
+Commits still paused for 3 to 5 s, longer than after the loss of that member. etcd's log showed four waits:
+
+| Wait | Change |
+|---|---|
+| Two slow probes of 1 s each | The first timeout of an outage makes the leader count as slow. Probes still decide when it has recovered |
+| One leader check per second | A new target is checked at once |
+| A TLS handshake with the slow leader, whose connections were all busy | Leader requests have their own connections |
+| No transfer before an epoch's opening is recorded, which needs the leader | That rule no longer applies during an outage |
+
+With 330 or 400 ms on the leader's links and a load average of 110, six runs paused for 0.5 to 1.1 s; with its links cut, four paused for up to 0.8 s. In the first half second of an epoch, six
+paused for 1.3 to 1.7 s. `test_a_slow_member_stops_commits_for_less_than_two_seconds` fails with the previous program, and `FirstTimeoutMovesTheLeaderOnce` checks the rule.
+
+**Cost.** One more thread per process that uses etcd. An outage of etcd above 0.6 s that has another cause can add two transfers.

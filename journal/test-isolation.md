@@ -10,7 +10,7 @@ These possible causes come from reading. None of the changes alters a limit, a w
 | Sanitizer clusters ran beside tests with limits of 100 and 150 ms. Each server has its own session, and Linux shares the CPU between sessions, so niceness does not restrain it | Runs of process tests exclude each other with a lock. Fuzzers run at low priority |
 | The two starvation tests could use the same core at once | They share one job |
 | The volume tests wrote up to 1,700 MiB more to the shared disk | Their image is in memory |
-| A `status` request that timed out gave null figures to four tests | They ask again, for at most 5 s, only while the site is `unreachable` |
+| A `status` request that timed out gave null figures to four tests | The first row covers it. They asked again for up to 5 s for a while, which was weaker and is reverted |
 
 One intermittent failure did occur, and was a fault of the product: [bug-etcd-removal-during-election.md](bug-etcd-removal-during-election.md).
 
@@ -33,5 +33,7 @@ The second SQL tester, a model, read the 14 changes that the fixes made to exist
 | `check_progress_during_fault` waited for lagging standbys before every fault | Weaker | Narrowed to a lagging site that becomes the synchronous standby. A second review found it still weaker: its extra 20 s should require a new primary, and end at the first commit |
 | `DistantOldPrimaryCountsAsStableDespiteItsLag` waits up to 15 s instead of 5 s | Weaker: a stable period that restarts falsely can pass | To be replaced. It still fails with the original bug |
 | `run_delayed_update` repeats a queued UPDATE | Possibly weaker | The mutation build still detects both mutations |
-| `get_reachable_sites` | Slightly weaker: a site may be unreachable for 5 s at each sample | Kept |
+| `get_reachable_sites` | Slightly weaker: a site may be unreachable for 5 s at each sample | Reverted |
+| The overload test uses one core instead of two | Another workload | The test on two cores is back, beside it |
+| `test_one_end_of_a_failed_link…` cuts three links at once | It no longer covers cuts in sequence, whose spacing depended on the start of a process | `LinksOfOneInstanceThatFailInSequenceCauseOneEviction` covers them, 20 and 50 ms apart |
 | The simulator repeats an audit that is refused as a short read | Slightly less coverage of short reads | Kept |

@@ -28,7 +28,7 @@ def count_documents(cluster, instance):
 
 
 def get_unshipped_size(cluster, standby):
-    sites = cluster.get_reachable_sites("a", standby)
+    sites = cluster.get_status()["sites"]
     return sites["a"]["retained_redo_bytes"] - sites[standby]["retained_redo_bytes"]
 
 

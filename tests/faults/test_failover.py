@@ -205,7 +205,7 @@ def test_13_forced_promotion_loses_exactly_the_reported_tail(scenario, output_di
     set_site_links(scenario, "c", "--cut")
     cut_time = time.monotonic()
     while (elapsed := time.monotonic() - cut_time) < 60:
-        site_status = scenario.cluster.get_reachable_sites("c")["c"]
+        site_status = scenario.get_site_status("c")
         assert site_status["role"] == "asynchronous"
         assert site_status["apply_lag_ms"] >= (elapsed - 0.1) * 1000
         scenario.keep_fault(2)

@@ -75,6 +75,16 @@ def measure_rates(cluster, rate, seconds):
     return offered_count / (WARMUP_SECONDS + seconds), report["payments_per_second"]
 
 
+@pytest.mark.xdist_group("overloaded_core")
+def test_overload_on_two_cores_causes_no_eviction_or_failover(cluster):
+    set_affinity(cluster, "", sorted(os.sched_getaffinity(0))[:2])
+    with assert_no_eviction_or_failover(cluster):
+        _, capacity = measure_rates(cluster, rate=0, seconds=2)
+        assert capacity > 0
+        assert measure_rates(cluster, OVERLOAD_FACTOR * capacity, seconds=4)[1] > 0
+
+
+@pytest.mark.xdist_group("overloaded_core")
 def test_overload_causes_no_eviction_or_failover(cluster):
     set_affinity(cluster, "", {min(os.sched_getaffinity(0))})
     with assert_no_eviction_or_failover(cluster):

@@ -87,7 +87,7 @@ def test_02_failover_with_unassisted_late_link_loses_nothing(start_scenario):
     wait_until(lambda: len(get_thread_latencies(scenario, 4, since)) >= 3, "3 commits in thread 4")
     assert min(get_thread_latencies(scenario, 4, since)) >= DELAY
     assert scenario.get_shipper("b", 4) == 4
-    assert scenario.cluster.get_reachable_sites("b")["b"]["apply_lag_ms"] >= DELAY / 2 * 1000
+    assert scenario.get_site_status("b")["apply_lag_ms"] >= DELAY / 2 * 1000
     scenario.run_dev("destroy", "a.storage")
     scenario.check_promises("b", "c")
 
@@ -211,11 +211,11 @@ def test_10_evicted_instance_is_fenced_after_it_resumes(scenario):
 
 def test_idle_cluster_writes_little_redo_and_its_lag_grows_only_when_cut_off(cluster):
     def get_lags_ms():
-        site = cluster.get_reachable_sites("b")["b"]
+        site = cluster.get_status()["sites"]["b"]
         return [site["apply_lag_ms"], *(thread["transport_lag_ms"] for thread in site["threads"])]
 
     def get_redo_size():
-        return cluster.get_reachable_sites("a")["a"]["retained_redo_bytes"]
+        return cluster.get_status()["sites"]["a"]["retained_redo_bytes"]
 
     wait_until(lambda: None not in get_lags_ms(), "a commit point on site b")
     start_time, initial_size = time.monotonic(), get_redo_size()

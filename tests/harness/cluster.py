@@ -60,15 +60,6 @@ class Cluster:
         status: dict[str, Any] = json.loads(self.run_command("status", "--json", check=False).stdout)
         return status
 
-    def get_reachable_sites(self, *names: str) -> dict[str, Any]:
-        """The `sites` of a status in which the request to none of `names` has timed out."""
-
-        def get_sites() -> dict[str, Any] | None:
-            sites: dict[str, Any] = self.get_status()["sites"]
-            return None if any(sites[name]["role"] == "unreachable" for name in names) else sites
-
-        return wait_until(get_sites, f"a status of sites={names}", timeout=5)
-
     def list_processes(self) -> dict[str, dict[str, Any]]:
         """The entries of `dev list --json`, by name."""
         output = self.run_command("dev", "list", "--json", "--directory", self.directory).stdout

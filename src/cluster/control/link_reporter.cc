@@ -4,6 +4,7 @@ namespace redoguard {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kRoleCheckInterval = 100ms;
 
 }  // namespace
 
@@ -35,10 +36,9 @@ LinkReport LinkReporter::make_report() const {
 }
 
 Task<> LinkReporter::probe_store_members() {
-  bool has_slow_read = false;
+  Duration delay = kRoleCheckInterval;
   while (true) {
-    // Commits may be waiting for the probe that confirms a slow leader.
-    co_await timer_.wait_for(std::exchange(has_slow_read, false) ? settings_.retry_interval : kProbeInterval);
+    co_await timer_.wait_for(std::exchange(delay, kRoleCheckInterval));
     const std::optional<ClusterRecord>& record = observer_.get_newest_record();
     if (!member_.is_coordinator() || !record ||
         (record->configuration.synchronous_site != identity_.site &&
@@ -48,7 +48,8 @@ Task<> LinkReporter::probe_store_members() {
     }
     const auto probe = start_member_probe(store_, settings_.peer_timeout);
     const std::vector<StoreMemberStatus> statuses = co_await probe;
-    has_slow_read = store_health_.add_probe(statuses);
+    // Commits may be waiting for the probe that confirms a slow leader.
+    delay = store_health_.add_probe(statuses) ? settings_.retry_interval : kProbeInterval;
   }
 }
 

@@ -390,13 +390,14 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
     context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
   }
 
+  if (!inputs.get_own_status().is_open_primary_of(record)) return;
+  store_health_.observe_downtime(context_.observer.get_store_downtime());
+  const std::string leader_site = store_health_.select_leader_site(
+      list_leader_candidates(context_.observer, record.configuration), inputs.site);
   // A leader transfer delays writes to the store, so it waits until a role change has settled.
-  if (inputs.get_own_status().is_open_primary_of(record) && !record.promotion &&
-      record.configuration.switchover_target.empty() && record.history.back().opened_time) {
-    store_.prefer_leader_site(
-        store_health_.select_leader_site(list_leader_candidates(context_.observer, record.configuration),
-                                         inputs.site),
-        [] {});
+  if (!record.promotion && record.configuration.switchover_target.empty() &&
+      (record.history.back().opened_time || store_health_.is_store_unavailable())) {
+    store_.prefer_leader_site(leader_site, [] {});
   }
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/control/store_member_health.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/protocol/failure_timing.h"
 
@@ -15,15 +16,25 @@ constexpr size_t kMinSlowProbeCount = 2;
 
 bool StoreMemberHealth::add_probe(const std::vector<StoreMemberStatus>& statuses) {
   bool has_slow_read = false;
+  const bool is_outdated = std::exchange(is_probe_outdated_, false);
   for (const StoreMemberStatus& status : statuses) {
     Member& member = members_[status.name];
     member.is_current_voter = status.is_current_voter;
-    if (!status.is_current_voter) continue;
+    member.has_led_during_timeout &= status.is_current_voter && status.read_latency > kMaxLatency;
+    if (!status.is_current_voter || is_outdated) continue;
     (member.slow_reads <<= 1)[0] = status.read_latency > kMaxLatency;
     (member.slow_votes <<= 1)[0] = status.read_latency - status.round_trip > kMaxLatency;
     has_slow_read |= member.slow_reads[0];
   }
   return has_slow_read;
+}
+
+void StoreMemberHealth::observe_downtime(Duration store_downtime) {
+  const bool was_unavailable =
+      std::exchange(is_store_unavailable_, store_downtime > failure_timing::kStoreRequestTimeout);
+  const auto leader = members_.find(leader_site_);
+  if (is_store_unavailable_ && !was_unavailable && leader != members_.end())
+    is_probe_outdated_ = leader->second.has_led_during_timeout = leader->second.is_current_voter;
 }
 
 std::vector<std::string> StoreMemberHealth::list_unusable_members() const {
@@ -45,7 +56,9 @@ std::vector<std::string> StoreMemberHealth::list_slow_voters() const {
 std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other_sites,
                                                   const std::string& own_site) {
   const auto is_slow = [&](const std::string& site) {
-    return members_.contains(site) && members_.at(site).slow_reads.count() >= kMinSlowProbeCount;
+    const auto member = members_.find(site);
+    return member != members_.end() &&
+           (member->second.has_led_during_timeout || member->second.slow_reads.count() >= kMinSlowProbeCount);
   };
   const auto is_absent = [&](const std::string& site) {
     return !members_.contains(site) || !members_.at(site).is_current_voter;

@@ -12,6 +12,10 @@ class StoreMemberHealth {
  public:
   // Returns whether a member has answered slowly.
   bool add_probe(const std::vector<StoreMemberStatus>& statuses);
+  // The first timeout of an outage makes the leader count as slow until a probe shows otherwise. The leases
+  // are about to lapse then, and two slow probes would take seconds.
+  void observe_downtime(Duration store_downtime);
+  [[nodiscard]] bool is_store_unavailable() const { return is_store_unavailable_; }
 
   // The members that were unreachable or could not vote in the last probe.
   [[nodiscard]] std::vector<std::string> list_unusable_members() const;
@@ -28,12 +32,15 @@ class StoreMemberHealth {
 
   struct Member {
     bool is_current_voter = false;
+    bool has_led_during_timeout = false;
     SlowProbes slow_reads;
     SlowProbes slow_votes;  // The read was slow even without the round trip to the member.
   };
 
   std::map<std::string, Member> members_;
   std::string leader_site_;  // The last selected one.
+  bool is_store_unavailable_ = false;
+  bool is_probe_outdated_ = false;  // The running probe measures the leader that is being replaced.
 };
 
 }  // namespace redoguard

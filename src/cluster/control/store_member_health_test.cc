@@ -39,6 +39,23 @@ TEST_F(StoreMemberHealthTest, LeaderLeavesASlowMemberUntilItHasRecovered) {
   EXPECT_EQ(select_leader(), "b");
 }
 
+TEST_F(StoreMemberHealthTest, FirstTimeoutMovesTheLeaderOnce) {
+  add_probes(4, "");
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(500ms);
+  EXPECT_EQ(select_leader(), "b");
+  for (const Duration downtime : {700ms, 800ms}) {
+    health_.observe_downtime(downtime);
+    EXPECT_EQ(select_leader(), "c");
+  }
+  add_probes(1, "b");
+  EXPECT_EQ(select_leader(), "c");
+  add_probes(1, "", "b");
+  EXPECT_EQ(select_leader(), "");
+  add_probes(1, "");
+  EXPECT_EQ(select_leader(), "b");
+}
+
 TEST_F(StoreMemberHealthTest, OwnSiteLeadsOnlyIfEveryOtherIsSlow) {
   add_probes(2, "");
   EXPECT_EQ(health_.select_leader_site({}, "a"), "");

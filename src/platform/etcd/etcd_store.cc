@@ -34,7 +34,7 @@ constexpr const char* kProbeKey = "probe";  // Never written.
 class EtcdStore final : public ConfigurationStore {
  public:
   EtcdStore(EventLoop& loop, const Config& config, const ProcessName& source)
-      : loop_(loop), client_(config.credentials) {
+      : loop_(loop), client_(config.credentials), leader_client_(config.credentials) {
     for (const EtcdMemberConfig& member : config.etcd_members) {
       if (member.name == source.site) nearest_member_ = members_.size();
       members_.push_back({member.name, config.get_etcd_client_url(member, source)});
@@ -80,16 +80,18 @@ class EtcdStore final : public ConfigurationStore {
     for (size_t member = 0; member < members_.size(); ++member) {
       probe.statuses.push_back({members_[member].name});
       post_request(
-          members_[member].url + "/v3/maintenance/status", "{}", timeout,
+          client_, members_[member].url + "/v3/maintenance/status", "{}", timeout,
           [=, this](const Result<std::string>& body) { handle_probe_response(probe_id, member, body); });
     }
   }
 
   void prefer_leader_site(const std::string& site, const std::function<void()>& on_finished) override {
     const auto member = std::ranges::find(members_, site, &Member::name);
-    if (member == members_.end() || loop_.get_time() < leader_check_time_) return on_finished();
+    if (member == members_.end() || (site == leader_site_ && loop_.get_time() < leader_check_time_))
+      return on_finished();
+    leader_site_ = site;
     leader_check_time_ = loop_.get_time() + kLeaderCheckInterval;
-    post_request(member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
+    post_request(leader_client_, member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
                  [this, site, on_finished](const Result<std::string>& body) {
                    const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
                    if (!status || status->leader_id.empty() || status->leader_id == status->member_id)
@@ -125,21 +127,23 @@ class EtcdStore final : public ConfigurationStore {
   };
 
   // `callback` runs on the loop, unless the store has been destroyed.
-  void post_request(std::string url, std::string body, Duration timeout, HttpsClient::Callback callback) {
-    client_.post_json(std::move(url), std::move(body), std::max(timeout, kMinHttpTimeout),
-                      [&loop = loop_, liveness = std::weak_ptr(liveness_),
-                       callback = std::move(callback)](Result<std::string> response) {
-                        loop.post_task([liveness, callback, response = std::move(response)] {
-                          if (!liveness.expired()) callback(response);
-                        });
-                      });
+  void post_request(HttpsClient& client, std::string url, std::string body, Duration timeout,
+                    HttpsClient::Callback callback) {
+    client.post_json(std::move(url), std::move(body), std::max(timeout, kMinHttpTimeout),
+                     [&loop = loop_, liveness = std::weak_ptr(liveness_),
+                      callback = std::move(callback)](Result<std::string> response) {
+                       loop.post_task([liveness, callback, response = std::move(response)] {
+                         if (!liveness.expired()) callback(response);
+                       });
+                     });
   }
 
   void send_request(uint64_t request_id, size_t member) {
     Request& request = requests_.at(request_id);
     ++request.pending_count;
     ++members_[member].pending_count;
-    post_request(members_[member].url + "/v3/kv/txn", request.body, request.deadline - loop_.get_time(),
+    post_request(client_, members_[member].url + "/v3/kv/txn", request.body,
+                 request.deadline - loop_.get_time(),
                  [=, this](const Result<std::string>& body) { handle_response(request_id, member, body); });
   }
 
@@ -200,7 +204,7 @@ class EtcdStore final : public ConfigurationStore {
 
   // Unlike the status, a linearizable read waits for the leader and for the flushes of the member's log.
   void measure_read_latency(uint64_t probe_id, size_t member) {
-    post_request(members_[member].url + "/v3/kv/txn", format_transaction({.read_keys = {kProbeKey}}),
+    post_request(client_, members_[member].url + "/v3/kv/txn", format_transaction({.read_keys = {kProbeKey}}),
                  kMinHttpTimeout, [=, this, start_time = loop_.get_time()](const Result<std::string>&) {
                    const auto entry = probes_.find(probe_id);
                    if (entry == probes_.end()) return;
@@ -220,8 +224,9 @@ class EtcdStore final : public ConfigurationStore {
     const auto pending_count = std::make_shared<size_t>(members_.size() - 1);
     for (const Member& member : members_) {
       if (member.name == site) continue;
-      post_request(member.url + "/v3/maintenance/transfer-leadership", format_leader_transfer(member_id),
-                   kLeaderCheckInterval, [site, pending_count, on_finished](const Result<std::string>& body) {
+      post_request(leader_client_, member.url + "/v3/maintenance/transfer-leadership",
+                   format_leader_transfer(member_id), kLeaderCheckInterval,
+                   [site, pending_count, on_finished](const Result<std::string>& body) {
                      if (body) spdlog::info("moved the etcd leader: site={}", site);
                      if (--*pending_count == 0) on_finished();
                    });
@@ -233,6 +238,7 @@ class EtcdStore final : public ConfigurationStore {
   size_t nearest_member_ = 0;
   size_t preferred_member_ = 0;
   TimePoint preference_deadline_;
+  std::string leader_site_;
   TimePoint leader_check_time_;
   Duration mean_latency_{};  // Exponential average over the answers of the member that was asked first.
   uint64_t last_request_id_ = 0;
@@ -240,6 +246,8 @@ class EtcdStore final : public ConfigurationStore {
   std::map<uint64_t, Probe> probes_;
   std::shared_ptr<bool> liveness_ = std::make_shared<bool>();
   HttpsClient client_;
+  // A slow leader occupies every connection of `client_`, and a transfer would wait for a TLS handshake.
+  HttpsClient leader_client_;
 };
 
 }  // namespace

@@ -184,6 +184,30 @@ TEST(PartialFailureTest, IsolatedInstanceIsEvictedAndStaysOutAfterARestart) {
       {.adjust_settings = use_three_instances});
 }
 
+TEST(PartialFailureTest, LinksOfOneInstanceThatFailInSequenceCauseOneEviction) {
+  for (const Duration interval : {20ms, 50ms}) {
+    check_scenario(
+        [interval](Scenario& scenario) {
+          const MembershipObserver membership(scenario, "a");
+          const auto change_links = [&](auto change_link) {
+            const Host isolated_host{"a", {1}};
+            for (const uint32_t instance : {2U, 3U, 4U}) {
+              scenario.run_for(interval);
+              (scenario.environment.get_network().*change_link)(isolated_host, {"a", {instance}});
+              (scenario.environment.get_network().*change_link)({"a", {instance}}, isolated_host);
+            }
+          };
+          change_links(&Network::cut_link);
+          check_commit_gap(scenario, kMaxRecoveryTime - 2 * interval);
+          membership.expect_change_count(1);
+          change_links(&Network::heal_link);
+        },
+        {.adjust_settings = [](ClusterSettings& settings) {
+          settings.sites = {{"a", 4}, {"b", 2}, {"c", 1}};
+        }});
+  }
+}
+
 TEST(PartialFailureTest, ReceiverRoleLeavesAnInstanceThatIsCutOffFromThePrimary) {
   check_scenario(
       [](Scenario& scenario) {
