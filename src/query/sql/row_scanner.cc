@@ -3,6 +3,7 @@
 #include "query/sql/array.h"
 #include "query/sql/execution.h"
 #include "query/sql/index_entry.h"
+#include "query/sql/key_combinations.h"
 #include "query/sql/numeric.h"
 #include "query/sql/row_codec.h"
 #include "query/sql/value_prefetcher.h"
@@ -13,6 +14,7 @@ namespace {
 // An index scan looks up its rows in batches that grow, because the statement may stop at any row.
 constexpr size_t kMinRowBatchSize = 2;
 constexpr size_t kMaxRowBatchSize = 512;
+constexpr size_t kMaxKeyBatchSize = 4096;
 
 // Returns false for a NULL that no key matches.
 bool append_key_column(const Execution& execution, const RowSource& source, size_t position, Value value,
@@ -39,21 +41,6 @@ bool append_key_column(const Execution& execution, const RowSource& source, size
   return append_key_column(execution, source, position, value, key);
 }
 
-// `expressions` is an element of RowSource::key_values.
-std::vector<Value> list_key_values(const Execution& execution, const std::vector<Expression>& expressions) {
-  std::vector<Value> values;
-  for (const Expression& expression : expressions) {
-    const Value value = execution.evaluate_expression(expression);
-    if (is_array_type(expression.type.id)) {
-      std::ranges::copy(list_elements(get_element_type(expression.type.id), value),
-                        std::back_inserter(values));
-    } else {
-      values.push_back(value);
-    }
-  }
-  return values;
-}
-
 // The scan_ and visit_ methods return false once the visitor has.
 class RowScanner {
  public:
@@ -70,14 +57,12 @@ class RowScanner {
     } else if (source_.is_single_key) {
       if (encode_first_key(execution_, source_)) visit_key(buffers_.key);
     } else if (source_.has_unique_keys) {
-      visit_unique_keys();
+      scan_unique_keys();
     } else if (source_.index != nullptr) {
       scan_index();
     } else {
       ValuePrefetcher prefetcher(execution_, source_);
-      for (const Bytes& prefix : enumerate_prefixes()) {
-        if (!scan_prefix(prefix, prefetcher)) return;
-      }
+      visit_prefixes([&](const Bytes& prefix) { return scan_prefix(prefix, prefetcher); });
     }
   }
 
@@ -106,27 +91,31 @@ class RowScanner {
   }
 
  private:
-  // The distinct combinations of the leading key columns' values, in scan order.
-  [[nodiscard]] std::vector<Bytes> enumerate_prefixes() const {
-    std::vector<Bytes> prefixes(1);
-    size_t memory_size = 0;
+  // Calls `visit_prefix` for the distinct combinations of the leading key columns' values, in scan order.
+  bool visit_prefixes(absl::FunctionRef<bool(const Bytes&)> visit_prefix) const {
+    KeyCombinations combinations(source_.key_values.size(), source_.is_reverse);
+    Bytes key;
     for (size_t position = 0; position < source_.key_values.size(); ++position) {
-      std::vector<Bytes> extended_prefixes;
-      for (const Value value : list_key_values(execution_, source_.key_values[position])) {
-        Bytes suffix;
-        if (!append_key_column(execution_, source_, position, value, suffix)) continue;
-        for (const Bytes& prefix : prefixes) {
-          memory_size += extended_prefixes.emplace_back(prefix + suffix).size();
-          check_work_memory(memory_size, "a key lookup");
-          execution_.add_cost(WorkMeter::kRowCost);
+      const auto add_value = [&](Value value) {
+        execution_.add_cost(WorkMeter::kRowCost);
+        key.clear();
+        if (append_key_column(execution_, source_, position, value, key))
+          combinations.add_value(position, key);
+      };
+      for (const Expression& expression : source_.key_values[position]) {
+        const Value value = execution_.evaluate_expression(expression);
+        if (!is_array_type(expression.type.id)) {
+          add_value(value);
+          continue;
         }
+        for (ByteSpan elements = value.get_bytes(); !elements.empty();)
+          add_value(take_encoded_value(get_element_type(expression.type.id), elements));
       }
-      prefixes = std::move(extended_prefixes);
     }
-    std::ranges::sort(prefixes);
-    prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
-    if (source_.is_reverse) std::ranges::reverse(prefixes);
-    return prefixes;
+    while (combinations.take_next_key(key)) {
+      if (!visit_prefix(key)) return false;
+    }
+    return true;
   }
 
   // nullopt if no key can be in the range.
@@ -214,9 +203,16 @@ class RowScanner {
     });
   }
 
-  void visit_unique_keys() {
-    std::vector<Bytes> keys = enumerate_prefixes();
-    std::erase_if(keys, [](const Bytes& key) { return key.size() > kMaxKeySize; });
+  void scan_unique_keys() {
+    std::vector<Bytes> keys;
+    const auto add_key = [&](const Bytes& key) {
+      if (key.size() <= kMaxKeySize) keys.push_back(key);
+      return keys.size() < kMaxKeyBatchSize || visit_unique_keys(std::exchange(keys, {}));
+    };
+    if (visit_prefixes(add_key)) visit_unique_keys(std::move(keys));
+  }
+
+  bool visit_unique_keys(std::vector<Bytes> keys) {
     if (source_.index != nullptr) {
       locate_keys(source_.index->tree, std::exchange(keys, {}), [&](const RowAddress& entry) {
         buffers_.store.set_leaf_hint(entry.leaf);
@@ -225,27 +221,28 @@ class RowScanner {
         return true;
       });
     }
-    visit_keys(keys);
+    return visit_keys(keys);
   }
 
   void scan_index() {
     std::vector<Bytes> keys;
     size_t batch_size = kMinRowBatchSize;
-    for (const Bytes& prefix : enumerate_prefixes()) {
+    const auto scan_entries = [&](const Bytes& prefix) {
       execution_.start_row();
       const std::optional<KeyRange> range = compute_range(prefix);
-      if (!range) continue;
+      if (!range) return true;
       for (TreeCursor cursor(buffers_.store, source_.index->tree, *range, get_direction());
            cursor.advance_row();) {
         if (const std::optional<ByteSpan> value = cursor.read_value())
           keys.emplace_back(get_indexed_row_key(cursor.get_key(), *value));
         if (keys.size() < batch_size) continue;
-        if (!visit_keys(keys)) return;
+        if (!visit_keys(keys)) return false;
         keys.clear();
         batch_size = std::min(4 * batch_size, kMaxRowBatchSize);
       }
-    }
-    visit_keys(keys);
+      return true;
+    };
+    if (visit_prefixes(scan_entries)) visit_keys(keys);
   }
 
   [[nodiscard]] ScanDirection get_direction() const {
