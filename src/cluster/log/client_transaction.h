@@ -13,6 +13,7 @@ struct ClientTransaction : TransactionNode {
     kAwaitingAcceptance,
     kAwaitingProtection,  // Only while the own stream is late.
     kAwaitingDispatch,
+    kAwaitingProbe,
     kExecuting,   // From here on it may have a record.
     kInDoubt,     // Its executor has left.
     kRecovering,  // The executor's stream is being searched for its receipt.
@@ -25,6 +26,10 @@ struct ClientTransaction : TransactionNode {
   // After the failure of its executor. The program may be the cause, so that happens at most once.
   bool allows_redispatch = true;
   uint64_t number = 0;
+  // Its client may just have lost another instance, whose programs stay runnable until the next membership.
+  // So it runs only after all members have answered this probe, which starts at its arrival. 0 for a short
+  // read.
+  uint64_t probe_number = 0;
   TimePoint arrival_time;
   TimePoint deadline;
   CommitRequest request;

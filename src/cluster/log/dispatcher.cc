@@ -39,6 +39,7 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
       request.values.empty() ? State::kAwaitingDispatch : State::kAwaitingFrame);
   transaction.needs_coordinator = request.placement.has_reservations;
   transaction.number = ++last_number_;
+  if (!request.placement.is_short_read) transaction.probe_number = context_.peers.start_probe();
   transaction.arrival_time = now;
   transaction.deadline =
       now + context_.settings.get_commit_timeout(request.program.size() + request.values.size());
@@ -91,6 +92,10 @@ void Dispatcher::dispatch_programs(const LogStream& own_stream) {
   const Scn protected_scn = context_.protection.get_protected_vector()[context_.own_stream];
   while (ClientTransaction* transaction = find_covered(State::kAwaitingProtection, protected_scn))
     transactions_.set_state(*transaction, State::kAwaitingDispatch);
+  const uint64_t answered_probe_number = context_.peers.get_answered_probe_number();
+  for (auto& queue = transactions_.get_queue(State::kAwaitingProbe);
+       !queue.empty() && queue.front().probe_number <= answered_probe_number;)
+    send_program(queue.front(), instances, accepted_scn);
   while (ClientTransaction* transaction = transactions_.find_first(State::kAwaitingDispatch))
     send_program(*transaction, instances, accepted_scn);
   forwarded_programs_.send_batches();
@@ -138,6 +143,8 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
     transaction.needs_acceptance = true;
     return transactions_.set_state(transaction, State::kAwaitingAcceptance);
   }
+  if (transaction.probe_number > context_.peers.get_answered_probe_number())
+    return transactions_.set_state(transaction, State::kAwaitingProbe);
   contention_.record_program(has_route);
   transaction.executor = context_.links.get_member(executor);
   transaction.executor_offset = context_.peers.get_durable_offset(get_own_stream(executor));

@@ -49,7 +49,8 @@ class Dispatcher {
   [[nodiscard]] RoutingKey get_routing_key(const ClientTransaction& transaction) const;
   [[nodiscard]] ClientTransaction* find_transaction(const TransactionId& id);
   void release_unaccepted_programs(const StreamAppender& appender);
-  // A program for another instance waits instead if its values are above `accepted_scn`.
+  // The program waits instead if its probe is unanswered, or if it is for another instance and its values are
+  // above `accepted_scn`.
   void send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,
                     Scn accepted_scn);
   void process_receipt(const Receipt& receipt);

@@ -11,14 +11,15 @@ void PeerGroup::process_state(const PeerState& state) {
   Peer& peer = peers_[get_own_stream(state.header.sender)];
   // The peer discards states that arrive before it has seen this membership.
   const bool is_first_state = peer.state.header.membership_id != state.header.membership_id;
-  peer.is_state_due = peer.is_state_due || is_first_state || state.announced_scn > peer.sent_clock;
+  peer.is_state_due = peer.is_state_due || is_first_state || state.announced_scn > peer.sent_clock ||
+                      state.probe_number > peer.state.probe_number;
   peer.state = state;
 }
 
 void PeerGroup::send_pending_states() {
   for (const InstanceId instance : links_.get_peers()) {
     const Peer& peer = peers_[get_own_stream(instance)];
-    if (peer.is_state_due ||
+    if (peer.is_state_due || own_state_.probe_number > peer.sent_probe_number ||
         own_state_.announced_scn > std::max(peer.sent_announced_scn, peer.state.header.clock))
       send_state(instance);
   }
@@ -32,7 +33,9 @@ void PeerGroup::send_state(InstanceId instance) {
   Peer& peer = peers_[get_own_stream(instance)];
   peer.sent_clock = clock_.get_scn();
   peer.sent_announced_scn = own_state_.announced_scn;
+  peer.sent_probe_number = own_state_.probe_number;
   peer.is_state_due = false;
+  own_state_.answered_probe_number = peer.state.probe_number;
   links_.send_message(instance, own_state_);
 }
 
@@ -62,6 +65,13 @@ Scn PeerGroup::get_confirmed_scn() const {
   for (const InstanceId instance : links_.get_peers())
     confirmed_scn = std::min(confirmed_scn, get_state(instance).header.clock);
   return confirmed_scn;
+}
+
+uint64_t PeerGroup::get_answered_probe_number() const {
+  uint64_t probe_number = own_state_.probe_number;
+  for (const InstanceId instance : links_.get_peers())
+    probe_number = std::min(probe_number, get_state(instance).answered_probe_number);
+  return probe_number;
 }
 
 PeerGroup::InstanceList PeerGroup::list_available_instances() const {

@@ -22,7 +22,9 @@ class PeerGroup {
 
   // Asks the peers, with the next state, to confirm that their clocks have reached `scn`.
   void announce_scn(Scn scn) { own_state_.announced_scn = std::max(own_state_.announced_scn, scn); }
-  // Sends the own state to the peers that lack the announced SCN or wait for a confirmation.
+  // Asks the peers, with the next state, to confirm that they still run. Returns the number of that probe.
+  [[nodiscard]] uint64_t start_probe() { return ++own_state_.probe_number; }
+  // Sends the own state to the peers that lack the announced SCN or a probe, or wait for a confirmation.
   void send_pending_states();
   void broadcast_state();
   [[nodiscard]] PeerState& get_own_state() { return own_state_; }
@@ -32,6 +34,8 @@ class PeerGroup {
   [[nodiscard]] bool are_all_ready() const;
   // Every member's clock has reached this SCN.
   [[nodiscard]] Scn get_confirmed_scn() const;
+  // Every member has answered the probes up to this one.
+  [[nodiscard]] uint64_t get_answered_probe_number() const;
   // The members that can run the programs of others, in ascending order. The first is the coordinator,
   // because the applier starts on the last.
   [[nodiscard]] InstanceList list_available_instances() const;
@@ -44,6 +48,7 @@ class PeerGroup {
     PeerState state;
     Scn sent_clock;
     Scn sent_announced_scn;
+    uint64_t sent_probe_number = 0;
     bool is_state_due = false;
   };
 
