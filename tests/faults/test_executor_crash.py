@@ -4,7 +4,7 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
+import psycopg
 
 from harness import wait_until
 from harness.memory import MEBIBYTE, read_peak_memory
@@ -30,7 +30,6 @@ def find_forwarding_instance(cluster, instances):
     return None
 
 
-@pytest.mark.xfail(strict=False, reason="the origin dispatches a program again after it crashed its executor")
 def test_program_that_crashes_its_executor_reaches_no_other_instance(start_cluster):
     cluster = start_cluster(instance_count=3)
     processes = cluster.list_processes()
@@ -57,3 +56,4 @@ def test_program_that_crashes_its_executor_reaches_no_other_instance(start_clust
 
         wait_until(enforce_memory_limits, "the end of the UPDATE", interval=0.005)
     assert len(killed_instances) == 1, f"{origin=} {killed_instances=} error={update.exception()!r}"
+    assert isinstance(update.exception(), psycopg.errors.CannotConnectNow)

@@ -23,8 +23,6 @@ struct ClientTransaction : TransactionNode {
   State state{};
   bool needs_coordinator = false;
   bool needs_acceptance = false;  // It was found to run on another instance.
-  // After the failure of its executor. The program may be the cause, so that happens at most once.
-  bool allows_redispatch = true;
   uint64_t number = 0;
   // Its client may just have lost another instance, whose programs stay runnable until the next membership.
   // So it runs only after all members have answered this probe, which starts at its arrival. 0 for a short

@@ -25,7 +25,7 @@ Dispatcher::Dispatcher(LogContext& context, const RouteTable& routes, Contention
       recovery_(context, transactions_,
                 {std::bind_front(&Dispatcher::process_receipt, this),
                  std::bind_front(&Dispatcher::report_unknown_outcome, this),
-                 std::bind_front(&Dispatcher::refuse_redispatch, this), std::move(on_progress)}) {}
+                 std::bind_front(&Dispatcher::refuse_lost_program, this), std::move(on_progress)}) {}
 
 void Dispatcher::add_request(CommitRequest request, CommitCallback callback, TimePoint now) {
   if (context_.state.is_draining)
@@ -204,14 +204,11 @@ void Dispatcher::report_unknown_outcome(ClientTransaction& transaction) {
       fmt::format("instance {} ran the transaction and did not answer", transaction.executor.instance));
 }
 
-void Dispatcher::forbid_redispatch(const TransactionId& id) {
-  if (ClientTransaction* transaction = find_transaction(id)) transaction->allows_redispatch = false;
-}
-
-void Dispatcher::refuse_redispatch(ClientTransaction& transaction) {
+void Dispatcher::refuse_lost_program(ClientTransaction& transaction) {
+  if (transaction.request.cancellation.stop_requested())
+    return fail_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
   fail_transaction(transaction, CommitOutcome::kUnavailable,
-                   fmt::format("instance {} failed while it ran the transaction, possibly because of it",
-                               transaction.executor.instance));
+                   fmt::format("{}: instance={}", kExecutorFailureReason, transaction.executor.instance));
 }
 
 void Dispatcher::erase_transaction(ClientTransaction& transaction) {

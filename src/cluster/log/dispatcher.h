@@ -28,7 +28,6 @@ class Dispatcher {
 
   // Call it after MemberLinks::change_membership.
   void find_departed_executors();
-  void forbid_redispatch(const TransactionId& id);
   void recover_outcomes() { recovery_.start_next_scan(); }
   // Ends the requests that are cancelled or expired and cannot have a record, and cancels running programs.
   void expire_requests(const Expiry& expiry);
@@ -57,7 +56,7 @@ class Dispatcher {
   void finish_transaction(ClientTransaction& transaction, const ResultHeader& result, ByteSpan output,
                           TimePoint now);
   void fail_transaction(ClientTransaction& transaction, CommitOutcome outcome, ByteSpan reason);
-  void refuse_redispatch(ClientTransaction& transaction);
+  void refuse_lost_program(ClientTransaction& transaction);
   void report_unknown_outcome(ClientTransaction& transaction);
   void erase_transaction(ClientTransaction& transaction);
 

@@ -16,7 +16,7 @@ Log::Log(Runtime& runtime, InstanceIdentity identity, LogSettings settings,
       signal_(loop_, [this] { process_signal(); }),
       read_gate_(loop_, settings_) {
   handle_peer_messages<PeerState, ReportSamples, AnnounceRoutes, ForwardedPrograms, ForwardedResults,
-                       CancelProgram, ReportStalledProgram>();
+                       CancelProgram>();
   handle_link_messages(server_, [this] { return primary_ ? &primary_->get_links() : nullptr; });
   server_.handle_request<GetWriterStatus>([this](GetWriterStatus, auto responder) {
     if (primary_) return server_.send_response(responder, primary_->get_status());

@@ -50,10 +50,4 @@ struct CancelProgram {
   TransactionId id;
 };
 
-// To the origin of a program in which the sender's writer has stalled.
-struct ReportStalledProgram {
-  static constexpr uint16_t kType = 309;
-  TransactionId id;
-};
-
 }  // namespace redoguard

@@ -28,7 +28,7 @@ void OutcomeRecovery::start_next_scan() {
     range.start = std::min(range.start, transaction.executor_offset);
     transactions_.set_state(transaction, State::kRecovering);
   }
-  if (range.start == range.end || is_mutation_enabled(Mutation::kRetryWithoutReceipts))
+  if (range.start == range.end || is_mutation_enabled(Mutation::kRefuseWithoutReceipts))
     return finish_scan(true);
   scanner_.emplace(
       context_.loop, context_.identity.site, context_.get_configuration().epoch, range,
@@ -40,8 +40,6 @@ void OutcomeRecovery::finish_scan(bool is_complete) {
   while (ClientTransaction* transaction = transactions_.find_first(State::kRecovering)) {
     if (!is_complete) {
       callbacks_.on_unknown_outcome(*transaction);
-    } else if (std::exchange(transaction->allows_redispatch, false)) {
-      transactions_.set_state(*transaction, State::kAwaitingDispatch);
     } else {
       callbacks_.on_refusal(*transaction);
     }

@@ -7,7 +7,7 @@
 namespace redoguard {
 
 // Finds out whether the programs of an executor that has left were committed. Those that were not are
-// dispatched again if ClientTransaction::allows_redispatch.
+// refused, because any of them may have caused the failure and would repeat it on the next executor.
 class OutcomeRecovery {
  public:
   struct Callbacks {

@@ -41,7 +41,6 @@ class PrimaryLog {
   void process_message(const ForwardedPrograms& message);
   void process_message(const ForwardedResults& message);
   void process_message(const CancelProgram& message) { writer_.cancel_task(message.id); }
-  void process_message(const ReportStalledProgram& message) { dispatcher_.forbid_redispatch(message.id); }
 
   [[nodiscard]] FencingToken get_token() const {
     return streams_.get_own_stream().get_appender().get_token();

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "cluster/log/running_program.h"
+#include "cluster/log/program_task.h"
 #include "cluster/log/scn_clock.h"
 #include "cluster/log/wakeup_signal.h"
 #include "common/protocol/site_view.h"
@@ -94,7 +94,6 @@ class WriterChannel {
       : clock_(start_scn), stream_(stream), log_signal_(log_signal), writer_signal_(writer_signal) {}
 
   [[nodiscard]] ScnClock& get_clock() { return clock_; }
-  [[nodiscard]] RunningProgram& get_running_program() { return running_program_; }
 
   // Log: takes the tasks and cancellations out of `input`.
   void send_input(WriterInput& input);
@@ -118,8 +117,6 @@ class WriterChannel {
   StreamIndex stream_;
   WakeupSignal& log_signal_;
   WakeupSignal& writer_signal_;
-
-  alignas(64) RunningProgram running_program_;
 
   alignas(64) std::mutex input_mutex_;
   WriterInput input_;

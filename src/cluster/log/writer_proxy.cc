@@ -52,12 +52,6 @@ void WriterProxy::expire_results(const Expiry& expiry) {
   forwarded_results_.send_batches();
 }
 
-void WriterProxy::report_stalled_program(TimePoint now) {
-  const std::optional<TransactionId> id = channel_.get_running_program().find_stalled_program(now);
-  if (RpcClient* client = id ? context_.links.find_client(id->origin) : nullptr)
-    client->send_notification(ReportStalledProgram{*id});
-}
-
 void WriterProxy::deliver_result(const ResultHeader& header, const SharedBytes& output) {
   if (header.id.origin == context_.identity.instance) return on_own_result_(header, output.get_span());
   forwarded_results_.add_part(context_.links.get_member(header.id.origin), header, output);

@@ -34,7 +34,6 @@ class WriterProxy {
   void add_results(const std::vector<ResultHeader>& results, const SharedBytes& outputs, TimePoint deadline);
   void release_results(Scn accepted_scn);
   void expire_results(const Expiry& expiry);
-  void report_stalled_program(TimePoint now);
 
   [[nodiscard]] bool is_idle() const { return task_count_ == 0 && results_.is_empty(); }
 

@@ -69,7 +69,6 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   transaction.was_unblocked = false;
   clear_buffer(output_, kMebibyte);
   run_.start_run(context_.settings.max_unsliced_work_count, &transaction);
-  const auto run_record = context_.channel.get_running_program().record_run(transaction.task.header.id);
   const ProgramOutcome outcome = run_.execute_program(context_.executor, prepared_index, output_);
   if (!run_.is_incomplete()) return reservations_.finish_run(transaction, run_, outcome, output_);
 

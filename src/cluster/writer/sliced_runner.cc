@@ -18,7 +18,6 @@ bool SlicedRunner::run_slice() {
       return true;
     start_run(*transaction);
   }
-  const auto run_record = context_.channel.get_running_program().record_run(get_transaction().task.header.id);
   const SlicedRun::Progress progress = run_->run_slice();
   // The slice may have committed separate transactions. The record of the run itself must start a frame.
   context_.committer.publish_results();

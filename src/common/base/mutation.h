@@ -22,7 +22,7 @@ enum class Mutation {
   kValuesRepeatScn,
   kCommitBelowValues,
   kOmitValueDependency,
-  kRetryWithoutReceipts,
+  kRefuseWithoutReceipts,
   kRecomputeCut,
   kVoteWithOldStoreMember,
   kSkipHorizonCheck,

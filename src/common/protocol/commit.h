@@ -115,6 +115,10 @@ struct CommitResult {
   RequestTimes times;
 };
 
+// Starts the reason of a kUnavailable request that must not be repeated automatically.
+inline constexpr std::string_view kExecutorFailureReason =
+    "the instance that ran it has failed, possibly because of it";
+
 using CommitCallback = std::function<void(CommitResult)>;
 
 }  // namespace redoguard

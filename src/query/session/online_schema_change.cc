@@ -89,7 +89,8 @@ class OnlineSchemaChange {
       }
       may_be_completed_ |= result.outcome == CommitOutcome::kUnknown;
       if ((result.outcome != CommitOutcome::kUnknown && result.outcome != CommitOutcome::kUnavailable) ||
-          !context_.refresh_access() || TimePoint::clock::now() - progress_time > kMaxRefusalDuration) {
+          result.output.starts_with(kExecutorFailureReason) || !context_.refresh_access() ||
+          TimePoint::clock::now() - progress_time > kMaxRefusalDuration) {
         return result;
       }
       wait_before_retry();

@@ -1,6 +1,7 @@
 // Faults of one instance while another one originates or executes the same transactions.
 
 #include <ranges>
+#include <set>
 
 #include "cluster/log/messages.h"
 #include "testing/simulation/test_scenario.h"
@@ -64,13 +65,22 @@ class ConflictingPayments {
   }
 
   void expect_commits(size_t first_index, const Host& host, Duration max_latency) const {
+    expect_outcomes(first_index, host, max_latency, {CommitOutcome::kCommitted});
+  }
+
+  // Each of `expected_outcomes` must occur, and no other one.
+  void expect_outcomes(size_t first_index, const Host& host, Duration max_latency,
+                       const std::set<CommitOutcome>& expected_outcomes) const {
+    std::set<CommitOutcome> outcomes;
     for (const CommitAttempt& attempt : scenario_.history.attempts | std::views::drop(first_index)) {
       const Duration latency = attempt.end_time - attempt.start_time;
-      if (attempt.host != host || (attempt.outcome == CommitOutcome::kCommitted && latency <= max_latency))
-        continue;
+      if (attempt.host != host) continue;
+      outcomes.insert(attempt.outcome);
+      if (expected_outcomes.contains(attempt.outcome) && latency <= max_latency) continue;
       throw Violation("attempt={} host={} outcome={} latency_ms={}", attempt.program.attempt_index,
                       host.get_name(), static_cast<int>(attempt.outcome), latency / 1ms);
     }
+    EXPECT_EQ(outcomes, expected_outcomes) << "host=" << host.get_name();
   }
 
  private:
@@ -95,24 +105,25 @@ void kill_executor_before_its_results_arrive(Scenario& scenario) {
   network.heal_link({"a"}, kExecutor);
   network.heal_link(kExecutor, {"a"});
   scenario.run_for(2s);
-  // A second run of a committed payment would roll back with a duplicate key.
-  for (const Host& host : {kOrigin, kOtherOrigin})
-    payments.expect_commits(first_index, host, failure_timing::kMaxRecoveryTime);
+  // The history checker requires that exactly the committed payments exist.
+  for (const Host& host : {kOrigin, kOtherOrigin}) {
+    payments.expect_outcomes(first_index, host, failure_timing::kMaxRecoveryTime,
+                             {CommitOutcome::kCommitted, CommitOutcome::kUnavailable});
+  }
   scenario.cluster.start_host(kExecutor);
 }
 
-TEST(CommitPathTest, SurvivorsCommitEachPaymentOfAKilledExecutorOnce) {
+TEST(CommitPathTest, SurvivorsLearnTheOutcomeOfEachPaymentOfAKilledExecutor) {
   check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
 }
 
 // Submits one payment at `origin` that stalls the writer of each other instance that receives it. Returns
 // the number of those instances.
-size_t run_stalling_payment(Scenario& scenario, const Host& origin, bool is_stall_reported) {
+size_t run_stalling_payment(Scenario& scenario, const Host& origin) {
   struct State {
     bool is_active = true;
     TransactionId payment_id;
     std::vector<Host> executors;
-    std::deque<RpcClient> clients;
   };
   ConflictingPayments payments(scenario);
   scenario.run_for(100ms);
@@ -126,33 +137,19 @@ size_t run_stalling_payment(Scenario& scenario, const Host& origin, bool is_stal
         if (id != state->payment_id) return;
         state->executors.push_back(executor);
         scenario.get_loop(executor, "writer").change_stall_count(1);
-        if (!is_stall_reported) return;
-        // A simulated writer stalls only between its tasks, so RunningProgram cannot notice it.
-        SimulatedLoop& loop = scenario.get_loop(executor, "log");
-        loop.post_task([=, &loop] {
-          state->clients.emplace_back(loop, Address{origin.site, id.origin, Service::kLog})
-              .send_notification(ReportStalledProgram{id});
-        });
       });
   const size_t attempt_index = scenario.history.attempts.size();
   payments.submit_payment(origin);
   scenario.run_for(5s);
   state->is_active = false;
-  state->clients.clear();
   for (const Host& executor : state->executors) scenario.get_loop(executor, "writer").change_stall_count(-1);
   EXPECT_EQ(scenario.history.attempts[attempt_index].outcome, CommitOutcome::kUnavailable);
   return state->executors.size();
 }
 
 TEST(CommitPathTest, ProgramThatHasStalledItsExecutorIsNotDispatchedAgain) {
-  check_scenario([](Scenario& scenario) { EXPECT_EQ(run_stalling_payment(scenario, kOtherOrigin, true), 1); },
+  check_scenario([](Scenario& scenario) { EXPECT_EQ(run_stalling_payment(scenario, kOtherOrigin), 1); },
                  {.adjust_settings = use_forwarding});
-}
-
-TEST(CommitPathTest, ProgramIsRefusedAfterItsSecondExecutorHasFailed) {
-  check_scenario(
-      [](Scenario& scenario) { EXPECT_EQ(run_stalling_payment(scenario, kOtherOrigin, false), 2); },
-      {.adjust_settings = use_forwarding});
 }
 
 // After an unknown outcome, the session would start its next transaction while this one is still runnable.

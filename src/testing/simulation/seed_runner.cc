@@ -93,7 +93,7 @@ const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
       {"values-repeat-scn", Mutation::kValuesRepeatScn},
       {"commit-below-values", Mutation::kCommitBelowValues},
       {"omit-value-dependency", Mutation::kOmitValueDependency},
-      {"retry-without-receipts", Mutation::kRetryWithoutReceipts},
+      {"refuse-without-receipts", Mutation::kRefuseWithoutReceipts},
       {"recompute-cut", Mutation::kRecomputeCut},
       {"seed-without-segments", Mutation::kSeedWithoutSegments},
       {"vote-with-old-store-member", Mutation::kVoteWithOldStoreMember},

@@ -75,7 +75,7 @@ std::vector<std::string> select_fault_names(Mutation mutation) {
       return {"crash-with-unsent-appends"};
     case Mutation::kRecomputeCut:
       return {"depose-running-primary", "replace-applier"};
-    case Mutation::kRetryWithoutReceipts:
+    case Mutation::kRefuseWithoutReceipts:
       return {"cut-inside-site"};
     case Mutation::kValuesRepeatScn:
       return {"reset-connections"};
