@@ -21,7 +21,13 @@ def test_comments_separate_tokens(comparison):
     comparison.assert_no_difference(3)
 
 
-@pytest.mark.xfail(strict=False, reason="libpg_query does not continue a string across a line comment")
-def test_string_continues_across_a_line_comment(shared_cluster):
-    with shared_cluster.connect() as connection:
-        assert connection.execute("SELECT 'a' -- comment\n'b'").fetchall() == [("ab",)]
+def test_string_continues_across_a_line_comment(comparison):
+    for statement in (
+        "SELECT 'a' -- comment\n'b'",
+        "SELECT 'a'--it's; /*\r\n  -- '\n\n'--b'\n--\n'c', 1",
+        "SELECT E'a' -- comment\n'\\';\\n', 'b' -- comment",
+    ):
+        assert not comparison.compare_statement(statement, []).sqlstate
+    for statement in ("SELECT 'a' -- comment\n/**/\n'b'", "SELECT 'a' -- comment\n'b"):
+        assert comparison.compare_statement(statement, []).sqlstate == "42601"
+    comparison.assert_no_difference(3)

@@ -120,8 +120,8 @@ int32_t resolve_type_modifier(TypeId type, NodeList nodes) {
 }
 
 // libpg_query takes quadratic time for adjacent or nested comments. Spaces keep the offsets of all tokens.
-std::string blank_block_comments(std::string_view text, std::span<const Token> tokens) {
-  std::string result(text);
+// `result` is a copy of `text`.
+void blank_block_comments(std::string_view text, std::span<const Token> tokens, std::string& result) {
   size_t gap_start = 0;
   const auto blank_gap = [&](size_t gap_end) {
     const size_t size = gap_end - gap_start;
@@ -132,11 +132,10 @@ std::string blank_block_comments(std::string_view text, std::span<const Token> t
     const size_t offset = token.text.data() - text.data();
     blank_gap(offset);
     // An unterminated comment is the last token, and its start suffices for the syntax error.
-    if (token.text.starts_with("/*")) return result.substr(0, offset + 2);
+    if (token.text.starts_with("/*")) return result.resize(offset + 2);
     gap_start = offset + token.text.size();
   }
   blank_gap(text.size());
-  return result;
 }
 
 }  // namespace
@@ -145,12 +144,16 @@ ParseTree::ParseTree(std::string_view text) {
   // A token takes about ten times its cost, so that an ordinary statement stays far below a run's work limit.
   constexpr size_t kSetupTokenCount = 8;
   add_current_cost(text.size());
-  const std::vector<Token> tokens = scan_tokens(text);
+  std::string parser_input(text);
+  // Unlike PostgreSQL, libpg_query does not continue a string across a line comment.
+  const std::vector<Token> tokens = scan_tokens(text, [&](std::string_view separator) {
+    parser_input.replace(separator.data() - text.data(), separator.size(), separator.size(), '\n');
+  });
   token_cost = (kSetupTokenCount + tokens.size()) * WorkMeter::kUnitCost;
   add_current_cost(token_cost);
   check_nesting_depth(tokens);
-  const PgQueryProtobufParseResult result =
-      pg_query_parse_protobuf(blank_block_comments(text, tokens).c_str());
+  blank_block_comments(text, tokens, parser_input);
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(parser_input.c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) throw_parse_error(result.error->message, text);
   ProtobufCAllocator allocator{[](void* owner, size_t size) {

@@ -29,7 +29,8 @@ bool is_word_character(char byte) { return is_tag_character(byte) || byte == '$'
 // The skip_ methods return the offset after the construct at `offset`, or kNotFound if it is unterminated.
 class Scanner {
  public:
-  explicit Scanner(std::string_view query) : query_(query) {}
+  Scanner(std::string_view query, SeparatorVisitor visit_separator)
+      : query_(query), visit_separator_(visit_separator) {}
 
   std::vector<Token> scan_query() {
     tokens_.reserve(64);
@@ -60,7 +61,7 @@ class Scanner {
   size_t scan_token(size_t offset) {
     const char byte = query_[offset];
     if (is_space(byte)) return offset + 1;
-    if (has_pair(offset, '-', '-')) return query_.find_first_of("\r\n", offset);
+    if (has_pair(offset, '-', '-')) return skip_line_comment(offset);
     if (has_pair(offset, '/', '*')) {
       const size_t end = skip_block_comment(offset);
       return end == kNotFound ? add_token(TokenKind::kOther, offset, end) : end;
@@ -92,6 +93,8 @@ class Scanner {
     return is_digit(get_byte(exponent)) ? skip_while(exponent, is_digit) : offset;
   }
 
+  [[nodiscard]] size_t skip_line_comment(size_t offset) const { return query_.find_first_of("\r\n", offset); }
+
   [[nodiscard]] size_t skip_block_comment(size_t offset) const {
     for (size_t depth = 0; offset < query_.size();) {
       const bool is_start = has_pair(offset, '/', '*');
@@ -113,11 +116,13 @@ class Scanner {
     }
   }
 
-  // A string continues if only white space with a newline precedes the next quote.
+  // A string continues if only line comments and white space with a newline precede the next quote.
   [[nodiscard]] size_t find_continuation(size_t offset) const {
     bool has_newline = false;
-    for (; is_space(get_byte(offset)); ++offset)
+    while (is_space(get_byte(offset)) || has_pair(offset, '-', '-')) {
       has_newline |= query_[offset] == '\n' || query_[offset] == '\r';
+      offset = query_[offset] == '-' ? skip_line_comment(offset) : offset + 1;
+    }
     return has_newline && get_byte(offset) == '\'' ? offset : kNotFound;
   }
 
@@ -130,12 +135,14 @@ class Scanner {
     size_t end = skip_quoted(offset, has_backslash_escapes);
     for (size_t next = find_continuation(end); next != kNotFound; next = find_continuation(end)) {
       kind = TokenKind::kOther;
+      visit_separator_(query_.substr(end, next - end));
       end = skip_quoted(next, has_backslash_escapes);
     }
     return add_token(kind, offset, end);
   }
 
   std::string_view query_;
+  SeparatorVisitor visit_separator_;
   std::vector<Token> tokens_;
 };
 
@@ -203,12 +210,12 @@ bool Token::is_word(std::string_view word) const {
          absl::EqualsIgnoreCase({text.data(), text.size()}, {word.data(), word.size()});
 }
 
-std::vector<Token> scan_tokens(std::string_view query) {
+std::vector<Token> scan_tokens(std::string_view query, SeparatorVisitor visit_separator) {
   if (query.size() > kMaxQuerySize) {
     throw_error(sqlstate::kProgramLimitExceeded, "query size {} exceeds the limit of {} bytes", query.size(),
                 kMaxQuerySize);
   }
-  return Scanner(query).scan_query();
+  return Scanner(query, visit_separator).scan_query();
 }
 
 std::vector<std::span<const Token>> split_statements(std::span<const Token> tokens) {

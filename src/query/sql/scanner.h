@@ -3,6 +3,8 @@
 // A fast tokenizer that agrees with PostgreSQL on where strings, identifiers and comments end. It leaves all
 // syntax errors to the parser.
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <string>
 #include <vector>
@@ -33,8 +35,14 @@ struct Token {
   std::string_view text;
 };
 
-// Throws 54000 past kMaxQuerySize or kMaxTokenCount.
-[[nodiscard]] std::vector<Token> scan_tokens(std::string_view query);
+using SeparatorVisitor = absl::FunctionRef<void(std::string_view)>;
+
+// Throws 54000 past kMaxQuerySize or kMaxTokenCount. `visit_separator` gets the white space and comments
+// between two parts of a continued string.
+[[nodiscard]] std::vector<Token> scan_tokens(std::string_view query, SeparatorVisitor visit_separator);
+[[nodiscard]] inline std::vector<Token> scan_tokens(std::string_view query) {
+  return scan_tokens(query, [](std::string_view /*separator*/) {});
+}
 // Splits at semicolons and omits empty statements.
 [[nodiscard]] std::vector<std::span<const Token>> split_statements(std::span<const Token> tokens);
 [[nodiscard]] std::string_view get_source_text(std::span<const Token> tokens);
