@@ -1,16 +1,10 @@
 """The memory of a query on the system catalog."""
 
-import contextlib
-
-import psycopg
-import pytest
-
 from harness.memory import MEBIBYTE, read_peak_memory
 
 MAX_EXPRESSION_MEBIBYTES = 256  # Per statement; see docs/sql.md.
 
 
-@pytest.mark.xfail(strict=False, reason="a catalog query holds all table definitions outside any budget")
 def test_catalog_query_stays_within_the_memory_limit_for_expressions(start_cluster):
     cluster = start_cluster(instance_count=1)
     pid = cluster.list_processes()["a.1"]["pid"]
@@ -21,8 +15,7 @@ def test_catalog_query_stays_within_the_memory_limit_for_expressions(start_clust
         for index in range(table_count):
             connection.execute(f"CREATE TABLE notes_{index} (memo text CHECK ({condition}))")
         initial_peak_memory = read_peak_memory(pid)
-        with contextlib.suppress(psycopg.errors.ProgramLimitExceeded, psycopg.errors.OutOfMemory):
-            cursor = connection.execute("SELECT count(*) FROM pg_class WHERE relname LIKE 'notes%'")
-            assert cursor.fetchone() == (table_count,)
+        cursor = connection.execute("SELECT count(*) FROM pg_class WHERE relname LIKE 'notes%'")
+        assert cursor.fetchone() == (table_count,)
     growth_mebibytes = (read_peak_memory(pid) - initial_peak_memory) // MEBIBYTE
     assert growth_mebibytes <= MAX_EXPRESSION_MEBIBYTES * 1.1

@@ -182,13 +182,11 @@ Table load_table(TreeStore& store, std::string_view name) {
   throw_undefined_table(name);
 }
 
-std::vector<Table> list_tables(TreeStore& store) {
-  std::vector<Table> tables;
+void visit_tables(TreeStore& store, absl::FunctionRef<void(Table)> visit_table) {
   visit_table_records(store, [&](ByteSpan value) {
     const TableRecord record = decode_table_record(value);
-    tables.push_back(build_table(record.definition, record.tree));
+    visit_table(build_table(record.definition, record.tree));
   });
-  return tables;
 }
 
 void throw_undefined_table(std::string_view name) {

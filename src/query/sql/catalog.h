@@ -56,7 +56,7 @@ void store_change_progress(TreeStore& store, uint64_t change_id, const ChangePro
 // Throws 42P01 or 42809.
 [[nodiscard]] Table load_table(TreeStore& store, std::string_view name);
 // In the order of their names, and without pending parts.
-[[nodiscard]] std::vector<Table> list_tables(TreeStore& store);
+void visit_tables(TreeStore& store, absl::FunctionRef<void(Table)> visit_table);
 // Throws 42P01.
 [[noreturn]] void throw_undefined_table(std::string_view name);
 // Throws 42809 if an index has `name`.

@@ -27,19 +27,24 @@ SystemExecution::SystemExecution(const SystemPlan& plan, const ExecutionContext&
                                  Arena& statement_arena, TreeStore& store, std::span<const Value> parameters)
     : context(execution_context),
       arena(statement_arena),
-      schema(store),
+      schema(store, std::bind_front(&SystemExecution::charge_memory, this)),
       plan_(plan),
       parameters_(parameters),
       registers_(plan.register_count) {
   context.external_evaluator = this;
 }
 
-void* SystemExecution::allocate_memory(size_t size) {
-  size += 4 * sizeof(SystemRow);  // Accounts for the containers that refer to it.
-  context.add_cost(WorkMeter::kRowCost + size);
-  check_work_memory(memory_.get_size() + size, "a system catalog query");
-  void* memory = memory_.allocate(size);
+void SystemExecution::charge_memory(size_t external_size) {
+  memory_.add_external_size(external_size);
+  check_work_memory(memory_.get_size(), "a system catalog query");
   memory_.charge_budget();
+}
+
+void* SystemExecution::allocate_memory(size_t size) {
+  constexpr size_t kContainerSize = 4 * sizeof(SystemRow);
+  context.add_cost(WorkMeter::kRowCost + size + kContainerSize);
+  void* memory = memory_.allocate(size);
+  charge_memory(kContainerSize);
   return memory;
 }
 

@@ -49,6 +49,8 @@ class SystemExecution final : ExternalEvaluator {
   SystemRows group_rows(const SystemQuery& query, const SystemRows& rows);
   SystemRows number_rows(const SystemQuery& query, const SystemWindow& window, const SystemRows& rows);
   SystemRows expand_set_functions(const SystemQuery& query, const SystemRows& rows);
+  // Enforces the limits on `memory_`, to which it adds `external_size` bytes that are allocated elsewhere.
+  void charge_memory(size_t external_size);
   void* allocate_memory(size_t size);
 
   const SystemPlan& plan_;

@@ -15,11 +15,12 @@ namespace {
 // Some drivers read an OID as a signed 32-bit number.
 constexpr int64_t kFirstUserOid = 16'384;
 constexpr int64_t kUserOidCount = 2'000'000'000;
+// About the memory of an index or a constraint with its name and OID, or of an empty std::deque.
+constexpr size_t kObjectSize = kKibibyte;
 
 std::optional<std::string> format_constant(const Column& column, const PgQuery__AConst& literal,
                                            TimeZone time_zone) {
   const Expression* constant = &column.default_value;
-  while (!constant->arguments.empty()) constant = &constant->arguments.front();  // Skips the casts.
   if (constant->kind == ExpressionKind::kNull) return std::nullopt;
   const bool is_integer = constant->kind == ExpressionKind::kIntegerConstant;
   const TypeId type = literal.val_case == PG_QUERY__A__CONST__VAL_IVAL ? TypeId::kInteger : constant->type.id;
@@ -34,11 +35,26 @@ std::optional<std::string> format_constant(const Column& column, const PgQuery__
                      format_type(type == TypeId::kInterval ? column.type : Type{type}));
 }
 
+// A bound expression can be thousands of times as large as its text.
+void discard_expressions(Table& table) {
+  const auto replace_expression = [&table](Expression& expression, Expression replacement) {
+    table.memory_size += measure_expression(replacement) - measure_expression(expression);
+    std::swap(expression, replacement);
+  };
+  for (CheckConstraint& check : table.checks) replace_expression(check.condition, {});
+  for (Column& column : table.columns) {
+    const Expression* operand = &column.default_value;
+    while (!operand->arguments.empty())
+      operand = &operand->arguments.front();  // Skips the casts of a constant.
+    replace_expression(column.default_value, *operand);
+  }
+}
+
 }  // namespace
 
 const std::deque<SystemTable>& SystemSchema::get_tables() {
   if (!std::exchange(is_loaded_, true)) {
-    for (Table& table : list_tables(store_)) add_table(std::move(table));
+    visit_tables(store_, [this](Table table) { add_table(std::move(table)); });
   }
   return tables_;
 }
@@ -77,6 +93,11 @@ void SystemSchema::add_table(Table definition) {
   }
   for (SystemConstraint& constraint : table.constraints)
     constraint.oid = assign_oid(table.name + '\0' + constraint.name, {&table, nullptr, &constraint});
+  discard_expressions(table);
+  size_t size = table.memory_size + (2 + table.all_indexes.size()) * kObjectSize;
+  for (const SystemConstraint& constraint : table.constraints)
+    size += kObjectSize + constraint.column_indexes.capacity() * sizeof(size_t);
+  charge_memory_(size);
 }
 
 int64_t SystemSchema::assign_oid(std::string_view name, SystemObject object) {

@@ -41,6 +41,7 @@ struct SystemConstraint {
   const CheckConstraint* check = nullptr;
 };
 
+// Its checks have no condition, and its defaults only their first operand.
 struct SystemTable : Table {
   int64_t oid = 0;
   std::deque<SystemIndex> all_indexes;  // Including the primary key.
@@ -58,7 +59,9 @@ struct SystemObject {
 // TreeId would differ between the session and the writer in the transaction that creates the table.
 class SystemSchema {
  public:
-  explicit SystemSchema(TreeStore& store) : store_(store) {}
+  // `charge_memory` gets the size of each loaded table, and may throw.
+  SystemSchema(TreeStore& store, std::function<void(size_t)> charge_memory)
+      : store_(store), charge_memory_(std::move(charge_memory)) {}
 
   [[nodiscard]] const std::deque<SystemTable>& get_tables();
   // All nullptr for an unknown `oid`.
@@ -69,6 +72,7 @@ class SystemSchema {
   int64_t assign_oid(std::string_view name, SystemObject object);
 
   TreeStore& store_;
+  std::function<void(size_t)> charge_memory_;
   bool is_loaded_ = false;
   std::deque<SystemTable> tables_;
   absl::flat_hash_map<int64_t, SystemObject> objects_;

@@ -12,6 +12,8 @@ class WorkMemory final : public std::pmr::memory_resource {
   WorkMemory();
 
   [[nodiscard]] ByteSpan copy_bytes(ByteSpan bytes);
+  // Counts memory that the owner has allocated elsewhere.
+  void add_external_size(size_t size) { size_ += size; }
   [[nodiscard]] size_t get_size() const { return size_; }
   // Charges all allocations to the budget of the process, and throws 53200 if it is exhausted. Allocations
   // do not throw that themselves, because containers may not survive it.

@@ -154,10 +154,10 @@ SimulatedCluster::Node* IndexWorkload::draw_writable_node() {
 
 void check_indexes(const std::string& site, const RunContext& run) {
   TreeStore store(run);
-  for (const sql::Table& table : sql::list_tables(store)) {
+  sql::visit_tables(store, [&](const sql::Table& table) {
     const std::vector<std::string> names = sql::list_mismatched_indexes(run, table);
     if (!names.empty()) throw Violation("an index differs from its table: site={} index={}", site, names[0]);
-  }
+  });
 }
 
 }  // namespace redoguard
