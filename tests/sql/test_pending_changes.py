@@ -10,13 +10,17 @@ from harness import wait_until
 ROW_COUNT = 50_000
 
 
+def load_orders(connection):
+    with connection.cursor().copy("COPY orders FROM STDIN") as copy:
+        copy.write("".join(f"{number}\tdone\n" for number in range(ROW_COUNT)))
+
+
 def start_slow_cluster(start_cluster, instance_count):
     """An online validation of the table takes 50 commits of at least 100 ms."""
     cluster = start_cluster(instance_count=instance_count)
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE orders (id int PRIMARY KEY, status text)")
-        with connection.cursor().copy("COPY orders FROM STDIN") as copy:
-            copy.write("".join(f"{number}\tdone\n" for number in range(ROW_COUNT)))
+        load_orders(connection)
     cluster.run_dev("link", "a", "b", "--rtt", "100ms")
     return cluster
 
@@ -61,7 +65,26 @@ def test_a_new_constraint_never_meets_the_default_that_its_statement_replaces(sl
         change.result()
 
 
-@pytest.mark.xfail(strict=False, reason="the collector takes a waiting schema change for an abandoned one")
+def test_a_schema_change_runs_again_after_truncate_or_drop(slow_cluster):
+    with (
+        slow_cluster.connect() as migration,
+        slow_cluster.connect() as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+
+        def interrupt_change(statement):
+            change = executor.submit(migration.execute, "ALTER TABLE orders ALTER status SET NOT NULL")
+            wait_until(lambda: is_default_refused(writer), "the pending constraint")
+            writer.execute(statement)
+            return change.exception()
+
+        assert interrupt_change("TRUNCATE orders") is None
+        assert is_default_refused(writer)
+        writer.execute("ALTER TABLE orders ALTER status DROP NOT NULL")
+        load_orders(writer)
+        assert isinstance(interrupt_change("DROP TABLE orders"), psycopg.errors.UndefinedTable)
+
+
 def test_a_schema_change_outlasts_a_long_transaction(start_cluster):
     cluster = start_slow_cluster(start_cluster, instance_count=2)
     with (

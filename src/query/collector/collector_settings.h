@@ -24,7 +24,7 @@ struct CollectorSettings {
   // A segment that a relocation did not empty is not selected again for this long.
   Duration retry_interval = 10min;
 
-  // A pending change of the schema is aborted if its session does not advance it for this long.
+  // A pending change of the schema is aborted if its session runs no step for this long.
   Duration pending_change_timeout = 10s;
 };
 

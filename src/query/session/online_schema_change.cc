@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 // Hours of work should outlast the restart of an instance or of a standby.
 constexpr Duration kMaxRefusalDuration = 60s;
+// Far below CollectorSettings::pending_change_timeout.
+constexpr Duration kKeepaliveInterval = 2s;
 
 bool is_blocked_by_other_change(const CommitResult& result) {
   return has_status(result, ProgramStatus::kStatementFailed) &&
@@ -39,8 +41,9 @@ class OnlineSchemaChange {
     }
   }
 
-  // Returns the result of the step that has completed the change, or why none has.
-  CommitResult complete_change(ChangeStepArguments step) {
+  // Returns the result of the step that has completed the change, or why none has; nullopt if another
+  // transaction has aborted the change.
+  std::optional<CommitResult> complete_change(ChangeStepArguments step) {
     CommitResult result;
     std::exception_ptr termination;
     try {
@@ -60,12 +63,12 @@ class OnlineSchemaChange {
     if (termination) std::rethrow_exception(termination);
     const bool is_aborted = abort_result.outcome == CommitOutcome::kCommitted && abort_result.scn != Scn{};
     if (may_be_completed_ && !is_aborted)
-      return {CommitOutcome::kUnknown, {}, "the last step of the schema change has an unknown outcome"};
+      return CommitResult{
+          CommitOutcome::kUnknown, {}, "the last step of the schema change has an unknown outcome"};
     if (has_status(result, ProgramStatus::kAborted))
       return make_failure(decode_service_output<StatementFailure>(result.output));
     if (status_.state == sql::ChangeState::kPending) return result;
-    return make_failure({std::string(sqlstate::kSerializationFailure), "the schema change was aborted",
-                         "Its table was dropped or truncated, or it made no progress. It can be retried."});
+    return std::nullopt;
   }
 
  private:
@@ -80,7 +83,8 @@ class OnlineSchemaChange {
       context_.check_user();
       if (const char* reason = context_.find_cancellation_reason())
         return {CommitOutcome::kCancelled, {}, reason};
-      CommitResult result = submitter_.submit_request(build_change_step_request(step, status_));
+      CommitResult result = submitter_.submit_request(build_change_step_request(step, status_),
+                                                      [&] { return send_keepalive(step.change_id); });
       if (has_status(result, ProgramStatus::kCompleted)) {
         status_ = decode_service_output<sql::ChangeStatus>(result.output);
         if (status_.state != sql::ChangeState::kPending) return result;
@@ -97,6 +101,16 @@ class OnlineSchemaChange {
     }
   }
 
+  // Keeps the collector from aborting a change whose step waits or is refused. Returns when the next is due.
+  TimePoint send_keepalive(uint64_t change_id) {
+    if (const TimePoint now = TimePoint::clock::now(); now >= next_keepalive_time_) {
+      next_keepalive_time_ = now + kKeepaliveInterval;
+      context_.environment.engine.submit_commit(
+          build_change_step_request({change_id, sql::ChangeAction::kClearMark}), [](const CommitResult&) {});
+    }
+    return next_keepalive_time_;
+  }
+
   void wait_before_retry() const {
     Fiber::get_current().wait_for_wake(
         std::min(TimePoint::clock::now() + kRetryInterval, context_.get_deadline()));
@@ -105,6 +119,7 @@ class OnlineSchemaChange {
   SessionContext& context_;
   ProgramSubmitter& submitter_;
   sql::ChangeStatus status_;
+  TimePoint next_keepalive_time_ = TimePoint::clock::now() + kKeepaliveInterval;
   bool may_be_completed_ = false;  // By a step whose outcome is unknown.
 };
 
@@ -125,14 +140,19 @@ CommitResult run_online_schema_change(SessionContext& context, ProgramSubmitter&
                                       ProgramBuilder& builder, WallTime transaction_time) {
   LoggedStatement& logged = builder.get_statement(builder.get_statement_count() - 1);
   logged.allows_pending_change = true;
-  OnlineSchemaChange change(context, submitter);
-  CommitResult start_result = change.start_change(builder, transaction_time);
-  const uint64_t change_id = get_change_id(start_result);
-  if (change_id == 0) return start_result;
-  CommitResult result = change.complete_change({change_id, sql::ChangeAction::kAdvance, transaction_time,
-                                                logged.time_zone.name, logged.time_zone.checksum});
-  if (has_status(result, ProgramStatus::kCompleted)) result.output = std::move(start_result.output);
-  return result;
+  // DROP TABLE and TRUNCATE abort a change. It leaves no trace, so the statement can run again after them.
+  while (true) {
+    OnlineSchemaChange change(context, submitter);
+    CommitResult start_result = change.start_change(builder, transaction_time);
+    const uint64_t change_id = get_change_id(start_result);
+    if (change_id == 0) return start_result;
+    std::optional<CommitResult> result =
+        change.complete_change({change_id, sql::ChangeAction::kAdvance, transaction_time,
+                                logged.time_zone.name, logged.time_zone.checksum});
+    if (!result) continue;
+    if (has_status(*result, ProgramStatus::kCompleted)) result->output = std::move(start_result.output);
+    return std::move(*result);
+  }
 }
 
 }  // namespace redoguard

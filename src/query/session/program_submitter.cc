@@ -70,7 +70,8 @@ ReservationRequest ProgramSubmitter::make_request(ProgramKind kind, WallTime tra
                                  kMaxReservationDuration)};
 }
 
-CommitResult ProgramSubmitter::submit_request(CommitRequest request) {
+CommitResult ProgramSubmitter::submit_request(CommitRequest request,
+                                              const std::function<TimePoint()>& on_wait) {
   request.cancellation = stop_source_.get_token();
   const char* reason = nullptr;
   context_.activity.is_waiting_for_writer = true;
@@ -81,7 +82,7 @@ CommitResult ProgramSubmitter::submit_request(CommitRequest request) {
       [&] {
         if (reason != nullptr) return kNoDeadline;
         reason = context_.find_cancellation_reason();
-        if (reason == nullptr) return context_.get_deadline();
+        if (reason == nullptr) return std::min(context_.get_deadline(), on_wait ? on_wait() : kNoDeadline);
         std::exchange(stop_source_, {}).request_stop();
         return kNoDeadline;
       });

@@ -32,7 +32,9 @@ class ProgramSubmitter {
   // Runs a transaction that only reads. Returns and throws like submit_preview.
   [[nodiscard]] std::optional<Bytes> submit_short_read(ProgramBuilder& builder, WallTime transaction_time);
   // Cancels the request if the statement is cancelled, and still waits: its record may already exist.
-  [[nodiscard]] CommitResult submit_request(CommitRequest request);
+  // `on_wait` runs before each wait, and returns when it must run again.
+  [[nodiscard]] CommitResult submit_request(CommitRequest request,
+                                            const std::function<TimePoint()>& on_wait = {});
   // Returns true if it has reserved leaves. Throws like submit_preview.
   bool reserve_leaves(WallTime transaction_time);
 

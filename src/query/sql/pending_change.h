@@ -24,9 +24,10 @@ namespace redoguard::sql {
 enum class ChangeAction : uint8_t {
   kAdvance,
   kAbort,
-  // The collector removes a change whose session has not advanced it between these two actions.
+  // The collector removes a change whose session has run no step between these two actions.
   kMark,
   kAbortIfMarked,
+  kClearMark,  // A step that shows that the session exists while its kAdvance waits.
 };
 
 enum class ChangeState : uint8_t {
