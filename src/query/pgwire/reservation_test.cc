@@ -289,5 +289,22 @@ TEST_F(ReservationTest, RangeIsReservedAlthoughItsRowsAreReadByKey) {
   }
 }
 
+TEST_F(ReservationTest, RangeAndKeyReadsWaitForEachOther) {
+  WireClient key_reader = reserve_account(1);
+  WireClient range_reader = connect_client();
+  send_blocked_query(range_reader, "BEGIN; SELECT balance FROM accounts WHERE id < 3 FOR UPDATE");
+  EXPECT_THAT(key_reader.run_query(format_increment(1) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_THAT(range_reader.read_responses(), EndsWith("D(101) D(100) C(SELECT 2) Z(T)"));
+
+  WireClient other_key_reader = connect_client();
+  send_blocked_query(key_reader, "BEGIN; " + format_locking_read(1));
+  send_blocked_query(other_key_reader, "BEGIN; " + format_locking_read(2));
+  EXPECT_THAT(range_reader.run_query(format_increment(1) + "; COMMIT"), EndsWith(kCommitted));
+  // Neither keeps the leaf for which it has waited.
+  EXPECT_THAT(key_reader.read_responses(), EndsWith("D(102) C(SELECT 1) Z(T)"));
+  EXPECT_THAT(other_key_reader.read_responses(), EndsWith("D(100) C(SELECT 1) Z(T)"));
+  change_balance(3);
+}
+
 }  // namespace
 }  // namespace redoguard

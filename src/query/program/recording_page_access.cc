@@ -13,6 +13,8 @@ bool is_leaf(const Page* page) {
   return page != nullptr && load_field<PageType>(*page, 0) == PageType::kNode && Node(*page).get_level() == 0;
 }
 
+ReservationKey get_row_key(uint64_t tree_stamp, ByteSpan key) { return absl::HashOf(tree_stamp, key); }
+
 }  // namespace
 
 ReservationKey get_leaf_key(PageId page_id) { return absl::HashOf(page_id); }
@@ -25,6 +27,7 @@ const RunContext& RecordingPageAccess::start_statement(const ProgramStatement& s
   reserves_rows_ = is_preview && statement.reserves_rows;
   records_leaves_ = reserves_rows_ || statement.action == StatementAction::kVerify;
   reserves_leaves_ = reserves_rows_ && sql::is_range_scan(plan);
+  is_reserving_new_row_ = false;
   scanned_tree_stamp_.reset();
   read_leaves_.clear();
   return is_preview || checks_writes_ || records_leaves_ ? recording_run_ : run_;
@@ -37,12 +40,25 @@ const Page* RecordingPageAccess::read_page(PageId page_id) {
   const Page* page = run_.pages.read_page(page_id);
   if (!records_leaves_ || !is_leaf(page)) return page;
   if (read_leaves_.size() <= kMaxKeyCount) read_leaves_.push_back(page_id);
-  if (!reserves_leaves_) return page;
   // An index scan also reads leaves of the table, but reserves those rows by key.
   const uint64_t tree_stamp = load_field<NodeHeader>(*page, 0).tree_stamp;
-  if (!scanned_tree_stamp_) scanned_tree_stamp_ = tree_stamp;
-  if (scanned_tree_stamp_ == tree_stamp) add_needed_key(get_leaf_key(page_id));
+  if (reserves_leaves_ && !scanned_tree_stamp_) scanned_tree_stamp_ = tree_stamp;
+  const ReservationKey leaf_key = get_leaf_key(page_id);
+  if (scanned_tree_stamp_ == tree_stamp) {
+    add_needed_key(leaf_key);
+    if (!reservations_.is_claimed_by(leaf_key, request_.owner_id)) add_blocking_row(*page, tree_stamp);
+  } else if (is_reserving_new_row_ && reservations_.is_granted_to_other(leaf_key, request_.owner_id)) {
+    add_needed_key(leaf_key);
+  }
   return page;
+}
+
+void RecordingPageAccess::add_blocking_row(const Page& leaf, uint64_t tree_stamp) {
+  const Node node(leaf);
+  for (size_t index = 0; index < node.get_entry_count() && !reservations_.is_empty(); ++index) {
+    const ReservationKey key = get_row_key(tree_stamp, node.get_entry(index).key);
+    if (reservations_.is_claimed_by_other(key, request_.owner_id)) return add_needed_key(key);
+  }
 }
 
 const Page* RecordingPageAccess::open_page_for_write(PageId page_id) {
@@ -51,8 +67,11 @@ const Page* RecordingPageAccess::open_page_for_write(PageId page_id) {
 }
 
 void RecordingPageAccess::record_row_access(uint64_t tree_stamp, ByteSpan key) {
-  if (checks_writes_) check_write(absl::HashOf(tree_stamp, key));
-  if (reserves_rows_) add_needed_key(absl::HashOf(tree_stamp, key));
+  const ReservationKey row_key = get_row_key(tree_stamp, key);
+  if (checks_writes_) check_write(row_key);
+  if (!reserves_rows_) return;
+  add_needed_key(row_key);
+  is_reserving_new_row_ = !reservations_.is_claimed_by(row_key, request_.owner_id);
 }
 
 void RecordingPageAccess::add_needed_key(ReservationKey key) {

@@ -31,7 +31,7 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
 
   // Of the last statement, if it is verified.
   [[nodiscard]] const std::vector<PageId>& get_read_leaves() const { return read_leaves_; }
-  // For a preview, what its statements reserve. For a commit, the reservations that block it.
+  // For a preview, what its statements reserve or wait for. For a commit, the reservations that block it.
   [[nodiscard]] std::vector<ReservationKey>& get_needed_keys() { return needed_keys_; }
 
   const Page* read_page(PageId page_id) override;
@@ -46,6 +46,8 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
 
  private:
   void add_needed_key(ReservationKey key);
+  // Makes the program wait for the first row of `leaf` that another transaction has claimed.
+  void add_blocking_row(const Page& leaf, uint64_t tree_stamp);
   void check_write(ReservationKey key);
 
   const RunContext& run_;
@@ -58,7 +60,8 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   bool checks_writes_ = false;
   bool reserves_rows_ = false;
   bool records_leaves_ = false;
-  bool reserves_leaves_ = false;  // A range scan also depends on the absence of rows.
+  bool reserves_leaves_ = false;       // A range scan also depends on the absence of rows.
+  bool is_reserving_new_row_ = false;  // The last accessed row must wait for a reservation of its leaf.
   std::optional<uint64_t> scanned_tree_stamp_;
   std::vector<PageId> read_leaves_;
 };

@@ -13,6 +13,7 @@ constexpr auto kHolderPriorityBoost = 10s;
 bool ReservationTable::acquire_keys(const Request& request, std::span<const ReservationKey> keys) {
   Owner& owner = owners_[request.owner_id];
   const std::vector<ReservationKey> previous_keys = dequeue_owner(owner);
+  if (!request.is_commit) revoke_unneeded_keys(owner, keys);
   owner.id = request.owner_id;
   owner.priority = request.priority;
   owner.queue_time = request.is_commit
@@ -69,6 +70,16 @@ bool ReservationTable::is_claimed_by_other(ReservationKey key, uint64_t owner_id
   return found != entries_.end() && found->second.is_claimed && found->second.holder->id != owner_id;
 }
 
+bool ReservationTable::is_claimed_by(ReservationKey key, uint64_t owner_id) const {
+  const auto found = entries_.find(key);
+  return found != entries_.end() && found->second.is_claimed && found->second.holder->id == owner_id;
+}
+
+bool ReservationTable::is_granted_to_other(ReservationKey key, uint64_t owner_id) const {
+  const auto found = entries_.find(key);
+  return found != entries_.end() && found->second.holder != nullptr && found->second.holder->id != owner_id;
+}
+
 std::vector<ReservationKey> ReservationTable::dequeue_owner(Owner& owner) {
   for (const ReservationKey key : owner.awaited_keys) entries_.at(key).queue.erase(&owner);
   return std::exchange(owner.awaited_keys, {});
@@ -96,8 +107,17 @@ void ReservationTable::grant_keys(Owner& owner) {
   }
 }
 
-void ReservationTable::revoke_keys(Owner& owner) {
-  const std::vector<ReservationKey> keys = std::exchange(owner.held_keys, {});
+void ReservationTable::revoke_unneeded_keys(Owner& owner, std::span<const ReservationKey> needed_keys) {
+  std::vector<ReservationKey> unneeded_keys;
+  std::erase_if(owner.held_keys, [&](ReservationKey key) {
+    if (entries_.at(key).is_claimed || std::ranges::count(needed_keys, key) > 0) return false;
+    unneeded_keys.push_back(key);
+    return true;
+  });
+  free_keys(unneeded_keys);
+}
+
+void ReservationTable::free_keys(std::span<const ReservationKey> keys) {
   for (const ReservationKey key : keys) {
     Entry& entry = entries_.at(key);
     entry.holder = nullptr;

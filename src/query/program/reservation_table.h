@@ -35,7 +35,8 @@ class ReservationTable {
   };
 
   // Claims `keys` and returns true, or queues the request in place of the owner's previous one. If that
-  // closes a cycle of waits, the youngest owner in the cycle loses its keys.
+  // closes a cycle of waits, the youngest owner in the cycle loses its keys. A read gives up its unclaimed
+  // keys that are not in `keys`.
   [[nodiscard]] bool acquire_keys(const Request& request, std::span<const ReservationKey> keys);
   // Removes the owner's request, which may be of a failed instance. If the request is repeated, its priority
   // restores its position; otherwise the owner's keys are released after kClaimTimeout.
@@ -49,6 +50,9 @@ class ReservationTable {
 
   [[nodiscard]] bool is_empty() const { return owners_.empty(); }
   [[nodiscard]] bool is_claimed_by_other(ReservationKey key, uint64_t owner_id) const;
+  [[nodiscard]] bool is_claimed_by(ReservationKey key, uint64_t owner_id) const;
+  // Also if the key is not claimed yet.
+  [[nodiscard]] bool is_granted_to_other(ReservationKey key, uint64_t owner_id) const;
 
  private:
   struct Owner {
@@ -75,7 +79,9 @@ class ReservationTable {
   [[nodiscard]] bool is_first_in_all_queues(const Owner& owner) const;
   [[nodiscard]] bool is_grantable(const Owner& owner) const;
   void grant_keys(Owner& owner);
-  void revoke_keys(Owner& owner);
+  void revoke_keys(Owner& owner) { free_keys(std::exchange(owner.held_keys, {})); }
+  void revoke_unneeded_keys(Owner& owner, std::span<const ReservationKey> needed_keys);
+  void free_keys(std::span<const ReservationKey> keys);
   // Grants each free key of `keys` if possible, and removes the unused entries.
   void serve_queues(std::span<const ReservationKey> keys);
   // The youngest owner on a path of waits from `owner` to `target`, or nullptr if there is no such path.
