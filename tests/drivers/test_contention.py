@@ -125,7 +125,6 @@ def test_large_update_commits_although_some_row_is_always_reserved(shared_cluste
         connection.execute("DROP TABLE fees")
 
 
-@pytest.mark.xfail(strict=False, reason="results above 64 KiB are sent before the commit")
 def test_one_round_trip_with_rollback_to_and_large_result_never_conflicts(shared_cluster: Cluster) -> None:
     create_payment_schema(shared_cluster, 1)
 
@@ -142,7 +141,6 @@ def test_one_round_trip_with_rollback_to_and_large_result_never_conflicts(shared
         list(pool.map(run_transactions, range(4)))
 
 
-@pytest.mark.xfail(strict=False, reason="results above 64 MiB are sent before the commit")
 def test_autocommit_write_with_a_very_large_result_never_conflicts(cluster: Cluster) -> None:
     create_payment_schema(cluster, 80)
     is_finished = threading.Event()

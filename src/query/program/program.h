@@ -5,6 +5,7 @@
 // Program: the statements' blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
 // Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
 //          requires. A completed preview ends with its PreviewedRows, and kNeedsValues with a LookupRow.
+//          With ResultMode::kDigests, the read SCN follows the OutputHeader.
 
 #include <optional>
 #include <span>
@@ -18,7 +19,7 @@
 
 namespace redoguard {
 
-// A program whose results exceed this ends with kNeedsSession, and the session streams them instead.
+// A program whose results exceed this ends with kOutputTooLarge, and the session streams them instead.
 inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 
 enum class ProgramKind : uint8_t {
@@ -32,9 +33,18 @@ enum class ProgramKind : uint8_t {
   kChangeStep,      // From ChangeStepArguments to sql::ChangeStatus.
 };
 
-// See ReservationTable. The fields after `kind` only decide who waits; no result depends on them.
+// The *read SCN* of a run is that of the last change to the rows and definitions that it has read. Until one
+// of them changes again, a snapshot at or above it gives the same results.
+enum class ResultMode : uint8_t {
+  kMessages,
+  kMessagesAtReadScn,  // current_scn() returns the read SCN, if that exceeds the session's answer.
+  kDigests,            // StatementResult::messages is replaced by the digest that kVerify compares.
+};
+
+// See ReservationTable. The fields after `result_mode` only decide who waits; no result depends on them.
 struct ReservationRequest {
   ProgramKind kind = ProgramKind::kCommit;
+  ResultMode result_mode = ResultMode::kMessages;
   bool has_reservations = false;  // The program must run on the instance that keeps them.
   bool is_retry = false;
   bool ignores_reservations = false;
@@ -149,6 +159,7 @@ enum class ProgramStatus : uint8_t {
   kUnknownStatement,  // The executor lacks the definition of an identifier.
   kOutdatedPlan,      // The table of a statement has another tree or definition than the session assumes.
   kNeedsValues,       // A kLookup needs large values. The session runs it on the returned row.
+  kOutputTooLarge,
 };
 
 // Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.

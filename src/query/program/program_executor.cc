@@ -3,6 +3,8 @@
 #include "common/base/prefetch.h"
 #include "query/program/previewed_rows.h"
 #include "query/program/program_runner.h"
+#include "query/program/read_scn_tracker.h"
+#include "query/program/savepoint_pages.h"
 #include "query/program/service_program.h"
 #include "query/tree/node.h"
 
@@ -62,6 +64,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
     RunMeter meter(run.control);
     const ProgramKind kind = program->header.reservation.kind;
     if (kind > ProgramKind::kPreview) return {execute_service_program(*program, run, output)};
+    if (program->header.reservation.result_mode != ResultMode::kMessages) {
+      ReadScnTracker tracker(run);
+      return execute_statements(*program, batch_index, tracker.get_context(), output, &tracker);
+    }
     if (kind != ProgramKind::kLookup) return execute_statements(*program, batch_index, run, output);
     LookupValues values(*program, run);
     execute_statements(*program, batch_index,
@@ -105,8 +111,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
  private:
   static constexpr size_t kPrefetchedProgramSize = 512;
 
+  // `tracker` wraps the run, unless the program has ResultMode::kMessages.
   ProgramOutcome execute_statements(const DecodedProgram& program, std::optional<size_t> batch_index,
-                                    const RunContext& run, Bytes& output) {
+                                    const RunContext& run, Bytes& output,
+                                    const ReadScnTracker* tracker = nullptr) {
     const ReservationRequest& request = program.header.reservation;
     RecordingPageAccess recorder(run, reservations_, request);
     for (const PageId page_id : request.leaves) {
@@ -117,9 +125,12 @@ class SqlProgramExecutor final : public ProgramExecutor {
     // Other programs run while a sliced one is suspended.
     const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
     ProgramRunner& runner = sliced_runner ? *sliced_runner : runner_;
-    ProgramRunner::Outcome outcome = runner.run_statements(
-        program, run, recorder,
-        batch_index && !sliced_runner ? get_located_rows(*batch_index) : std::span<const RowAddress>());
+    RunOptions options;
+    if (batch_index && !sliced_runner) options.located_rows = get_located_rows(*batch_index);
+    ProgramRunner::Outcome outcome =
+        tracker != nullptr && request.result_mode == ResultMode::kMessagesAtReadScn
+            ? run_at_read_scn(program, runner, *tracker, recorder)
+            : runner.run_statements(program, run, recorder, options);
     const bool is_preview = request.kind == ProgramKind::kPreview;
     std::vector<PreviewedRow> rows;
     if (is_preview && outcome.status == ProgramStatus::kCompleted) rows = read_previewed_rows(program, run);
@@ -131,9 +142,29 @@ class SqlProgramExecutor final : public ProgramExecutor {
     const bool is_final = wait_id == 0 && outcome.status != ProgramStatus::kUnknownStatement &&
                           outcome.status != ProgramStatus::kOutdatedPlan;
     if (request.kind == ProgramKind::kCommit && is_final) reservations_.release_keys(request.owner_id);
-    append_output(outcome, runner, recorder, output);
+    append_output(outcome, runner, recorder, request.result_mode == ResultMode::kDigests ? tracker : nullptr,
+                  output);
     if (is_preview && outcome.status == ProgramStatus::kCompleted) Encoder(output).write_value(rows);
     return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
+  }
+
+  // A trial on an overlay finds the read SCN. No page that a run has read changes before it ends.
+  ProgramRunner::Outcome run_at_read_scn(const DecodedProgram& program, ProgramRunner& runner,
+                                         const ReadScnTracker& tracker, RecordingPageAccess& recorder) const {
+    const RunContext& run = tracker.get_context();
+    {
+      SavepointPages overlay(run);
+      const RunContext& trial_run = overlay.wrap_run(run);
+      RecordingPageAccess trial_recorder(trial_run, reservations_, program.header.reservation);
+      std::ignore = runner.run_statements(program, trial_run, trial_recorder);
+    }
+    if (run.control.is_incomplete()) return {};
+    const Scn read_scn = tracker.get_read_scn();
+    ProgramRunner::Outcome outcome =
+        runner.run_statements(program, run, recorder, {.min_current_scn = read_scn});
+    // With that SCN as their input, the statements may read other pages than in the trial.
+    if (tracker.get_read_scn() > read_scn) outcome.status = ProgramStatus::kConflict;
+    return outcome;
   }
 
   // Empty unless prepare_batch has found a leaf for each statement.
@@ -155,12 +186,14 @@ class SqlProgramExecutor final : public ProgramExecutor {
   }
 
   static void append_output(const ProgramRunner::Outcome& outcome, const ProgramRunner& runner,
-                            const RecordingPageAccess& recorder, Bytes& output) {
+                            const RecordingPageAccess& recorder, const ReadScnTracker* tracker,
+                            Bytes& output) {
     const bool has_failed = outcome.status == ProgramStatus::kStatementFailed;
     const bool has_results = outcome.status == ProgramStatus::kCompleted || has_failed;
     const ByteSpan results = has_results ? runner.get_results() : ByteSpan();
     Encoder encoder(output);
     encoder.write_value(OutputHeader{outcome.status, has_results ? outcome.result_count : 0});
+    if (tracker != nullptr) encoder.write_value(tracker->get_read_scn());
     output.append(results);
     if (const std::optional<sql::SqlError>& error = outcome.error;
         error && (has_failed || outcome.status == ProgramStatus::kAborted)) {

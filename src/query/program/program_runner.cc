@@ -68,17 +68,21 @@ ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus 
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
  public:
+  // Without `max_message_size`, the messages only enter the digest.
   ResultCollector(const ProgramStatement& statement, const sql::Plan& plan, sql::TimeZone time_zone,
-                  size_t max_message_size, Bytes& messages, const Bytes& temporary_values)
+                  std::optional<size_t> max_message_size, Bytes& messages, const Bytes& temporary_values,
+                  const RunOptions& options)
       : statement_(statement),
         plan_(plan),
         time_zone_(time_zone),
         max_message_size_(max_message_size),
         messages_(messages),
-        temporary_values_(temporary_values) {}
+        temporary_values_(temporary_values),
+        options_(options) {}
 
   [[nodiscard]] Bytes finish_digest(uint64_t row_count) {
     digest_.add_row(messages_);  // Notices, or a RowDescription that no row has followed.
+    if (options_.stream != nullptr) options_.stream->write_messages(messages_);
     return digest_.compute_digest(row_count);
   }
 
@@ -86,22 +90,23 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     if (is_at_row_limit()) return;
     append_result_row(plan_, statement_.options.result_formats, time_zone_, values, messages_,
                       [this](size_t row_size) {
-                        // A verified row only enters the digest.
-                        if (statement_.action < StatementAction::kVerify && row_size > max_message_size_)
-                          throw StatementStopped{ProgramStatus::kNeedsSession};
+                        check_message_size(row_size);
+                        if (options_.stream != nullptr) options_.stream->reserve_row(row_size);
                       });
     ++row_count_;
-    if (statement_.action >= StatementAction::kVerify) {
+    if (!max_message_size_) {
       digest_.add_metered_row(messages_);
+      if (options_.stream != nullptr) options_.stream->write_messages(messages_);
       messages_.clear();
     }
-    if (messages_.size() > max_message_size_) throw StatementStopped{ProgramStatus::kNeedsSession};
+    check_message_size(messages_.size());
     if (is_at_row_limit() && stops_at_row_limit()) {
       throw StatementStopped{ProgramStatus::kCompleted};
     }
   }
 
   void check_for_interrupt() override {
+    if (options_.stream != nullptr) options_.stream->check_for_interrupt();
     if (temporary_values_.size() > kMaxTemporaryValuesSize)
       throw StatementStopped{ProgramStatus::kNeedsSession};
   }
@@ -109,7 +114,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), messages_);
   }
   bool is_in_recovery() override { return false; }
-  Scn get_current_scn() override { return get_answers().current_scn; }
+  Scn get_current_scn() override { return std::max(get_answers().current_scn, options_.min_current_scn); }
   std::optional<Scn> get_last_commit_scn() override { return get_answers().last_commit_scn; }
   Scn wait_for_scn(Scn /*scn*/) override { return get_answers().current_scn; }
   std::vector<sql::ReplicationRow> fetch_replication_rows() override {
@@ -147,6 +152,11 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   }
 
  private:
+  void check_message_size(size_t size) const {
+    if (max_message_size_ && size > *max_message_size_)
+      throw StatementStopped{ProgramStatus::kOutputTooLarge};
+  }
+
   [[nodiscard]] bool is_at_row_limit() const {
     return row_count_ == statement_.options.row_limit &&
            (row_count_ != 0 || statement_.action == StatementAction::kVerifyError);
@@ -169,9 +179,10 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   const ProgramStatement& statement_;
   const sql::Plan& plan_;
   sql::TimeZone time_zone_;
-  size_t max_message_size_;
+  std::optional<size_t> max_message_size_;
   Bytes& messages_;
   const Bytes& temporary_values_;
+  const RunOptions& options_;
   uint64_t row_count_ = 0;
   ResultDigest digest_;
   std::unique_ptr<SessionAnswers> answers_;
@@ -203,7 +214,10 @@ bool append_row_addresses(const DecodedProgram& program, ByteSpan statements, si
 
 ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& program, const RunContext& run,
                                                      RecordingPageAccess& recorder,
-                                                     std::span<const RowAddress> located_rows) {
+                                                     const RunOptions& options) {
+  options_ = options;
+  reports_digests_ = program.header.reservation.result_mode == ResultMode::kDigests;
+  std::span<const RowAddress> located_rows = options.located_rows;
   clear_buffer(results_, kMaxRetainedResultSize);
   clear_buffer(messages_, kMaxRetainedResultSize);
   clear_buffer(temporary_values_, kMaxRetainedResultSize);
@@ -228,6 +242,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     located_rows = located_rows.subspan(1);
     sql::add_current_cost(sql::WorkMeter::kOperandCost);
     outcome.statement_index = index;
+    if (options.stream != nullptr) options.stream->start_statement(index);
     outcome.status = ProgramStatus::kMalformed;
     if (!take_statement(program, statements, statement) || !pages.start_ranges(statement.options.rollbacks))
       break;
@@ -323,9 +338,11 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   run.control.count_work(1);
   messages_.clear();
   if (statement.needs_description && plan.returns_rows) append_row_description(plan.columns, {}, messages_);
-  ResultCollector collector(statement, plan, context.time_zone,
-                            kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize),
-                            messages_, temporary_values_);
+  std::optional<size_t> max_message_size;
+  if (statement.action == StatementAction::kReport && !reports_digests_)
+    max_message_size = kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize);
+  ResultCollector collector(statement, plan, context.time_zone, max_message_size, messages_,
+                            temporary_values_, options_);
   context.session = &collector;
   context.random = options.random_seed == sql::RandomBlock{}
                        ? nullptr
@@ -363,6 +380,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
     return collector.finish_digest(row_count) == options.digest ? ProgramStatus::kCompleted
                                                                 : ProgramStatus::kConflict;
   }
+  if (reports_digests_) messages_ = collector.finish_digest(row_count);
   append_statement_result({row_count, messages_}, results_);
   return ProgramStatus::kCompleted;
 }

@@ -12,6 +12,23 @@ namespace redoguard {
 bool append_row_addresses(const DecodedProgram& program, ByteSpan statements, size_t statement_count,
                           std::vector<RowAddress>& rows);
 
+// Gets the messages of verified statements while they run. Methods may wait and throw.
+class ResultStream {
+ public:
+  virtual ~ResultStream() = default;
+  virtual void start_statement(size_t statement_index) = 0;
+  // Called before a row is built.
+  virtual void reserve_row(size_t row_size) = 0;
+  virtual void write_messages(ByteSpan messages) = 0;
+  virtual void check_for_interrupt() = 0;
+};
+
+struct RunOptions {
+  std::span<const RowAddress> located_rows;  // Empty, or the requested leaves of append_row_addresses.
+  Scn min_current_scn;                       // For ResultMode::kMessagesAtReadScn.
+  ResultStream* stream = nullptr;
+};
+
 // Runs the statements of programs, one program at a time.
 class ProgramRunner {
  public:
@@ -25,11 +42,9 @@ class ProgramRunner {
 
   explicit ProgramRunner(StatementRegistry& registry) : registry_(registry) {}
 
-  // `recorder` wraps `run`. `located_rows` is empty, or has the requested leaves of append_row_addresses. The
-  // outcome is meaningless if the run is incomplete.
+  // `recorder` wraps `run`. The outcome is meaningless if the run is incomplete.
   [[nodiscard]] Outcome run_statements(const DecodedProgram& program, const RunContext& run,
-                                       RecordingPageAccess& recorder,
-                                       std::span<const RowAddress> located_rows = {});
+                                       RecordingPageAccess& recorder, const RunOptions& options = {});
   // The encoded StatementResults of the last run.
   [[nodiscard]] ByteSpan get_results() const { return results_; }
 
@@ -48,6 +63,8 @@ class ProgramRunner {
                          const LeafHint& leaf_hint, const RunContext& run, sql::ExecutionContext& context);
 
   StatementRegistry& registry_;
+  RunOptions options_;  // These two are of the current run.
+  bool reports_digests_ = false;
   sql::Executor executor_;
   sql::RandomSource random_;
   sql::NamedTimeZone time_zone_;  // The last one that was available.

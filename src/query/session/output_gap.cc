@@ -6,6 +6,14 @@
 
 namespace redoguard {
 
+void append_result_end(const LoggedStatement& logged, uint64_t row_count, Bytes& output) {
+  if (logged.row_limit != 0 && row_count == logged.row_limit) {
+    append_message(BackendMessage::kPortalSuspended, {}, output);
+  } else {
+    append_command_complete(*logged.statement, row_count, output);
+  }
+}
+
 void fill_gaps(std::span<const OutputGap> gaps, Decoder& results, bool is_preview, ProgramBuilder& program,
                SessionContext& context) {
   if (gaps.empty()) return;
@@ -30,11 +38,7 @@ void fill_gaps(std::span<const OutputGap> gaps, Decoder& results, bool is_previe
     if (is_copy_to) append_copy_out_start(*logged.plan, output);
     if (!gap.hides_notices) output.append(result.messages);
     if (is_copy_to) append_message(BackendMessage::kCopyDone, {}, output);
-    if (logged.row_limit != 0 && result.row_count == logged.row_limit) {
-      append_message(BackendMessage::kPortalSuspended, {}, output);
-    } else {
-      append_command_complete(*logged.statement, result.row_count, output);
-    }
+    append_result_end(logged, result.row_count, output);
   }
   output.append(responses, copied_size);
   clear_buffer(responses, SessionContext::kFlushThreshold);

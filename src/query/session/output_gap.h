@@ -25,6 +25,9 @@ struct ReplaceableResult {
   uint64_t row_limit = 0;
 };
 
+// Appends PortalSuspended or CommandComplete.
+void append_result_end(const LoggedStatement& logged, uint64_t row_count, Bytes& output);
+
 // Inserts one StatementResult of `results` into each of `gaps`. With `is_preview`, later programs verify it.
 void fill_gaps(std::span<const OutputGap> gaps, Decoder& results, bool is_preview, ProgramBuilder& program,
                SessionContext& context);

@@ -91,8 +91,10 @@ CommitResult ProgramSubmitter::submit_request(CommitRequest request,
   return result;
 }
 
-CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime transaction_time) {
+CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime transaction_time,
+                                             ResultMode result_mode) {
   ReservationRequest request = make_request(ProgramKind::kCommit, transaction_time);
+  request.result_mode = result_mode;
   const TimePoint start_time = TimePoint::clock::now();
   ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
                                context_.environment.settings.origin);

@@ -24,7 +24,8 @@ class ProgramSubmitter {
 
   // Waits for the outcome, which is never ProgramStatus::kQueued. The output of kCancelled is the message for
   // the client.
-  [[nodiscard]] CommitResult submit_commit(ProgramBuilder& builder, WallTime transaction_time);
+  [[nodiscard]] CommitResult submit_commit(ProgramBuilder& builder, WallTime transaction_time,
+                                           ResultMode result_mode = ResultMode::kMessages);
   // Returns the output, or nullopt unless its status is kCompleted. `builder` keeps its parameters. Throws
   // 57014 if it is cancelled while waiting.
   [[nodiscard]] std::optional<Bytes> submit_preview(ProgramBuilder& builder, WallTime transaction_time,

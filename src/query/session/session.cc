@@ -33,7 +33,7 @@ bool Session::report_error(sql::SqlError error) {
   // A termination or a revocation cancels the statement, and must not be reported as a cancellation.
   if (error.code == sqlstate::kQueryCanceled) context_.check_user();
   // A deferred statement may fail first, and a cached plan may be the cause.
-  if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring()) return false;
+  if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring_and_hold_output()) return false;
   context_.output.resize(context_.completed_output_size);
   if (!is_independent_of_pages(error)) {
     std::optional<sql::SqlError> read_error =
@@ -330,8 +330,9 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   }
   const bool changes_portal_rows = may_change_portal_rows(*statement);
   const bool is_started = portal.is_started(coordinator_.get_deferral_id());
-  const bool needs_snapshot = is_started || portal.needs_snapshot() || changes_portal_rows ||
-                              is_copy(*statement) || plan->uses_session_functions ||
+  if ((is_started || changes_portal_rows) && !coordinator_.stop_deferring_and_hold_output()) return;
+  const bool needs_snapshot = portal.needs_snapshot() || is_copy(*statement) ||
+                              plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement) &&
                                !coordinator_.choose_short_read(*statement, *plan));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;

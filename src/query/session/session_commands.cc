@@ -72,7 +72,7 @@ bool run_savepoint_command(const sql::Statement& statement, TransactionCoordinat
   } else if (statement.kind == StatementKind::kReleaseSavepoint) {
     transaction.release_savepoint(statement.name);
   } else {
-    if (!coordinator.stop_deferring()) return false;
+    if (!coordinator.stop_deferring_and_hold_output()) return false;
     coordinator.roll_back_to_savepoint(statement.name);
   }
   return true;
@@ -85,7 +85,7 @@ bool check_vacuum_arguments(const sql::Statement& statement, SessionContext& con
     sql::throw_error(sqlstate::kSyntaxError, R"(unrecognized {} option "{}")", statement.command_tag,
                      statement.name);
   if (statement.values.empty()) return true;
-  if (!coordinator.stop_deferring()) return false;
+  if (!coordinator.stop_deferring_and_hold_output()) return false;
   coordinator.prepare_snapshot();
   TransactionSnapshot& snapshot = coordinator.transaction.snapshot;
   for (const std::string& query : statement.values)
@@ -156,7 +156,7 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
     case StatementKind::kDiscardAll:
       check_outside_block(statement, transaction.state);
       // A rewind could not restore these two.
-      if (!coordinator.stop_deferring()) return;
+      if (!coordinator.stop_deferring_and_hold_output()) return;
       coordinator.forget_conflicts();
       context.last_commit_scn.reset();
       coordinator.prepared_statements.remove_named_entries();

@@ -75,6 +75,7 @@ void SessionContext::flush_output() {
   clear_buffer(output, 4 * kFlushThreshold);
   completed_output_size = 0;
   ++flush_count;
+  flush_threshold = kFlushThreshold;
 }
 
 bool SessionContext::are_notices_enabled() const {

@@ -185,7 +185,9 @@ LoggedStatement& SnapshotExecution::get_logged_statement() {
 }
 
 void SnapshotExecution::log_result(StatementAction action, uint64_t row_limit) {
-  if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
+  const bool depends_on_snapshot =
+      plan_.reads_table || (has_read_scn_ && !transaction_.state.has_unrepeatable_call);
+  if (!depends_on_snapshot || !transaction_.may_commit_writes()) return;
   LoggedStatement& logged = get_logged_statement();
   // A buffered statement has run to its end, and its writes may precede the savepoint.
   logged.action = is_buffering_ ? StatementAction::kVerify : action;
@@ -284,13 +286,20 @@ SessionAnswers& SnapshotExecution::get_answers() {
 
 bool SnapshotExecution::is_in_recovery() { return transaction_.state.is_on_standby; }
 
-Scn SnapshotExecution::get_current_scn() { return transaction_.snapshot.reveal_scn(); }
+Scn SnapshotExecution::get_current_scn() {
+  has_read_scn_ = true;
+  return get_answers().current_scn = transaction_.snapshot.reveal_scn();
+}
 
 std::optional<Scn> SnapshotExecution::get_last_commit_scn() { return context_.last_commit_scn; }
 
-Scn SnapshotExecution::wait_for_scn(Scn scn) { return transaction_.snapshot.wait_for_scn(scn); }
+Scn SnapshotExecution::wait_for_scn(Scn scn) {
+  transaction_.state.has_unrepeatable_call = true;
+  return transaction_.snapshot.wait_for_scn(scn);
+}
 
 std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
+  transaction_.state.has_unrepeatable_call = true;
   const auto& fetch_rows = context_.environment.settings.fetch_replication_rows;
   if (!fetch_rows) return {};
   return context_.await_cancellable<std::vector<sql::ReplicationRow>>(
@@ -300,6 +309,7 @@ std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
 uint32_t SnapshotExecution::get_process_id() { return context_.process_id; }
 
 void SnapshotExecution::check_session_access() {
+  transaction_.state.has_unrepeatable_call = true;
   if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
   is_accessing_setting_ = true;
   sql::throw_unsupported("a query on both sessions and the schema in a transaction that may write");
@@ -331,6 +341,7 @@ std::string SnapshotExecution::get_setting(std::string_view name) {
 
 void SnapshotExecution::change_setting(std::string_view name, std::optional<std::string_view> value,
                                        bool is_local) {
+  transaction_.state.has_unrepeatable_call = true;
   is_accessing_setting_ = true;
   // SessionAnswers has one value per variable.
   if (plan_.reads_table) sql::throw_unsupported("set_config in a statement that reads a table");

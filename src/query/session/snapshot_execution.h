@@ -84,6 +84,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::optional<SessionAnswers> answers_;
   std::optional<sql::SqlError> start_error_;  // Of start_without_fetch; the first fetch reports it.
   bool is_started_ = false;
+  bool has_read_scn_ = false;
   bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable or sessions.
   uint64_t row_limit_ = 0;             // Of the current fetch.
   uint64_t fetched_row_count_ = 0;     // Of the current fetch.

@@ -19,7 +19,8 @@ struct TransactionState {
   bool has_statement = false;
   bool has_write = false;
   bool has_schema_change = false;
-  bool is_ending = false;     // The current statement is the last one of an implicit transaction.
+  bool has_unrepeatable_call = false;  // Of a session function that a program cannot run.
+  bool is_ending = false;              // The current statement is the last one of an implicit transaction.
   bool is_previewed = false;  // The statements last ran in a preview, so the snapshot lacks their changes.
   std::string_view isolation_level;  // Empty for the default. Every level runs as serializable.
   WallTime start_time{};

@@ -119,6 +119,13 @@ bool TransactionCoordinator::stop_deferring() {
   return false;
 }
 
+bool TransactionCoordinator::stop_deferring_and_hold_output() {
+  if (is_deferring() && rewind_point_->state.block == TransactionBlock::kIdle &&
+      transaction.may_commit_writes())
+    context_.flush_threshold = kMaxProgramOutputSize;
+  return stop_deferring();
+}
+
 bool TransactionCoordinator::release_input() {
   if (!stop_deferring()) return false;
   end_round();
@@ -142,6 +149,7 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
   gaps_.clear();
   forget_unsent_results();
   has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
+  result_mode_ = ResultMode::kMessages;
   ++deferral_id_;
   mode_ = next_mode;
   is_rewind_pending_ = true;
@@ -155,8 +163,8 @@ void TransactionCoordinator::repeat_on_snapshot() {
 bool TransactionCoordinator::should_postpone_commit() {
   // The next transaction is planned without the changes of the group.
   return is_deferring() && rewind_point_->state.block == TransactionBlock::kIdle &&
-         !has_deferred_schema_change_ && retry_count_ == 0 && group_.can_grow() &&
-         transaction.program.get_size() < TransactionGroup::kMaxProgramSize &&
+         !has_deferred_schema_change_ && retry_count_ == 0 && result_mode_ == ResultMode::kMessages &&
+         group_.can_grow() && transaction.program.get_size() < TransactionGroup::kMaxProgramSize &&
          context_.client.has_pipelined_request(group_.expects_request());
 }
 
@@ -181,7 +189,7 @@ CommitResult TransactionCoordinator::submit_commit() {
   if (has_deferred_schema_change_ && transaction.state.block == TransactionBlock::kImplicit &&
       can_change_online(transaction.program))
     return run_online_schema_change(context_, submitter_, transaction.program, start_time);
-  return submitter_.submit_commit(transaction.program, start_time);
+  return submitter_.submit_commit(transaction.program, start_time, result_mode_);
 }
 
 bool TransactionCoordinator::split_group(const CommitResult& result) {
@@ -273,6 +281,9 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   Decoder decoder(program_output);
   OutputHeader header;
   decoder.read_value(header);
+  if (header.status == ProgramStatus::kOutputTooLarge) return handle_large_output();
+  std::optional<Scn> read_scn;
+  if (result_mode_ == ResultMode::kDigests) decoder.read_value(read_scn.emplace());
   if (header.status == ProgramStatus::kAborted)
     fail_commit(counters.refused_commit_count, read_failure(decoder));
   const bool is_completed = header.status == ProgramStatus::kCompleted && header.result_count == gaps_.size();
@@ -284,7 +295,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
                       static_cast<int>(header.status), header.result_count);
   }
   if (is_completed) {
-    fill_gaps(std::span(gaps_).first(header.result_count), decoder, false, transaction.program, context_);
+    insert_results(header.result_count, decoder, read_scn);
     counters.commit_count += group_.get_postponed_count() + 1;
     group_.finish_group(true);
     context_.variables.commit_changes();
@@ -298,7 +309,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
     // As if the steps after the failed statement had been skipped.
     const OutputGap gap = gaps_[header.result_count];
     context_.output.resize(gap.output_offset);
-    fill_gaps(std::span(gaps_).first(header.result_count), decoder, false, transaction.program, context_);
+    insert_results(header.result_count, decoder, read_scn);
     prepared_statements.undo_changes(gap.prepared_change_count);
     portals.undo_changes(gap.portal_change_count);
     transaction.state.savepoint.reset();
@@ -326,8 +337,9 @@ bool TransactionCoordinator::handle_conflict(ProgramStatus status, const Stateme
         statement->kind == sql::StatementKind::kCopyFrom) {
       fail_round(explain_copy_conflict(*statement), TransactionBlock::kIdle);
     }
-  } else if (has_unsent_results() && !transaction.snapshot.is_scn_revealed() &&
+  } else if (has_unsent_results() && (!transaction.snapshot.is_scn_revealed() || can_replace_scn()) &&
              conflict.statement_index >= unsent_results_.front().gap.statement_index) {
+    if (transaction.snapshot.is_scn_revealed()) result_mode_ = ResultMode::kMessagesAtReadScn;
     gaps_ = reopen_gaps(std::exchange(unsent_results_, {}), transaction.program, context_.output);
     context_.completed_output_size = gaps_.front().output_offset;
     return commit_transaction();
@@ -458,6 +470,7 @@ void TransactionCoordinator::end_round() {
   rewind_point_.reset();
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
   has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
+  result_mode_ = ResultMode::kMessages;
   clear_buffer(unsent_results_, SessionContext::kMaxRetainedBufferSize);
   should_advance_snapshot_ = false;
   pending_failure_.reset();

@@ -3,7 +3,7 @@
 #include "common/base/serialization.h"
 #include "query/program/previewed_rows.h"
 #include "query/session/errors.h"
-#include "query/session/output_gap.h"
+#include "query/session/gap_stream.h"
 #include "query/session/portal.h"
 #include "query/session/program_submitter.h"
 #include "query/session/transaction_group.h"
@@ -46,6 +46,10 @@ class TransactionCoordinator {
   void defer_statement(LoggedStatement statement);
   // Returns false if the round was rewound; the caller must then end its step.
   [[nodiscard]] bool stop_deferring();
+  // Like stop_deferring, for a step that the commit may follow in the same round. If the round is the whole
+  // transaction, its results then stay unsent as long as deferred ones would, so that no conflict gives
+  // 40001.
+  [[nodiscard]] bool stop_deferring_and_hold_output();
   // Called after a statement has run on the snapshot. If its result is still unsent when the commit finds
   // that it has changed, the client gets the current result instead of 40001.
   void record_unsent_result(const SnapshotExecution& execution);
@@ -117,6 +121,11 @@ class TransactionCoordinator {
   // Rewinds the round and returns true unless `result` holds for each transaction of the group.
   bool split_group(const CommitResult& result);
   bool handle_program_output(ByteSpan program_output);
+  bool handle_large_output();
+  // Fills the first `result_count` gaps. `read_scn` is set for ResultMode::kDigests.
+  void insert_results(size_t result_count, Decoder& results, std::optional<Scn> read_scn);
+  // Whether a program can replace every result that depends on the snapshot's SCN.
+  [[nodiscard]] bool can_replace_scn() const;
   bool commit_without_write();
   bool commit_copy_from_snapshot();
   [[nodiscard]] bool run_short_read();
@@ -124,7 +133,7 @@ class TransactionCoordinator {
   // Whether the transaction has neither a write nor a locking clause, so that it must not get 40001.
   [[nodiscard]] bool has_only_plain_reads() const;
   // Runs the logged statements on the snapshot; returns the first one that has another result.
-  [[nodiscard]] std::optional<StatementConflict> replay_statements();
+  [[nodiscard]] std::optional<StatementConflict> replay_statements(ResultStream* stream = nullptr);
   // Moves to a new snapshot unless a logged result differs on it.
   void advance_snapshot();
   void postpone_failure(uint64_t step_position, sql::SqlError error);
@@ -155,6 +164,7 @@ class TransactionCoordinator {
   uint64_t short_read_deferral_id_ = 0;
   bool has_mixed_timeouts_ = false;  // `gaps_` differ in statement_timeout.
   bool should_advance_snapshot_ = false;
+  ResultMode result_mode_ = ResultMode::kMessages;  // Of the next commit.
   std::vector<OutputGap> gaps_;
   std::vector<ReplaceableResult> unsent_results_;
   uint64_t unsent_flush_count_ =

@@ -102,7 +102,7 @@ bool TransactionCoordinator::preview_round() {
   return true;
 }
 
-std::optional<StatementConflict> TransactionCoordinator::replay_statements() {
+std::optional<StatementConflict> TransactionCoordinator::replay_statements(ResultStream* stream) {
   transaction.snapshot.discard_changes();
   const SharedBytes encoded_program = transaction.program.build_program(
       transaction.state.start_time, context_.environment.settings.origin, {});
@@ -114,7 +114,8 @@ std::optional<StatementConflict> TransactionCoordinator::replay_statements() {
   const ReservationTable no_reservations;
   RecordingPageAccess recorder(run, no_reservations, program->header.reservation);
   StatementRegistry registry(context_.environment.plans);
-  ProgramRunner::Outcome outcome = ProgramRunner(registry).run_statements(*program, run, recorder);
+  ProgramRunner::Outcome outcome =
+      ProgramRunner(registry).run_statements(*program, run, recorder, {.stream = stream});
   transaction.state.row_sequence = outcome.row_sequence;
   if (outcome.status == ProgramStatus::kCompleted) return std::nullopt;
   if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);

@@ -125,6 +125,16 @@ Scn TransactionSnapshot::reveal_scn() {
   return scn;
 }
 
+void TransactionSnapshot::advance_to_scn(Scn scn) {
+  if (commit_point_->scn >= scn) return;
+  const SavedSnapshot previous = take_snapshot();
+  wait_for_scn(scn);
+  CommitPoint commit_point = *previous.commit_point;
+  commit_point.scn = scn;
+  restore_snapshot(
+      {commit_point, context_.environment.engine.get_snapshot_source().register_snapshot(commit_point)});
+}
+
 const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (commit_point_) return *commit_point_;
   Engine& engine = context_.environment.engine;

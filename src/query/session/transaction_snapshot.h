@@ -41,6 +41,8 @@ class TransactionSnapshot {
   Scn pin_snapshot();
   // Like pin_snapshot, for an SCN that the client sees. No later statement may read another state.
   Scn reveal_scn();
+  // Moves a pinned snapshot forward to exactly `scn`, unless it is already at or above it.
+  void advance_to_scn(Scn scn);
   [[nodiscard]] bool is_scn_revealed() const { return is_scn_revealed_; }
   [[nodiscard]] bool is_pinned() const { return is_pinned_; }
   // Waits until this instance has reached `scn`, so that the next snapshot includes it. Returns the SCN

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "query/tree/page_layout.h"
+
+namespace redoguard {
+
+// Wraps a run, and finds its read SCN; see ResultMode.
+class ReadScnTracker final : PageAccess {
+ public:
+  explicit ReadScnTracker(const RunContext& run)
+      : pages_(run.pages), context_{*this,      run.values,       run.changes,      run.control,
+                                    run.stream, run.stream_count, run.row_observer, run.request_values} {}
+  ReadScnTracker(const ReadScnTracker&) = delete;
+  ReadScnTracker& operator=(const ReadScnTracker&) = delete;
+
+  [[nodiscard]] const RunContext& get_context() const { return context_; }
+  [[nodiscard]] Scn get_read_scn() const { return read_scn_; }
+
+ private:
+  const Page* record_page(const Page* page) {
+    if (page != nullptr && load_field<PageType>(*page, 0) != PageType::kAllocation)
+      read_scn_ = std::max(read_scn_, page->header.scn);
+    return page;
+  }
+
+  const Page* read_page(PageId page_id) override { return record_page(pages_.read_page(page_id)); }
+  const Page* read_hint(PageId page_id) override { return pages_.read_hint(page_id); }
+  const Page* open_page_for_write(PageId page_id) override {
+    return record_page(pages_.open_page_for_write(page_id));
+  }
+  const Page* format_page(PageId page_id) override { return pages_.format_page(page_id); }
+  void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override {
+    pages_.write_bytes(page_id, offset, bytes);
+  }
+  void prefetch_pages(std::span<const PageId> page_ids) override { pages_.prefetch_pages(page_ids); }
+
+  PageAccess& pages_;
+  RunContext context_;
+  Scn read_scn_;
+};
+
+}  // namespace redoguard
