@@ -83,5 +83,16 @@ TEST_F(CancellationTest, TimeoutOfPreviewDoesNotEndLaterStatementWithoutTimeout)
       EndsWith("D(3) C(SELECT 1) Z(T)"));
 }
 
+TEST_F(CancellationTest, SyncAfterBindDoesNotUseAnExpiredTimer) {
+  WireClient client = connect_client();
+  client.exchange_messages(make_parse("SELECT count(*) FROM accounts", "count") + make_sync());
+  // The preview closes the snapshot, so the Sync must open one. RESET still runs with the timeout.
+  ASSERT_THAT(client.run_query("BEGIN; SELECT id FROM accounts WHERE id = 1 FOR UPDATE"), EndsWith("Z(T)"));
+  ASSERT_THAT(client.run_query("SET statement_timeout = 200; RESET statement_timeout"), EndsWith("Z(T)"));
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(client.exchange_messages(make_bind({}, "count") + make_sync()), "2 Z(T)");
+  EXPECT_EQ(client.exchange_messages(make_execute() + make_sync()), "D(3) C(SELECT 1) Z(T)");
+}
+
 }  // namespace
 }  // namespace redoguard

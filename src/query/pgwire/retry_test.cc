@@ -117,5 +117,14 @@ TEST_F(RetryTest, NameThatRefusedCommitHasRedefinedIsRemoved) {
   EXPECT_EQ(client.exchange_messages(execution), "E(26000) Z(I)");
 }
 
+TEST_F(RetryTest, NewRandomDefaultIsNoConflict) {
+  commit_query("ALTER TABLE accounts ADD token uuid");
+  WireClient client = connect_client();
+  client.run_query("BEGIN; INSERT INTO accounts VALUES (4, 0)");
+  commit_query("ALTER TABLE accounts ALTER token SET DEFAULT gen_random_uuid()");
+  EXPECT_EQ(client.run_query("COMMIT; SELECT count(token) FROM accounts"),
+            "C(COMMIT) T(count) D(1) C(SELECT 1) Z(I)");
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -105,7 +105,7 @@ SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t ori
                                           ReservationRequest reservation) {
   Bytes statements;
   for (LoggedStatement& logged : statements_) {
-    if (logged.action == StatementAction::kReport) assign_random_seed(logged);
+    if (logged.action != StatementAction::kDescribe) assign_random_seed(logged);
     const Bytes definition = encode_definition(logged);
     ProgramStatement statement = make_program_statement(logged);
     statement.definition = definition;

@@ -105,7 +105,7 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
     const ByteSpan parameters = builder_.get_parameters(logged.parameters);
     // Another session may replace the cached plan while this one yields.
     const sql::PlanPointer plan = find_plan(index) != nullptr ? cached.plan : nullptr;
-    if (logged.action == StatementAction::kReport && (plan == nullptr || plan->random_call_count > 0))
+    if (logged.action != StatementAction::kDescribe && (plan == nullptr || plan->random_call_count > 0))
       builder_.assign_random_seed(logged);
     ProgramStatement statement = make_program_statement(logged);
     statement.id = cached.id;

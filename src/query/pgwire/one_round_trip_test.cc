@@ -1,0 +1,83 @@
+// Transactions of one round trip whose results an ordinary program cannot report.
+
+#include "query/pgwire/testing/server_fixture.h"
+
+namespace redoguard {
+namespace {
+
+using testing::EndsWith;
+
+const std::string kIncrement = "UPDATE accounts SET balance = balance + 1";
+// Three rows exceed kMaxProgramOutputSize.
+const std::string kLargeColumns = "repeat('x', 12000000), repeat('x', 12000000)";
+
+std::string remove_padding(std::string responses) {
+  std::erase(responses, 'x');
+  return responses;
+}
+
+// Every snapshot lacks the last commit, which has changed all balances.
+class OneRoundTripTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    ServerFixture::SetUp();
+    connect_client().run_query(kIncrement);
+    engine_.set_behavior({.snapshot_scn_lag = 1});
+  }
+  std::string exchange_messages(ByteSpan messages) {
+    return remove_padding(connect_client().exchange_messages(messages));
+  }
+  std::string run_query(std::string_view query) { return exchange_messages(make_query(query)); }
+  std::string read_current_balances() {
+    engine_.set_behavior({});
+    return read_balances();
+  }
+};
+
+TEST_F(OneRoundTripTest, SessionCommandKeepsLaterResultsReplaceable) {
+  int balance = 101;
+  for (const char* commands : {"BEGIN; SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s",
+                               "DISCARD ALL; BEGIN", "BEGIN; ANALYZE accounts"}) {
+    EXPECT_THAT(
+        run_query(fmt::format("{}; {} RETURNING balance, repeat('x', 70000); COMMIT", commands, kIncrement)),
+        EndsWith(fmt::format("D({},) C(UPDATE 3) C(COMMIT) Z(I)", ++balance)));
+  }
+}
+
+TEST_F(OneRoundTripTest, CurrentScnIsThatOfTheRowsWhichTheCommitReads) {
+  WireClient client = connect_client();
+  client.run_query(kIncrement);
+  const std::string responses = client.run_query("SELECT last_commit_scn()");
+  const int scn = std::stoi(responses.substr(responses.find("D(") + 2));
+  EXPECT_EQ(run_query("SELECT current_scn(); SELECT sum(balance) FROM accounts; UPDATE accounts SET balance "
+                      "= current_scn() WHERE id = 1"),
+            fmt::format("T(current_scn) D({}) C(SELECT 1) T(sum) D(306) C(SELECT 1) C(UPDATE 1) Z(I)", scn));
+  EXPECT_EQ(read_current_balances(), fmt::format("D({}) D(102) D(102)", scn));
+}
+
+TEST_F(OneRoundTripTest, LargeResultsAreThoseOfTheCommit) {
+  EXPECT_EQ(exchange_messages(make_statement("SELECT sum(balance) FROM accounts") +
+                              make_statement(kIncrement + " RETURNING balance," + kLargeColumns) +
+                              make_parse("SELECT balance FROM accounts") + make_bind() + make_execute("", 1) +
+                              make_sync()),
+            "1 2 D(303) C(SELECT 1) 1 2 D(102,,) D(102,,) D(102,,) C(UPDATE 3) 1 2 D(102) s Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+TEST_F(OneRoundTripTest, LargeResultPrecedesTheErrorOfALaterStatement) {
+  EXPECT_THAT(
+      run_query(fmt::format(
+          "BEGIN; {} RETURNING gen_random_uuid(), balance, {}; INSERT INTO accounts VALUES (1, 0); COMMIT",
+          kIncrement, kLargeColumns)),
+      EndsWith(",102,,) C(UPDATE 3) E(23505) Z(E)"));
+  EXPECT_EQ(read_current_balances(), "D(101) D(101) D(101)");
+}
+
+TEST_F(OneRoundTripTest, FailedReadOfLargeResultDoesNotDenyTheCommit) {
+  engine_.set_behavior({.fetch_error = ErrorCode::kSnapshotTooOld});
+  EXPECT_EQ(run_query(kIncrement + " RETURNING " + kLargeColumns), "E(08007) Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+}  // namespace
+}  // namespace redoguard
