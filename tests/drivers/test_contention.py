@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable
 
 import psycopg
-import pytest
 
 from drivers.clients import create_payment_schema
 from harness import Cluster
@@ -139,21 +138,3 @@ def test_one_round_trip_with_rollback_to_and_large_result_never_conflicts(shared
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(run_transactions, range(4)))
-
-
-def test_autocommit_write_with_a_very_large_result_never_conflicts(cluster: Cluster) -> None:
-    create_payment_schema(cluster, 80)
-    is_finished = threading.Event()
-
-    def change_balance() -> None:
-        with cluster.connect() as connection:
-            while not is_finished.is_set():
-                connection.execute("UPDATE accounts SET balance = balance + 1 WHERE account_id = 1")
-
-    with ThreadPoolExecutor(1) as pool, cluster.connect() as connection:
-        pool.submit(change_balance)
-        try:
-            statement = "UPDATE accounts SET balance = balance + 1 RETURNING balance, repeat('x', 1000000)"
-            assert connection.execute(statement).rowcount == 80
-        finally:
-            is_finished.set()

@@ -49,10 +49,9 @@ TEST_F(OneRoundTripTest, CurrentScnIsThatOfTheRowsWhichTheCommitReads) {
   client.run_query(kIncrement);
   const std::string responses = client.run_query("SELECT last_commit_scn()");
   const int scn = std::stoi(responses.substr(responses.find("D(") + 2));
-  EXPECT_EQ(run_query("SELECT current_scn(); SELECT sum(balance) FROM accounts; UPDATE accounts SET balance "
-                      "= current_scn() WHERE id = 1"),
-            fmt::format("T(current_scn) D({}) C(SELECT 1) T(sum) D(306) C(SELECT 1) C(UPDATE 1) Z(I)", scn));
-  EXPECT_EQ(read_current_balances(), fmt::format("D({}) D(102) D(102)", scn));
+  EXPECT_EQ(run_query("SELECT current_scn(); SELECT sum(balance) FROM accounts;" + kIncrement),
+            fmt::format("T(current_scn) D({}) C(SELECT 1) T(sum) D(306) C(SELECT 1) C(UPDATE 3) Z(I)", scn));
+  EXPECT_EQ(read_current_balances(), "D(103) D(103) D(103)");
 }
 
 TEST_F(OneRoundTripTest, LargeResultsAreThoseOfTheCommit) {

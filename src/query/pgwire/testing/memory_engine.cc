@@ -6,6 +6,11 @@
 
 namespace redoguard {
 
+// The empty transaction takes SCN 1, so that pages have the SCNs of their commits.
+MemoryEngine::MemoryEngine() {
+  std::ignore = pages_.run_transaction(0, [] {});
+}
+
 void MemoryEngine::set_behavior(const Behavior& behavior) {
   const std::lock_guard lock(mutex_);
   behavior_ = behavior;

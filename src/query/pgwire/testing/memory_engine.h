@@ -35,6 +35,8 @@ class MemoryEngine final : public Engine, SnapshotSource {
     uint64_t cancellation_count = 0;
   };
 
+  MemoryEngine();
+
   void set_behavior(const Behavior& behavior);
   // Reservations expire only through this.
   void advance_time(Duration duration);

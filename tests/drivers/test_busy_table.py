@@ -1,0 +1,69 @@
+"""One-round-trip transactions that read many pages, or return very much, while transfers change them."""
+
+import contextlib
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Iterator
+
+from harness import Cluster
+
+PADDING = "x" * 700
+UPDATE = f"UPDATE wallets SET balance = balance + {{}} WHERE id = {{}} AND padding = '{PADDING}'"
+
+
+@contextlib.contextmanager
+def run_transfers(cluster: Cluster, row_count: int) -> Iterator[None]:
+    """Creates the table `wallets`, with about ten rows per page. Its balances always add up to 0."""
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE TABLE wallets (id int, padding text, balance bigint, PRIMARY KEY (id, padding))"
+        )
+        with connection.cursor().copy("COPY wallets FROM STDIN") as copy:
+            copy.write("".join(f"{index}\t{PADDING}\t0\n" for index in range(row_count)))
+    is_finished = threading.Event()
+
+    def run_client(instance: str) -> None:
+        with cluster.connect(instance) as connection:
+            while not is_finished.is_set():
+                updates = [UPDATE.format(amount, random.randrange(row_count)) for amount in (-1, 1)]
+                connection.execute(";".join(updates), prepare=False)
+
+    with ThreadPoolExecutor(12) as pool:
+        clients = [pool.submit(run_client, instance) for instance in ("a.1", "a.2") * 6]
+        try:
+            yield
+        finally:
+            is_finished.set()
+    for client in clients:
+        client.result()
+
+
+def test_autocommit_write_with_a_very_large_result_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 80), cluster.connect("a.2") as connection:
+        cursor = connection.execute(
+            "UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 1000000)"
+        )
+        assert cursor.rowcount == 80
+        assert sum(balance for balance, _ in cursor) == 80
+        assert connection.execute("SELECT sum(balance) FROM wallets").fetchall() == [(80,)]
+
+
+def test_write_with_current_scn_that_reads_many_busy_pages_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 20_000), cluster.connect("a.2") as connection:
+        connection.execute("CREATE TABLE audits (id int); SET statement_timeout = '30s'")
+        last_commit_scn = 0
+        for _ in range(10):
+            cursor = connection.execute(
+                "SELECT current_scn(), sum(balance), sum(balance * id) FROM wallets;"
+                "INSERT INTO audits VALUES (1)",
+                prepare=False,
+            )
+            [(read_scn, total_balance, _)] = cursor.fetchall()
+            assert total_balance == 0
+            assert read_scn >= last_commit_scn
+            [(last_commit_scn,)] = connection.execute("SELECT last_commit_scn()").fetchall()
+            assert read_scn < last_commit_scn
+        assert connection.execute("SELECT count(*) FROM audits").fetchall() == [(10,)]
