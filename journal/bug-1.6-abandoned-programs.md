@@ -10,5 +10,4 @@
 | Cost | A client waits for a silent executor until its eviction, normally less than 1.5 s |
 
 Sending `CancelProgram` when the origin's role ends was rejected: the connection is destroyed in the same step, and a killed origin sends nothing.
-Until the executor receives the new view, normally within a millisecond, the old program can still run after one that the client sends on a new connection.
-That commit is acknowledged only after the view has arrived.
+[A later fix](bug-1.6-commit-after-origin-died.md) closed the interval before the executor receives the new view.

@@ -12,3 +12,10 @@ Found by the clients tester, a model.
   `UPDATE ... RETURNING` from the next statement unless a Parse intervenes ([sessions](sessions.md)). Copying that would make a transaction miss its own
   writes and silently skip an update, so `WritesOfSuspendedUpdateAreVisible` asserts the opposite, and docs/sql.md lists the difference.
 - **Regression.** The protocol tester, a model, found that pinning at Sync used the expired timer of the previous statement. It now starts its own.
+  `CancellationTest.SyncAfterBindDoesNotUseAnExpiredTimer` fails without the timers of Bind and Sync.
+
+## Why the suspended UPDATE keeps its difference
+
+One pipeline sent `SET v = v + 1 RETURNING v` with a row limit of 1, a prepared `SET v = v + 10 WHERE id = 1`, and Sync. PostgreSQL 15 answered the second with
+`UPDATE 0` and committed 1. With a Parse or a Sync between them it committed 11. No serial execution gives `UPDATE 0` for a row that exists, so equal results and
+"a transaction sees its own writes" cannot both hold. RedoGuard keeps the second, because the first loses an update.

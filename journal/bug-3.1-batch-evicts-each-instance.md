@@ -9,7 +9,4 @@
 | Tests | `PlanningLimitsTest.UnrelatedSchemaChangeDoesNotRebuildATable`, `CommitPathTest.ProgramThatHasStalledItsExecutorIsNotDispatchedAgain` and `ProgramIsRefusedAfterItsSecondExecutorHasFailed`; `RunningProgramTest` for the detection |
 | Cost | Four atomic stores per run, and a new message. An innocent transaction gets 57P03 if two executors fail under it |
 
-A crashed executor reports nothing, so a program that crashes it can still reach one more instance. Refusing all programs of a crashed executor
-would turn every instance failure into errors on the other instances. No test stalls a real writer inside a program: the simulator test injects the report.
-`test_program_that_crashes_its_executor_reaches_no_other_instance` shows the crash, as an expected failure. It kills each instance whose memory grows by 96 MiB,
-and one batch ends both its executor and then its origin.
+A crashed executor reports nothing, so a program that crashed it still reached one more instance. [The next fix](bug-3.1-crash-reaches-second-instance.md) replaced the report.

@@ -11,5 +11,4 @@
 
 A plan is charged after it has been made. Until then only the limit of planning, and one computation per helper thread, bound it.
 
-Still open: a query on the system catalog builds the definitions of all tables, outside any budget. `test_catalog_query_stays_within_the_memory_limit_for_expressions`
-shows that, as an expected failure: counting 36 tables in `pg_class`, each with a CHECK of 16 KB of text, took 367 MiB.
+Catalog queries had [the same mistake](bug-3.8-catalog-query-memory.md).

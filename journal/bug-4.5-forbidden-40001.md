@@ -10,7 +10,6 @@ Found by the transactions, clients and SQL testers, all models.
 | So did COPY in the extended protocol | The same | The same | `ExtendedCopyReportsConcurrentDuplicateKey` |
 | So did COPY into a table that was replaced meanwhile | Its data is already converted to the old types | 42P01 if the table is gone, otherwise 55000 | `CopyReportsConcurrentChangeOfItsTable` |
 
-- **Cost.** A retry without `FOR UPDATE` holds its rows for one apply delay longer per reserving read. It also leaves one case: a one-round-trip write that calls
-  `current_scn()` cannot move to current pages. It reserves its conflicting leaves, and gets 40001 after 1,000 attempts.
+- **Cost.** A retry without `FOR UPDATE` holds its rows for one apply delay longer per reserving read. [Further cases](bug-4.5-one-round-trip-40001.md) were fixed later.
 - **Rejected.** Converting received COPY data to the new types would store `7` for the text `007`.
 - **Found on the way.** A `SAVEPOINT` behind the failed statement of a program survived (`AtomicityTest.SavepointAfterFailedStatementIsSkipped`).

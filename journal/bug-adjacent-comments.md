@@ -6,6 +6,6 @@
 
 **Fix.** Block comments become spaces before the library sees the text.
 
-**Wrong guess.** A string that continues across a `--` comment gets 42601, unlike in PostgreSQL. That looked like an effect of this fix, but the earlier build does the same. It is unchanged.
+**Wrong guess.** A string that continues across a `--` comment gets 42601, unlike in PostgreSQL. That looked like an effect of this fix, but the earlier build does the same. It has [its own fix](bug-string-across-line-comment.md).
 
 **Tests.** `tests/sql/test_comments.py`.

@@ -6,10 +6,14 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Iterator
 
+import pytest
+
+from drivers.wire import WireClient, make_bind, make_execute, make_message, make_parse, make_query
 from harness import Cluster
 
 PADDING = "x" * 700
 UPDATE = f"UPDATE wallets SET balance = balance + {{}} WHERE id = {{}} AND padding = '{PADDING}'"
+LARGE_UPDATE = "UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 1000000)"
 
 
 @contextlib.contextmanager
@@ -42,9 +46,7 @@ def run_transfers(cluster: Cluster, row_count: int) -> Iterator[None]:
 def test_autocommit_write_with_a_very_large_result_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 80), cluster.connect("a.2") as connection:
-        cursor = connection.execute(
-            "UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 1000000)"
-        )
+        cursor = connection.execute(LARGE_UPDATE)
         assert cursor.rowcount == 80
         assert sum(balance for balance, _ in cursor) == 80
         assert connection.execute("SELECT sum(balance) FROM wallets").fetchall() == [(80,)]
@@ -67,3 +69,21 @@ def test_write_with_current_scn_that_reads_many_busy_pages_never_conflicts(start
             [(last_commit_scn,)] = connection.execute("SELECT last_commit_scn()").fetchall()
             assert read_scn < last_commit_scn
         assert connection.execute("SELECT count(*) FROM audits").fetchall() == [(10,)]
+
+
+@pytest.mark.xfail(strict=False, reason="a round that runs on a snapshot sends its results at 64 MiB")
+def test_rollback_to_with_a_very_large_result_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 80), cluster.connect() as connection:
+        connection.execute(f"BEGIN; SAVEPOINT s; ROLLBACK TO s; {LARGE_UPDATE}; COMMIT", prepare=False)
+
+
+@pytest.mark.xfail(strict=False, reason="a result that is fetched in parts is not replaced at the commit")
+def test_portal_fetched_in_parts_that_reads_many_busy_pages_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
+        client.exchange_messages(make_query("CREATE TABLE audits (id int); SET statement_timeout = '3s'"))
+        bind = make_bind([], "", "", 0)
+        messages = make_parse("SELECT sum(balance * id) FROM wallets") + bind + make_execute("", 1) * 2
+        messages += make_parse("INSERT INTO audits VALUES (1)") + bind + make_execute() + make_message(b"S")
+        assert client.exchange_messages(messages)[-2] == (b"C", b"INSERT 0 1\0")

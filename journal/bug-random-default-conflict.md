@@ -1,0 +1,10 @@
+# A new random default gave open transactions 40001
+
+| | |
+|---|---|
+| Found by | The history tester, a model |
+| Symptom | `SET DEFAULT gen_random_uuid()` between an INSERT and its COMMIT gave 40001, although no result had changed |
+| Cause | A verified statement had a random seed only if its old plan needed one |
+| Fix | It gets one like a reported statement |
+| Test | `RetryTest.NewRandomDefaultIsNoConflict` |
+| Cost | One block of the random generator for each verified statement that is not precomputed |
