@@ -6,6 +6,6 @@
 
 **Fix.** The collector measures the density of each range that received copies, and selects its segments only once they are a fifth sparser.
 
-**Tests.** `SelectsCopiesOnlyAfterTheyHaveBecomeSparser`.
+**Tests.** `SelectsCopiesOnlyAfterTheyHaveBecomeSparser`. It fails with the fix reverted.
 
 **Cost.** The measurements are in memory, so a new applier may relocate such segments once more.

@@ -7,5 +7,5 @@ Found by the tester of the SQL of 0.5.0, a model.
 - **Fix.** Inside a savepoint, the round is repeated on the snapshot, and the error is raised at the first statement that reserves rows.
 - **The same tester's second find.** A `SAVEPOINT` behind the failed statement of a commit survived, so skipped statements could commit. A failure outside a
   savepoint now ends all later ones.
-- **Tests.** `AtomicityTest.CancelledPreviewKeepsTheStepsBeforeItsStatement` and `SavepointAfterFailedStatementIsSkipped`.
+- **Tests.** `AtomicityTest.CancelledPreviewKeepsTheStepsBeforeItsStatement` and `SavepointAfterFailedStatementIsSkipped`. Each fails with its fix reverted.
 - **Cost.** The error waits until the earlier statements of its round have run on the snapshot.
