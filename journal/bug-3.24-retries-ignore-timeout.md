@@ -10,4 +10,4 @@ Found by the clients and transactions testers, both models.
 - **Test.** `CancellationTest.InternalRetriesShareOneTimeout`.
 - **Cost.** None.
 - **Regression.** The protocol tester, a model, found that a preview's deadline then also ended later statements with another timeout. Such a round
-  keeps no deadline, and continues on the snapshot without its reservation if the preview times out (`TimeoutOfPreviewDoesNotEndLaterStatementWithoutTimeout`).
+  keeps no deadline, and continues on the snapshot without its reservation if the preview times out (`TimeoutOfPreviewDoesNotEndLaterStatementWithoutTimeout`, which fails with either part reverted).
