@@ -10,6 +10,4 @@
 
 **Cost.** None.
 
-A rewind still works in place, so a site is unusable from the change of role, one round trip before the first page write, until it has caught up. Restoring the role after a failure
-in that round trip was written and removed: a concurrent command may have written pages under the same revision.
-`test_rejoin_that_wrote_no_page_leaves_a_site_that_can_be_promoted` shows this open case, and is expected to fail.
+An interruption before the first change was [fixed later](bug-1.19-interrupted-copy.md).

@@ -7,7 +7,6 @@ import subprocess
 import time
 
 import psycopg
-import pytest
 
 from faults.disk_images import flip_bit, write_bulk_redo
 from faults.pause_points import PausePoint, PausePoints
@@ -132,14 +131,36 @@ def test_refused_rejoin_leaves_a_site_that_can_be_promoted(start_cluster):
     assert get_site_status(cluster, "a")["role"] == "deposed"
 
 
-@pytest.mark.xfail(strict=False, reason="a rewind stores the empty role before its first page write")
+def assert_promotion_restores_the_tail(cluster):
+    cluster.run_dev("kill", "c")
+    failover = "failover --to a --sites-off b,c --accept-data-loss --protection maximum-performance"
+    wait_until(lambda: cluster.run_command(*failover.split()), "the promotion", ignored=(RuntimeError,))
+    cluster.wait_for_primary("a")
+    assert run_statement(cluster, "a", "SELECT row_id FROM dropped") == [(1,)]
+
+
 def test_rejoin_that_wrote_no_page_leaves_a_site_that_can_be_promoted(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     commit_dropped_tail(cluster)
     promote_c_and_restart_a(cluster)
-    with pause_command(cluster, "a", PausePoint("before", "WritePages"), "rejoin", "a"):
-        pass
+    for request, command in (("WritePages", "rejoin a"), ("ResetStreams", "seed a --discard-data")):
+        with pause_command(cluster, "a", PausePoint("before", request), *command.split()):
+            pass
+        assert get_site_status(cluster, "a")["role"] == "deposed"
+    assert_promotion_restores_the_tail(cluster)
+
+
+def test_seed_keeps_its_target_if_the_primary_fails_during_the_export(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    commit_dropped_tail(cluster)
+    promote_c_and_restart_a(cluster)
+    command = "seed a --discard-data --timeout 3s"
+    with pause_command(cluster, "a", PausePoint("before", "ReadFrames"), *command.split()) as process:
+        cluster.run_dev("kill", "c.storage")
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 1
     assert get_site_status(cluster, "a")["role"] == "deposed"
+    assert_promotion_restores_the_tail(cluster)
 
 
 def test_rejoin_keeps_a_page_that_is_damaged_on_the_primary(start_cluster):

@@ -36,15 +36,19 @@ PageImages skip_damaged_pages(const PageImages& images, const PageTransfer& tran
 
 }  // namespace
 
+WritePages make_page_write(PageImages images, FencingToken token) {
+  // A torn page of the target is copied again, because the progress is stored later.
+  return {.token = token,
+          .may_tear = true,
+          .page_ids = std::move(images.page_ids),
+          .pages = std::move(images.pages),
+          .is_urgent = true};
+}
+
 PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token) {
   return [&context, site = std::move(site), token](PageImages images) {
-    // A torn page of the target is copied again, because the progress is stored later.
-    const WritePages request{.token = token,
-                             .may_tear = true,
-                             .page_ids = std::move(images.page_ids),
-                             .pages = std::move(images.pages),
-                             .is_urgent = true};
-    return context.clients.send_request(site, {}, Service::kPageStorage, request,
+    return context.clients.send_request(site, {}, Service::kPageStorage,
+                                        make_page_write(std::move(images), token),
                                         context.settings.request_timeout);
   };
 }

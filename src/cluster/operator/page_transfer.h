@@ -16,6 +16,7 @@ struct PageTransfer {
 // Stores valid pages.
 using PageSink = std::function<Future<Result<EmptyResponse>>(PageImages)>;
 
+[[nodiscard]] WritePages make_page_write(PageImages images, FencingToken token);
 // Writes to the storage of `site`, whose role is kEmpty.
 [[nodiscard]] PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token);
 

@@ -133,8 +133,11 @@ Task<Result<>> rewind_pages(SiteCopy& copy, const EpochCut& limit) {
   control.copy.emplace().is_rewind = true;
   control.copy->checkpoint.scn = plan->common_scn;
   Result<> outcome;
-  if (!initial_control.copy || initial_control.copy->checkpoint.scn != plan->common_scn)
+  if (!initial_control.copy && !plan->page_ids.empty()) {
+    outcome = co_await copy_first_page(copy, control, plan->page_ids.front());
+  } else if (initial_control.copy && initial_control.copy->checkpoint.scn != plan->common_scn) {
     outcome = co_await update_target(copy, SiteRole::kEmpty, configuration, control);
+  }
   if (!outcome) co_return outcome;
   outcome = co_await copy_changed_pages(copy, plan->page_ids);
   if (!outcome) co_return outcome;

@@ -136,17 +136,15 @@ Task<Result<>> describe_seed(SiteCopy& copy, CopyProgress progress) {
 
 // The target's checkpoint is set first, because the other sites retain redo from there.
 Task<Result<>> begin_seed(SiteCopy& copy) {
+  // During the export, the primary may have failed, or recycled the redo after its earlier checkpoint.
+  Result<> outcome = co_await refresh_source(copy);
+  if (!outcome) co_return outcome;
   spdlog::info("starting a seed: site={}", copy.site);
   SiteControlState control{copy.record, copy.record.get_epoch_ids()};
   control.copy.emplace();
-  Result<> outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
+  outcome = co_await reset_target(copy, control, copy.source.storage.checkpoint);
   if (!outcome) co_return outcome;
-  const StorageStatus& source = copy.source.storage;
-  const ResetStreams request{copy.target.storage.view.record.revision, source.checkpoint, true};
-  const auto response = co_await copy.context.clients.send_storage_request(
-      copy.site, request, copy.context.get_request_timeout());
-  if (!response) co_return make_retryable(get_outcome(response));
-  control.copy = make_seed_progress(source);
+  control.copy = make_seed_progress(copy.source.storage);
   co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
 }
 

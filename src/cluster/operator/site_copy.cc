@@ -4,6 +4,7 @@
 #include "cluster/control/messages.h"
 #include "cluster/control/record_order.h"
 #include "cluster/operator/page_transfer.h"
+#include "cluster/operator/pending_writes.h"
 
 namespace redoguard {
 namespace {
@@ -14,6 +15,28 @@ bool has_unresolved_fork(const ClusterRecord& record, const SiteStatuses& status
     return !status.is_empty() && !status.is_foreign_to(record) &&
            compare_records(*status.control.newest_record, record) == RecordOrder::kForked;
   });
+}
+
+PageTransfer make_page_transfer(const SiteCopy& copy, bool is_rewind) {
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  return {configuration.primary_site, configuration.database_id, !is_rewind, {}, [&copy](PageId page_id) {
+            return copy.source_check.skipped_pages.page_ids.contains(page_id);
+          }};
+}
+
+BeginCopy make_begin_request(const SiteCopy& copy, const ClusterConfiguration& configuration,
+                             const SiteControlState& control) {
+  return {{copy.target.storage.view.record.revision, SiteRole::kEmpty, configuration,
+           encode_control_value(control)}};
+}
+
+Task<Result<>> send_begin_request(SiteCopy& copy, const BeginCopy& request) {
+  Result<StorageStatus> storage = co_await copy.context.clients.send_storage_request(
+      copy.site, request, copy.context.get_request_timeout());
+  Result<SiteStatus> status = decode_site_status(std::move(storage));
+  if (!status) co_return make_retryable(get_outcome(status));
+  copy.target = std::move(*status);
+  co_return Result<>();
 }
 
 }  // namespace
@@ -79,6 +102,25 @@ Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfigu
   if (!status) co_return make_retryable(get_outcome(status));
   copy.target = std::move(*status);
   co_return Result<>();
+}
+
+Task<Result<>> reset_target(SiteCopy& copy, const SiteControlState& control, const Checkpoint& checkpoint) {
+  BeginCopy request = make_begin_request(copy, copy.record.configuration, control);
+  request.reset = {.checkpoint = checkpoint, .discards_pages = !control.copy->is_rewind};
+  co_return co_await send_begin_request(copy, request);
+}
+
+Task<Result<>> copy_first_page(SiteCopy& copy, const SiteControlState& control, PageId page_id) {
+  BeginCopy request = make_begin_request(copy, copy.target.get_configuration(), control);
+  const PageTransfer transfer = make_page_transfer(copy, true);
+  const std::vector<PageId> page_ids(1, page_id);
+  const PageSink sink = [&](PageImages images) {
+    request.write = make_page_write(std::move(images), {});
+    return make_finished_write();
+  };
+  const Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
+  if (!outcome) co_return outcome;
+  co_return co_await send_begin_request(copy, request);
 }
 
 bool is_target_open(const SiteCopy& copy) { return copy.target.get_role() >= SiteRole::kStandby; }
@@ -149,12 +191,8 @@ Result<> download_from_target(SiteCopy& copy) {
 }
 
 Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_ids) {
-  const ClusterConfiguration& configuration = copy.record.configuration;
   const bool is_rewind = copy.target.control.copy->is_rewind;
-  const PageTransfer transfer{
-      configuration.primary_site, configuration.database_id, !is_rewind, {}, [&](PageId page_id) {
-        return copy.source_check.skipped_pages.page_ids.contains(page_id);
-      }};
+  const PageTransfer transfer = make_page_transfer(copy, is_rewind);
   const PageSink sink =
       make_site_page_sink(copy.context, copy.site, {copy.target.storage.view.record.revision});
   Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
@@ -199,6 +237,8 @@ Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress) {
   if (!progress.is_rewind) progress.deletion_scn = source->storage.deletion_scn;
   progress.are_pages_copied = true;
   const SiteControlState control{copy.record, copy.record.get_epoch_ids(), 0, 0, std::move(progress)};
+  // A rewind without pages has not changed the target yet.
+  if (!copy.target.is_empty()) co_return co_await reset_target(copy, control, control.copy->checkpoint);
   co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
 }
 

@@ -68,6 +68,10 @@ struct SiteCopy {
 Task<Result<>> fetch_sites(SiteCopy& copy);
 Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfiguration& configuration,
                              const SiteControlState& control);
+// Makes the target empty, and lets its redo start at `checkpoint`, with one request.
+Task<Result<>> reset_target(SiteCopy& copy, const SiteControlState& control, const Checkpoint& checkpoint);
+// Makes the target empty, and replaces `page_id` with the source's page, with one request.
+Task<Result<>> copy_first_page(SiteCopy& copy, const SiteControlState& control, PageId page_id);
 // Whether the target may still append redo.
 [[nodiscard]] bool is_target_open(const SiteCopy& copy);
 // Makes the redo of a target outside the current epoch final, which an export requires.

@@ -74,6 +74,16 @@ Future<bool> PageService::check_known_damage() {
   return run_on_page_loop([this] { return store_.check_known_damage(); });
 }
 
+Future<Result<EmptyResponse>> PageService::write_pages(const WritePages& request) {
+  Future<Result<EmptyResponse>> completion;
+  page_loop_.post_task([=, this] {
+    store_.serve_request(request, [this, completion](const Result<EmptyResponse>& response) {
+      main_loop_.post_task([=] { completion.set_value(response); });
+    });
+  });
+  return completion;
+}
+
 Future<bool> PageService::wait_for_writes() {
   return run_on_page_loop([this] { return store_.wait_for_writes(); });
 }

@@ -21,6 +21,7 @@ class PageService {
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier);
   void set_checkpoint_scn(Scn scn);
   Future<bool> flush_page_scns();
+  Future<Result<EmptyResponse>> write_pages(const WritePages& request);
   Future<bool> wait_for_writes();
   Future<bool> discard_pages();
   void delete_pages(PageDeletion deletion);

@@ -284,6 +284,26 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {
   co_return EmptyResponse{};
 }
 
+Task<Result<StorageStatus>> SiteStore::execute_request(BeginCopy request) {
+  if (request.record.role != SiteRole::kEmpty) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a copy requires the empty role: role={}",
+                         static_cast<int>(request.record.role));
+  }
+  const UpdateSiteRecord update{std::move(request.record)};
+  const Result<StorageStatus> status = co_await execute_request(update);
+  if (!status) co_return status;
+  Result<EmptyResponse> response;
+  if (request.reset) {
+    request.reset->record_revision = control_.site.revision;
+    response = co_await execute_request(*request.reset);
+  }
+  if (response && request.write) {
+    request.write->token = {control_.site.revision};
+    response = co_await pages_.write_pages(*request.write);
+  }
+  co_return response.map([this](EmptyResponse) { return get_status(); });
+}
+
 Task<> SiteStore::run_erasure(ControlRecord record) {
   co_await store_control_record(record);
   update_page_writer();

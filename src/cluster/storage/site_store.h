@@ -24,6 +24,7 @@ class SiteStore {
   Task<Result<EmptyResponse>> execute_request(TruncateStreams request);
   Task<Result<StreamPosition>> execute_request(ExtendStream request);
   Task<Result<EmptyResponse>> execute_request(ResetStreams request);
+  Task<Result<StorageStatus>> execute_request(BeginCopy request);
   Task<Result<EmptyResponse>> execute_request(WriteCheckpoint request);
   Task<Result<Checkpoint>> execute_request(ReadCheckpoint request);
   Task<Result<StoredRanges>> execute_request(ReleaseValues request);

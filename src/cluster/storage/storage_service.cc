@@ -62,6 +62,7 @@ class StorageServer {
     register_control_handler<TruncateStreams>();
     register_control_handler<ExtendStream>();
     register_control_handler<ResetStreams>();
+    register_control_handler<BeginCopy>();
     register_control_handler<ReadCheckpoint>();
     register_control_handler<WriteCheckpoint>();
     register_control_handler<ReleaseValues>();

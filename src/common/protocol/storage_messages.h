@@ -307,4 +307,15 @@ struct ResetStreams {
   Scn deletion_scn;  // Raises StorageStatus::deletion_scn. A seed passes the source's from after the copy.
 };
 
+// Like UpdateSiteRecord for a record with the role kEmpty, followed by the first changes of a seed or rewind,
+// so that no interruption of the sender leaves an unchanged site in that role. Storage sets the revision in
+// `reset` and the token in `write`.
+struct BeginCopy {
+  static constexpr uint16_t kType = 107;
+  using Response = StorageStatus;
+  SiteRecord record;
+  std::optional<ResetStreams> reset;
+  std::optional<WritePages> write;
+};
+
 }  // namespace redoguard

@@ -58,6 +58,20 @@ std::string_view get_request_name(uint16_t type) {
   }
 }
 
+// BeginCopy counts as each of the requests that it combines.
+std::vector<std::string_view> list_request_names(const Message& message) {
+  std::vector<std::string_view> names;
+  if (message.type == BeginCopy::kType) {
+    const BeginCopy request = decode_value<BeginCopy>(message.header).value();
+    names.push_back(get_request_name(UpdateSiteRecord::kType));
+    if (request.reset) names.push_back(get_request_name(ResetStreams::kType));
+    if (request.write) names.push_back(get_request_name(WritePages::kType));
+  } else if (const std::string_view name = get_request_name(message.type); !name.empty()) {
+    names.push_back(name);
+  }
+  return names;
+}
+
 // Decrements the count in `file`, which all processes share. The caller that reaches 0 appends its process
 // identifier and gets true.
 bool decrement_count(const std::string& file) {
@@ -80,16 +94,18 @@ class PausingConnection final : public Connection {
   void set_handlers(Handlers handlers) override {
     handlers.on_message = [this, on_message = std::move(handlers.on_message)](const Message& message) {
       const auto request = pending_requests_.extract(message.request_id);
-      if (request && message.type == kResponseMessageType) pause_if_requested("after", request.mapped());
+      if (request && message.type == kResponseMessageType) {
+        for (const std::string_view name : request.mapped()) pause_if_requested("after", name);
+      }
       on_message(message);
     };
     connection_->set_handlers(std::move(handlers));
   }
 
   void send_message(Message message) override {
-    if (const std::string_view name = get_request_name(message.type); !name.empty()) {
+    for (const std::string_view name : list_request_names(message)) {
       pause_if_requested("before", name);
-      pending_requests_.emplace(message.request_id, name);
+      pending_requests_[message.request_id].push_back(name);
     }
     connection_->send_message(std::move(message));
   }
@@ -105,7 +121,8 @@ class PausingConnection final : public Connection {
 
   const std::unique_ptr<Connection> connection_;
   const std::string file_prefix_;
-  absl::flat_hash_map<uint64_t, std::string_view> pending_requests_;  // Names by request identifier.
+  // Names by request identifier.
+  absl::flat_hash_map<uint64_t, std::vector<std::string_view>> pending_requests_;
 };
 
 }  // namespace

@@ -4,12 +4,20 @@
 
 namespace redoguard {
 
+std::optional<SiteRecord> find_site_record(const Message& message) {
+  if (message.type == UpdateSiteRecord::kType)
+    return decode_value<UpdateSiteRecord>(message.header).value().record;
+  if (message.type == BeginCopy::kType) return decode_value<BeginCopy>(message.header).value().record;
+  return std::nullopt;
+}
+
 EpochTracker::EpochTracker(Network& network) {
   network.add_observer([this](const Host&, const Host& destination, const Message& message) {
     if (message.type == AppendFrames::kType && !message.payload.empty()) {
       observe_frame(destination.site, load_unaligned<FrameHeader>(message.payload.data()));
-    } else if (message.type == UpdateSiteRecord::kType && destination.instance == InstanceId{}) {
-      observe_site_record(destination.site, decode_value<UpdateSiteRecord>(message.header).value().record);
+    } else if (const auto record = find_site_record(message);
+               record && destination.instance == InstanceId{}) {
+      observe_site_record(destination.site, *record);
     }
   });
 }

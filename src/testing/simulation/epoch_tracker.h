@@ -5,6 +5,9 @@
 
 namespace redoguard {
 
+// The record that `message` asks a storage service to store.
+[[nodiscard]] std::optional<SiteRecord> find_site_record(const Message& message);
+
 // Lists the epochs that primaries really opened, from the requests to their storage. Epoch numbers repeat
 // when the history forks, so the checks identify an epoch by its index in this list.
 class EpochTracker {

@@ -221,15 +221,15 @@ void FaultInjector::end_fault(uint64_t fault_id) {
 }
 
 void FaultInjector::observe_message(const Host& source, const Host& destination, const Message& message) {
-  if (message.type == UpdateSiteRecord::kType || message.type == SetSiteVerification::kType)
-    ++role_step_count_;
+  const uint16_t step_type = message.type == BeginCopy::kType ? UpdateSiteRecord::kType : message.type;
+  if (step_type == UpdateSiteRecord::kType || step_type == SetSiteVerification::kType) ++role_step_count_;
   if (message.type == TruncateStreams::kType) workload_.start_burst(30ms);
   if (message.type == AppendHandoffSegment::kType && !message.payload.empty())
     handoff_senders_[source.site] = source;
   if (message.type == ReadHandoffChanges::kType &&
       decode_value<ReadHandoffChanges>(message.header)->bucket == 0U)
     spdlog::info("an applier reads the handoff log: host={}", source.get_name());
-  const auto trigger = crash_triggers_.find(message.type);
+  const auto trigger = crash_triggers_.find(step_type);
   if (trigger == crash_triggers_.end() || --trigger->second != 0) return;
   crash_triggers_.erase(trigger);
   const Host victim = scheduler_.draw_percent(50) ? source : destination;

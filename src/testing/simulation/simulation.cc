@@ -57,7 +57,8 @@ class Simulation {
     record_frame_times(environment_.get_network(), history_);
     environment_.get_network().add_observer(
         [this](const Host&, const Host& destination, const Message& message) {
-          if (message.type == UpdateSiteRecord::kType) record_seed(destination.site, message);
+          if (const std::optional<SiteRecord> record = find_site_record(message))
+            record_seed(destination.site, *record);
           has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
         });
     environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
@@ -117,8 +118,7 @@ class Simulation {
   }
 
  private:
-  void record_seed(const std::string& site, const Message& message) {
-    const SiteRecord record = decode_value<UpdateSiteRecord>(message.header).value().record;
+  void record_seed(const std::string& site, const SiteRecord& record) {
     if (const auto copy = decode_control_state(record).value().copy; copy && !copy->is_rewind)
       history_.seeds.push_back(
           {site, scheduler_.get_time(), cluster_.get_epoch_tracker().get_epochs().size()});
