@@ -232,7 +232,12 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
     const Result<bool> is_replaced = co_await check_replacement(copy);
     if (!is_replaced) co_return tl::unexpected(is_replaced.error());
     if (!*is_replaced) {
-      if (copy.context.settings.is_dry_run) copy.summary = fmt::format("site {} needs no seed", copy.site);
+      if (!copy.has_begun_seed) {
+        copy.summary = fmt::format("site {} needs no seed{}", copy.site,
+                                   copy.context.settings.is_dry_run
+                                       ? ""
+                                       : ", so nothing was copied; --discard-data forces a copy\n");
+      }
       co_return Result<>();
     }
   }

@@ -8,6 +8,7 @@
 #include "commands/tools/current_record.h"
 #include "commands/tools/page_selection.h"
 #include "commands/tools/stored_data.h"
+#include "commands/tools/unused_pages.h"
 #include "commands/tools/value_verifier.h"
 #include "common/protocol/applier_messages.h"
 #include "query/collector/reference_scan.h"
@@ -24,6 +25,17 @@ constexpr Duration kEpochAdoptionTimeout = 5s;
 
 bool is_absent(const PageDigest& digest) {
   return digest.scn == Scn{} && !digest.is_damaged && !digest.is_replaced;
+}
+
+// 0 if some site has reused the page or cannot read it, because another may then have deleted it.
+Scn get_newest_page_scn(const std::vector<PageDigests>& chunks, size_t index) {
+  Scn scn;
+  for (const PageDigests& chunk : chunks) {
+    const PageDigest& digest = chunk.digests[index];
+    if (digest.is_damaged || digest.is_replaced) return {};
+    scn = std::max(scn, digest.scn);
+  }
+  return scn;
 }
 
 bool is_any_site_adopting_epoch(const std::vector<SiteStorageStatus>& statuses) {
@@ -162,6 +174,7 @@ class PageVerifier {
     return fetch_published_scns().map([&](const std::vector<Scn>& scns) {
       scn_ = std::max(min_scn_, selects_newest ? std::ranges::max(scns) : std::ranges::min(scns));
       free_extent_pages_.reset();
+      free_tree_pages_.reset();
     });
   }
 
@@ -218,6 +231,17 @@ class PageVerifier {
     if (!has_hole) return tl::unexpected(has_hole.error());
     const Result<std::vector<bool>> is_deleted = find_deleted_pages(page_ids, cached_chunks, *has_hole);
     if (!is_deleted) return tl::unexpected(is_deleted.error());
+    for (size_t site_index = 0; site_index < sites_.size(); ++site_index) {
+      std::vector<SkippedChange> changes;
+      for (size_t index = 0; index < page_ids.size(); ++index) {
+        const PageDigest& digest = (*chunks)[site_index].digests[index];
+        const Scn newest_scn = get_newest_page_scn(cached_chunks, index);
+        if (!(*is_deleted)[index] && digest.scn < newest_scn)
+          changes.push_back({page_ids[index], newest_scn});
+      }
+      if (Result<> result = record_outdated_pages(sites_[site_index].site, std::move(changes)); !result)
+        return result;
+    }
     if (!first_scn_) {
       if (Result<> result = find_page_limit(*chunks); !result) return result;
       first_scn_ = scn_;
@@ -285,12 +309,33 @@ class PageVerifier {
         if (!is_deleted[index]) owned_page_ids.push_back(page_ids[index]);
       }
       run.pages.prefetch_pages(owned_page_ids);
-      for (const size_t index : indexes)
-        is_deleted[index] = is_deleted[index] || is_page_of_earlier_tree(run, page_ids[index]);
+      for (const size_t index : indexes) {
+        is_deleted[index] = is_deleted[index] || is_page_of_earlier_tree(run, page_ids[index]) ||
+                            is_free_tree_page(run, page_ids[index]);
+      }
     }
     return is_deleted;
   } catch (const TreeError& error) {
     return make_error(error.get_code(), "{}", error.what());
+  } catch (const sql::SqlError& error) {
+    return make_error(ErrorCode::kCorruption, "{}", error.what());
+  }
+
+  // A seed or rewind omits such a page if it is damaged on the source.
+  bool is_free_tree_page(const RunContext& run, PageId page_id) {
+    if (!free_tree_pages_) free_tree_pages_ = list_free_tree_pages(run);
+    return free_tree_pages_->contains(page_id);
+  }
+
+  // Storage takes an outdated page for valid, and would otherwise serve it and let the site take over.
+  Result<> record_outdated_pages(const std::string& site, std::vector<SkippedChange> changes) {
+    if (changes.empty()) return {};
+    return client_.send_request({site}, GetStorageStatus{}, timeout_)
+        .and_then([&](const StorageStatus& status) {
+          const RecordSkippedChanges request{status.view.applier.token, std::move(changes)};
+          return client_.send_request({site, {}, Service::kPageStorage}, request, timeout_)
+              .map([](EmptyResponse) {});
+        });
   }
 
   // Every site has applied `scn_` by now, so the limit covers all pages that existed at that SCN.
@@ -357,6 +402,7 @@ class PageVerifier {
   std::optional<Scn> first_scn_;
   Scn scn_;
   std::optional<std::vector<PageRange>> free_extent_pages_;  // As of scn_.
+  std::optional<std::set<PageId>> free_tree_pages_;          // As of scn_.
   PageSelection selection_;
   PageId selected_end_;
   PageId page_limit_;

@@ -32,6 +32,7 @@ Result<std::vector<size_t>> mark_damaged_pages(BlockingClient& client, const std
           contains_page(stored->unchanged_pages, page_id) ? stored->unchanged_scns.at(valid_count++) : Scn{};
       if (digest.is_damaged || scn >= digest.scn || digest.scn > status->checkpoint.scn) continue;
       digest.is_damaged = true;
+      digest.scn = scn;
       if (scn == Scn{}) hole_indexes.push_back(index - 1);
     }
   }

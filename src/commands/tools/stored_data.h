@@ -8,8 +8,8 @@
 namespace redoguard {
 
 // Corrects the applier's `digests` of the ascending `page_ids`: a page becomes damaged if its stored version
-// is invalid or lacks a change from before the checkpoint. Returns the indexes of the latter that are holes,
-// as a deleted page is.
+// is invalid or lacks a change from before the checkpoint. The latter also get their stored SCN. Returns the
+// indexes of those of them that are holes, as a deleted page is.
 [[nodiscard]] Result<std::vector<size_t>> mark_damaged_pages(BlockingClient& client, const std::string& site,
                                                              const std::vector<PageId>& page_ids,
                                                              std::vector<PageDigest>& digests,

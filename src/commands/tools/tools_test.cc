@@ -150,6 +150,20 @@ TEST_F(ToolsTest, NamesAStoredPageThatIsOlderThanTheCachedOne) {
   EXPECT_THAT(output.str(), HasSubstr("page 3 differs at SCN 10: a=(damaged)"));
 }
 
+TEST_F(ToolsTest, RecordsAnOutdatedPageAsDamageOfItsSite) {
+  start_site("a");
+  start_site("b", {{{3}, {{4}, 8}}});
+  EXPECT_FALSE(run_verification());
+  const auto is_page_valid = [&](const std::string& site) {
+    const PageImages images = send_request(site, ReadPages{{{3}}}).value();
+    return validate_page(images.pages.get_span(), kDatabaseId, {3}).has_value();
+  };
+  EXPECT_TRUE(is_page_valid("a"));
+  EXPECT_FALSE(is_page_valid("b"));
+  EXPECT_EQ(send_request("a", GetStorageStatus{}).value().damage, "");
+  EXPECT_THAT(send_request("b", GetStorageStatus{}).value().damage, HasSubstr("page_id=3"));
+}
+
 TEST_F(ToolsTest, NamesDifferingAndDamagedPages) {
   start_site("a");
   start_site("b", {{{3}, {.is_damaged = true}}, {{9999}, {{10}, 8}}});

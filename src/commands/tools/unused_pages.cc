@@ -1,7 +1,5 @@
 #include "commands/tools/unused_pages.h"
 
-#include <set>
-
 #include "query/collector/reference_scan.h"
 #include "query/tree/page_allocator.h"
 
@@ -19,6 +17,13 @@ std::vector<TreeId> list_trees(const RunContext& run) {
 
 }  // namespace
 
+std::set<PageId> list_free_tree_pages(const RunContext& run) {
+  std::set<PageId> page_ids;
+  for (const TreeId& tree : list_trees(run))
+    std::ranges::copy(list_unused_tree_pages(run, tree), std::inserter(page_ids, page_ids.end()));
+  return page_ids;
+}
+
 Result<std::optional<Scn>> find_unused_scn(BlockingClient& client, const std::string& site,
                                            const std::vector<PageId>& page_ids, Duration timeout) try {
   const SiteView view = get_value_or_throw(client.send_request({site}, GetStorageStatus{}, timeout)).view;
@@ -33,10 +38,7 @@ Result<std::optional<Scn>> find_unused_scn(BlockingClient& client, const std::st
   std::set<PageId> used_page_ids(page_ids.begin(), page_ids.end());
   std::erase_if(used_page_ids, [&](PageId page_id) { return contains_page(free_extent_pages, page_id); });
   if (used_page_ids.empty()) return scn;
-  for (const TreeId& tree : list_trees(run)) {
-    for (const PageId page_id : list_unused_tree_pages(run, tree)) used_page_ids.erase(page_id);
-  }
-  return used_page_ids.empty() ? std::optional(scn) : std::nullopt;
+  return std::ranges::includes(list_free_tree_pages(run), used_page_ids) ? std::optional(scn) : std::nullopt;
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "cannot list the unused pages: {}", error.what());
 } catch (const sql::SqlError& error) {

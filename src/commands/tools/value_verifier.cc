@@ -43,8 +43,9 @@ class ValueVerifier {
                              repair_count - initial_count);
     }
     if (!damaged_values_.empty())
-      return make_error(ErrorCode::kCorruption, "{} copies of values are damaged or missing",
-                        damaged_values_.size());
+      return make_error(ErrorCode::kCorruption, "{} copies of values are damaged or missing{}",
+                        damaged_values_.size(),
+                        has_unreachable_source_ ? "; an unreachable site may have an intact copy" : "");
     if (value_count_ != 0) {
       output_ << fmt::format("{} values are intact on {} {}\n", value_count_,
                              sites_.size() > 1 ? "sites" : "site", absl::StrJoin(sites_, ", "));
@@ -148,13 +149,29 @@ class ValueVerifier {
     return client_.start_request({site, {}, Service::kPageStorage}, request, timeout_);
   }
 
+  // A failed repair gives kUnavailable if a site was unreachable, and so does an overload, which is retried.
+  std::vector<Result<SharedBytes>> check_each_value(const std::string& site,
+                                                    const std::vector<ValueReference>& references) {
+    uint64_t failure_count = get_storage_status(site).failed_repair_count;
+    return read_each_value(references, [&](ReadValues request) {
+      Result<StreamBytes> response = start_check(site, std::move(request)).get();
+      if (response || response.error().code != ErrorCode::kUnavailable) return response;
+      const uint64_t previous_count =
+          std::exchange(failure_count, get_storage_status(site).failed_repair_count);
+      if (failure_count > previous_count) {
+        response.error().code = ErrorCode::kCorruption;
+        has_unreachable_source_ = true;
+      }
+      return response;
+    });
+  }
+
   void verify_batch(const sql::Table& table, const std::vector<ValueReference>& references) {
     std::map<std::string, std::future<Result<StreamBytes>>> responses;
     for (const std::string& site : sites_) responses[site] = start_check(site, {references});
     for (const std::string& site : sites_) {
       if (responses[site].get()) continue;
-      const std::vector<Result<SharedBytes>> results = read_each_value(
-          references, [&](ReadValues request) { return start_check(site, std::move(request)).get(); });
+      const std::vector<Result<SharedBytes>> results = check_each_value(site, references);
       if (get_storage_status(site).deletion_scn > *scn_) {
         throw TreeError(ErrorCode::kSnapshotTooOld,
                         fmt::format("site {} has deleted values of SCN {}", site, *scn_));
@@ -184,6 +201,7 @@ class ValueVerifier {
   SiteView view_;
   size_t chunk_row_count_ = kMaxChunkRowCount;
   uint64_t value_count_ = 0;
+  bool has_unreachable_source_ = false;
   std::set<std::pair<std::string, ValueReference>> damaged_values_;
   std::vector<std::string> mismatched_indexes_;
   std::vector<std::string> skipped_tables_;

@@ -1,0 +1,12 @@
+# An outdated page that `verify` had found was not recorded
+
+**Found by** the disk tester, a model: `verify` named the page, `seed b` exited with 0 and copied nothing, and after a takeover `b` served the old row.
+
+**Cause.** Storage took the page for valid, `verify` only printed its finding, and a seed replaces only a site that reports damage.
+
+**Fix.** `verify` sends `RecordSkippedChanges` for each page that is older than another site's, or older on disk than in the site's cache. The page then reads as damaged, also for a backup and after a restart.
+A seed that copies nothing says so.
+
+**Test.** `RecordsAnOutdatedPageAsDamageOfItsSite`.
+
+**Cost.** `verify` is no longer read-only. Instances that have cached the page serve it until the seed. Pages with equal SCNs and different content are still only printed, because nothing shows which is right.
