@@ -9,7 +9,6 @@ Seven testers, all models, left these. Each comes from reading unless it says ot
 | Damage | An unrepairable value never enters the durable damage set. A frame read at an offset from before a truncation may be recorded as damage |
 | Exports | Seen once each: a RENAME has `"changes":[]`, and CREATE, INSERT and DROP in one transaction gives a row without `values` |
 | Exports | Forks can reuse the epoch number that names an export file. A successor applier does not know which parts to retain. A dry run may accept an `--export` file that the command refuses |
-| Backup | It may trust a standby on an old disk while the primary is down. `redo dump --backup` may read a damaged redo file from before `--full`. `--release` also removes another machine's claim with the same path |
 | Roles | A very large frame that only `c` holds may cancel a returning standby's takeover repeatedly. After a failover, reads can show commits that have one copy |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 | Simulator | `StandbyTakesOverWhenAnInstanceDiesWithTheStorage` failed 1 of 150 further seeds on an intermediate build, and was not traced |

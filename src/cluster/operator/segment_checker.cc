@@ -41,8 +41,8 @@ bool SegmentChecker::check_block(ByteSpan block) {
       compute_crc32c(get_part(values_start, values_start + header.values_size), frame_->values_checksum);
   if (block_end < header.get_frame_size()) return true;
   const PartialFrame frame = *std::exchange(frame_, std::nullopt);
-  follows_frame_ = true;
-  checked_size_ += header.get_frame_size();
+  if (!std::exchange(follows_frame_, true)) checked_ranges_.push_back({header.stream, header.offset});
+  checked_ranges_.back().end = header.get_end_position().offset;
   return frame.checksum == header.checksum &&
          (header.values_size == 0 || frame.stored_values_checksum == get_object_bytes(frame.values_checksum));
 }

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "common/protocol/value_messages.h"
 #include "common/redo/frame.h"
-#include "common/redo/value_reference.h"
 
 namespace redoguard {
 
@@ -17,8 +17,8 @@ class SegmentChecker {
   [[nodiscard]] ValuePosition get_unchecked_start() const {
     return {position_.stream, frame_ ? frame_->header.offset : position_.offset};
   }
-  // The total size of the frames that were passed whole.
-  [[nodiscard]] uint64_t get_checked_size() const { return checked_size_; }
+  // The frames that were passed whole.
+  [[nodiscard]] const std::vector<StreamRange>& get_checked_ranges() const { return checked_ranges_; }
 
  private:
   struct PartialFrame {
@@ -31,7 +31,7 @@ class SegmentChecker {
   [[nodiscard]] bool check_block(ByteSpan block);
 
   ValuePosition position_;
-  uint64_t checked_size_ = 0;
+  std::vector<StreamRange> checked_ranges_;
   bool follows_frame_ = false;
   std::optional<PartialFrame> frame_;
 };

@@ -43,8 +43,9 @@ class ArchivedRedo {
     for (const ValueReference& reference : request.references) {
       const size_t start = bytes.size();
       for (ValuePosition position = reference.position; bytes.size() < start + reference.size;) {
-        SharedBytes part = redo_.read_bytes(position);
-        if (part.empty()) part = values_.read_bytes(position);
+        SharedBytes part = values_.read_bytes(position);
+        // An earlier redo file may be the damaged one that a full base backup has replaced.
+        if (part.empty()) part = redo_.read_bytes(position);
         if (part.empty())
           return make_error(ErrorCode::kNotFound, "the backup lacks a value: offset={}", position.offset);
         bytes += part.get_span().substr(0, start + reference.size - bytes.size());

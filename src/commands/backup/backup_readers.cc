@@ -7,10 +7,6 @@ using Block = BlockReader::Block;
 
 ValuePosition get_end_position(const StreamRange& range) { return {range.stream, range.end}; }
 
-bool contains_position(const StreamRange& range, const ValuePosition& position) {
-  return range.stream == position.stream && range.start <= position.offset && position.offset < range.end;
-}
-
 BlockReader& open_cached_file(const BackupDirectory& directory, const FileReference& reference,
                               std::optional<BlockReader>& file) {
   if (!file || !file->covers_reference(reference)) file = directory.open_file(reference);
@@ -18,6 +14,10 @@ BlockReader& open_cached_file(const BackupDirectory& directory, const FileRefere
 }
 
 }  // namespace
+
+bool contains_position(const StreamRange& range, const ValuePosition& position) {
+  return range.stream == position.stream && range.start <= position.offset && position.offset < range.end;
+}
 
 RangeReader::RangeReader(const BackupDirectory& directory, const std::vector<StreamFile>& files)
     : directory_(directory) {

@@ -4,6 +4,8 @@
 
 namespace redoguard::backup {
 
+[[nodiscard]] bool contains_position(const StreamRange& range, const ValuePosition& position);
+
 // Reads bytes of the streams from files whose ranges are disjoint.
 class RangeReader {
  public:

@@ -6,7 +6,9 @@
 #include "cluster/operator/pending_writes.h"
 #include "cluster/operator/segment_checker.h"
 #include "cluster/operator/segment_transfer.h"
+#include "commands/backup/backup_readers.h"
 #include "commands/backup/base_plan.h"
+#include "common/base/checksum.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard::backup {
@@ -15,6 +17,8 @@ namespace {
 using ValueBatch = BaseCopier::ValueBatch;
 
 constexpr uint64_t kMaxPartialFrameSize = 64 * kMebibyte;
+// A repair or a deleted segment also changes a batch.
+constexpr int kMaxBatchReadCount = 8;
 
 struct PageBatch {
   PageId next_page_id;
@@ -86,6 +90,33 @@ std::optional<SegmentChecker> check_batch(const ValueBatch& batch) {
   return checker;
 }
 
+// Whether the whole frames of `batch` are intact, and its other bytes equal those of `other`, which has the
+// same ranges.
+bool is_confirmed_by(const ValueBatch& batch, const ValueBatch& other) {
+  const std::optional<SegmentChecker> checker = check_batch(batch);
+  if (!checker) return false;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    const auto& [start, bytes] = batch[index];
+    for (uint64_t offset = 0; offset < bytes.size(); offset += kFrameAlignment) {
+      const ValuePosition position{start.stream, {start.offset.value + offset}};
+      const auto contains_block = [&](const StreamRange& range) {
+        return contains_position(range, position);
+      };
+      if (bytes.get_span().substr(offset, kFrameAlignment) !=
+              other[index].second.get_span().substr(offset, kFrameAlignment) &&
+          std::ranges::none_of(checker->get_checked_ranges(), contains_block))
+        return false;
+    }
+  }
+  return true;
+}
+
+uint32_t compute_batch_checksum(const ValueBatch& batch) {
+  uint32_t checksum = 0;
+  for (const auto& [position, bytes] : batch) checksum = compute_crc32c(bytes.get_span(), checksum);
+  return checksum;
+}
+
 }  // namespace
 
 BaseCopier::BaseCopier(ClusterConnection& cluster, BackupDirectory& directory, Throttle& throttle,
@@ -113,8 +144,11 @@ bool BaseCopier::copy_until(TimePoint deadline) {
     copy_pages(deadline);
   } else if (!remaining_ranges_.empty()) {
     copy_values(deadline);
+  } else if (!deferred_batches_.empty()) {
+    copy_deferred_values(deadline);
   }
-  base.is_copied = base.next_page_id >= base.page_limit && remaining_ranges_.empty();
+  base.is_copied =
+      base.next_page_id >= base.page_limit && remaining_ranges_.empty() && deferred_batches_.empty();
   return true;
 }
 
@@ -148,9 +182,6 @@ void BaseCopier::copy_pages(TimePoint deadline) {
 }
 
 void BaseCopier::copy_values(TimePoint deadline) {
-  std::vector<StreamFile>& files = get_base().value_files;
-  // A reused file may be an open file of the redo, to which nothing else may be appended.
-  files.resize(files.size() - new_value_files_.size());
   std::span<const StreamRange> ranges;
   const auto start_read = [&] {
     ranges = take_ranges(remaining_ranges_, throttle_.get_batch_size());
@@ -164,15 +195,15 @@ void BaseCopier::copy_values(TimePoint deadline) {
     batch.insert(batch.begin(), partial_frame_.begin(), partial_frame_.end());
     partial_frame_.clear();
     if (read.valid() || !remaining_ranges_.empty()) defer_partial_frame(batch);
-    replace_damaged_values(batch);
-    for (const auto& part : batch) {
-      const StreamRange range = get_range(part);
-      append_stream_range(directory_.append_block(new_value_files_, {range}, part.second.get_span()).ranges,
-                          range);
+    if (select_intact_copy(batch)) {
+      store_values(batch);
+    } else {
+      // Fails early, because repeated reads of deferred batches would count as progress.
+      if (deferred_batches_.empty()) check_referenced_values();
+      deferred_batches_.push_back({list_ranges(batch), compute_batch_checksum(batch)});
     }
     report_progress();
   }
-  files.insert(files.end(), new_value_files_.begin(), new_value_files_.end());
 }
 
 void BaseCopier::defer_partial_frame(ValueBatch& batch) {
@@ -191,31 +222,71 @@ void BaseCopier::defer_partial_frame(ValueBatch& batch) {
 }
 
 // Storage returns segments unverified. A frame that lies partly in a deleted segment can only be compared
-// with the other sites. Damage that no row references must not prevent the backup.
-void BaseCopier::replace_damaged_values(ValueBatch& batch) {
+// with the other sites.
+bool BaseCopier::select_intact_copy(ValueBatch& batch) {
   const std::vector<StreamRange> ranges = list_ranges(batch);
   const std::optional<SegmentChecker> checker = check_batch(batch);
-  if (checker && checker->get_checked_size() == get_total_size(ranges)) return;
-  bool may_be_damaged = !checker;
+  if (checker && get_total_size(checker->get_checked_ranges()) == get_total_size(ranges)) return true;
+  std::vector<ValueBatch> copies{batch};
   for (const std::string& site : other_sites_) {
-    Result<ValueBatch> other = cluster_.start_task(read_value_batch, site, ranges).get();
-    if (!other || other->size() != batch.size()) continue;
-    const auto get_bytes = [](const ValueBatch::value_type& part) { return part.second.get_span(); };
-    if (std::ranges::equal(*other, batch, {}, get_bytes, get_bytes)) {
-      if (!may_be_damaged) return;
-      continue;
+    const Result<ValueBatch> other = cluster_.start_task(read_value_batch, site, ranges).get();
+    if (!other || list_ranges(*other) != ranges) continue;
+    if (is_confirmed_by(batch, *other)) return true;
+    if (std::ranges::any_of(copies, std::bind_front(is_confirmed_by, std::cref(*other)))) {
+      spdlog::warn(
+          "site {} has a damaged segment, which was read from site {} instead; run `redoguard verify`", site_,
+          site);
+      batch = *other;
+      return true;
     }
-    may_be_damaged = true;
-    const std::optional<SegmentChecker> other_checker = check_batch(*other);
-    if (!other_checker || other_checker->get_checked_size() != get_total_size(ranges)) continue;
-    spdlog::warn("site {} has a damaged segment, which was read from site {} instead; run `redoguard verify`",
-                 site_, site);
-    batch = std::move(*other);
-    return;
+    copies.push_back(*other);
   }
-  if (!may_be_damaged) return;
-  get_value<SiteError>(cluster_.get_table_checks().check_values(site_));
-  batch = get_value<SiteError>(cluster_.start_task(read_value_batch, site_, ranges).get());
+  return false;
+}
+
+void BaseCopier::store_values(const ValueBatch& batch) {
+  std::vector<StreamFile>& files = get_base().value_files;
+  // A reused file may be an open file of the redo, to which nothing else may be appended.
+  files.resize(files.size() - new_value_files_.size());
+  for (const auto& part : batch) {
+    const StreamRange range = get_range(part);
+    append_stream_range(directory_.append_block(new_value_files_, {range}, part.second.get_span()).ranges,
+                        range);
+  }
+  files.insert(files.end(), new_value_files_.begin(), new_value_files_.end());
+}
+
+// The check says nothing about the values of rows that were removed before it, so no restore may show those.
+void BaseCopier::check_referenced_values() {
+  const TableChecks& checks = cluster_.get_table_checks();
+  get_value<SiteError>(checks.check_values(site_));
+  const Scn scn = get_value<SiteError>(checks.find_unused_scn(site_, {})).value();
+  get_base().checkpoint.page_scn_limit = std::max(get_base().get_first_scn(), scn);
+}
+
+// Bytes that are the same before and after a check of the source have no damage that a row references.
+void BaseCopier::copy_deferred_values(TimePoint deadline) {
+  if (checked_batch_count_ == 0) {
+    check_referenced_values();
+    checked_batch_count_ = deferred_batches_.size();
+    // The positions in a file ascend.
+    new_value_files_.clear();
+  }
+  for (; checked_batch_count_ != 0 && Clock::now() < deadline; --checked_batch_count_) {
+    const auto [ranges, checksum, read_count] = std::move(deferred_batches_.front());
+    deferred_batches_.pop_front();
+    throttle_.wait_for_budget(get_total_size(ranges));
+    const ValueBatch batch = get_value<SiteError>(cluster_.start_task(read_value_batch, site_, ranges).get());
+    if (compute_batch_checksum(batch) == checksum) {
+      store_values(batch);
+    } else if (read_count < kMaxBatchReadCount) {
+      deferred_batches_.push_back({ranges, compute_batch_checksum(batch), read_count + 1});
+    } else {
+      throw BackupError(ErrorCode::kCorruption,
+                        "site {} returns different bytes for each read: thread={} offset={}", site_,
+                        ranges.front().stream + 1, ranges.front().start);
+    }
+  }
 }
 
 }  // namespace redoguard::backup

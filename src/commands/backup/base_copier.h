@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "commands/admin/progress_bar.h"
 #include "commands/backup/backup_directory.h"
 #include "commands/backup/throttle.h"
@@ -20,11 +22,22 @@ class BaseCopier {
   bool copy_until(TimePoint deadline);
 
  private:
+  // Bytes that neither frame checksums nor another site could confirm.
+  struct DeferredBatch {
+    std::vector<StreamRange> ranges;
+    uint32_t checksum = 0;  // Of the last read.
+    int read_count = 1;
+  };
+
   [[nodiscard]] BaseBackup& get_base() { return directory_.get_catalog().series.back().bases.back(); }
   void copy_pages(TimePoint deadline);
   void copy_values(TimePoint deadline);
   void defer_partial_frame(ValueBatch& batch);
-  void replace_damaged_values(ValueBatch& batch);
+  // Returns whether `batch` is known to be intact, possibly after replacing it with another site's copy.
+  [[nodiscard]] bool select_intact_copy(ValueBatch& batch);
+  void store_values(const ValueBatch& batch);
+  void check_referenced_values();
+  void copy_deferred_values(TimePoint deadline);
   void report_progress();
 
   ClusterConnection& cluster_;
@@ -38,6 +51,8 @@ class BaseCopier {
   uint64_t remaining_value_size_ = 0;
   std::vector<StreamFile> new_value_files_;  // These are also the last value files of the base backup.
   ValueBatch partial_frame_;  // Read, and stored once the rest of the frame has been verified with it.
+  std::deque<DeferredBatch> deferred_batches_;
+  size_t checked_batch_count_ = 0;  // The first deferred batches, which were read before the last check.
   ProgressCallback on_progress_ = make_progress_bar();
 };
 

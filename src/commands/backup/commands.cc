@@ -18,6 +18,7 @@ struct BackupArguments {
   bool lists = false;
   bool is_json = false;
   bool releases = false;
+  uint64_t backup_id = 0;
 };
 
 Result<> print_summary(const std::string& summary) {
@@ -40,7 +41,8 @@ std::string run_backup_command(const ConfigLoader& load_file, const BackupArgume
     return expire_directory(directory, *options.expiry_age);
   }
   const Config config = get_value(load_file());
-  return arguments.releases ? release_claim(config, options.directory) : run_backup(config, options);
+  return arguments.releases ? release_claim(config, options.directory, arguments.backup_id)
+                            : run_backup(config, options);
 }
 
 void add_backup_command(CLI::App& application) {
@@ -81,6 +83,9 @@ void add_backup_command(CLI::App& application) {
     previous_options.push_back(mode);
   }
   command.add_flag("--json", arguments->is_json, "Print one line of JSON")->needs("--list");
+  command.add_option("--backup-id", arguments->backup_id, "The backup to release, if several have this path")
+      ->check(CLI::PositiveNumber)
+      ->needs("--release");
 }
 
 void add_restore_command(CLI::App& application) {

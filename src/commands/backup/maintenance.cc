@@ -1,6 +1,7 @@
 #include "commands/backup/maintenance.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -14,6 +15,13 @@ using Json = nlohmann::ordered_json;
 const char* get_state_name(SeriesState state) {
   if (state == SeriesState::kOpen) return "open";
   return state == SeriesState::kClosed ? "closed" : "abandoned";
+}
+
+std::string describe_claims(const std::map<uint64_t, Scn>& archived_scns) {
+  std::string text;
+  for (const auto& [backup_id, scn] : archived_scns)
+    text += fmt::format("\n  --release --backup-id {} (archived_scn={})", backup_id, scn);
+  return text;
 }
 
 }  // namespace
@@ -95,22 +103,34 @@ std::string expire_directory(BackupDirectory& directory, Duration age) {
       describe_coverage(catalog));
 }
 
-std::string release_claim(const Config& config, const std::filesystem::path& path) {
+std::string release_claim(const Config& config, const std::filesystem::path& path, uint64_t backup_id) {
   const std::string name = BackupDirectory::normalize_path(path);
   std::optional<BackupDirectory> directory;
   if (BackupDirectory::has_catalog(path)) directory.emplace(path, Access::kWrite);
   ClusterConnection cluster(config, {.status_timeout = 5s});
   const ClusterState state = cluster.fetch_state();
+  std::map<uint64_t, Scn> archived_scns;  // By backup identifier. Machines may use the same path.
+  for (const auto& [site, status] : state.statuses) {
+    for (const BackupClaim& claim : status.storage.backup_claims) {
+      if (claim.directory == name) archived_scns[claim.backup_id] = claim.archived_scn;
+    }
+  }
+  if (backup_id == 0 && directory) backup_id = directory->get_catalog().backup_id;
+  if (backup_id == 0 && archived_scns.size() > 1) {
+    throw BackupError(ErrorCode::kConflict, "several backups have directory={}; select one:{}", name,
+                      describe_claims(archived_scns));
+  }
+  if (backup_id == 0 && !archived_scns.empty()) backup_id = archived_scns.begin()->first;
+  archived_scns.erase(backup_id);
   bool has_claim = false;
   for (const auto& [site, status] : state.statuses) {
     for (const BackupClaim& claim : status.storage.backup_claims) {
-      if (claim.directory != name && (!directory || claim.backup_id != directory->get_catalog().backup_id))
-        continue;
+      if (claim.backup_id != backup_id) continue;
       get_value(cluster.start_storage_request(site, RemoveBackupClaim{claim.backup_id}).get());
       has_claim = true;
     }
   }
-  if (directory && has_claim) {
+  if (directory && has_claim && directory->get_catalog().backup_id == backup_id) {
     directory->get_catalog().is_followed = false;
     directory->get_catalog().last_gap.reset();
     directory->commit_changes();
@@ -120,6 +140,10 @@ std::string release_claim(const Config& config, const std::filesystem::path& pat
     throw BackupError(ErrorCode::kUnavailable,
                       "site {} is unreachable and may still retain redo; repeat the command when it runs",
                       site.name);
+  }
+  if (!archived_scns.empty()) {
+    spdlog::warn("the sites still retain redo for other backups with the same path:{}",
+                 describe_claims(archived_scns));
   }
   return fmt::format("no site {} redo for directory={}", has_claim ? "retains any more" : "was retaining",
                      name);

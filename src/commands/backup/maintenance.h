@@ -18,7 +18,9 @@ namespace redoguard::backup {
                                            const ProgressCallback& on_progress = {});
 // Keeps what a restore to any time within the last `age` needs.
 [[nodiscard]] std::string expire_directory(BackupDirectory& directory, Duration age);
-// Removes the claim of the directory `path`, which need not exist any more, from all sites.
-[[nodiscard]] std::string release_claim(const Config& config, const std::filesystem::path& path);
+// Removes the claim of the directory `path`, which need not exist any more, from all sites. A
+// `backup_id` other than 0 selects one of several claims with that path.
+[[nodiscard]] std::string release_claim(const Config& config, const std::filesystem::path& path,
+                                        uint64_t backup_id);
 
 }  // namespace redoguard::backup
