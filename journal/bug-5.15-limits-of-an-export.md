@@ -11,4 +11,4 @@
 **Cost.** None.
 
 Two limits cannot be removed. A frame that is damaged on all sites has no copy. Recycled redo was given up at the retention limit, before any failover had made it a dropped tail;
-keeping it would let an absent standby stop the primary's commits.
+keeping it would let an absent standby stop the primary's commits. Its effects are [exported from the data files](bug-5.15-rows-of-recycled-redo.md).

@@ -174,6 +174,8 @@ def test_redo_dump_shows_each_row_with_the_definition_of_its_time(shared_cluster
         ("create", "dumped", None),
         ("create_index", "dumped", "dumped_code_key"),
         ("insert", "dumped", {"id": "1", "code": "a"}),
+        ("alter", "dumped", None),
+        ("alter", "dumped2", None),
         ("update", "dumped2", {"id": "1", "name": "b", "fee": "5"}),
         ("drop", "dumped2", None),
         ("drop_index", "dumped2", "dumped_code_key"),

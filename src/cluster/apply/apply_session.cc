@@ -61,6 +61,8 @@ void ApplySession::skip_handoff_log(const RecoveryStart& start) {
     if (segment.scn <= start.checkpoint.scn) continue;
     applied_ = merged_ = {segment.scn, segment.starts};
     checkpointer_.add_inherited_position(merged_);
+    for (const RetainedTransaction& transaction : segment.retained_transactions)
+      checkpointer_.add_inherited_transaction(transaction);
   }
   if (!start.segments.empty()) page_limit_ = start.segments.back().page_limit;
 }
@@ -126,7 +128,8 @@ bool ApplySession::update_record(const SiteRecord& record) {
 // While the site is closed its streams may be truncated, so nothing is read or merged.
 void ApplySession::open_feed() {
   if (record_.role != SiteRole::kPrimary && record_.role != SiteRole::kStandby) return;
-  merger_ = std::make_unique<RedoMerger>(record_.configuration, merged_.starts, merged_.scn);
+  merger_ = std::make_unique<RedoMerger>(record_.configuration, merged_.starts, merged_.scn,
+                                         std::bind_front(&Checkpointer::record_part_marker, &checkpointer_));
   feed_ = std::make_unique<RedoFeed>(loop_, settings_, site_, *merger_, record_.configuration.stream_count,
                                      [this] { schedule_merge(); });
   update_write_limit();
@@ -363,7 +366,7 @@ void ApplySession::extend_handoff_log() {
   const MergePosition* end = checkpointer_.find_position(write_progress_.handoff_scn);
   if (!is_open() || end == nullptr ||
       !handoff_writer_.start_segment(record_.configuration.epoch, *end, write_progress_.written_scn,
-                                     page_limit_)) {
+                                     page_limit_, checkpointer_.get_part_retention())) {
     return;
   }
   const auto report = bind_to_loop(

@@ -35,8 +35,13 @@ class Checkpointer {
   void set_write_limit(Epoch epoch, Scn limit);
   // For the positions of the handoff log, in ascending order and before any that is applied.
   void add_inherited_position(const MergePosition& position) { candidates_.push_back(position); }
+  void add_inherited_transaction(const RetainedTransaction& transaction) {
+    // Otherwise the checkpoint has passed its end since the segment was written.
+    if (transaction.start.offset >= next_.starts[transaction.stream].offset)
+      part_retention_.add_transaction(transaction);
+  }
   void record_applied_position(const MergePosition& position);
-  // For each merged record that has a marker. `start` is at or before its frame.
+  // For each merged or skipped record that has a marker. `start` is at or before its frame.
   void record_part_marker(StreamIndex stream, Scn scn, const PartMarker& marker,
                           const StreamPosition& start) {
     // The first part may precede this session.
@@ -58,6 +63,7 @@ class Checkpointer {
   [[nodiscard]] const Checkpoint& get_durable_checkpoint() const { return durable_; }
   // The MergePosition::record_size of the durable checkpoint.
   [[nodiscard]] uint64_t get_durable_record_size() const { return durable_record_size_; }
+  [[nodiscard]] const PartRetention& get_part_retention() const { return part_retention_; }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:

@@ -6,10 +6,12 @@
 
 namespace redoguard {
 
-bool HandoffWriter::start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit) {
+bool HandoffWriter::start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit,
+                                  const PartRetention& part_retention) {
   if (end.scn <= scn_ || missing_part_count_ != 0) return false;
   segment_ = {epoch,      std::exchange(scn_, end.scn),   end.scn,
               end.starts, std::min(written_scn, end.scn), page_limit};
+  segment_.retained_transactions = part_retention.list_transactions(end.scn);
   missing_part_count_ = settings_.worker_count;
   return true;
 }

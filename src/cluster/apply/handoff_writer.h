@@ -19,7 +19,8 @@ class HandoffWriter {
 
   // Returns false if the log has reached `end`, or the previous segment is incomplete. Otherwise add_part
   // must follow for each worker.
-  [[nodiscard]] bool start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit);
+  [[nodiscard]] bool start_segment(Epoch epoch, const MergePosition& end, Scn written_scn, PageId page_limit,
+                                   const PartRetention& part_retention);
   void add_part(HandoffPart part);
   void invalidate_log() { storage_.send_notification(InvalidateHandoffLog{token_}); }
 

@@ -8,16 +8,29 @@ namespace redoguard {
 
 void PartRetention::add_record(StreamIndex stream, Scn scn, const PartMarker& marker,
                                const StreamPosition& start) {
-  auto transaction = std::ranges::find(transactions_, marker.first_scn, &Transaction::first_scn);
-  if (transaction == transactions_.end())
-    transaction = transactions_.insert(transaction, {stream, start, marker.first_scn});
   // A rollback writes no record.
-  transaction->end_scn = {scn.value + (marker.kind == PartMarker::Kind::kPart ? kReferenceHorizon : 0)};
+  const Scn end_scn{scn.value + (marker.kind == PartMarker::Kind::kPart ? kReferenceHorizon : 0)};
+  add_transaction({stream, start, marker.first_scn, end_scn});
+}
+
+void PartRetention::add_transaction(const RetainedTransaction& transaction) {
+  const auto known = std::ranges::find(transactions_, transaction.first_scn, &RetainedTransaction::first_scn);
+  if (known == transactions_.end()) return transactions_.push_back(transaction);
+  known->end_scn = transaction.end_scn;
+}
+
+std::vector<RetainedTransaction> PartRetention::list_transactions(Scn scn) const {
+  std::vector<RetainedTransaction> transactions;
+  std::ranges::copy_if(
+      transactions_, std::back_inserter(transactions),
+      [scn](const RetainedTransaction& transaction) { return transaction.first_scn <= scn; });
+  return transactions;
 }
 
 void PartRetention::clamp_starts(Scn scn, std::vector<StreamPosition>& starts) {
-  std::erase_if(transactions_, [scn](const Transaction& transaction) { return transaction.end_scn <= scn; });
-  for (const Transaction& transaction : transactions_) {
+  std::erase_if(transactions_,
+                [scn](const RetainedTransaction& transaction) { return transaction.end_scn <= scn; });
+  for (const RetainedTransaction& transaction : transactions_) {
     if (transaction.start.offset < starts[transaction.stream].offset)
       starts[transaction.stream] = transaction.start;
   }

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "common/redo/frame.h"
+#include "common/protocol/handoff_messages.h"
 #include "common/redo/record_parts.h"
 
 namespace redoguard {
@@ -16,16 +16,13 @@ class PartRetention {
   void add_record(StreamIndex stream, Scn scn, const PartMarker& marker, const StreamPosition& start);
   // Moves back the `starts` of a checkpoint at `scn`, which must not be below that of an earlier call.
   void clamp_starts(Scn scn, std::vector<StreamPosition>& starts);
+  // Those whose first part is at most `scn`, for a successor that skips their redo.
+  [[nodiscard]] std::vector<RetainedTransaction> list_transactions(Scn scn) const;
+  // If the transaction is known, only its end_scn changes.
+  void add_transaction(const RetainedTransaction& transaction);
 
  private:
-  struct Transaction {
-    StreamIndex stream = 0;
-    StreamPosition start;
-    Scn first_scn;
-    Scn end_scn;  // Of the final record, or from which the transaction counts as rolled back.
-  };
-
-  std::deque<Transaction> transactions_;
+  std::deque<RetainedTransaction> transactions_;
 };
 
 }  // namespace redoguard

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/apply/test_site.h"
 #include "common/redo/value_reference.h"
 
 namespace redoguard {
@@ -36,6 +37,49 @@ TEST_F(PartRetentionTest, ReleasesPartsWithoutAFinalRecordAfterTheHorizon) {
   EXPECT_EQ(get_start_offset(199 + kReferenceHorizon), kFirstPartOffset);
   EXPECT_EQ(get_start_offset(200 + kReferenceHorizon), kMergedOffset);
 }
+
+Scn append_marked_record(TestSite& site, PartMarker::Kind kind, std::optional<Scn> first_scn = {}) {
+  const Scn scn{++site.last_scn.value};
+  Bytes record(get_object_bytes(
+      RecordHeader{sizeof(RecordHeader) + PartMarker::kSize, PartMarker::kSize, scn, {{scn}}}));
+  append_part_marker({kind, first_scn.value_or(scn)}, record);
+  site.append_frame(0, record);
+  return scn;
+}
+
+void check_successor_retains_parts(bool uses_handoff_log) {
+  ApplierSettings settings = TestSite::make_small_settings();
+  settings.checkpoint_redo_size = settings.handoff_log_size = kMebibyte;
+  settings.checkpoint_interval = 60s;
+  settings.idle_checkpoint_interval = 5s;
+  TestSite site(SiteRole::kPrimary, settings);
+  const auto advance_checkpoint = [&] {
+    EXPECT_TRUE(site.wait_until_checkpointed(site.commit_random_records(5, 10)));
+    return site.storage.checkpoint.starts[0].offset;
+  };
+  advance_checkpoint();
+  site.commit_random_records(5, 10);
+  const RedoOffset part_offset = site.storage.tails[0].offset;
+  const Scn first_scn = append_marked_record(site, PartMarker::Kind::kPart);
+  if (uses_handoff_log) {
+    ASSERT_TRUE(site.wait_until([&](const ApplierStatus&) {
+      site.commit_random_records(1, 10);
+      return site.storage.handoff_scn > first_scn;
+    }));
+    ASSERT_LT(site.storage.checkpoint.scn, first_scn);
+  } else {
+    ASSERT_LE(advance_checkpoint(), part_offset);
+    site.simulate_storage_crash();
+  }
+  site.assign_applier({2});
+  EXPECT_LE(advance_checkpoint(), part_offset);
+  append_marked_record(site, PartMarker::Kind::kFinal, first_scn);
+  EXPECT_GT(advance_checkpoint(), part_offset);
+}
+
+TEST(PartHandoffTest, SuccessorRetainsPartsBeforeTheCheckpoint) { check_successor_retains_parts(false); }
+
+TEST(PartHandoffTest, SuccessorRetainsPartsThatTheHandoffLogCovers) { check_successor_retains_parts(true); }
 
 }  // namespace
 }  // namespace redoguard

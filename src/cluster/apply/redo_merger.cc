@@ -28,11 +28,12 @@ Result<> validate_frame_content(ByteSpan records, Scn previous_scn, Scn last_scn
 }  // namespace
 
 RedoMerger::RedoMerger(ClusterConfiguration configuration, const std::vector<StreamPosition>& starts,
-                       Scn merged_scn)
+                       Scn merged_scn, MarkerVisitor on_skipped_marker)
     : configuration_(std::move(configuration)),
       streams_(starts.size()),
       skipped_scn_(merged_scn),
-      merged_scn_(merged_scn) {
+      merged_scn_(merged_scn),
+      on_skipped_marker_(std::move(on_skipped_marker)) {
   for (size_t stream = 0; stream < starts.size(); ++stream) {
     streams_[stream].merged = streams_[stream].end = starts[stream];
   }
@@ -71,6 +72,13 @@ Result<> RedoMerger::add_frames(StreamIndex stream, SharedBytes frames) {
   return {};
 }
 
+void RedoMerger::skip_record(StreamQueue& queue) const {
+  const Record record = take_record(queue.records);
+  const std::optional<PartMarker> marker = find_part_marker(record);
+  if (marker && on_skipped_marker_ && (queue.cut == nullptr || queue.cut->is_record_kept(record.header)))
+    on_skipped_marker_(queue.frame->header.stream, record.header.scn, *marker, queue.merged);
+}
+
 bool RedoMerger::seek_record(StreamQueue& queue, Scn limit_scn) const {
   while (queue.records.empty()) {
     if (queue.frame) {
@@ -84,7 +92,7 @@ bool RedoMerger::seek_record(StreamQueue& queue, Scn limit_scn) const {
     queue.later_frames.pop_front();
     queue.records = queue.frame->records.get_span();
     queue.cut = configuration_.find_cut(queue.frame->header.epoch);
-    while (!queue.records.empty() && get_first_scn(queue.records) <= skipped_scn_) take_record(queue.records);
+    while (!queue.records.empty() && get_first_scn(queue.records) <= skipped_scn_) skip_record(queue);
   }
   return true;
 }

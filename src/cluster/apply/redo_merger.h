@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "common/protocol/cluster.h"
+#include "common/redo/record_parts.h"
 
 namespace redoguard {
 
@@ -22,8 +24,13 @@ struct MergedRecord {
 // in FrameLayout::kWithoutValues.
 class RedoMerger {
  public:
-  // `starts` has one position per stream. Records up to `merged_scn` are skipped.
-  RedoMerger(ClusterConfiguration configuration, const std::vector<StreamPosition>& starts, Scn merged_scn);
+  using MarkerVisitor =
+      std::function<void(StreamIndex, Scn, const PartMarker&, const StreamPosition& frame_start)>;
+
+  // `starts` has one position per stream. Records up to `merged_scn` are skipped, and `on_skipped_marker`
+  // gets the markers of those that are not void.
+  RedoMerger(ClusterConfiguration configuration, const std::vector<StreamPosition>& starts, Scn merged_scn,
+             MarkerVisitor on_skipped_marker = {});
 
   // `frames` must continue get_queue_end(stream). Fails and adds nothing if a frame or record is invalid
   // (kCorruption) or belongs to an epoch after that of the configuration (kConflict).
@@ -68,11 +75,13 @@ class RedoMerger {
 
   // Passes exhausted frames that end at or below `limit_scn`. Returns whether `queue.records` has a record.
   bool seek_record(StreamQueue& queue, Scn limit_scn) const;
+  void skip_record(StreamQueue& queue) const;
 
   ClusterConfiguration configuration_;
   std::vector<StreamQueue> streams_;
   Scn skipped_scn_;
   Scn merged_scn_;
+  MarkerVisitor on_skipped_marker_;
 };
 
 }  // namespace redoguard

@@ -25,20 +25,19 @@ std::filesystem::path select_export_file(const Config& config, const ExportOptio
   return options.file.empty() ? select_export_directory(config) / default_name : options.file;
 }
 
-Result<std::string> describe_dry_run(const std::filesystem::path& file) {
-  return check_export_file(file).map(
-      [&] { return fmt::format("the export file would be {}", file.string()); });
+std::string describe_dry_run(const std::filesystem::path& file) {
+  return fmt::format("the export file would be {}", file.string());
 }
 
 // Returns the number of transactions.
-Result<uint64_t> copy_stored_export(BlockingClient& client, const std::string& site,
+Result<uint64_t> copy_stored_export(BlockingClient& client, const ExportOptions& options,
                                     const std::string& file_name, const std::filesystem::path& file) {
-  ExportFile export_file(file);
+  ExportFile export_file(file, options.is_dry_run);
   if (const Result<> opened = export_file.open_file(); !opened) return tl::unexpected(opened.error());
   uint64_t line_count = 0;
   for (ReadExportFile request{file_name}; export_file.get_stream();) {
     const Result<ExportChunk> chunk =
-        client.send_request({site, {}, Service::kProcess}, request, kToolRequestTimeout);
+        client.send_request({options.site, {}, Service::kProcess}, request, kToolRequestTimeout);
     if (!chunk) return tl::unexpected(chunk.error());
     if (chunk->content.empty()) break;
     export_file.get_stream() << chunk->content;
@@ -58,10 +57,10 @@ Result<std::string> download_export(const Config& config, const ExportOptions& o
                                     const std::filesystem::path& stored_file) {
   const std::string file_name = stored_file.filename();
   const std::filesystem::path file = select_export_file(config, options, file_name);
-  if (options.is_dry_run) return describe_dry_run(file);
   const auto client = BlockingClient::create_client(config);
   if (!client) return tl::unexpected(client.error());
-  const Result<uint64_t> transaction_count = copy_stored_export(**client, options.site, file_name, file);
+  const Result<uint64_t> transaction_count = copy_stored_export(**client, options, file_name, file);
+  if (transaction_count && options.is_dry_run) return describe_dry_run(file);
   if (transaction_count) {
     return fmt::format("exported {} dropped transactions to {}", *transaction_count, file.string());
   }
@@ -75,9 +74,6 @@ Result<ExportReport> export_transactions(const Config& config, const ExportOptio
                                          const ExportRequest& request) {
   const std::filesystem::path file =
       select_export_file(config, options, make_export_file_name(options.site, request.new_epoch));
-  if (options.is_dry_run) {
-    return describe_dry_run(file).map([](const std::string& summary) { return ExportReport{summary}; });
-  }
   if (std::error_code error; request.is_repeated && std::filesystem::file_size(file, error) > 0 && !error) {
     return ExportReport{
         fmt::format("an earlier command has exported the dropped transactions, and {} is left unchanged",
@@ -91,7 +87,7 @@ Result<ExportReport> export_transactions(const Config& config, const ExportOptio
   });
   const Result<DroppedTail> tail = BlockingClient::create_client(config).and_then([&](const auto& client) {
     return export_dropped_tail(*client, options.site, request.record_revision, request.limit, file,
-                               request.is_limit_adopted, other_sites);
+                               request.is_limit_adopted, other_sites, options.is_dry_run);
   });
   if (!tail) return tl::unexpected(tail.error());
 
@@ -101,7 +97,11 @@ Result<ExportReport> export_transactions(const Config& config, const ExportOptio
         fmt::format("missing from the export: {} damaged or deleted large values; see omitted_columns\n",
                     tail->lost_value_count);
   }
-  if (tail->transaction_count != 0) {
+  if (tail->has_rows_file && !options.is_dry_run)
+    summary += fmt::format("exported the rows that this redo may have changed to {}.rows\n", file.string());
+  if (options.is_dry_run) {
+    summary += describe_dry_run(file);
+  } else if (tail->transaction_count != 0) {
     summary += fmt::format(
         "exported {} {} to {}", tail->transaction_count,
         request.limit ? "dropped transactions" : "transactions, of which the primary may have some,",

@@ -69,6 +69,7 @@ Result<> ExportFile::publish_incomplete_file() {
 }
 
 Result<> ExportFile::rename_temporary_file(const std::filesystem::path& file) const {
+  if (is_dry_run_) return {};
   if (Result<> result = sync_path(temporary_file_); !result) return result;
   if (rename(temporary_file_.c_str(), file.c_str()) != 0) return make_file_error(file);
   return sync_path(std::filesystem::absolute(file).parent_path());

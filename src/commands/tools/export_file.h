@@ -11,7 +11,9 @@ namespace redoguard {
 // it holds row data.
 class ExportFile {
  public:
-  explicit ExportFile(std::filesystem::path file) : file_(std::move(file)) {}
+  // In a dry run, publishing makes its checks but leaves no file.
+  explicit ExportFile(std::filesystem::path file, bool is_dry_run = false)
+      : file_(std::move(file)), is_dry_run_(is_dry_run) {}
   ~ExportFile();
   ExportFile(const ExportFile&) = delete;
   ExportFile& operator=(const ExportFile&) = delete;
@@ -30,6 +32,7 @@ class ExportFile {
   [[nodiscard]] Result<> rename_temporary_file(const std::filesystem::path& file) const;
 
   std::filesystem::path file_;
+  bool is_dry_run_;
   std::string temporary_file_;
   std::ofstream stream_;
 };

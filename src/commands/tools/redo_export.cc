@@ -3,6 +3,7 @@
 #include "cluster/control/cluster_record.h"
 #include "commands/tools/export_file.h"
 #include "commands/tools/redo_reader.h"
+#include "commands/tools/row_export.h"
 #include "commands/tools/table_definitions.h"
 #include "commands/tools/transaction_assembler.h"
 #include "commands/tools/transaction_formatter.h"
@@ -42,15 +43,6 @@ Result<> read_transactions(const RedoSource& source, Scn scn, TransactionFormatt
       read_merged_redo(source, select_ranges(source.status, scn), visit_record, damage_visitor);
   const Result<> flush_result = formatter.flush_transactions();
   return result ? flush_result : result;
-}
-
-// A record without its dependencies, such as the frame of its values, could not be applied on this site.
-bool is_void_on_site(const MergedRecord& record, const StorageStatus& status) {
-  ScnVector tail_scns;
-  for (StreamIndex stream = 0; stream < status.streams.size(); ++stream)
-    tail_scns[stream] = status.streams[stream].tail.scn;
-  ByteSpan bytes = record.bytes;
-  return record.is_void || !take_record(bytes).header.dependencies.is_covered_by(tail_scns);
 }
 
 // The SCN and time up to which `cut` keeps every record.
@@ -98,8 +90,6 @@ std::string DroppedTail::describe_missing_redo() const {
   }
   return text;
 }
-
-Result<> check_export_file(const std::filesystem::path& file) { return ExportFile(file).open_file(); }
 
 Result<> dump_redo(const RedoSource& source, const RedoSelection& selection, std::ostream& output) {
   const StorageStatus& status = source.status;
@@ -151,7 +141,7 @@ Result<> dump_redo(const RedoSource& source, const RedoSelection& selection, std
 Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
                                         uint64_t record_revision, const std::optional<EpochCut>& limit,
                                         const std::filesystem::path& file, bool is_limit_adopted,
-                                        const std::vector<SiteTopology>& other_sites) {
+                                        const std::vector<SiteTopology>& other_sites, bool is_dry_run) {
   Result<RedoSource> source = open_site_redo(client, site);
   if (!source) return tl::unexpected(source.error());
   const StorageStatus& status = source->status;
@@ -177,13 +167,15 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   for (StreamIndex stream = 0; is_limit_adopted && stream < cut.ends.size(); ++stream)
     source->status.streams[stream].tail = cut.ends[stream];
 
-  ExportFile export_file(file);
+  ExportFile export_file(file, is_dry_run);
   if (const Result<> opened = export_file.open_file(); !opened) return tl::unexpected(opened.error());
   std::ostream& output = export_file.get_stream();
 
   TransactionFormatter formatter(
       status.view.record.configuration, source->read_values,
       [&] { return collect_definitions(client, other_sites); }, output);
+  // The data files hold the effects of recycled redo, but possibly not yet those of a final record.
+  Scn rows_scn = status.checkpoint.page_scn_limit;
   const auto export_record = [&](const MergedRecord& merged) -> Result<bool> {
     ByteSpan bytes = merged.bytes;
     const Record record = take_record(bytes);
@@ -199,6 +191,7 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
       tail.missing_redo.push_back({merged.stream,
                                    {.scn = {marker->first_scn.value - 1}, .time = merged.frame->time},
                                    {.scn = merged.scn, .time = merged.frame->time}});
+      if (!is_void_on_site(merged, status)) rows_scn = std::max(rows_scn, merged.scn);
     }
     return formatter.write_transaction(merged, is_void_on_site(merged, status)).map([&] {
       return output.good();
@@ -212,10 +205,24 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
     formatter.add_definitions(recovered);
     return read_transactions(*source, kept.scn, formatter, export_record, add_damage);
   });
+  // An empty site has pages of two histories, and an earlier command has exported its rows. A dry run does
+  // not close a site that still commits.
+  const SiteRole role = status.view.record.role;
+  tail.has_rows_file = result && limit && !is_limit_adopted && !tail.missing_redo.empty() &&
+                       rows_scn > kept.scn && role != SiteRole::kEmpty &&
+                       (!is_dry_run || role == SiteRole::kClosed);
+  ExportFile rows_file(file.string() + ".rows", is_dry_run);
+  Result<uint64_t> lost_row_value_count = 0;
+  if (tail.has_rows_file) {
+    result = rows_file.open_file();
+    if (result)
+      lost_row_value_count =
+          export_changed_rows(client, site, *source, kept.scn, rows_scn, rows_file.get_stream());
+  }
   // A concurrent rejoin may have replaced the redo, which makes both an error and the output meaningless.
   validity = check_record_revision(site, source->fetch_status(), record_revision);
   if (!validity) return tl::unexpected(validity.error());
-  tail.lost_value_count = formatter.get_lost_value_count();
+  tail.lost_value_count = formatter.get_lost_value_count() + lost_row_value_count.value_or(0);
   if (formatter.get_undecoded_row_count() != 0) {
     completeness =
         make_error(ErrorCode::kNotFound, "no reachable site has the table definition of {} dropped rows",
@@ -223,17 +230,28 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   }
   if (result && tail.transaction_count != 0)
     result = completeness ? export_file.publish_file() : export_file.publish_incomplete_file();
-  if (result && !tail.missing_redo.empty()) {
+  if (result && tail.has_rows_file)
+    result =
+        completeness && lost_row_value_count ? rows_file.publish_file() : rows_file.publish_incomplete_file();
+  if (result && !tail.missing_redo.empty() && !is_dry_run) {
     result = write_private_file(file.string() + ".missing", tail.describe_missing_redo());
   }
+  const std::string advice =
+      is_limit_adopted
+          ? ""
+          : fmt::format("\nto give up what it lacks, run `redoguard seed {} --discard-data --no-export`",
+                        site);
+  const char* verb = is_dry_run ? "would be" : "is";
   if (result && !completeness) {
-    return make_error(
-        ErrorCode::kCorruption, "{}; the rest is in {}.incomplete{}", completeness.error().message,
-        file.string(),
-        is_limit_adopted
-            ? ""
-            : fmt::format("\nto give up what it lacks, run `redoguard seed {} --discard-data --no-export`",
-                          site));
+    return make_error(ErrorCode::kCorruption, "{}; the rest {} in {}.incomplete{}",
+                      completeness.error().message, verb, file.string(), advice);
+  }
+  if (result && !lost_row_value_count) {
+    const Error& error = lost_row_value_count.error();
+    return make_error(error.code,
+                      "{0}cannot export all rows that this redo changed: {1}; the rest {2} in {3} and "
+                      "{3}.rows.incomplete{4}",
+                      tail.describe_missing_redo(), error.message, verb, file.string(), advice);
   }
   return result.map([&] { return tail; });
 }

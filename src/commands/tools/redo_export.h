@@ -34,25 +34,23 @@ struct DroppedTail {
   uint64_t transaction_count = 0;
   uint64_t lost_value_count = 0;  // Large values of those transactions that the site could not read.
   std::vector<MissingRedo> missing_redo;
+  bool has_rows_file = false;
 
   // One line for each range.
   [[nodiscard]] std::string describe_missing_redo() const;
 };
-
-// Fails if export_dropped_tail could not create `file`.
-[[nodiscard]] Result<> check_export_file(const std::filesystem::path& file);
 
 // Writes to `file`, atomically and durably, the readable transactions of `site` that `limit` voids or that
 // follow its ends; without a limit, all. Writes nothing if there are none. Describes any missing redo in
 // `file`.missing. Fails with kConflict if `file` has other content, and with kUnavailable if the site record
 // does not have `record_revision` throughout. With `is_limit_adopted`, omits the redo after the ends.
 // `other_sites` are asked for table definitions that `site` lacks. If a row still cannot be decoded, or only
-// an unreachable site may have a value, it fails and writes `file`.incomplete.
-[[nodiscard]] Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
-                                                      uint64_t record_revision,
-                                                      const std::optional<EpochCut>& limit,
-                                                      const std::filesystem::path& file,
-                                                      bool is_limit_adopted = false,
-                                                      const std::vector<SiteTopology>& other_sites = {});
+// an unreachable site may have a value, it fails and writes `file`.incomplete. If the data files may hold
+// effects of missing redo, it writes their changed rows to `file`.rows. A dry run fails in the same cases,
+// and leaves no file.
+[[nodiscard]] Result<DroppedTail> export_dropped_tail(
+    BlockingClient& client, const std::string& site, uint64_t record_revision,
+    const std::optional<EpochCut>& limit, const std::filesystem::path& file, bool is_limit_adopted = false,
+    const std::vector<SiteTopology>& other_sites = {}, bool is_dry_run = false);
 
 }  // namespace redoguard

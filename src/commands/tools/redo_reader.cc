@@ -81,6 +81,14 @@ Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& sit
   return source;
 }
 
+bool is_void_on_site(const MergedRecord& record, const StorageStatus& status) {
+  ScnVector tail_scns;
+  for (StreamIndex stream = 0; stream < status.streams.size(); ++stream)
+    tail_scns[stream] = status.streams[stream].tail.scn;
+  ByteSpan bytes = record.bytes;
+  return record.is_void || !take_record(bytes).header.dependencies.is_covered_by(tail_scns);
+}
+
 Result<> read_merged_redo(const RedoSource& source, std::vector<StreamExtent> ranges,
                           const RecordVisitor& visitor, const DamageVisitor& damage_visitor) {
   std::vector<StreamPosition> starts;

@@ -33,6 +33,9 @@ struct RedoSource {
 // `client` must outlive the result.
 [[nodiscard]] Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site);
 
+// A record without its dependencies, such as the frame of its values, could not be applied on this site.
+[[nodiscard]] bool is_void_on_site(const MergedRecord& record, const StorageStatus& status);
+
 // Returns false to stop reading.
 using RecordVisitor = std::function<Result<bool>(const MergedRecord&)>;
 // Receives a range of damaged frames, after which the reading continues. `end.scn` is an upper bound.

@@ -4,8 +4,8 @@
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
+#include "commands/tools/definition_changes.h"
+#include "commands/tools/json_descriptions.h"
 #include "common/redo/record_parts.h"
 #include "query/collector/reference_scan.h"
 
@@ -15,12 +15,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr uint64_t kMaxBufferedSize = 8 * kMebibyte;  // Of records, and of values.
-
-Json describe_columns(const std::vector<sql::DecodedColumn>& columns) {
-  Json object = Json::object();
-  for (const auto& [name, text] : columns) object[name] = text ? Json(*text) : Json();
-  return object;
-}
 
 const char* get_operation_name(RowOperation operation) {
   switch (operation) {
@@ -177,8 +171,6 @@ Result<> TransactionFormatter::write_transaction(const MergedRecord& record, boo
   }
   transaction.changes = std::move(*changes);
   transaction.decoder = is_void ? void_decoder_ : decoder_;
-  std::erase_if(transaction.changes,
-                [](const RowChange& change) { return change.tree_stamp == kCatalogTree.stamp; });
   buffered_size_ += transaction.record.size();
   return buffered_size_ < kMaxBufferedSize ? Result<>() : flush_transactions();
 }
@@ -196,9 +188,14 @@ Result<> TransactionFormatter::flush_transactions() try {
   }
   for (const BufferedTransaction& transaction : transactions) {
     output_ << transaction.header;
-    for (const char* separator = ""; const RowChange& change : transaction.changes) {
-      output_ << std::exchange(separator, ",")
-              << describe_change(change, transaction).dump(-1, ' ', false, Json::error_handler_t::replace);
+    const std::map<size_t, std::string> definition_changes = describe_definition_changes(transaction.changes);
+    const char* separator = "";
+    for (size_t index = 0; index < transaction.changes.size(); ++index) {
+      if (const RowChange& change = transaction.changes[index]; change.tree_stamp != kCatalogTree.stamp) {
+        output_ << std::exchange(separator, ",") << format_json(describe_change(change, transaction));
+      } else if (definition_changes.contains(index)) {
+        output_ << std::exchange(separator, ",") << definition_changes.at(index);
+      }
     }
     output_ << "]}\n";
   }

@@ -17,6 +17,14 @@ inline constexpr uint32_t kHandoffBucketCount = 256;
   return ((page_id.value / kGroupPageCount * kGoldenRatioMultiplier) >> 32) * partition_count >> 32;
 }
 
+// A transaction with parts, before which the checkpoint keeps the start of its stream.
+struct RetainedTransaction {
+  StreamIndex stream = 0;
+  StreamPosition start;
+  Scn first_scn;
+  Scn end_scn;  // Of the final record, or from which the transaction counts as rolled back.
+};
+
 // Every page change in (previous_scn, scn] is in the log or in the data files.
 struct HandoffSegment {
   Epoch epoch;
@@ -25,6 +33,7 @@ struct HandoffSegment {
   std::vector<StreamPosition> starts;  // As in Checkpoint.
   Scn written_scn;                     // The data files hold every change up to it. At most `scn`.
   PageId page_limit;                   // The log has no change of a page at or above it.
+  std::vector<RetainedTransaction> retained_transactions;  // Those whose first part is at most `scn`.
 
   [[nodiscard]] bool is_successor_of(const HandoffSegment& previous) const {
     return epoch == previous.epoch && previous_scn == previous.scn;

@@ -1,0 +1,46 @@
+#include "commands/tools/json_descriptions.h"
+
+#include "query/sql/system_schema.h"
+
+namespace redoguard {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+}  // namespace
+
+Json describe_columns(const std::vector<sql::DecodedColumn>& columns) {
+  Json object = Json::object();
+  for (const auto& [name, text] : columns) object[name] = text ? Json(*text) : Json();
+  return object;
+}
+
+Json describe_definition(const sql::TableDefinition& definition) {
+  Json object{{"name", definition.name}};
+  for (const sql::ColumnDefinition& column : definition.columns) {
+    const std::string& default_text = column.default_value.text;
+    object["columns"].push_back({{"name", column.name},
+                                 {"type", sql::format_type(column.get_type())},
+                                 {"not_null", column.is_not_null},
+                                 {"default", default_text.empty() ? Json() : Json(default_text)}});
+  }
+  if (!definition.key_columns.empty()) object["primary_key"]["name"] = definition.key_name;
+  for (const size_t index : definition.key_columns)
+    object["primary_key"]["columns"].push_back(definition.columns.at(index).name);
+  for (const sql::CheckDefinition& check : definition.checks)
+    object["checks"].push_back(
+        {{"name", check.name}, {"condition", check.condition.text}, {"valid", check.is_valid}});
+  for (const sql::Index& index : definition.indexes) {
+    Json names = Json::array();
+    for (const sql::IndexColumn& column : index.columns)
+      names.push_back(definition.columns.at(column.column_index).name);
+    object["indexes"].push_back({{"name", index.name}, {"columns", names}, {"unique", index.is_unique}});
+  }
+  return object;
+}
+
+std::string format_json(const Json& object) {
+  return object.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace redoguard

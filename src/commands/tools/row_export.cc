@@ -1,0 +1,158 @@
+#include "commands/tools/row_export.h"
+
+#include <absl/strings/escaping.h>
+
+#include "commands/tools/json_descriptions.h"
+#include "commands/tools/recovered_pages.h"
+#include "query/collector/reference_scan.h"
+#include "query/tree/node.h"
+#include "query/tree/stored_value.h"
+
+namespace redoguard {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Prints each run of changed leaves between the unchanged rows around it, which shows the deleted keys too.
+class TableExporter {
+ public:
+  TableExporter(SnapshotPageAccess& pages, const RedoSource& source, Scn kept_scn, ByteSpan catalog_value,
+                std::ostream& output)
+      : pages_(pages),
+        source_(source),
+        kept_scn_(kept_scn),
+        record_(sql::decode_table_record(catalog_value)),
+        output_(output) {
+    if (const Result<> result = decoder_.add_catalog_row(catalog_value); !result)
+      throw TreeError(result.error().code, result.error().message);
+  }
+
+  // Returns the number of unreadable values.
+  uint64_t export_table(Scn scn) {
+    write_line("table", {{"scn", scn.value}, {"definition", describe_definition(record_.definition)}});
+    visit_node(record_.tree.root, std::nullopt);
+    if (is_in_range_) write_line("range_end", Json::object());
+    return lost_value_count_;
+  }
+
+ private:
+  void visit_node(PageId page_id, std::optional<int> expected_level) {
+    pages_.release_memory();
+    const Page page = *pages_.read_page(page_id);
+    const Node node(page);
+    if (load_field<PageType>(page, 0) != PageType::kNode ||
+        load_field<uint64_t>(page, kTreeStampOffset) != record_.tree.stamp ||
+        node.get_level() != expected_level.value_or(node.get_level()) || !node.are_entries_in_bounds()) {
+      throw TreeError(ErrorCode::kCorruption,
+                      fmt::format("page_id={} is not a node of table {}", page_id, record_.definition.name));
+    }
+    if (node.get_level() == 0) return visit_leaf(node);
+    constexpr size_t kPrefetchPageCount = 64;
+    for (size_t index = 0; index < node.get_entry_count() && output_;) {
+      std::vector<PageId> children;
+      while (children.size() < kPrefetchPageCount && index < node.get_entry_count())
+        children.push_back(node.get_child(index++));
+      pages_.prefetch_pages(children);
+      for (const PageId child : children) visit_node(child, node.get_level() - 1);
+    }
+  }
+
+  void visit_leaf(const Node& leaf) {
+    for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
+      const Entry entry = leaf.get_entry(index);
+      // An update can overwrite overflow pages without changing the leaf.
+      Scn scn = leaf.get_page().header.scn;
+      Json key = describe_key(entry, decode_entry(entry, {}, scn));
+      if (scn > kept_scn_) {
+        begin_range();
+        write_row(entry, std::move(key));
+      } else {
+        if (std::exchange(is_in_range_, false)) write_line("range_end", key);
+        unchanged_key_ = std::move(key);
+      }
+    }
+    if (leaf.get_page().header.scn > kept_scn_) begin_range();
+  }
+
+  void begin_range() {
+    if (!std::exchange(is_in_range_, true)) write_line("range_start", unchanged_key_);
+  }
+
+  void write_row(const Entry& entry, Json fields) {
+    Scn scn;
+    const sql::DecodedRow row = decode_entry(entry, std::bind_front(&TableExporter::read_value, this), scn);
+    fields["values"] = describe_columns(row.values);
+    if (!row.omitted_columns.empty()) fields["omitted_columns"] = row.omitted_columns;
+    lost_value_count_ += row.omitted_columns.size();
+    write_line("row", fields);
+  }
+
+  [[nodiscard]] std::optional<Bytes> read_value(const ValueReference& reference) const {
+    const Result<SharedBytes> value = read_each_value({&reference, 1}, source_.read_values).front();
+    return value ? std::optional<Bytes>(value->get_span()) : std::nullopt;
+  }
+
+  // Raises `scn` to that of each overflow page of the row.
+  sql::DecodedRow decode_entry(const Entry& entry, const sql::ValueReader& value_reader, Scn& scn) {
+    const auto read_page = [&](PageId page_id) {
+      const Page* page = pages_.read_page(page_id);
+      scn = std::max(scn, page->header.scn);
+      return page;
+    };
+    const auto resolve_stored_value = [&](ByteSpan stored_value) {
+      Bytes buffer;
+      return std::optional<Bytes>(
+          resolve_value(stored_value, buffer, read_page,
+                        [this](std::span<const PageId> page_ids) { pages_.prefetch_pages(page_ids); }));
+    };
+    pages_.release_memory();
+    const RowChange row{RowOperation::kInsert, record_.tree.stamp, Bytes(entry.key),
+                        resolve_stored_value(entry.value), resolve_stored_value};
+    return get_value_or_throw(decoder_.decode_row(row, value_reader));
+  }
+
+  static Json describe_key(const Entry& entry, const sql::DecodedRow& row) {
+    Json fields{{"key", describe_columns(row.key)}};
+    if (row.key.empty()) fields["row_id"] = absl::BytesToHexString(Bytes(entry.key));
+    return fields;
+  }
+
+  void write_line(std::string_view type, const Json& fields) {
+    Json line{{"type", type}, {"table", record_.definition.name}};
+    line.update(fields);
+    output_ << format_json(line) << '\n';
+  }
+
+  SnapshotPageAccess& pages_;
+  const RedoSource& source_;
+  const Scn kept_scn_;
+  const sql::TableRecord record_;
+  std::ostream& output_;
+  sql::RowDecoder decoder_;
+  Json unchanged_key_ = Json::object();  // Of the last row that was not printed.
+  bool is_in_range_ = false;
+  uint64_t lost_value_count_ = 0;
+};
+
+}  // namespace
+
+Result<uint64_t> export_changed_rows(BlockingClient& client, const std::string& site,
+                                     const RedoSource& source, Scn kept_scn, Scn scn,
+                                     std::ostream& output) try {
+  const RecoveredPages recovered_pages(client, site, source, scn);
+  SnapshotPageAccess pages(std::bind_front(&RecoveredPages::fetch_pages, &recovered_pages),
+                           source.status.streams.size(), 0);
+  std::vector<Bytes> catalog_values;
+  TreeStore store(pages.get_context());
+  sql::visit_table_records(store, [&](ByteSpan value) { catalog_values.emplace_back(value); });
+  uint64_t lost_value_count = 0;
+  for (const Bytes& value : catalog_values)
+    lost_value_count += TableExporter(pages, source, kept_scn, value, output).export_table(scn);
+  return lost_value_count;
+} catch (const TreeError& error) {
+  return make_error(error.get_code(), "{}", error.what());
+} catch (const sql::SqlError& error) {
+  return make_error(ErrorCode::kCorruption, "{}", error.what());
+}
+
+}  // namespace redoguard

@@ -1,0 +1,112 @@
+"""No command erases the last trace of a dropped commit without exporting it."""
+
+import json
+
+from faults.disk_images import write_bulk_redo
+from faults.site_damage import LARGE_VALUE, SETTINGS, damage_page, run_statement, wait_for_checkpoints
+from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status
+from faults.test_exports import promote_c_and_restart_a
+from harness import wait_until
+
+
+def parse_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def recycle_redo(cluster):
+    """Makes site a recycle the redo of all commits so far."""
+    ((scn,),) = run_statement(cluster, "a", "SELECT current_scn()")
+    write_bulk_redo(cluster, 140)
+    arguments = ["redo", "dump", "--from-scn", scn, "--limit", 0]
+    wait_until(lambda: "recycled" in cluster.run_command(*arguments, check=False).stderr, "recycled redo")
+
+
+def apply_ranges(rows, lines):
+    """Replaces the key ranges of `lines` in `rows`, which maps each row_id to its note."""
+    for line in lines:
+        if line["type"] == "range_start":
+            start_id, range_rows = int(line.get("key", {"row_id": -1})["row_id"]), {}
+        elif line["type"] == "row":
+            range_rows[int(line["key"]["row_id"])] = line["values"]["note"]
+        elif line["type"] == "range_end":
+            end_id = int(line.get("key", {"row_id": 2**31})["row_id"])
+            rows = {key: note for key, note in rows.items() if not start_id < key < end_id} | range_rows
+    return rows
+
+
+def test_seed_exports_the_rows_of_commits_whose_redo_is_recycled(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE notes (row_id int PRIMARY KEY, note text)")
+        with connection.cursor().copy("COPY notes FROM STDIN") as copy:
+            copy.write("".join(f"{row_id}\t{row_id:x<100}\n" for row_id in range(5000)))
+        connection.execute("UPDATE notes SET note = repeat('a', row_id * 10) WHERE row_id = 3000")
+        wait_for_checkpoints(cluster, "a", "abc")
+        cluster.run_dev("kill", "c.1")
+        connection.execute("UPDATE notes SET note = 'paid' WHERE row_id = 500")
+        connection.execute("DELETE FROM notes WHERE row_id = 0 OR row_id BETWEEN 1000 AND 1500")
+        connection.execute("UPDATE notes SET note = repeat('b', row_id * 10) WHERE row_id = 3000")
+        connection.execute("INSERT INTO notes VALUES (9000, %s)", [LARGE_VALUE.hex()])
+        expected_rows = dict(connection.execute("SELECT * FROM notes").fetchall())
+    recycle_redo(cluster)
+    promote_c_and_restart_a(cluster)
+    export_file = cluster.directory / "lost.jsonl"
+    cluster.run_command("seed", "a", "--discard-data", "--export", export_file)
+    lines = parse_lines(export_file.with_suffix(".jsonl.rows").read_text())
+    lines = [line for line in lines if line["table"] == "notes"]
+    assert apply_ranges(dict(run_statement(cluster, "c", "SELECT * FROM notes")), lines) == expected_rows
+    assert len(lines) < 1000
+
+
+def test_seed_keeps_a_site_whose_changed_rows_are_unreadable(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
+    commit_dropped_tail(cluster)
+    recycle_redo(cluster)
+    promote_c_and_restart_a(cluster)
+    damage_page(cluster, "a", "marker-of-dropped")
+    assert_refusal(cluster, ["seed", "a", "--discard-data"], "cannot export all rows")
+    assert get_site_status(cluster, "a")["role"] == "deposed"
+
+
+def test_dry_run_refuses_the_export_files_that_the_command_refuses(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    commit_dropped_tail(cluster)
+    promote_c_and_restart_a(cluster)
+    directory = cluster.directory / "exports"
+    directory.mkdir()
+    export_file = directory / "lost.jsonl"
+    cluster.run_command("rejoin", "a", "--export", export_file, "--dry-run")
+    assert not list(directory.iterdir())
+    export_file.write_text("an earlier export")
+    for command in (["rejoin", "a"], ["seed", "a", "--discard-data"]):
+        for path in (export_file, directory):
+            assert_refusal(cluster, [*command, "--export", path], "has other content")
+
+
+def test_dump_describes_changes_of_a_definition(start_cluster):
+    cluster = start_cluster(instance_count=1)
+
+    def list_changes(statement):
+        with cluster.connect("a.1") as connection:
+            ((scn,),) = connection.execute("SELECT current_scn()")
+            connection.execute(statement)
+        lines = parse_lines(cluster.run_command("redo", "dump", "--from-scn", scn + 1).stdout)
+        return [change for line in lines for change in line["changes"]]
+
+    def list_operations(statement):
+        return [change["operation"] for change in list_changes(statement)]
+
+    assert list_operations("CREATE TABLE notes (row_id int PRIMARY KEY, note text)") == ["create"]
+    (change,) = list_changes("ALTER TABLE notes RENAME TO memos; ALTER TABLE memos RENAME note TO memo")
+    assert (change["operation"], change["table"]) == ("alter", "memos")
+    definitions = (change["old_definition"], change["definition"])
+    names = [(definition["name"], definition["columns"][1]["name"]) for definition in definitions]
+    assert names == [("notes", "note"), ("memos", "memo")]
+    (change,) = list_changes("ALTER TABLE memos ADD amount numeric(9,2) NOT NULL DEFAULT 5")
+    expected_column = {"name": "amount", "type": "numeric(9,2)", "not_null": True, "default": "5"}
+    assert change["definition"]["columns"][2] == expected_column
+    (change,) = list_changes("ALTER TABLE memos ADD CHECK (amount > 0)")
+    assert change["definition"]["checks"][0]["condition"] == "amount > 0"
+    assert list_operations("CREATE INDEX ON memos (amount)") == ["create_index"]
+    assert "alter" not in list_operations("TRUNCATE memos")
+    assert "alter" not in list_operations("DROP TABLE memos; CREATE TABLE memos (memo text)")
