@@ -8,4 +8,6 @@
 
 **Test.** `test_verify_names_every_damaged_value_while_a_site_is_unreachable`.
 
-**Cost.** A seed, which makes the same check, is refused at once instead of waiting for that site.
+**Cost.** A seed, which makes the same check, waits 4 s for that site instead of its whole timeout.
+
+An export now waits those 4 s too. Under load, `test_export_reports_a_damaged_value` once failed because its export gave up 0.1 s after the other site had started.

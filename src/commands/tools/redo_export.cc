@@ -4,6 +4,7 @@
 #include "commands/tools/export_file.h"
 #include "commands/tools/redo_reader.h"
 #include "commands/tools/row_export.h"
+#include "commands/tools/stored_data.h"
 #include "commands/tools/table_definitions.h"
 #include "commands/tools/transaction_assembler.h"
 #include "commands/tools/transaction_formatter.h"
@@ -55,9 +56,9 @@ StreamPosition get_kept_position(const EpochCut& cut) {
 
 // Makes a damaged value that an unreachable site may hold count as lost, and stores that error in `failure`.
 void tolerate_unreachable_values(RedoSource& source, Result<>& failure) {
-  source.read_values = [&failure, read_values = source.read_values,
-                        fetch_status = source.fetch_status](const ReadValues& request) {
-    Result<StreamBytes> values = read_values(request);
+  source.read_values = [&failure, read_values = source.read_values, fetch_status = source.fetch_status,
+                        deadline = std::optional<TimePoint>()](const ReadValues& request) mutable {
+    Result<StreamBytes> values = retry_value_read([&] { return read_values(request); }, deadline);
     if (!values && values.error().code == ErrorCode::kUnavailable && fetch_status()) {
       if (request.references.size() == 1) failure = tl::unexpected(values.error());
       values.error().code = ErrorCode::kCorruption;

@@ -1,5 +1,7 @@
 #include "commands/tools/stored_data.h"
 
+#include <thread>
+
 #include "common/protocol/storage_messages.h"
 
 namespace redoguard {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr size_t kReadPageCount = 512;
 constexpr uint64_t kRedoReadSize = 16 * kMebibyte;
+constexpr Duration kRepairTimeout = 4s;
+constexpr Duration kRepairRetryInterval = 250ms;
 
 }  // namespace
 
@@ -37,6 +41,17 @@ Result<std::vector<size_t>> mark_damaged_pages(BlockingClient& client, const std
     }
   }
   return hole_indexes;
+}
+
+Result<StreamBytes> retry_value_read(const std::function<Result<StreamBytes>()>& read_values,
+                                     std::optional<TimePoint>& deadline) {
+  for (;; std::this_thread::sleep_for(kRepairRetryInterval)) {
+    Result<StreamBytes> values = read_values();
+    if (values || values.error().code != ErrorCode::kUnavailable) return values;
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (!deadline) deadline = now + kRepairTimeout;
+    if (now >= *deadline) return values;
+  }
 }
 
 Result<> verify_recovery_redo(BlockingClient& client, const std::string& site, Duration timeout) {

@@ -3,6 +3,7 @@
 // Has a site read its files, because its applier answers from a cache.
 
 #include "common/protocol/applier_messages.h"
+#include "common/protocol/value_messages.h"
 #include "platform/io/blocking_client.h"
 
 namespace redoguard {
@@ -14,6 +15,11 @@ namespace redoguard {
                                                              const std::vector<PageId>& page_ids,
                                                              std::vector<PageDigest>& digests,
                                                              Duration timeout);
+
+// Repeats `read_values` while it fails with kUnavailable, because the site with an intact copy may be
+// starting. The first failure sets `deadline`, so all reads that share it wait a few seconds in total.
+[[nodiscard]] Result<StreamBytes> retry_value_read(const std::function<Result<StreamBytes>()>& read_values,
+                                                   std::optional<TimePoint>& deadline);
 
 // Verifies and repairs the redo that a recovery of `site` would read.
 [[nodiscard]] Result<> verify_recovery_redo(BlockingClient& client, const std::string& site,

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "commands/tools/stored_data.h"
 #include "query/collector/reference_scan.h"
 #include "query/sql/index_comparison.h"
 
@@ -153,8 +154,9 @@ class ValueVerifier {
   std::vector<Result<SharedBytes>> check_each_value(const std::string& site,
                                                     const std::vector<ValueReference>& references) {
     uint64_t failure_count = get_storage_status(site).failed_repair_count;
-    return read_each_value(references, [&](ReadValues request) {
-      Result<StreamBytes> response = start_check(site, std::move(request)).get();
+    return read_each_value(references, [&](const ReadValues& request) {
+      Result<StreamBytes> response =
+          retry_value_read([&] { return start_check(site, request).get(); }, repair_deadline_);
       if (response || response.error().code != ErrorCode::kUnavailable) return response;
       const uint64_t previous_count =
           std::exchange(failure_count, get_storage_status(site).failed_repair_count);
@@ -201,6 +203,7 @@ class ValueVerifier {
   SiteView view_;
   size_t chunk_row_count_ = kMaxChunkRowCount;
   uint64_t value_count_ = 0;
+  std::optional<TimePoint> repair_deadline_;
   bool has_unreachable_source_ = false;
   std::set<std::pair<std::string, ValueReference>> damaged_values_;
   std::vector<std::string> mismatched_indexes_;
