@@ -17,7 +17,8 @@ SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const 
       log_(loop, {identity.site, identity.instance, Service::kLog}),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       storage_detector_(settings.storage_failure_timeout, 2 * settings.membership_renewal_interval,
-                        loop.get_time()) {
+                        loop.get_time()),
+      late_response_detector_(settings.storage_failure_timeout) {
   storage_.handle_notification<ViewChanged>([this](ViewChanged change) {
     if (!is_member()) return;
     accept_view(change.evicted_lease_remaining, std::move(change.view));
@@ -28,6 +29,7 @@ SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const 
 
 void SiteMember::handle_tick() {
   tick_timer_->start_after(settings_.membership_renewal_interval);
+  late_response_detector_.count_tick();
   storage_detector_.count_silence(loop_.get_time());
   if (storage_detector_.has_failed()) report_storage_failure("it does not answer");
   // An instance that sends but does not receive would otherwise stay a member, although it can do no work.
@@ -61,14 +63,14 @@ void SiteMember::join_site() {
 
 // An absent instance keeps its write lease, which would prevent a failover if it missed the loss of storage.
 void SiteMember::probe_storage() {
-  storage_.send_request(RenewMembership{}, settings_.storage_timeout,
-                        [this](const Result<MembershipResponse>& response) {
-                          if (response) return;
-                          process_request_error(response.error());
-                          const bool is_answered = response.error().code == ErrorCode::kFenced;
-                          if (is_answered && !is_member() && !is_joining_ && loop_.get_time() >= rejoin_time_)
-                            join_site();
-                        });
+  const auto on_response = [this, start = late_response_detector_.start_request(loop_.get_time())](
+                               const Result<MembershipResponse>& response) {
+    if (response) return;
+    process_request_error(response.error());
+    if (response.error().code != ErrorCode::kFenced || leave_if_storage_is_slow(start)) return;
+    if (!is_member() && !is_joining_ && loop_.get_time() >= rejoin_time_) join_site();
+  };
+  storage_.send_request(RenewMembership{}, settings_.storage_timeout, on_response);
 }
 
 void SiteMember::process_request_error(const Error& error) {
@@ -78,13 +80,26 @@ void SiteMember::process_request_error(const Error& error) {
 }
 
 void SiteMember::renew_membership() {
-  const auto on_response = [this, incarnation = incarnation_,
-                            send_time = loop_.get_time()](Result<MembershipResponse> response) {
-    if (incarnation != incarnation_) return;
-    if (!response) return end_membership();
-    accept_response(send_time, std::move(*response));
-  };
+  const auto on_response =
+      [this, incarnation = incarnation_,
+       start = late_response_detector_.start_request(loop_.get_time())](Result<MembershipResponse> response) {
+        if (incarnation != incarnation_) return;
+        if (!response) return end_membership();
+        late_response_detector_.set_lease_duration(response->lease_duration);
+        if (!leave_if_storage_is_slow(start)) accept_response(start.time, std::move(*response));
+      };
   storage_.send_request(RenewMembership{incarnation_, get_health_()}, settings_.storage_timeout, on_response);
+}
+
+// A member without a valid lease does no work, but would keep its roles and its write lease.
+bool SiteMember::leave_if_storage_is_slow(const LateResponseDetector::RequestStart& start) {
+  const TimePoint now = loop_.get_time();
+  if (!late_response_detector_.record_response(start, now)) return false;
+  join_refusal_ =
+      fmt::format("storage renews its membership too slowly: round_trip_ms={}", (now - start.time) / 1ms);
+  leave_site(now + failure_timing::kRejoinDelay, [] {});
+  report_storage_failure(join_refusal_);
+  return true;
 }
 
 void SiteMember::accept_response(TimePoint send_time, MembershipResponse response) {

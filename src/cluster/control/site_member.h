@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/control/agent_settings.h"
+#include "cluster/control/late_response_detector.h"
 #include "common/protocol/storage_messages.h"
 #include "common/runtime/failure_detector.h"
 
@@ -28,7 +29,7 @@ class SiteMember {
   [[nodiscard]] TimePoint get_evicted_lease_deadline() const { return evicted_lease_deadline_; }
   // When this instance learned of the view's verification.
   [[nodiscard]] TimePoint get_verification_time() const { return verification_time_; }
-  // Storage refuses connections or has stopped renewing memberships. An eviction alone is not a failure.
+  // Storage refuses connections or does not renew memberships in time. An eviction alone is not a failure.
   [[nodiscard]] bool has_storage_failed() const { return has_storage_failed_; }
   [[nodiscard]] bool has_stalled_loop() const { return get_health_().has_stalled_loop; }
   // Why storage does not admit this instance; empty if it has not refused since the last membership began.
@@ -40,6 +41,8 @@ class SiteMember {
   void probe_storage();
   void process_request_error(const Error& error);
   void renew_membership();
+  // Returns whether it has left the site, or has postponed its next attempt to join.
+  bool leave_if_storage_is_slow(const LateResponseDetector::RequestStart& start);
   void accept_response(TimePoint send_time, MembershipResponse response);
   void accept_view(Duration evicted_lease_remaining, SiteView view);
   void end_membership();
@@ -61,6 +64,7 @@ class SiteMember {
   bool is_joining_ = false;
   bool has_storage_failed_ = false;
   FailureDetector storage_detector_;
+  LateResponseDetector late_response_detector_;
   std::string join_refusal_;
   TimePoint rejoin_time_;
   TimePoint join_time_;

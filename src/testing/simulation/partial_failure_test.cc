@@ -230,6 +230,33 @@ TEST(PartialFailureTest, ReceiverRoleLeavesAnInstanceThatIsCutOffFromThePrimary)
       {.adjust_settings = use_three_instances});
 }
 
+TEST(PartialFailureTest, ReceiverLeavesOnceWhileItsLinkToStorageIsSlow) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const MembershipObserver membership(scenario, "b");
+        Link& link = scenario.environment.get_network().get_link({"b"}, membership.get_initial_applier());
+        link.extra_delay = scenario.environment.get_scheduler().draw_duration(200ms, 280ms);
+        check_commit_gap(scenario);
+        membership.expect_change_count(1);
+        link.extra_delay = {};
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, StandbyTakesOverWhileAllLinksToThePrimaryStorageAreSlow) {
+  check_scenario([](Scenario& scenario) {
+    scenario.cluster.get_store().disable_anomalies();
+    scenario.run_for(1s);
+    const auto set_delay = [&](Duration delay) {
+      for (const Host& instance : scenario.cluster.list_instances("a"))
+        scenario.environment.get_network().get_link({"a"}, instance).extra_delay = delay;
+    };
+    set_delay(scenario.environment.get_scheduler().draw_duration(200ms, 500ms));
+    scenario.run_until_primary("b", failure_timing::kMaxTakeoverTime);
+    set_delay({});
+  });
+}
+
 TEST(PartialFailureTest, MaximumAvailabilityDegradesWhileApplyStallsOnTheStandby) {
   check_scenario(
       [](Scenario& scenario) {
