@@ -178,6 +178,7 @@ void append_text_array(TypeId element_type, Value array, TimeZone time_zone, Byt
   output.push_back('{');
   const char* separator = "";
   for (const Value element : list_elements(element_type, array)) {
+    add_current_cost(WorkMeter::kRowCost + element.get_size());
     output.append(std::exchange(separator, ","));
     const std::string text = element.is_null() ? "NULL" : format_value(element_type, element, time_zone);
     if (element.is_null() || (!text.empty() && !is_null_word(text) &&
@@ -204,6 +205,7 @@ void append_binary_array(TypeId element_type, Value array, Bytes& output) {
   append_big_endian<uint32_t>(elements.size(), output);
   append_big_endian<int32_t>(1, output);  // The lower bound.
   for (const Value element : elements) {
+    add_current_cost(WorkMeter::kRowCost + element.get_size());
     Bytes bytes;
     if (!element.is_null()) append_wire_value(element_type, WireFormat::kBinary, element, {}, bytes);
     append_big_endian(element.is_null() ? -1 : static_cast<int32_t>(bytes.size()), output);

@@ -245,6 +245,11 @@ Expression make_function_call(TypeCoercer& coercer, std::string_view name,
   throw_unsupported(fmt::format("the function {}({})", name, fmt::join(type_names, ", ")));
 }
 
+bool has_random_call(const Expression& expression) {
+  return expression.function == call_random_uuid ||
+         std::ranges::any_of(expression.arguments, has_random_call);
+}
+
 void number_random_calls(Expression& expression, uint32_t& call_count) {
   if (expression.function == call_random_uuid) expression.integer = call_count++;
   for (Expression& argument : expression.arguments) number_random_calls(argument, call_count);

@@ -106,16 +106,21 @@ class GroupTable {
   void visit_groups(absl::FunctionRef<bool()> visit_group) {
     std::vector<Value>& row = execution_.buffers.row;
     const size_t column_count = execution_.body.table ? execution_.body.table->columns.size() : 0;
-    row.resize(std::max(row.size(), column_count + grouping_.aggregates.size()));
+    const size_t aggregate_offset = column_count + grouping_.retained_keys.size();
+    row.resize(std::max(row.size(), aggregate_offset + grouping_.aggregates.size()));
     for (const auto& [key, group] : groups_) {
       execution_.start_row();
       ByteSpan values = group.retained_values;
-      for (const size_t index : grouping_.retained_columns)
-        row[index] = take_stored_value(get_column_type(index), values, execution_.buffers.row_arena,
-                                       &execution_.buffers.large_values);
+      const auto take_value = [&](TypeId type) {
+        return take_stored_value(type, values, execution_.buffers.row_arena,
+                                 &execution_.buffers.large_values);
+      };
+      for (size_t index = 0; index < grouping_.retained_keys.size(); ++index)
+        row[column_count + index] = take_value(grouping_.keys[grouping_.retained_keys[index]].type.id);
+      for (const size_t index : grouping_.retained_columns) row[index] = take_value(get_column_type(index));
       for (size_t index = 0; index < grouping_.aggregates.size(); ++index) {
-        row[column_count + index] = group.accumulators[index].compute_result(grouping_.aggregates[index],
-                                                                             execution_.buffers.row_arena);
+        row[aggregate_offset + index] = group.accumulators[index].compute_result(
+            grouping_.aggregates[index], execution_.buffers.row_arena);
       }
       if (execution_.satisfies_condition(grouping_.having) && !visit_group()) return;
     }
@@ -128,23 +133,27 @@ class GroupTable {
 
   Group get_group() {
     key_.clear();
-    for (const Expression& key : grouping_.keys) {
-      append_sort_key(key.type.id, execution_.evaluate_expression(key), {}, key_);
-      check_work_memory(key_.size(), "GROUP BY");
+    retained_values_.clear();
+    for (size_t index = 0; index < grouping_.keys.size(); ++index) {
+      const Expression& key = grouping_.keys[index];
+      const Value value = execution_.evaluate_expression(key);
+      append_sort_key(key.type.id, value, {}, key_);
+      if (std::ranges::binary_search(grouping_.retained_keys, index))
+        append_stored_value(key.type.id, value, retained_values_);
+      check_work_memory(key_.size() + retained_values_.size(), "GROUP BY");
     }
     execution_.add_cost(WorkMeter::kRowCost + key_.size());
     const auto found = groups_.find(key_);
     return found != groups_.end() ? found->second : create_group();
   }
 
-  // For `key_` and the current row.
+  // For `key_`, `retained_values_` and the current row.
   Group create_group() {
     const ByteSpan key = memory_.copy_bytes(key_);
-    key_.clear();
     for (const size_t index : grouping_.retained_columns)
-      append_stored_value(get_column_type(index), execution_.buffers.row[index], key_);
+      append_stored_value(get_column_type(index), execution_.buffers.row[index], retained_values_);
     const size_t aggregate_count = grouping_.aggregates.size();
-    const Group group{memory_.copy_bytes(key_),
+    const Group group{memory_.copy_bytes(retained_values_),
                       std::pmr::polymorphic_allocator<Accumulator>(&memory_).allocate(aggregate_count)};
     for (size_t index = 0; index < aggregate_count; ++index)
       std::construct_at(group.accumulators + index, memory_);
@@ -166,6 +175,7 @@ class GroupTable {
                   std::pmr::polymorphic_allocator<std::pair<const ByteSpan, Group>>>
       groups_{std::less<>(), &memory_};
   Bytes key_;
+  Bytes retained_values_;
   std::optional<Group> only_group_;
 };
 

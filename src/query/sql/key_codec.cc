@@ -6,6 +6,7 @@
 #include "query/sql/numeric.h"
 #include "query/sql/text.h"
 #include "query/sql/value_codec.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
@@ -37,8 +38,10 @@ ByteSpan take_terminated_bytes(ByteSpan& key) {
 }
 
 [[gnu::noinline]] void append_array_key(TypeId element_type, Value array, Bytes& key) {
-  for (const Value element : list_elements(element_type, array))
+  for (const Value element : list_elements(element_type, array)) {
+    add_current_cost(WorkMeter::kRowCost + element.get_size());
     append_sort_key(element_type, element, {}, key += '\1');
+  }
   key.push_back('\0');
 }
 

@@ -52,7 +52,9 @@ struct SortKey {
 
 struct Grouping {
   std::vector<Expression> keys;
-  // The result of aggregate i is the column after those of the table, plus i.
+  // The indexes of the random keys, which cannot be evaluated again. Their values follow the table's columns.
+  std::vector<size_t> retained_keys;
+  // Their results are the columns after those of `retained_keys`.
   std::vector<Expression> aggregates;
   std::vector<size_t> retained_columns;  // Taken from the first row of each group.
   std::optional<Expression> having;

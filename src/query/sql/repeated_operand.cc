@@ -1,5 +1,7 @@
 #include "query/sql/repeated_operand.h"
 
+#include "query/sql/functions.h"
+
 namespace redoguard::sql {
 namespace {
 
@@ -18,8 +20,9 @@ bool mark_uses_as_variable(Expression& expression) {
 }  // namespace
 
 void RepeatedOperand::set_use_count(size_t use_count) {
-  is_shared_ = !operand_.arguments.empty() && use_count > 1 &&
-               measure_expression(operand_) * (use_count - 1) > kMaxDuplicatedSize;
+  is_shared_ =
+      !operand_.arguments.empty() && use_count > 1 &&
+      (measure_expression(operand_) * (use_count - 1) > kMaxDuplicatedSize || has_random_call(operand_));
 }
 
 Expression RepeatedOperand::make_use() {

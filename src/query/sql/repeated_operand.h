@@ -8,7 +8,7 @@ namespace redoguard::sql {
 
 // The operand that NULLIF, BETWEEN, IN or CASE uses several times. A small one is bound once per use, so that
 // each use can infer a parameter's type or become a key condition. A large one is bound once and shared
-// through a kLet. Otherwise nested constructs would grow exponentially.
+// through a kLet. Otherwise nested constructs would grow exponentially. So is a random one.
 class RepeatedOperand {
  public:
   // The first call of `bind_operand` is immediate.

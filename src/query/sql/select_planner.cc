@@ -165,10 +165,8 @@ class SelectPlanner {
   static void copy_conjuncts_to_filter(const Expression& condition, std::vector<Expression>& conjuncts) {
     if (condition.kind == ExpressionKind::kAnd) {
       for (const Expression& argument : condition.arguments) copy_conjuncts_to_filter(argument, conjuncts);
-    } else if (!has_aggregate(condition)) {
-      uint32_t random_call_count = 0;
-      number_random_calls(conjuncts.emplace_back(condition), random_call_count);
-      if (random_call_count > 0) conjuncts.pop_back();
+    } else if (!has_aggregate(condition) && !has_random_call(condition)) {
+      conjuncts.push_back(condition);
     }
   }
 
@@ -186,6 +184,9 @@ class SelectPlanner {
         return is_key_column(*table_, table_->key_columns[position], key) && !is_cast_column(key);
       });
     }
+    for (size_t index = 0; index < grouping.keys.size(); ++index) {
+      if (has_random_call(grouping.keys[index])) grouping.retained_keys.push_back(index);
+    }
     std::vector<bool> is_retained(get_column_count());
     const auto plan_expression = [&](Expression& expression) {
       extract_aggregates(grouping, expression);
@@ -198,10 +199,11 @@ class SelectPlanner {
     }
   }
 
-  // Replaces aggregates by columns, and checks that the rest of `expression` has one value per group.
+  // Replaces aggregates and random keys by columns, and checks that the rest of `expression` has one value
+  // per group.
   void extract_aggregates(Grouping& grouping, Expression& expression) const {
     if (expression.kind == ExpressionKind::kAggregate) {
-      const size_t index = get_column_count() + grouping.aggregates.size();
+      const size_t index = get_column_count() + grouping.retained_keys.size() + grouping.aggregates.size();
       grouping.aggregates.push_back(
           std::exchange(expression, make_reference(ExpressionKind::kColumn, expression.type, index)));
       return;
@@ -211,6 +213,11 @@ class SelectPlanner {
       const bool needs_same_type = is_cast_column(key) || key.type.id == TypeId::kChar;
       return are_equivalent(key, expression) && (!needs_same_type || key.type.id == expression.type.id);
     };
+    for (size_t index = 0; index < grouping.retained_keys.size(); ++index) {
+      if (!is_matching_key(grouping.keys[grouping.retained_keys[index]])) continue;
+      expression = make_reference(ExpressionKind::kColumn, expression.type, get_column_count() + index);
+      return;
+    }
     if (std::ranges::any_of(grouping.keys, is_matching_key)) return;
     if (expression.kind == ExpressionKind::kColumn && !is_grouped_by_key_) {
       throw_error(sqlstate::kGroupingError,

@@ -45,7 +45,8 @@ class TestDatabase {
     transaction_time_ += 1s;
     stream_ = (stream_ + 1) % pages.get_stream_count();
     last_record = pages.run_transaction(stream_, [&] {
-      ExecutionContext context{.transaction_time = transaction_time_};
+      RandomSource random;
+      ExecutionContext context{.transaction_time = transaction_time_, .random = &random};
       for (const ParsedStatement& parsed : statements) {
         try {
           rows = run_statement(parsed, copy_data, pages.get_context(), context);
