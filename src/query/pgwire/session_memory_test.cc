@@ -51,6 +51,21 @@ TEST_F(SessionMemoryTest, WideRowIsCharged) {
   EXPECT_THAT(connect_client().run_query(query), EndsWith("E(53200) Z(I)"));
 }
 
+TEST_F(SessionMemoryTest, VariablesOfSavepointsAreCharged) {
+  settings_.large_transaction_memory_limit = kMebibyte;
+  restart_server();
+  WireClient client = connect_client();
+  client.run_query(fmt::format("BEGIN; SET search_path = '{:<100000}'", "public"));
+  const auto run_repeatedly = [&](std::string_view statements) {
+    return client.run_query(fmt::format("{}", fmt::join(std::vector(20, statements), ";")));
+  };
+  EXPECT_THAT(run_repeatedly("SET lock_timeout = 1; SAVEPOINT s"), EndsWith("C(SAVEPOINT) Z(T)"));
+  EXPECT_THAT(
+      run_repeatedly(
+          "SELECT length(set_config('search_path', current_setting('search_path'), true)); SAVEPOINT s"),
+      EndsWith("E(53200) Z(E)"));
+}
+
 TEST_F(SessionMemoryTest, DistinctPreparedStatementsAreChargedUntilTheyAreClosed) {
   WireClient client = connect_client();
   const auto prepare_statement = [&](int index) {

@@ -16,8 +16,8 @@ struct Savepoint {
 
   mutable std::shared_ptr<const Savepoint> parent;
   std::string name;
-  uint64_t number = 0;  // Increases with each savepoint of the session.
-  size_t depth = 0;     // 1 without a parent.
+  uint64_t number = 0;     // Increases with each savepoint of the session.
+  size_t memory_size = 0;  // Including the outer savepoints.
   // The remaining fields describe the transaction at SAVEPOINT.
   size_t statement_count = 0;
   SessionVariables variables;

@@ -219,15 +219,29 @@ SessionVariables::SessionVariables(std::string_view user_name, bool is_read_only
     : is_read_only_user_(is_read_only_user) {
   VariableValues values;
   for (const VariableDefinition& definition : kDefinitions)
-    values.texts.emplace_back(definition.default_text);
-  values.texts[find_variable_index("session_authorization")] = user_name;
+    values.texts.push_back(std::make_shared<std::string>(definition.default_text));
+  values.texts[find_variable_index("session_authorization")] = std::make_shared<std::string>(user_name);
   current_ = assign_variable(values, find_variable_index("default_transaction_read_only"),
                              is_read_only_user ? "on" : "off");
   finish_startup();
 }
 
 const std::string& SessionVariables::get_text(std::string_view name) const {
-  return current_->texts[find_variable_index(name)];
+  return *current_->texts[find_variable_index(name)];
+}
+
+size_t SessionVariables::get_unshared_size(const SessionVariables& earlier) const {
+  size_t size = 0;
+  for (const ValuesPointer& values : {current_, uncommitted_}) {
+    if (values == earlier.current_ || values == earlier.uncommitted_) continue;
+    size += sizeof(VariableValues) + std::span(values->texts).size_bytes();
+    for (size_t index = 0; index < kDefinitions.size(); ++index) {
+      const auto& text = values->texts[index];
+      if (text != earlier.current_->texts[index] && text != earlier.uncommitted_->texts[index])
+        size += sizeof(std::string) + text->capacity();
+    }
+  }
+  return size;
 }
 
 std::string_view SessionVariables::get_display_name(std::string_view name) {
@@ -241,7 +255,7 @@ void SessionVariables::set_variable(std::string_view name, std::optional<std::st
                                     bool is_local) {
   const size_t index = find_variable_index(name);
   if (!value && kDefinitions[index].name == "session_authorization") return;  // It never changes.
-  const std::string_view text = value.value_or(initial_->texts[index]);
+  const std::string_view text = value.value_or(*initial_->texts[index]);
   current_ = assign_variable(*current_, index, text);
   if (!is_local) uncommitted_ = assign_variable(*uncommitted_, index, text);
 }
@@ -254,8 +268,8 @@ SessionVariables::ValuesPointer SessionVariables::assign_variable(const Variable
                      definition.name);
   }
   auto changed = std::make_shared<VariableValues>(values);
-  changed->texts[index] =
-      definition.normalize_value({definition.name, value, definition.default_text, *changed});
+  changed->texts[index] = std::make_shared<std::string>(
+      definition.normalize_value({definition.name, value, definition.default_text, *changed}));
   if (is_read_only_user_ && !changed->is_read_only_by_default) {
     sql::throw_error(sqlstate::kInsufficientPrivilege, R"(a read-only user cannot set "{}" to "{}")",
                      definition.name, value);
@@ -292,8 +306,8 @@ void SessionVariables::report_changes(Bytes& output) {
   if (reported_ == current_) return;
   for (size_t index = 0; index < kDefinitions.size(); ++index) {
     if (kDefinitions[index].is_reported &&
-        (!reported_ || reported_->texts[index] != current_->texts[index])) {
-      append_parameter_status(kDefinitions[index].name, current_->texts[index], output);
+        (!reported_ || *reported_->texts[index] != *current_->texts[index])) {
+      append_parameter_status(kDefinitions[index].name, *current_->texts[index], output);
     }
   }
   reported_ = current_;

@@ -13,7 +13,8 @@ namespace redoguard {
 
 // The values of all variables of one session.
 struct VariableValues {
-  std::vector<std::string> texts;  // As SHOW prints them, in the order of the definitions.
+  // As SHOW prints them, in the order of the definitions.
+  std::vector<std::shared_ptr<const std::string>> texts;
   sql::NamedTimeZone time_zone{{}, "UTC"};
   Duration statement_timeout{};  // 0 is no limit.
   Duration max_standby_lag{};    // 0 is no limit.
@@ -28,6 +29,8 @@ class SessionVariables {
 
   [[nodiscard]] const VariableValues& get_values() const { return *current_; }
   [[nodiscard]] const std::string& get_text(std::string_view name) const;
+  // The memory of the values that differ from those of `earlier`, a copy from the same transaction.
+  [[nodiscard]] size_t get_unshared_size(const SessionVariables& earlier) const;
   // The spelling of `name` in the column header of SHOW.
   [[nodiscard]] static std::string_view get_display_name(std::string_view name);
 

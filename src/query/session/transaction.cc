@@ -100,11 +100,13 @@ std::string Transaction::get_setting(std::string_view name) const {
 
 void Transaction::create_savepoint(std::string_view name) {
   const Savepoint* parent = state.savepoint.get();
+  const size_t own_size = 2 * sizeof(Savepoint) +
+                          (parent == nullptr ? 0 : context_.variables.get_unshared_size(parent->variables));
   state.savepoint = std::make_shared<const Savepoint>(
       Savepoint{.parent = state.savepoint,
                 .name = std::string(name),
                 .number = ++last_savepoint_number,
-                .depth = parent == nullptr ? 1 : parent->depth + 1,
+                .memory_size = own_size + (parent == nullptr ? 0 : parent->memory_size),
                 .statement_count = program.start_savepoint(),
                 .variables = context_.variables,
                 .has_write = state.has_write,
@@ -141,7 +143,7 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
 }
 
 void Transaction::charge_memory() {
-  const size_t savepoints_size = state.savepoint ? state.savepoint->depth * 2 * sizeof(Savepoint) : 0;
+  const size_t savepoints_size = state.savepoint ? state.savepoint->memory_size : 0;
   if (charge_.set_size(program.get_size() + savepoints_size + snapshot.get_changed_page_count() * kPageSize))
     return;
   sql::throw_error(sqlstate::kOutOfMemory, "the large transactions of all connections exceed {} bytes",
