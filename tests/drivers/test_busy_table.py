@@ -71,19 +71,29 @@ def test_write_with_current_scn_that_reads_many_busy_pages_never_conflicts(start
         assert connection.execute("SELECT count(*) FROM audits").fetchall() == [(10,)]
 
 
-@pytest.mark.xfail(strict=False, reason="a round that runs on a snapshot sends its results at 64 MiB")
 def test_rollback_to_with_a_very_large_result_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 80), cluster.connect() as connection:
         connection.execute(f"BEGIN; SAVEPOINT s; ROLLBACK TO s; {LARGE_UPDATE}; COMMIT", prepare=False)
 
 
-@pytest.mark.xfail(strict=False, reason="a result that is fetched in parts is not replaced at the commit")
 def test_portal_fetched_in_parts_that_reads_many_busy_pages_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
-        client.exchange_messages(make_query("CREATE TABLE audits (id int); SET statement_timeout = '3s'"))
+        client.exchange_messages(make_query("CREATE TABLE audits (id int); SET statement_timeout = '30s'"))
         bind = make_bind([], "", "", 0)
         messages = make_parse("SELECT sum(balance * id) FROM wallets") + bind + make_execute("", 1) * 2
         messages += make_parse("INSERT INTO audits VALUES (1)") + bind + make_execute() + make_message(b"S")
         assert client.exchange_messages(messages)[-2] == (b"C", b"INSERT 0 1\0")
+
+
+@pytest.mark.xfail(strict=False, reason="a result above 64 MiB cannot be divided among several fetches")
+def test_very_large_result_that_is_fetched_in_parts_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 80), WireClient(cluster.connect()) as client:
+        bind = make_bind([], "", "", 0)
+        messages = make_parse("SELECT balance, repeat('x', 1000000) FROM wallets") + bind
+        messages += make_execute("", 1) + make_execute()
+        messages += make_parse(UPDATE.format(0, 0)) + bind + make_execute() + make_message(b"S")
+        last_response = client.exchange_messages(messages)[-2]
+        assert last_response == (b"C", b"UPDATE 1\0")

@@ -94,5 +94,15 @@ TEST_F(CancellationTest, SyncAfterBindDoesNotUseAnExpiredTimer) {
   EXPECT_EQ(client.exchange_messages(make_execute() + make_sync()), "D(3) C(SELECT 1) Z(T)");
 }
 
+TEST_F(CancellationTest, PlanningCountsTowardsTheTimeoutOfOneRoundTrip) {
+  WireClient client = connect_client("options='-c statement_timeout=50'");
+  Bytes messages;
+  for (int index = 0; index < 20'000; ++index)
+    messages += make_statement(fmt::format("UPDATE accounts SET balance = {} WHERE id = 1", index));
+  const uint64_t submission_count = engine_.get_counters().submission_count;
+  EXPECT_TRUE(client.exchange_messages(messages + make_sync()).ends_with("E(57014) Z(I)"));
+  EXPECT_EQ(engine_.get_counters().submission_count, submission_count);
+}
+
 }  // namespace
 }  // namespace redoguard

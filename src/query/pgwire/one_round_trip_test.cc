@@ -78,5 +78,31 @@ TEST_F(OneRoundTripTest, FailedReadOfLargeResultDoesNotDenyTheCommit) {
   EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
 }
 
+TEST_F(OneRoundTripTest, LargeResultAfterRollbackToIsCompleteHoweverTheRoundEnds) {
+  const std::string query =
+      fmt::format("BEGIN; SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s; {} RETURNING balance, {};",
+                  kIncrement, kLargeColumns);
+  const std::string snapshot_rows = "repeat) D(101,,) D(101,,) D(101,,) C(UPDATE 3) ";
+  EXPECT_THAT(run_query(query), EndsWith(snapshot_rows + "Z(T)"));
+  EXPECT_THAT(run_query(query + "ROLLBACK"), EndsWith(snapshot_rows + "C(ROLLBACK) Z(I)"));
+  EXPECT_THAT(run_query(query + "RELEASE t"), EndsWith(snapshot_rows + "E(3B001) Z(E)"));
+  EXPECT_THAT(run_query(query + "ROLLBACK TO s; COMMIT"),
+              EndsWith(snapshot_rows + "C(ROLLBACK) C(COMMIT) Z(I)"));
+  EXPECT_THAT(run_query(query + "COMMIT"),
+              EndsWith("repeat) D(102,,) D(102,,) D(102,,) C(UPDATE 3) C(COMMIT) Z(I)"));
+}
+
+TEST_F(OneRoundTripTest, CurrentRowsAreDividedAmongTheFetchesOfAPortal) {
+  const Bytes parse = make_parse("SELECT id, balance FROM accounts WHERE balance > 100");
+  // The snapshot has no such row.
+  EXPECT_EQ(exchange_messages(parse + make_bind({}, "", "early") + make_bind({}, "", "late") +
+                              make_execute("early", 1) + make_statement(kIncrement) +
+                              make_execute("late", 2) + make_execute("early", 1) + make_execute("early", 5) +
+                              make_execute("early") + make_sync()),
+            "1 2 2 D(1,101) s 1 2 C(UPDATE 3) D(1,101) D(2,101) s D(2,101) s D(3,101) C(SELECT 1) C(SELECT "
+            "0) Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
 }  // namespace
 }  // namespace redoguard

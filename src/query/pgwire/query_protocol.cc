@@ -96,7 +96,7 @@ void QueryProtocol::process_message(const FrontendMessage& message) {
       if (is_skipping_until_sync_) return;
       if (!coordinator_.has_postponed_commits()) {
         // Extended messages without a Sync may precede the query.
-        if (coordinator_.is_deferring() && !complete_responses(message)) return;
+        if (coordinator_.is_output_incomplete() && !complete_responses(message)) return;
         coordinator_.end_round();
       }
       run_query(message);

@@ -126,5 +126,13 @@ TEST_F(RetryTest, NewRandomDefaultIsNoConflict) {
             "C(COMMIT) T(count) D(1) C(SELECT 1) Z(I)");
 }
 
+TEST_F(RetryTest, NewCheckWithZoneNameIsNoConflict) {
+  commit_query("CREATE TABLE events (time timestamptz)");
+  WireClient client = connect_client();
+  client.run_query("BEGIN; INSERT INTO events VALUES (now()); INSERT INTO events VALUES (now())");
+  commit_query("ALTER TABLE events ADD CHECK (date_trunc('day', time, 'Asia/Shanghai') <= time)");
+  EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -1,6 +1,7 @@
 #include "query/program/program.h"
 
 #include "query/program/result_digest.h"
+#include "query/sql/time_zone.h"
 
 namespace redoguard {
 namespace {
@@ -49,6 +50,16 @@ constexpr StatementOptions kDefaultOptions;
 }
 
 }  // namespace
+
+std::optional<sql::TimeZone> SessionAnswers::add_time_zone(std::string_view name) {
+  const std::optional<sql::NamedTimeZone> current = sql::find_time_zone(name);
+  if (!current) {
+    time_zones.push_back({std::string(name)});
+    return std::nullopt;
+  }
+  time_zones.push_back({std::string(name), current->name, current->checksum});
+  return current->zone;
+}
 
 void append_statement(const ProgramStatement& statement, Bytes& statements) {
   uint8_t flags = 0;

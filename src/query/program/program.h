@@ -139,6 +139,9 @@ struct SessionAnswers {
     uint32_t checksum = 0;
   };
 
+  // Resolves `name` with the installed rules, and records the answer.
+  std::optional<sql::TimeZone> add_time_zone(std::string_view name);
+
   Scn current_scn;
   std::optional<Scn> last_commit_scn;
   std::string user_name;
@@ -165,6 +168,7 @@ enum class ProgramStatus : uint8_t {
 // Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
 struct StatementStopped {
   ProgramStatus status;
+  std::optional<std::string> missing_time_zone;
 };
 
 struct StatementResult {
@@ -182,7 +186,8 @@ struct StatementFailure {
 
 struct StatementConflict {
   uint32_t statement_index = 0;
-  std::vector<PageId> leaves;  // Those that the statement read.
+  std::vector<PageId> leaves;                    // Those that the statement read.
+  std::optional<std::string> missing_time_zone;  // It stopped because SessionAnswers lacks this name.
 };
 
 struct OutputHeader {

@@ -81,6 +81,18 @@ void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {
   if (statement.random_seed == sql::RandomBlock{}) statement.random_seed = seed_source_.generate_block();
 }
 
+bool ProgramBuilder::add_time_zone(std::string_view name) {
+  SessionAnswers resolved;
+  if (!resolved.add_time_zone(name)) return false;
+  for (LoggedStatement& logged : statements_) {
+    if (logged.action < StatementAction::kVerify) continue;
+    SessionAnswers answers = decode_value<SessionAnswers>(logged.session_answers).value_or(SessionAnswers());
+    answers.time_zones.push_back(resolved.time_zones.front());
+    logged.session_answers = encode_value(answers);
+  }
+  return true;
+}
+
 void ProgramBuilder::check_size() const {
   if (get_size() <= max_program_size_) return;
   sql::throw_error(sql::sqlstate::kProgramLimitExceeded,

@@ -199,7 +199,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
         error && (has_failed || outcome.status == ProgramStatus::kAborted)) {
       encoder.write_value(make_statement_failure(*error));
     } else if (outcome.status == ProgramStatus::kConflict || outcome.status == ProgramStatus::kNeedsSession) {
-      encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves()});
+      encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves(),
+                                            runner.get_missing_time_zone()});
     }
   }
 

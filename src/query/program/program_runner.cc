@@ -141,6 +141,8 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
+    if (statement_.options.session_answers.empty())
+      throw StatementStopped{ProgramStatus::kNeedsSession, std::string(name)};
     for (const SessionAnswers::TimeZoneVersion& version : get_answers().time_zones) {
       sql::add_current_cost(sql::WorkMeter::kOperandCost);
       if (version.requested_name != name) continue;
@@ -148,7 +150,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
       return sql::find_time_zone_version(version.name, version.checksum)
           .value_or(sql::TimeZone::make_unavailable(version.name));
     }
-    throw StatementStopped{ProgramStatus::kNeedsSession};
+    throw StatementStopped{ProgramStatus::kNeedsSession, std::string(name)};
   }
 
  private:
@@ -216,6 +218,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
                                                      RecordingPageAccess& recorder,
                                                      const RunOptions& options) {
   options_ = options;
+  missing_time_zone_.reset();
   reports_digests_ = program.header.reservation.result_mode == ResultMode::kDigests;
   std::span<const RowAddress> located_rows = options.located_rows;
   clear_buffer(results_, kMaxRetainedResultSize);
@@ -223,8 +226,8 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   clear_buffer(temporary_values_, kMaxRetainedResultSize);
   const ProgramHeader& header = program.header;
   Outcome outcome{ProgramStatus::kCompleted};
-  std::optional<uint64_t> catalog_stamp =
-      header.statement_count == 0 ? std::nullopt : read_catalog_stamp(run);
+  if (header.statement_count == 0) return outcome;
+  std::optional<uint64_t> catalog_stamp = read_catalog_stamp(run);
   if (catalog_stamp && located_rows.empty() && !run.control.is_sliced())
     plan_statements(program, *catalog_stamp, run);
   sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
@@ -366,6 +369,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
                                                                collector, index_addresses)
                                : executor_.execute_plan(plan, block, run, context, collector);
   } catch (const StatementStopped& stop) {
+    missing_time_zone_ = stop.missing_time_zone;
     if (stop.status != ProgramStatus::kCompleted) return stop.status;
     row_count = options.row_limit;
   } catch (const sql::SqlError& error) {

@@ -47,6 +47,8 @@ class ProgramRunner {
                                        RecordingPageAccess& recorder, const RunOptions& options = {});
   // The encoded StatementResults of the last run.
   [[nodiscard]] ByteSpan get_results() const { return results_; }
+  // Of the last run; see StatementConflict.
+  [[nodiscard]] const std::optional<std::string>& get_missing_time_zone() const { return missing_time_zone_; }
 
  private:
   void plan_statements(const DecodedProgram& program, uint64_t catalog_stamp, const RunContext& run);
@@ -68,6 +70,7 @@ class ProgramRunner {
   sql::Executor executor_;
   sql::RandomSource random_;
   sql::NamedTimeZone time_zone_;  // The last one that was available.
+  std::optional<std::string> missing_time_zone_;
   Bytes messages_;
   Bytes results_;
   Bytes temporary_values_;

@@ -35,8 +35,8 @@ void GapStream::write_messages(ByteSpan messages) {
 
 void GapStream::close_gap() {
   if (!std::exchange(is_gap_open_, false)) return;
-  append_result_end(program_.get_statements()[gaps_[gap_index_].statement_index], row_counts_[gap_index_],
-                    context_.output);
+  append_result_end(gaps_[gap_index_], program_.get_statements()[gaps_[gap_index_].statement_index],
+                    row_counts_[gap_index_], context_.output);
   ++gap_index_;
 }
 

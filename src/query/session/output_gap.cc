@@ -1,13 +1,16 @@
 #include "query/session/output_gap.h"
 
+#include <map>
+
 #include "common/base/reused_buffer.h"
 #include "query/program/backend_messages.h"
 #include "query/program/result_digest.h"
 
 namespace redoguard {
 
-void append_result_end(const LoggedStatement& logged, uint64_t row_count, Bytes& output) {
-  if (logged.row_limit != 0 && row_count == logged.row_limit) {
+void append_result_end(const OutputGap& gap, const LoggedStatement& logged, uint64_t row_count,
+                       Bytes& output) {
+  if (gap.row_limit != 0 && row_count == gap.row_limit) {
     append_message(BackendMessage::kPortalSuspended, {}, output);
   } else {
     append_command_complete(*logged.statement, row_count, output);
@@ -38,7 +41,7 @@ void fill_gaps(std::span<const OutputGap> gaps, Decoder& results, bool is_previe
     if (is_copy_to) append_copy_out_start(*logged.plan, output);
     if (!gap.hides_notices) output.append(result.messages);
     if (is_copy_to) append_message(BackendMessage::kCopyDone, {}, output);
-    append_result_end(logged, result.row_count, output);
+    append_result_end(gap, logged, result.row_count, output);
   }
   output.append(responses, copied_size);
   clear_buffer(responses, SessionContext::kFlushThreshold);
@@ -54,12 +57,40 @@ std::vector<OutputGap> reopen_gaps(std::span<const ReplaceableResult> results, P
     copied_size = result.gap.output_offset + result.output_size;
     gaps.emplace_back(result.gap).output_offset = output.size();
     LoggedStatement& logged = program.get_statement(result.gap.statement_index);
-    logged.action = StatementAction::kReport;
-    logged.row_limit = result.row_limit;
+    if (std::exchange(logged.action, StatementAction::kReport) != StatementAction::kReport ||
+        result.gap.row_limit == 0) {
+      logged.row_limit = result.gap.row_limit;
+    } else if (logged.row_limit != 0) {
+      logged.row_limit += result.gap.row_limit;
+    }
     logged.digest.clear();
   }
   output.append(responses, copied_size);
   return gaps;
+}
+
+Bytes divide_results(std::span<const OutputGap> gaps, ByteSpan program_output) {
+  Decoder decoder(program_output);
+  OutputHeader header;
+  decoder.read_value(header);
+  std::map<size_t, StatementResult> remaining_results;  // By statement index.
+  for (const OutputGap& gap : gaps) remaining_results.try_emplace(gap.statement_index);
+  for (auto& [index, result] : remaining_results) result = read_statement_result(decoder);
+  header.result_count = gaps.size();
+  Bytes output = encode_value(header);
+  for (const OutputGap& gap : gaps) {
+    StatementResult& remaining = remaining_results[gap.statement_index];
+    StatementResult part = remaining;
+    if (gap.row_limit != 0 && gap.row_limit < remaining.row_count) {
+      size_t size = 0;
+      for (uint64_t count = 0; count < gap.row_limit; ++count)
+        size += get_message_size(remaining.messages.substr(size));
+      part = {gap.row_limit, remaining.messages.substr(0, size)};
+    }
+    append_statement_result(part, output);
+    remaining = {remaining.row_count - part.row_count, remaining.messages.substr(part.messages.size())};
+  }
+  return output;
 }
 
 }  // namespace redoguard

@@ -16,17 +16,20 @@ struct OutputGap {
   TransactionBlock block = TransactionBlock::kIdle;
   bool has_savepoint = false;
   bool hides_notices = false;
+  uint64_t row_limit = 0;  // Of its Execute.
 };
 
 // A result from the snapshot that a program can still replace, because it has not been sent.
 struct ReplaceableResult {
   OutputGap gap;
   size_t output_size = 0;
-  uint64_t row_limit = 0;
+  // Its portal had started before the Execute, so the gaps need not be one per statement or in their order.
+  bool is_from_started_portal = false;
 };
 
 // Appends PortalSuspended or CommandComplete.
-void append_result_end(const LoggedStatement& logged, uint64_t row_count, Bytes& output);
+void append_result_end(const OutputGap& gap, const LoggedStatement& logged, uint64_t row_count,
+                       Bytes& output);
 
 // Inserts one StatementResult of `results` into each of `gaps`. With `is_preview`, later programs verify it.
 void fill_gaps(std::span<const OutputGap> gaps, Decoder& results, bool is_preview, ProgramBuilder& program,
@@ -35,5 +38,9 @@ void fill_gaps(std::span<const OutputGap> gaps, Decoder& results, bool is_previe
 // Removes `results` from `output`, makes `program` report them, and returns their gaps.
 [[nodiscard]] std::vector<OutputGap> reopen_gaps(std::span<const ReplaceableResult> results,
                                                  ProgramBuilder& program, Bytes& output);
+
+// Converts the output of a completed program, which has one result per statement, to one with a result per
+// gap.
+[[nodiscard]] Bytes divide_results(std::span<const OutputGap> gaps, ByteSpan program_output);
 
 }  // namespace redoguard

@@ -39,6 +39,9 @@ struct Portal {
   uint64_t deferral_id = 0;
   uint64_t last_savepoint_number = 0;  // At Bind.
   bool has_pinned_snapshot = false;    // The client has seen BindComplete before the first Execute.
+  // From the first fetch on: the generation of the unsent results that has all its fetches, or 0.
+  std::optional<uint64_t> unsent_generation;
+  std::optional<size_t> statement_index;  // In the log, if a fetch was replaceable.
   bool is_finished = false;
   bool has_failed = false;
   std::unique_ptr<SnapshotExecution> suspended_execution;

@@ -34,6 +34,7 @@ bool Session::report_error(sql::SqlError error) {
   if (error.code == sqlstate::kQueryCanceled) context_.check_user();
   // A deferred statement may fail first, and a cached plan may be the cause.
   if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring_and_hold_output()) return false;
+  if (context_.has_discarded_rows && !coordinator_.stop_deferring()) return false;
   context_.output.resize(context_.completed_output_size);
   if (!is_independent_of_pages(error)) {
     std::optional<sql::SqlError> read_error =
@@ -337,13 +338,14 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
                                !coordinator_.choose_short_read(*statement, *plan));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
   transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
-  // A program reports each result in one piece.
-  if (is_started) coordinator_.forget_unsent_results();
   if (!has_row_description(*plan)) row_limit = 0;
   if (portal.has_failed || (portal.is_finished && !has_row_description(*plan)))
     sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
   if (portal.is_finished) {
+    std::optional<SnapshotExecution::UnsentResult> result;
+    if (portal.statement_index) result = {*portal.statement_index, context_.output.size(), row_limit};
     append_command_complete(*statement, 0, context_.output);
+    coordinator_.record_unsent_fetch(portal, result, true);
     return;
   }
   if (changes_portal_rows) start_bound_portals();
@@ -354,7 +356,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   if (statement->kind == StatementKind::kCopyFrom) execution->copy_rows_from_client();
   portal.is_finished = statement->kind == StatementKind::kCopyFrom || execution->fetch_rows(row_limit);
   portal.has_failed = false;
-  if (!is_started) coordinator_.record_unsent_result(*execution);
+  coordinator_.record_unsent_fetch(portal, execution->find_unsent_result(), is_started);
   if (!portal.is_finished) portal.suspended_execution = std::move(execution);
 }
 

@@ -55,7 +55,7 @@ const char* SessionContext::find_cancellation_reason() {
     disconnection_deadline_ = TimePoint::clock::now() + kDisconnectionDelay;
   if (get_deadline() == kNoDeadline || TimePoint::clock::now() < get_deadline()) return nullptr;
   return get_deadline() == statement_deadline_
-             ? "canceling statement due to statement timeout"
+             ? kTimeoutReason
              : "canceling statement because the client has closed the connection";
 }
 
@@ -70,12 +70,23 @@ void SessionContext::yield_to_other_sessions() {
   check_for_cancellation();
 }
 
+void SessionContext::hold_output() {
+  flush_threshold = kMaxProgramOutputSize;
+  may_discard_rows = true;
+}
+
+void SessionContext::stop_holding_output() {
+  if (has_discarded_rows) terminate_session(sqlstate::kInternalError, "the output lacks discarded rows");
+  flush_threshold = kFlushThreshold;
+  may_discard_rows = false;
+}
+
 void SessionContext::flush_output() {
+  stop_holding_output();
   client.send_bytes(output);
   clear_buffer(output, 4 * kFlushThreshold);
   completed_output_size = 0;
   ++flush_count;
-  flush_threshold = kFlushThreshold;
 }
 
 bool SessionContext::are_notices_enabled() const {

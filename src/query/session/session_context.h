@@ -76,6 +76,7 @@ class SessionContext {
  public:
   // Output is sent in pieces of about this size while a large result streams.
   static constexpr size_t kFlushThreshold = 64 * kKibibyte;
+  static constexpr const char* kTimeoutReason = "canceling statement due to statement timeout";
   // What a connection keeps of each reused buffer between round trips.
   static constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
 
@@ -105,6 +106,10 @@ class SessionContext {
   TimePoint check_for_cancellation();
   // Like check_for_cancellation, and lets the other sessions of the thread run now and then.
   void yield_to_other_sessions();
+  // Keeps results unsent, until stop_holding_output or flush_output.
+  void hold_output();
+  // Throws SessionTerminated if `has_discarded_rows`.
+  void stop_holding_output();
   // All of `output` must be confirmed.
   void flush_output();
   [[nodiscard]] bool are_notices_enabled() const;
@@ -131,6 +136,10 @@ class SessionContext {
   size_t completed_output_size = 0;
   uint64_t flush_count = 0;
   size_t flush_threshold = kFlushThreshold;
+  // At the threshold, rows are discarded instead of sent. The commit or a rewind must then replace the
+  // output.
+  bool may_discard_rows = false;
+  bool has_discarded_rows = false;
 
  private:
   TimePoint statement_deadline_ = kNoDeadline;

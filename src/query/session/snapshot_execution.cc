@@ -168,6 +168,11 @@ void SnapshotExecution::finish_row(size_t row_offset) {
   ++fetched_row_count_;
   ++sent_row_count_;
   if (context_.output.size() < context_.flush_threshold) return;
+  if (context_.has_discarded_rows || (context_.may_discard_rows && transaction_.may_commit_writes())) {
+    context_.has_discarded_rows = true;
+    transaction_.state.has_unrepeatable_call |= !plan_.reads_table;
+    return context_.output.resize(result_offset_);
+  }
   transaction_.snapshot.confirm_reads();
   if (transaction_.may_commit_after_error()) log_result(StatementAction::kVerifyRows, sent_row_count_);
   context_.flush_output();
@@ -355,13 +360,7 @@ std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_vi
   sql::add_current_cost(versions.size() * sql::WorkMeter::kOperandCost);
   const auto found = std::ranges::find(versions, name, &SessionAnswers::TimeZoneVersion::requested_name);
   if (found != versions.end()) return sql::find_time_zone_version(found->name, found->checksum);
-  const std::optional<sql::NamedTimeZone> current = sql::find_time_zone(name);
-  if (!current) {
-    versions.push_back({std::string(name)});
-    return std::nullopt;
-  }
-  versions.push_back({std::string(name), current->name, current->checksum});
-  return current->zone;
+  return get_answers().add_time_zone(name);
 }
 
 }  // namespace redoguard

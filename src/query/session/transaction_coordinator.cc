@@ -14,6 +14,8 @@ namespace {
 
 // A round that cannot be deferred is retried on a new snapshot this often before the client gets 40001.
 constexpr uint32_t kMaxRetryCount = 1000;
+// Each one repeats the commit, in a nested call.
+constexpr uint32_t kMaxAddedTimeZoneCount = 16;
 
 sql::SqlError read_failure(Decoder& decoder) {
   StatementFailure failure;
@@ -32,7 +34,14 @@ void TransactionCoordinator::begin_step(uint64_t position) {
   context_.completed_output_size = context_.output.size();
   step_portal_change_count_ = portals.get_change_count();
   step_position_ = position;
-  if (mode_ != Mode::kBetweenRounds) return;
+  if (mode_ == Mode::kBetweenRounds) begin_round(position);
+  step_start_time_.reset();
+  if (context_.variables.get_values().statement_timeout != 0s && is_deferring() && !has_postponed_commits() &&
+      !has_mixed_timeouts_ && is_whole_transaction())
+    step_start_time_ = TimePoint::clock::now();
+}
+
+void TransactionCoordinator::begin_round(uint64_t position) {
   const TransactionState& state = transaction.state;
   if (state.block == TransactionBlock::kFailed || transaction.snapshot.is_scn_revealed() ||
       (state.has_statement && !transaction.may_commit_writes())) {
@@ -50,6 +59,7 @@ void TransactionCoordinator::begin_step(uint64_t position) {
 }
 
 void TransactionCoordinator::end_step() {
+  if (step_start_time_) deferral_duration_ += TimePoint::clock::now() - *step_start_time_;
   portals.visit_transient_entries(
       step_portal_change_count_, [](const Portal& portal) { return portal.suspended_execution != nullptr; },
       [](Portal& portal) {
@@ -58,7 +68,10 @@ void TransactionCoordinator::end_step() {
       });
   if (is_deferring() && context_.output.size() > kMaxProgramOutputSize && !stop_deferring()) return;
   context_.completed_output_size = context_.output.size();
-  if (!is_deferring() && !is_rewind_pending_ && context_.output.size() >= context_.flush_threshold) {
+  // Beside the rows that it keeps, held output has room for the other responses.
+  const size_t max_output_size = context_.flush_threshold * (context_.may_discard_rows ? 2 : 1);
+  if (!is_deferring() && !is_rewind_pending_ && context_.output.size() >= max_output_size) {
+    if (!stop_deferring()) return;
     context_.flush_output();
   }
   if (mode_ == Mode::kOnSnapshot && !can_rewind() && !has_unsent_results()) {
@@ -78,11 +91,12 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   const size_t index = program.add_statement(std::move(statement));
   has_deferred_statement_ = true;
   if (!has_result) return;
-  gaps_.push_back(make_gap(index, context_.output.size()));
+  gaps_.push_back(make_gap(index, context_.output.size(), program.get_statement(index).row_limit));
   has_mixed_timeouts_ |= gaps_.back().statement_timeout != gaps_.front().statement_timeout;
 }
 
-OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output_offset) const {
+OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output_offset,
+                                           uint64_t row_limit) const {
   // The messages of a schema change are notices.
   const bool has_notices = transaction.program.get_statements()[statement_index].statement->kind >=
                            sql::StatementKind::kCreateTable;
@@ -94,19 +108,16 @@ OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output
           context_.variables.get_values().statement_timeout,
           transaction.state.block,
           transaction.state.savepoint != nullptr,
-          has_notices && !context_.are_notices_enabled()};
-}
-
-void TransactionCoordinator::record_unsent_result(const SnapshotExecution& execution) {
-  const std::optional<SnapshotExecution::UnsentResult> result = execution.find_unsent_result();
-  if (!result) return;
-  if (std::exchange(unsent_flush_count_, context_.flush_count) != context_.flush_count)
-    forget_unsent_results();
-  unsent_results_.push_back({make_gap(result->statement_index, result->output_offset),
-                             context_.output.size() - result->output_offset, result->row_limit});
+          has_notices && !context_.are_notices_enabled(),
+          row_limit};
 }
 
 bool TransactionCoordinator::stop_deferring() {
+  if (context_.has_discarded_rows) {
+    rewind_round(Mode::kOnSnapshot);
+    context_.stop_holding_output();
+    return false;
+  }
   if (!is_deferring()) return true;
   if (has_postponed_commits()) {
     group_.exclude_current_transaction();
@@ -120,9 +131,9 @@ bool TransactionCoordinator::stop_deferring() {
 }
 
 bool TransactionCoordinator::stop_deferring_and_hold_output() {
-  if (is_deferring() && rewind_point_->state.block == TransactionBlock::kIdle &&
-      transaction.may_commit_writes())
-    context_.flush_threshold = kMaxProgramOutputSize;
+  if (!is_deferring()) return true;
+  if (is_whole_transaction() && !has_postponed_commits() && transaction.may_commit_writes())
+    context_.hold_output();
   return stop_deferring();
 }
 
@@ -130,6 +141,14 @@ bool TransactionCoordinator::release_input() {
   if (!stop_deferring()) return false;
   end_round();
   return true;
+}
+
+void TransactionCoordinator::reset_deferral() {
+  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
+  result_mode_ = ResultMode::kMessages;
+  has_divided_results_ = false;
+  step_start_time_.reset();
+  deferral_duration_ = {};
 }
 
 void TransactionCoordinator::rewind_round(Mode next_mode) {
@@ -145,11 +164,11 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
   }
   context_.variables = rewind_point_->variables;
   context_.output.resize(rewind_point_->output_size);
+  context_.has_discarded_rows = false;
   context_.completed_output_size = context_.output.size();
   gaps_.clear();
   forget_unsent_results();
-  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
-  result_mode_ = ResultMode::kMessages;
+  reset_deferral();
   ++deferral_id_;
   mode_ = next_mode;
   is_rewind_pending_ = true;
@@ -157,7 +176,7 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
 
 void TransactionCoordinator::repeat_on_snapshot() {
   rewind_round(Mode::kOnSnapshot);
-  context_.flush_threshold = kMaxProgramOutputSize;
+  context_.hold_output();
 }
 
 bool TransactionCoordinator::should_postpone_commit() {
@@ -184,7 +203,8 @@ CommitResult TransactionCoordinator::submit_commit() {
                            : has_unsent_results() ? unsent_results_.back().gap.statement_timeout
                                                   : context_.variables.get_values().statement_timeout;
   context_.start_timer(
-      timeout, repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : 0s,
+      timeout,
+      repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : -deferral_duration_,
       has_postponed_commits() ? TimePoint::clock::now() + TransactionGroup::kMaxExecutionDelay : kNoDeadline);
   if (has_deferred_schema_change_ && transaction.state.block == TransactionBlock::kImplicit &&
       can_change_online(transaction.program))
@@ -227,6 +247,7 @@ bool TransactionCoordinator::commit_without_write() {
 
 bool TransactionCoordinator::commit_transaction() {
   if (!transaction.state.has_write) return commit_without_write();
+  if (context_.has_discarded_rows) return commit_with_discarded_rows();
   // A DROP TABLE is admitted on a full disk only in a program of its own.
   if (has_postponed_commits() && (has_deferred_schema_change_ || has_mixed_timeouts_))
     return stop_deferring();
@@ -282,6 +303,12 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   OutputHeader header;
   decoder.read_value(header);
   if (header.status == ProgramStatus::kOutputTooLarge) return handle_large_output();
+  if (std::exchange(has_divided_results_, false)) {
+    if (header.status == ProgramStatus::kCompleted)
+      return handle_program_output(divide_results(gaps_, program_output));
+    // Only a snapshot shows which fetch gets the error.
+    if (header.status != ProgramStatus::kAborted) return handle_conflict(ProgramStatus::kConflict, {});
+  }
   std::optional<Scn> read_scn;
   if (result_mode_ == ResultMode::kDigests) decoder.read_value(read_scn.emplace());
   if (header.status == ProgramStatus::kAborted)
@@ -337,16 +364,20 @@ bool TransactionCoordinator::handle_conflict(ProgramStatus status, const Stateme
         statement->kind == sql::StatementKind::kCopyFrom) {
       fail_round(explain_copy_conflict(*statement), TransactionBlock::kIdle);
     }
-  } else if (has_unsent_results() && (!transaction.snapshot.is_scn_revealed() || can_replace_scn()) &&
-             conflict.statement_index >= unsent_results_.front().gap.statement_index) {
-    if (transaction.snapshot.is_scn_revealed()) result_mode_ = ResultMode::kMessagesAtReadScn;
-    gaps_ = reopen_gaps(std::exchange(unsent_results_, {}), transaction.program, context_.output);
-    context_.completed_output_size = gaps_.front().output_offset;
-    return commit_transaction();
+  } else if (conflict.missing_time_zone) {
+    // A new check or default, or a changed row, names a zone that the statement has not needed before.
+    if (++added_time_zone_count_ <= kMaxAddedTimeZoneCount &&
+        transaction.program.add_time_zone(*conflict.missing_time_zone))
+      return commit_transaction();
+  } else if (has_unsent_results() &&
+             std::ranges::any_of(unsent_results_, [&](const ReplaceableResult& result) {
+               return result.gap.statement_index <= conflict.statement_index;
+             })) {
+    if (!transaction.snapshot.is_scn_revealed()) return replace_unsent_results(ResultMode::kMessages);
+    if (can_replace_all_results()) return replace_unsent_results(ResultMode::kMessagesAtReadScn);
   }
   record_conflict(conflict);
-  if (can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle &&
-      ++retry_count_ <= kMaxRetryCount) {
+  if (is_whole_transaction() && ++retry_count_ <= kMaxRetryCount) {
     // The client has seen nothing of this transaction.
     rewind_round(Mode::kDeferring);
     return false;
@@ -466,17 +497,16 @@ void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
 
 void TransactionCoordinator::end_round() {
   REDOGUARD_CHECK(!has_postponed_commits());
+  context_.stop_holding_output();
   mode_ = Mode::kBetweenRounds;
   rewind_point_.reset();
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
-  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
-  result_mode_ = ResultMode::kMessages;
-  clear_buffer(unsent_results_, SessionContext::kMaxRetainedBufferSize);
+  reset_deferral();
+  forget_unsent_results();
   should_advance_snapshot_ = false;
   pending_failure_.reset();
-  retry_count_ = 0;
+  retry_count_ = added_time_zone_count_ = 0;
   context_.reset_retry_deadline();
-  context_.flush_threshold = SessionContext::kFlushThreshold;
   prepared_statements.forget_changes();
   portals.forget_changes();
   transaction.snapshot.release_unpinned_snapshot();
@@ -484,7 +514,8 @@ void TransactionCoordinator::end_round() {
 }
 
 void TransactionCoordinator::discard_unconfirmed_output() {
-  context_.output.resize(is_deferring() ? rewind_point_->output_size : context_.completed_output_size);
+  context_.output.resize(is_output_incomplete() ? rewind_point_->output_size
+                                                : context_.completed_output_size);
 }
 
 }  // namespace redoguard

@@ -41,10 +41,12 @@ class TransactionCoordinator {
   [[nodiscard]] bool is_rewind_pending() const { return is_rewind_pending_; }
 
   [[nodiscard]] bool is_deferring() const { return mode_ == Mode::kDeferring; }
+  [[nodiscard]] bool is_output_incomplete() const { return is_deferring() || context_.has_discarded_rows; }
   [[nodiscard]] uint64_t get_deferral_id() const { return deferral_id_; }
   // Logs `statement` and leaves a gap at the end of the output.
   void defer_statement(LoggedStatement statement);
-  // Returns false if the round was rewound; the caller must then end its step.
+  // Also rewinds a round that has discarded rows. Returns false if the round was rewound; the caller must
+  // then end its step.
   [[nodiscard]] bool stop_deferring();
   // Like stop_deferring, for a step that the commit may follow in the same round. If the round is the whole
   // transaction, its results then stay unsent as long as deferred ones would, so that no conflict gives
@@ -53,7 +55,9 @@ class TransactionCoordinator {
   // Called after a statement has run on the snapshot. If its result is still unsent when the commit finds
   // that it has changed, the client gets the current result instead of 40001.
   void record_unsent_result(const SnapshotExecution& execution);
-  void forget_unsent_results() { unsent_results_.clear(); }
+  // The same for an Execute of `portal`. Either all results of a portal are replaceable, or none.
+  void record_unsent_fetch(Portal& portal, const std::optional<SnapshotExecution::UnsentResult>& result,
+                           bool was_started);
   // For DISCARD ALL: the next transaction is no retry.
   void forget_conflicts() { submitter_.forget_conflicts(); }
   // Like stop_deferring, and ends the round if it returns true.
@@ -114,6 +118,17 @@ class TransactionCoordinator {
   [[nodiscard]] bool has_unsent_results() const {
     return !unsent_results_.empty() && unsent_flush_count_ == context_.flush_count;
   }
+  // Whether the client has seen nothing of the transaction.
+  [[nodiscard]] bool is_whole_transaction() const {
+    return can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle;
+  }
+  void forget_unsent_results();
+  void add_unsent_result(const SnapshotExecution::UnsentResult& result, bool is_from_started_portal);
+  // Commits with a program that reports the unsent results.
+  bool replace_unsent_results(ResultMode result_mode);
+  bool commit_with_discarded_rows();
+  void begin_round(uint64_t position);
+  void reset_deferral();
   void rewind_round(Mode next_mode);
   [[nodiscard]] bool should_postpone_commit();
   void postpone_commit();
@@ -124,8 +139,7 @@ class TransactionCoordinator {
   bool handle_large_output();
   // Fills the first `result_count` gaps. `read_scn` is set for ResultMode::kDigests.
   void insert_results(size_t result_count, Decoder& results, std::optional<Scn> read_scn);
-  // Whether a program can replace every result that depends on the snapshot's SCN.
-  [[nodiscard]] bool can_replace_scn() const;
+  [[nodiscard]] bool can_replace_all_results() const;
   bool commit_without_write();
   bool commit_copy_from_snapshot();
   [[nodiscard]] bool run_short_read();
@@ -137,7 +151,7 @@ class TransactionCoordinator {
   // Moves to a new snapshot unless a logged result differs on it.
   void advance_snapshot();
   void postpone_failure(uint64_t step_position, sql::SqlError error);
-  [[nodiscard]] OutputGap make_gap(size_t statement_index, size_t output_offset) const;
+  [[nodiscard]] OutputGap make_gap(size_t statement_index, size_t output_offset, uint64_t row_limit) const;
   // Rewinds a round that arrived with its commit. Its results stay replaceable as long as deferred ones
   // would.
   void repeat_on_snapshot();
@@ -157,6 +171,9 @@ class TransactionCoordinator {
   Mode mode_ = Mode::kBetweenRounds;
   std::optional<RewindPoint> rewind_point_;
   uint64_t step_position_ = 0;
+  // Set if the step counts towards the statement_timeout that a transaction of one round trip shares.
+  std::optional<TimePoint> step_start_time_;
+  Duration deferral_duration_{};  // Of the completed such steps.
   std::optional<PendingFailure> pending_failure_;
   bool is_rewind_pending_ = false;
   bool has_deferred_statement_ = false;
@@ -169,11 +186,14 @@ class TransactionCoordinator {
   std::vector<ReplaceableResult> unsent_results_;
   uint64_t unsent_flush_count_ =
       0;  // `unsent_results_` are valid while SessionContext::flush_count equals it.
+  uint64_t unsent_generation_ = 1;    // Increases whenever `unsent_results_` are forgotten.
+  bool has_divided_results_ = false;  // `gaps_` need divide_results.
   TransactionGroup group_;
   std::vector<PreviewedRow> previewed_rows_;  // Valid while TransactionState::is_previewed.
   uint64_t deferral_id_ = 1;
   size_t step_portal_change_count_ = 0;  // When the current step began.
   uint32_t retry_count_ = 0;
+  uint32_t added_time_zone_count_ = 0;
 };
 
 }  // namespace redoguard

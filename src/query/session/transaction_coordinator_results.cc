@@ -1,10 +1,76 @@
-// The methods of TransactionCoordinator for results that an ordinary program cannot report; see ResultMode.
+// The methods of TransactionCoordinator that replace the unsent results of a snapshot, and that stream large
+// results.
 
 #include <algorithm>
+#include <set>
 
+#include "common/base/reused_buffer.h"
 #include "query/session/transaction_coordinator.h"
 
 namespace redoguard {
+
+void TransactionCoordinator::forget_unsent_results() {
+  clear_buffer(unsent_results_, SessionContext::kMaxRetainedBufferSize);
+  ++unsent_generation_;
+}
+
+void TransactionCoordinator::add_unsent_result(const SnapshotExecution::UnsentResult& result,
+                                               bool is_from_started_portal) {
+  if (std::exchange(unsent_flush_count_, context_.flush_count) != context_.flush_count)
+    forget_unsent_results();
+  unsent_results_.push_back({make_gap(result.statement_index, result.output_offset, result.row_limit),
+                             context_.output.size() - result.output_offset, is_from_started_portal});
+}
+
+void TransactionCoordinator::record_unsent_result(const SnapshotExecution& execution) {
+  if (const auto result = execution.find_unsent_result()) add_unsent_result(*result, false);
+}
+
+void TransactionCoordinator::record_unsent_fetch(Portal& portal,
+                                                 const std::optional<SnapshotExecution::UnsentResult>& result,
+                                                 bool was_started) {
+  const bool has_earlier_fetches =
+      !portal.unsent_generation || (has_unsent_results() && portal.unsent_generation == unsent_generation_);
+  portal.unsent_generation = 0;
+  if (!result || !has_earlier_fetches) return;
+  add_unsent_result(*result, was_started);
+  portal.unsent_generation = unsent_generation_;
+  portal.statement_index = result->statement_index;
+}
+
+bool TransactionCoordinator::can_replace_all_results() const {
+  std::set<size_t> statement_indexes;
+  for (const ReplaceableResult& result : unsent_results_)
+    statement_indexes.insert(result.gap.statement_index);
+  const auto has_result = [](const LoggedStatement& logged) {
+    return logged.action != StatementAction::kDescribe;
+  };
+  return is_whole_transaction() && !transaction.state.has_unrepeatable_call &&
+         std::ranges::count_if(transaction.program.get_statements(), has_result) ==
+             std::ssize(statement_indexes);
+}
+
+bool TransactionCoordinator::replace_unsent_results(ResultMode result_mode) {
+  result_mode_ = result_mode;
+  has_divided_results_ = std::ranges::any_of(unsent_results_, &ReplaceableResult::is_from_started_portal);
+  gaps_ = reopen_gaps(unsent_results_, transaction.program, context_.output);
+  forget_unsent_results();
+  context_.completed_output_size = gaps_.front().output_offset;
+  return commit_transaction();
+}
+
+bool TransactionCoordinator::commit_with_discarded_rows() {
+  const auto can_stream = [this](const ReplaceableResult& result) {
+    return !result.is_from_started_portal &&
+           transaction.program.get_statement(result.gap.statement_index).statement->kind !=
+               sql::StatementKind::kCopyTo;
+  };
+  if (!can_replace_all_results() || transaction.snapshot.is_scn_revealed() ||
+      !std::ranges::all_of(unsent_results_, can_stream))
+    return stop_deferring();
+  context_.has_discarded_rows = false;
+  return replace_unsent_results(ResultMode::kDigests);
+}
 
 bool TransactionCoordinator::handle_large_output() {
   if (!is_deferring()) return handle_conflict(ProgramStatus::kNeedsSession, {});
@@ -43,7 +109,7 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
   });
   if (!error) return stream.finish_output();
   // The error follows the responses so far, of which some may have been sent.
-  rewind_point_->output_size = context_.output.size();
+  rewind_point_->output_size = context_.completed_output_size = context_.output.size();
   if (!is_committed) {
     const bool is_explicit = gaps_[result_count].block == TransactionBlock::kExplicit;
     fail_round(std::move(*error), is_explicit ? TransactionBlock::kFailed : TransactionBlock::kIdle);
@@ -53,16 +119,6 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
       context_.environment.counters.unknown_commit_count,
       {sqlstate::kTransactionResolutionUnknown,
        fmt::format("the transaction is committed, but its results are incomplete: {}", error->what())});
-}
-
-bool TransactionCoordinator::can_replace_scn() const {
-  const auto has_result = [](const LoggedStatement& logged) {
-    return logged.action != StatementAction::kDescribe;
-  };
-  return can_rewind() && rewind_point_->state.block == TransactionBlock::kIdle &&
-         !transaction.state.has_unrepeatable_call &&
-         std::ranges::count_if(transaction.program.get_statements(), has_result) ==
-             std::ssize(unsent_results_);
 }
 
 }  // namespace redoguard
