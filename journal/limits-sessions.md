@@ -19,9 +19,3 @@ These admit lost data, a wrong answer, a hang, a crash or open access. The verdi
 | L42: HTTP has no authentication | Not changed. The port changes nothing and shows no rows |
 | L43: the users file is not replicated | Not changed; replication would be a feature. An unreadable file cannot tell who was removed, and refuses logins. PostgreSQL also keeps sessions after a password change |
 | L44: trusted machines, no channel binding, no TLS on loopback | Not changed. `verify-full` authenticates the server, and a machine that holds the data can read it |
-
-## A pipeline of 250,000 distinct statements
-
-The lead was a hang despite `statement_timeout = 2s`. At a load average above 100, 25,000 UPDATEs committed after 5 s, and 250,000 got 57014 after 27 s. 250,000 SELECTs
-completed in 56 s. No instance was evicted. The time is linear, and is probably that of parsing and planning. Each Parse has its own timer, as in PostgreSQL, and the
-shared timeout covers the execution. Nothing was changed.

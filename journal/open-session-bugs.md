@@ -1,8 +1,8 @@
 # Open: 40001 in one round trip
 
-Neither loses data or gives a wrong result. Both come from reading, and each has an expected failure in `tests/drivers/test_busy_table.py`.
+None of these loses data or gives a wrong result. They come from reading. `test_very_large_result_that_is_fetched_in_parts_never_conflicts` shows the first, as an expected failure.
 
 | Trigger, on contended rows | Cause | Next step |
 |---|---|---|
-| Over 64 MiB of results in a round that runs on a snapshot, as after `ROLLBACK TO` or with a zone name in a value | Held output is sent at that size | Discard the rows instead, and commit with `ResultMode::kDigests` |
-| Reads of over 256 busy leaves, with a portal that is fetched in parts or after a later write. The same with `current_scn()` beside `set_config` or `wait_for_scn` | A program cannot replace those results, and 1,000 attempts cannot reserve all leaves | Give each fetch a gap, and divide the statement's rows among them |
+| Over 64 MiB of results, and a portal that is fetched in parts or after a later write | The session streams results only in the order of their statements | Repeat the round's steps at the read SCN, instead of its program |
+| Reads of over 256 busy leaves, with `current_scn()` beside `set_config`, `wait_for_scn` or a view of sessions or sites | A program cannot repeat those calls, and 1,000 attempts cannot reserve all leaves | The same |
