@@ -56,7 +56,8 @@ class Agent::Implementation {
   [[nodiscard]] bool has_stalled_loop() const { return !loop_monitor_.get_stalled_loop_name().empty(); }
 
   [[nodiscard]] MemberHealth get_health() const {
-    return {has_stalled_loop(), instance_prober_.list_unreachable_instances(), get_receiver_health_()};
+    return {has_stalled_loop(), instance_prober_.list_unreachable_instances(), get_receiver_health_(),
+            observer_.get_store_downtime()};
   }
 
   [[nodiscard]] std::string describe_instance_fault() const {

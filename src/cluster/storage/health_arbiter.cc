@@ -15,7 +15,7 @@ Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
   const bool has_other_member = std::ranges::any_of(
       view_.members, [&](const Assignment& member) { return member.instance != instance; });
   if (has_other_member) {
-    if (Result<> health = check_health(instance); !health) {
+    if (Result<> health = check_health(instance, now); !health) {
       if (fault_time) fault_time = now;
       return health;
     }
@@ -28,8 +28,9 @@ Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
   return {};
 }
 
-Result<> HealthArbiter::check_health(InstanceId instance) const {
+Result<> HealthArbiter::check_health(InstanceId instance, TimePoint now) const {
   if (get_health(instance).has_stalled_loop) return make_error(ErrorCode::kConflict, "it has a stalled loop");
+  if (blocks_role_changes(instance, now)) return make_error(ErrorCode::kConflict, "it cannot reach etcd");
   if (view_.record.role != SiteRole::kPrimary) return {};
   for (const Assignment& member : view_.members) {
     // A stalled member is evicted as soon as another has joined.
@@ -42,6 +43,11 @@ Result<> HealthArbiter::check_health(InstanceId instance) const {
 
 std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint now) {
   count_applier_stall(now);
+  if (!view_.members.empty() && blocks_role_changes(view_.members.front().instance, now)) {
+    coordinator_detector_.count_silence(now);
+  } else {
+    coordinator_detector_.record_progress(now);
+  }
   std::optional<Eviction> eviction;
   if (const std::optional<InstanceId> stalled = find_stalled_member()) {
     eviction = {*stalled, "one of its loops has stalled"};
@@ -53,6 +59,8 @@ std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint 
     link_detector_.count_silence(now);
     if (!link_detector_.has_failed()) return std::nullopt;
     eviction = {*disconnected, "its link to another member has failed"};
+  } else if (coordinator_detector_.has_failed()) {
+    eviction = {view_.members.front().instance, "it coordinates the site, but cannot reach etcd"};
   } else {
     link_detector_.record_progress(now);
     return std::nullopt;
@@ -126,6 +134,17 @@ std::optional<InstanceId> HealthArbiter::choose_new_receiver(TimePoint now) cons
     }
   }
   return std::nullopt;
+}
+
+bool HealthArbiter::blocks_role_changes(InstanceId instance, TimePoint now) const {
+  const auto reaches_store = [&](InstanceId other) {
+    return has_current_report(other, now) &&
+           get_health(other).store_downtime <
+               failure_timing::kWriteLeaseDuration + failure_timing::kStoreRequestTimeout;
+  };
+  return get_health(instance).store_downtime > failure_timing::kStoreOutageTimeout &&
+         std::ranges::any_of(view_.members, reaches_store, &Assignment::instance) &&
+         instance <= view_.members.front().instance;
 }
 
 bool HealthArbiter::has_link_failed(InstanceId first, InstanceId second) const {

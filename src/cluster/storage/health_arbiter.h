@@ -38,10 +38,13 @@ class HealthArbiter {
     std::optional<TimePoint> fault_time;
   };
 
-  [[nodiscard]] Result<> check_health(InstanceId instance) const;
+  [[nodiscard]] Result<> check_health(InstanceId instance, TimePoint now) const;
   void count_applier_stall(TimePoint now);
   [[nodiscard]] std::optional<InstanceId> find_stalled_member() const;
   [[nodiscard]] std::optional<InstanceId> find_disconnected_member(TimePoint now) const;
+  // Whether `instance` is or would be the coordinator, and unlike another member gets no answer from the
+  // store.
+  [[nodiscard]] bool blocks_role_changes(InstanceId instance, TimePoint now) const;
   [[nodiscard]] bool has_link_failed(InstanceId first, InstanceId second) const;
   [[nodiscard]] bool has_current_report(InstanceId instance, TimePoint now) const;
   [[nodiscard]] const MemberHealth& get_health(InstanceId instance) const {
@@ -56,6 +59,9 @@ class HealthArbiter {
   // Makes progress while the applier has no stalled loop.
   FailureDetector applier_detector_{
       failure_timing::kRepeatedStallTimeout, 2 * failure_timing::kMembershipCheckInterval, {}};
+  // Makes progress while the coordinator blocks no role changes.
+  FailureDetector coordinator_detector_{
+      failure_timing::kCoordinatorOutageTimeout, 2 * failure_timing::kMembershipCheckInterval, {}};
   TimePoint applier_stall_time_;    // When an applier last had one.
   int applier_eviction_count_ = 0;  // Since the last kApplierStallWindow without one.
 };

@@ -45,6 +45,8 @@ inline constexpr Duration kCombinedRenewalTimeout = 250ms;
 inline constexpr Duration kStorePollInterval = 50ms;
 inline constexpr Duration kStoreRequestTimeout = 600ms;
 inline constexpr Duration kStoreOutageTimeout = 3s;
+// A coordinator with such an outage is evicted once another member has had none for this long.
+inline constexpr Duration kCoordinatorOutageTimeout = 2s;
 inline constexpr Duration kSitePollInterval = 100ms;
 inline constexpr Duration kSiteRequestTimeout = 1s;
 

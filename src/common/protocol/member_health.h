@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/identifiers.h"
+#include "common/base/time.h"
 
 namespace redoguard {
 
@@ -20,6 +21,7 @@ struct MemberHealth {
   bool has_stalled_loop = false;
   std::vector<InstanceId> unreachable_instances;  // Of the own site, whether members or not.
   ReceiverHealth receiver;
+  Duration store_downtime{};  // Since the configuration store last answered this instance.
 };
 
 }  // namespace redoguard

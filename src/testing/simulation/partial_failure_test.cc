@@ -257,6 +257,30 @@ TEST(PartialFailureTest, StandbyTakesOverWhileAllLinksToThePrimaryStorageAreSlow
   });
 }
 
+TEST(PartialFailureTest, StandbyTakesOverAlthoughItsFirstInstanceCannotReachTheStore) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        const MembershipObserver membership(scenario, "b");
+        const auto change_links = [&](auto change_link) {
+          for (const std::string& site : scenario.cluster.list_sites())
+            (scenario.environment.get_network().*change_link)({"b", {1}}, MemoryStore::get_member_host(site));
+        };
+        change_links(&Network::cut_link);
+        scenario.run_for(8s);
+        membership.expect_change_count(1);
+        scenario.cluster.stop_host({"a"});
+        const auto is_writable = [&] {
+          return scenario.workload.get_access_mode({"b", {2}}) == AccessMode::kReadWrite;
+        };
+        EXPECT_TRUE(
+            scenario.environment.get_scheduler().run_until(is_writable, failure_timing::kMaxTakeoverTime));
+        change_links(&Network::heal_link);
+        scenario.cluster.start_host({"a"});
+      },
+      {.adjust_settings = use_three_instances});
+}
+
 TEST(PartialFailureTest, MaximumAvailabilityDegradesWhileApplyStallsOnTheStandby) {
   check_scenario(
       [](Scenario& scenario) {
