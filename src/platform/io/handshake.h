@@ -15,7 +15,7 @@ using Nonce = std::array<unsigned char, 32>;
 // The first bytes that a client sends, never encrypted.
 struct Hello {
   static constexpr uint32_t kMagic = 0x4e475252;
-  static constexpr uint16_t kVersion = 4;
+  static constexpr uint16_t kVersion = 5;
 
   uint32_t magic = kMagic;
   uint16_t version = kVersion;
