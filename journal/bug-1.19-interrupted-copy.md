@@ -1,7 +1,7 @@
 # An interrupted `rejoin` or `seed` left an unchanged site empty
 
 **Found by** the operations tester, a model, from reading. A command that was killed after the change of role, and before its first page write or erasure, left an intact site that could not be promoted.
-A model that fixed this found a wider case: `seed --discard-data` erased its target although the primary had failed during the export.
+The disk tester and the model that fixed this both found a wider case: `seed --discard-data` erased its target although the primary had failed during the export.
 
 **Cause.** The role and the first change were two requests, and the first page was read from the primary between them. A seed checked its source only before the export.
 

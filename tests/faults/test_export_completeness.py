@@ -1,10 +1,22 @@
 """No command erases the last trace of a dropped commit without exporting it."""
 
+import contextlib
 import json
 
+import psycopg
+
 from faults.disk_images import write_bulk_redo
-from faults.site_damage import LARGE_VALUE, SETTINGS, damage_page, run_statement, wait_for_checkpoints
-from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status
+from faults.pause_points import PausePoint
+from faults.site_damage import (
+    LARGE_VALUE,
+    SETTINGS,
+    create_marker_table,
+    damage_page,
+    get_data_directory,
+    run_statement,
+    wait_for_checkpoints,
+)
+from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status, pause_command
 from faults.test_exports import promote_c_and_restart_a
 from harness import wait_until
 
@@ -81,6 +93,55 @@ def test_dry_run_refuses_the_export_files_that_the_command_refuses(start_cluster
     for command in (["rejoin", "a"], ["seed", "a", "--discard-data"]):
         for path in (export_file, directory):
             assert_refusal(cluster, [*command, "--export", path], "has other content")
+
+
+def test_repeated_command_accepts_only_a_file_with_its_transactions(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    commit_dropped_tail(cluster)
+    promote_c_and_restart_a(cluster)
+    export_file = cluster.directory / "lost.jsonl"
+    arguments = ["rejoin", "a", "--export", export_file]
+    with pause_command(cluster, "a", PausePoint("after", "WritePages", 2), *arguments):
+        exported_text = export_file.read_text()
+    for text in ('{"scn":1,"changes":[]}\n', exported_text[:-10]):
+        export_file.write_text(text)
+        assert_refusal(cluster, arguments, "has other content")
+    export_file.write_text(exported_text)
+    assert "is left unchanged" in cluster.run_command(*arguments).stdout
+
+
+def test_seed_of_a_closed_standby_exports_the_commit_that_the_primary_lost(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    create_marker_table(cluster, "notes")
+    wait_for_checkpoints(cluster, "a", "a")
+    directory = get_data_directory(cluster, "a")
+    old_pages = (directory / "data-000000").read_bytes()
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
+    wait_for_checkpoints(cluster, "a", "abc")
+    cluster.run_dev("stop", "a.storage")
+    (directory / "data-000000").write_bytes(old_pages)
+    for file in (directory / "double-write", *directory.glob("page-scn*")):
+        file.unlink()
+    (directory / "discard-page-scns").touch()
+    cluster.run_dev("start", "a.storage")
+    cluster.wait_for_primary("a")
+    with contextlib.suppress(psycopg.OperationalError):
+        run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
+    wait_until(lambda: "outdated page" in str(get_site_status(cluster, "c")["reasons"]), "the mismatch on c")
+    standby_directory = get_data_directory(cluster, "c")
+    wait_until(
+        lambda: any(b"outdated" in file.read_bytes() for file in standby_directory.glob("page-mismatch*")),
+        "a stored mismatch",
+    )
+    cluster.run_dev("kill", "c.1")
+    epoch = cluster.get_status()["epoch"]
+    for action in ("kill", "start"):
+        cluster.run_dev(action, "a.storage")
+    wait_until(lambda: cluster.get_status()["epoch"] > epoch, "the next epoch")
+    export_file = cluster.directory / "lost.jsonl"
+    arguments = ["seed", "c", "--discard-data", "--export", export_file]
+    with pause_command(cluster, "c", PausePoint("before", "ResetStreams"), *arguments):
+        assert "lost row" in export_file.read_text()
 
 
 def test_dump_describes_changes_of_a_definition(start_cluster):

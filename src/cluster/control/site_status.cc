@@ -3,7 +3,7 @@
 namespace redoguard {
 
 bool SiteStatus::has_page_that_primary_lost() const {
-  return get_role() == SiteRole::kStandby && storage.has_newer_page;
+  return (get_role() == SiteRole::kStandby || get_role() == SiteRole::kClosed) && storage.has_newer_page;
 }
 
 std::vector<StreamPosition> SiteStatus::get_tails() const {

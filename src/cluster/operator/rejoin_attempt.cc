@@ -23,6 +23,8 @@ Result<> check_rewind(const std::string& site, const SiteStatus& status, Scn com
   if (status.storage.checkpoint.page_scn_limit > status.get_watermark()) {
     return make_seed_refusal(site, "site {} holds copied pages that are newer than its redo", site);
   }
+  if (status.has_page_that_primary_lost())
+    return make_seed_refusal(site, "site {} holds a commit that the disk of its primary lost", site);
   // A dropped transaction may have removed the last reference to a segment.
   if (status.storage.deletion_scn > common_scn && !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
     return make_seed_refusal(site, "site {} has deleted values that rows before SCN {} may reference", site,

@@ -110,10 +110,11 @@ Result<> export_before_seed(SiteCopy& copy) {
   if (!has_own_redo) return {};
   // Without a limit it is unknown which transactions the primary lacks, so all are exported.
   std::optional<EpochCut> limit;
+  if (target.has_page_that_primary_lost()) return get_outcome(export_from_target(copy, limit));
   if (!target.is_in_epoch_of(copy.record)) {
     if (!is_export_due(copy)) return download_from_target(copy);
     if (const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target)) limit = plan->limit;
-  } else if (!target.has_page_that_primary_lost()) {
+  } else {
     if (is_contained_in(copy.site, target, copy.source, copy.record)) {
       return copy.options.discards_data ? download_from_target(copy) : Result<>();
     }

@@ -12,7 +12,7 @@ struct ExportRequest {
   uint64_t record_revision = 0;
   bool is_limit_adopted =
       false;                 // The site's redo after the ends of `limit` is of later epochs, and is omitted.
-  bool is_repeated = false;  // An earlier command made this export, so an existing file is left as it is.
+  bool is_repeated = false;  // An earlier command made this export, possibly to another file.
 };
 
 struct ExportReport {

@@ -74,12 +74,6 @@ Result<ExportReport> export_transactions(const Config& config, const ExportOptio
                                          const ExportRequest& request) {
   const std::filesystem::path file =
       select_export_file(config, options, make_export_file_name(options.site, request.new_epoch));
-  if (std::error_code error; request.is_repeated && std::filesystem::file_size(file, error) > 0 && !error) {
-    return ExportReport{
-        fmt::format("an earlier command has exported the dropped transactions, and {} is left unchanged",
-                    file.string()),
-        file.string()};
-  }
   // A promoted site does not wait for the sites that it has replaced.
   std::vector<SiteTopology> other_sites = config.get_topology();
   std::erase_if(other_sites, [&](const SiteTopology& site) {
@@ -87,9 +81,16 @@ Result<ExportReport> export_transactions(const Config& config, const ExportOptio
   });
   const Result<DroppedTail> tail = BlockingClient::create_client(config).and_then([&](const auto& client) {
     return export_dropped_tail(*client, options.site, request.record_revision, request.limit, file,
-                               request.is_limit_adopted, other_sites, options.is_dry_run);
+                               request.is_limit_adopted, other_sites,
+                               {options.is_dry_run, request.is_repeated});
   });
   if (!tail) return tl::unexpected(tail.error());
+  if (tail->is_already_exported) {
+    return ExportReport{
+        fmt::format("an earlier command has exported the dropped transactions, and {} is left unchanged",
+                    file.string()),
+        file.string()};
+  }
 
   std::string summary = tail->describe_missing_redo();
   if (tail->lost_value_count != 0) {

@@ -50,6 +50,22 @@ Result<> ExportFile::open_file() {
   return {};
 }
 
+bool ExportFile::is_already_exported() {
+  if (std::error_code error; std::filesystem::file_size(file_, error) == 0 || error || !stream_.flush())
+    return false;
+  std::ifstream old_lines(file_);
+  std::ifstream new_lines(temporary_file_);
+  for (std::string old_line, new_line; std::getline(new_lines, new_line);) {
+    // The SCN, epoch, thread and time. The rest can change once the site has begun to remove transactions.
+    const std::string identity = new_line.substr(0, new_line.find(R"("void")"));
+    while (!old_line.starts_with(identity)) {
+      // A line without its newline may be truncated.
+      if (!std::getline(old_lines, old_line).good()) return false;
+    }
+  }
+  return new_lines.eof();
+}
+
 Result<> ExportFile::publish_file() {
   stream_.close();
   if (!stream_) return make_file_error(file_);

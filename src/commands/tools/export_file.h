@@ -23,6 +23,8 @@ class ExportFile {
 
   [[nodiscard]] Result<> open_file();
   [[nodiscard]] std::ostream& get_stream() { return stream_; }
+  // Whether the file exists, is not empty, and has a line for each transaction that was written.
+  [[nodiscard]] bool is_already_exported();
   // Atomic and durable. Fails with kConflict if the file exists with other content.
   [[nodiscard]] Result<> publish_file();
   // Like publish_file, but replaces the file with the further extension ".incomplete".

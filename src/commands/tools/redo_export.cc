@@ -142,7 +142,8 @@ Result<> dump_redo(const RedoSource& source, const RedoSelection& selection, std
 Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
                                         uint64_t record_revision, const std::optional<EpochCut>& limit,
                                         const std::filesystem::path& file, bool is_limit_adopted,
-                                        const std::vector<SiteTopology>& other_sites, bool is_dry_run) {
+                                        const std::vector<SiteTopology>& other_sites, ExportMode mode) {
+  const auto [is_dry_run, is_repeated] = mode;
   Result<RedoSource> source = open_site_redo(client, site);
   if (!source) return tl::unexpected(source.error());
   const StorageStatus& status = source->status;
@@ -221,15 +222,22 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
           export_changed_rows(client, site, *source, kept.scn, rows_scn, rows_file.get_stream());
   }
   // A concurrent rejoin may have replaced the redo, which makes both an error and the output meaningless.
-  validity = check_record_revision(site, source->fetch_status(), record_revision);
+  const Result<StorageStatus> final_status = source->fetch_status();
+  validity = check_record_revision(site, final_status, record_revision);
   if (!validity) return tl::unexpected(validity.error());
+  if (is_repeated && role < SiteRole::kStandby &&
+      !std::ranges::equal(final_status->streams, status.streams, {}, &StreamExtent::tail,
+                          &StreamExtent::tail))
+    return make_error(ErrorCode::kUnavailable, "site {} truncated its redo during the export", site);
   tail.lost_value_count = formatter.get_lost_value_count() + lost_row_value_count.value_or(0);
   if (formatter.get_undecoded_row_count() != 0) {
     completeness =
         make_error(ErrorCode::kNotFound, "no reachable site has the table definition of {} dropped rows",
                    formatter.get_undecoded_row_count());
   }
-  if (result && tail.transaction_count != 0)
+  tail.is_already_exported = result && is_repeated && export_file.is_already_exported();
+  if (tail.is_already_exported && !tail.has_rows_file) return tail;
+  if (result && tail.transaction_count != 0 && !tail.is_already_exported)
     result = completeness ? export_file.publish_file() : export_file.publish_incomplete_file();
   if (result && tail.has_rows_file)
     result =

@@ -35,9 +35,15 @@ struct DroppedTail {
   uint64_t lost_value_count = 0;  // Large values of those transactions that the site could not read.
   std::vector<MissingRedo> missing_redo;
   bool has_rows_file = false;
+  bool is_already_exported = false;
 
   // One line for each range.
   [[nodiscard]] std::string describe_missing_redo() const;
+};
+
+struct ExportMode {
+  bool is_dry_run = false;
+  bool is_repeated = false;  // An existing file that lists every transaction is accepted and left unchanged.
 };
 
 // Writes to `file`, atomically and durably, the readable transactions of `site` that `limit` voids or that
@@ -51,6 +57,6 @@ struct DroppedTail {
 [[nodiscard]] Result<DroppedTail> export_dropped_tail(
     BlockingClient& client, const std::string& site, uint64_t record_revision,
     const std::optional<EpochCut>& limit, const std::filesystem::path& file, bool is_limit_adopted = false,
-    const std::vector<SiteTopology>& other_sites = {}, bool is_dry_run = false);
+    const std::vector<SiteTopology>& other_sites = {}, ExportMode mode = {});
 
 }  // namespace redoguard
