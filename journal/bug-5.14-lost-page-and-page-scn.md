@@ -1,17 +1,25 @@
-# The primary commits on an old page whose page SCN was lost too
+# The primary committed on an old page whose page SCN was lost too
 
-**Open.** Found by the author of the page SCN index. The disk must drop a flushed page write and both copies of its log record, and storage must restart before the page is read.
-`test_primary_serves_no_old_page_after_losing_its_page_scn` shows it, and is expected to fail.
+**Found by** the author of the page SCN index, a model. The disk dropped a flushed page write and both copies of its log record, and storage restarted. The primary served the old
+page and committed on it, and the runbook then erased the intact standbys.
 
-What changed: the standbys now [stay stopped](bug-1.3-handoff-log-check.md), so their intact pages survive until the operator seeds them.
+**Cause.** A missing entry looked like a page that was never written, which matches any version. The same held for a damaged or outdated sector of the table, and for the entries
+that every crash drops.
 
-These designs were worked out on paper. None was built.
+**Fix.** The control record, and with it the checkpoint, holds a checksum of the log. The log's generation bounds the age of a new manifest, which bounds the age of each sector of the table.
+So either the checkpoint is as old as the index and recovery repeats the change, or the loss is seen. A lost sector makes its 63 pages damaged. A lost log record makes all pages damaged, and storage
+then writes none, so the copy stays as it was. `seed` refuses such a source, and the runbook switches over to the intact standby. Recovery also records the SCNs of the pages that it finds already written.
 
-| Design | Why it is no fix yet |
+**Tests.** `test_primary_serves_no_old_page_after_losing_its_page_scn` and `test_lost_page_write`. `NoOldPageIsValidAfterAnyLossOfIndexWrites` returns each subset of the six index files to each of ten earlier states.
+
+**Cost.** The loss of two adjacent log blocks now takes a site's pages out of service even if no page write was lost, and a primary needs a manual switchover. If that site is the last copy, the operator
+accepts its pages with the file `discard-page-scns`. The table is stored twice, so that one flipped bit damages no page, and a merge writes every used block of a changed range. The control record has version 4.
+Losses from before the upgrade stay undetected.
+
+**Rejected.**
+
+| Design | Why |
 |---|---|
-| Another local copy, such as the log's highest SCN in the control record | It shows that entries are missing, but not which. Refusing every older page would turn 8 KiB of lost metadata into the loss of a site, and a disk that drops one more write defeats it |
-| After that detection, compare each page that is read with the standby's | The standby may not have written its version yet, or be unreachable. It narrows the case, and is the best next step |
-| Reply only after the standby has compared each change with its page | The only design that prevents the commit. Every commit would wait for the standby's merge and for its cold page reads, and reads on the primary would still be wrong |
-
-The runbook still seeds the standbys from the primary, because by then each side holds an acknowledged commit that the other cannot apply. The seed exports the standby's retained redo first, which
-lacks the lost commit if that was recycled.
+| Compare each unverified page with another site's | That site may be unreachable, in another epoch, or have another version stored. A seed gives the same result |
+| End the process, so that the standby takes over by itself | The site's redo would be unavailable for repairs and comparisons, and `status` could not name the cause |
+| Reply only after the standby has compared each change with its page | Every commit would wait for the standby's cold page reads, and reads on the primary would still be wrong |

@@ -52,4 +52,4 @@ grow. A rewind lowers them too, and had the same fault.
 | Confirm each record with a second write, and discard the index at a gap | One flipped bit would end the detection for all pages, on a disk that has just proved faulty |
 | **Store each record twice, and skip invalid blocks** | Chosen. One damaged or lost write loses nothing, for 32 instead of 16 bytes per page write and two writes per checkpoint step |
 
-Damage to both copies can still cause a false report, whose cost is a needless seed.
+Damage to both copies [is detected](bug-5.14-lost-page-and-page-scn.md), and costs a seed.

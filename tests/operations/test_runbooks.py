@@ -357,12 +357,12 @@ def test_stalled_apply(start_runbook):
     runbook.assert_recovered(ORIGINAL_ROLES)
 
 
-def test_lost_page_write(start_runbook):
+def test_commit_on_an_outdated_page(start_runbook):
     runbook = start_runbook(environment=FAULTY_DISK, settings={"checkpoint_interval": "500ms"})
     cluster = runbook.cluster
     lose_page_write(cluster)
-    # As after an upgrade from version 0.1.0, which stored no page SCNs.
-    restart_without_files(cluster, "double-write", "page-scn*")
+    (cluster.directory / "a.storage" / "discard-page-scns").touch()
+    restart_without_files(cluster, "double-write")
     with cluster.connect("a.1") as connection, contextlib.suppress(psycopg.OperationalError):
         connection.execute("UPDATE accounts SET balance = balance + 1")
     runbook.wait_for_status(
@@ -376,14 +376,28 @@ def test_lost_page_write(start_runbook):
     runbook.assert_recovered(ORIGINAL_ROLES)
 
 
-@pytest.mark.xfail(strict=False, reason="nothing shows a lost write without its page SCN")
 def test_primary_serves_no_old_page_after_losing_its_page_scn(start_cluster):
     settings = {"checkpoint_interval": "500ms", "automatic_failover": False}
     cluster = start_cluster(instance_count=1, environment=FAULTY_DISK, settings=settings)
     lose_page_write(cluster)
     restart_without_files(cluster, "double-write", "page-scn*")
-    with cluster.connect("a.1") as connection, contextlib.suppress(psycopg.errors.DataCorrupted):
+    with cluster.connect("a.1") as connection, pytest.raises(psycopg.errors.DataCorrupted):
+        connection.execute("SELECT balance FROM accounts")
+
+
+def test_lost_page_write(start_runbook):
+    runbook = start_runbook(environment=FAULTY_DISK, settings={"checkpoint_interval": "500ms"})
+    cluster = runbook.cluster
+    lose_page_write(cluster)
+    restart_without_files(cluster, "double-write", "page-scn*")
+    with cluster.connect("a.1") as connection, pytest.raises(psycopg.errors.DataCorrupted):
+        connection.execute("UPDATE accounts SET balance = balance + 1")
+    assert cluster.run_command("seed", "b", "--discard-data", check=False).returncode == 1
+    runbook.wait_for_status(lambda status: status["sites"]["b"]["failover_ready"], "site b to be ready")
+    assert "the disk lost page SCNs" in runbook.run_next_block()
+    with cluster.connect("a.1") as connection:
         assert connection.execute("SELECT balance FROM accounts").fetchall() == [(110,)]
+    runbook.assert_recovered({"a": "synchronous", "b": "primary", "c": "asynchronous"})
 
 
 @pytest.mark.parametrize("restarts_storage", [False, True])

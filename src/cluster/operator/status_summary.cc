@@ -85,7 +85,7 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   report.needs_seed = status->is_empty();
   if (status->has_page_that_primary_lost()) {
     add_reason(report, fmt::format("site {} holds a commit that the primary's disk lost, which a seed would "
-                                   "erase; see the runbook \"Lost page write\"",
+                                   "erase; see the runbook \"Commit on an outdated page\"",
                                    site));
   } else if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
     report.needs_seed = true;

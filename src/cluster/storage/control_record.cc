@@ -75,6 +75,7 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
       envelope->body += encode_value(settings_.container_slot_count) + encode_value(uint32_t{0}) +
                         encode_value(std::array<Scn, 2>{});
     }
+    if (envelope->header.format_version <= 3) envelope->body += encode_value(PageScnLogPosition{});
     Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
     if (!record || record->boundaries.size() != kMaxStreamCount || record->segment_size == 0 ||
         record->data_file_size < kPageSize || record->container_slot_count == 0 ||

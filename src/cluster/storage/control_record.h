@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/storage/page_scn_log.h"
 #include "cluster/storage/record_file.h"
 #include "cluster/storage/storage_settings.h"
 #include "common/protocol/storage_messages.h"
@@ -29,6 +30,8 @@ struct ControlRecord {
   uint32_t slot_count = 0;  // The slot table has at least this many durable entries.
   Scn deletion_scn;
   Scn page_deletion_scn;  // See StorageStatus for both.
+  // Versions 2 and 3 end here.
+  PageScnLogPosition page_scn_log_position;  // Covers the page writes before the checkpoint.
 
   [[nodiscard]] std::optional<StreamPosition> find_erasure_end(StreamIndex stream) const {
     return erasure && stream < erasure->ends.size() ? erasure->ends[stream] : std::nullopt;
@@ -59,9 +62,7 @@ class ControlFile {
   [[nodiscard]] uint64_t get_max_site_record_size() const { return file_.get_max_body_size() / 2; }
 
  private:
-  // Version 3 has the fields of version 2. It stops older programs, which would erase compressed frames as
-  // torn.
-  static constexpr uint32_t kFormatVersion = 3;
+  static constexpr uint32_t kFormatVersion = 4;
 
   DiskClient& disk_;
   const StorageSettings& settings_;

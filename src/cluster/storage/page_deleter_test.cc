@@ -60,7 +60,7 @@ TEST(PageDeletionTest, DeletesOldPagesOnceTheCheckpointReachesTheRelease) {
 
 TEST(PageDeletionTest, KeepsAConcurrentWriteAndLeavesNoDamageAfterACrashAtAnyStep) {
   size_t deleted_count = 0;
-  for (uint64_t run_index = 0; run_index < 120; ++run_index) {
+  for (uint64_t run_index = 0; run_index < 200; ++run_index) {
     SCOPED_TRACE(fmt::format("run_index={}", run_index));
     StandbyWithPages standby(run_index);
     TestSite& site = standby.site;

@@ -1,10 +1,30 @@
 #include "cluster/storage/page_scn_index.h"
 
-namespace redoguard::storage {
+#include <spdlog/spdlog.h>
 
-Task<> PageScnIndex::recover_index() {
+namespace redoguard::storage {
+namespace {
+
+// The operator creates it to accept the stored pages without verification.
+constexpr const char* kDiscardRequestFileName = "discard-page-scns";
+
+}  // namespace
+
+Task<> PageScnIndex::recover_index(PageScnLogPosition required_position) {
   co_await table_.open_file();
-  const PageScnLog::Content content = co_await log_.open_files();
+  const PageScnLog::Content content =
+      co_await log_.open_files(required_position, table_.get_merged_generation());
+  recovered_position_ = required_position;
+  is_complete_ = content.is_complete;
+  const std::vector<DiskFile> files = co_await disk_.list_files();
+  if (const auto file = std::ranges::find(files, kDiscardRequestFileName, &DiskFile::name);
+      file != files.end()) {
+    spdlog::warn("discarding the page SCNs, so earlier lost page writes stay undetected: file={}",
+                 file->name);
+    co_await discard_index();
+    co_await disk_.remove_file(file->name);
+    co_return;
+  }
   for (const PageVersion& version : content.previous_file)
     previous_entries_[{version.page_id.value, false}] = version.scn;
   for (const PageVersion& version : content.current_file)
@@ -16,46 +36,69 @@ Task<> PageScnIndex::recover_index() {
       recovered_page_limit_ =
           std::max(recovered_page_limit_, PageId{entries->rbegin()->first.page_id + uint64_t{1}});
   }
-  tasks_.start_task(run_merge());
+  if (is_complete_ && !is_previous_file_merged()) tasks_.start_task(run_merge());
+}
+
+PageScnLogPosition PageScnIndex::get_required_position() const {
+  // A table of a release up to 0.5.0 has no merged generation until its first merge ends.
+  const bool is_migrated = get_previous_generation() <= table_.get_merged_generation() + 1;
+  return is_complete_ && is_migrated ? log_.get_position() : recovered_position_;
 }
 
 Task<> PageScnIndex::discard_index() {
   unlogged_versions_.clear();
+  read_scns_.clear();
   current_entries_.clear();
   previous_entries_.clear();
   while (is_merging_ || is_flushing_) co_await task_finished_.wait_for_notification();
-  is_previous_file_merged_ = true;
   recovered_max_scn_ = {};
   recovered_page_limit_ = {};
-  co_await table_.remove_file();
+  co_await table_.remove_file(log_.get_position().generation);
   co_await log_.replace_files();
+  is_complete_ = true;
+}
+
+bool PageScnIndex::has_log_space(size_t unlogged_count) const {
+  // A flush may separate the reserved versions from the earlier ones.
+  return PageScnLog::get_record_size(unlogged_count) + PageScnLog::get_record_size(reserved_count_) <=
+         log_.get_free_size();
 }
 
 Task<bool> PageScnIndex::reserve_space(size_t page_count, DatabaseId database_id) {
-  // A flush may separate the new versions from the earlier ones.
-  if (PageScnLog::get_record_size(unlogged_versions_.size()) + PageScnLog::get_record_size(page_count) <=
-      log_.get_free_size()) {
-    co_return true;
-  }
-  if (!is_merging_ && !is_previous_file_merged_) tasks_.start_task(run_merge());
+  reserved_count_ = page_count;
+  if (has_log_space(unlogged_versions_.size())) co_return true;
+  if (!is_merging_ && !is_previous_file_merged()) tasks_.start_task(run_merge());
   while (is_merging_) co_await task_finished_.wait_for_notification();
-  if (!is_previous_file_merged_) co_return false;
+  if (!is_previous_file_merged()) co_return false;
   // The table must hold no SCN above the log's durable maximum.
   co_await flush_log(database_id);
+  while (is_flushing_) co_await task_finished_.wait_for_notification();
+  is_flushing_ = true;
   co_await log_.switch_files(database_id);
+  is_flushing_ = false;
   previous_entries_ = std::exchange(current_entries_, {});
   tasks_.start_task(run_merge());
+  task_finished_.notify_all();
   co_return true;
 }
 
 void PageScnIndex::record_write(PageVersion version) {
   unlogged_versions_.push_back(version);
+  read_scns_.erase(version.page_id);
   current_entries_.erase({version.page_id.value, false});
   current_entries_[{version.page_id.value, true}] = version.scn;
 }
 
+void PageScnIndex::record_read(PageVersion version) {
+  if (version.scn <= checkpoint_scn_) return;
+  const std::optional<Entry> entry = find_entry(version.page_id);
+  if (!entry || (!entry->is_exact && entry->scn < version.scn)) read_scns_[version.page_id] = version.scn;
+}
+
 Task<> PageScnIndex::flush_log(DatabaseId database_id) {
   while (is_flushing_) co_await task_finished_.wait_for_notification();
+  while (!read_scns_.empty() && has_log_space(unlogged_versions_.size() + 1))
+    record_write({read_scns_.begin()->first, read_scns_.begin()->second});
   if (unlogged_versions_.empty()) co_return;
   is_flushing_ = true;
   Task<> append = log_.append_record(database_id, std::exchange(unlogged_versions_, {}));
@@ -64,29 +107,36 @@ Task<> PageScnIndex::flush_log(DatabaseId database_id) {
   task_finished_.notify_all();
 }
 
-Task<> PageScnIndex::run_merge() {
-  is_merging_ = true;
-  bool is_written = true;
-  for (uint64_t range_end = 0; is_written;) {
-    auto entry = previous_entries_.lower_bound({range_end, false});
-    if (entry == previous_entries_.end()) break;
-    range_end = round_up(entry->first.page_id + 1, PageScnTable::kRangePageCount);
+Task<bool> PageScnIndex::merge_entries(PageId& start) {
+  const uint64_t generation = get_previous_generation();
+  while (true) {
+    auto entry = previous_entries_.lower_bound({start.value, false});
+    if (entry == previous_entries_.end()) co_return co_await table_.finish_merge(generation);
+    const uint64_t range_end = round_up(entry->first.page_id + 1, PageScnTable::kRangePageCount);
     std::vector<PageVersion> versions;
     for (; entry != previous_entries_.end() && entry->first.page_id < range_end; ++entry) {
       versions.push_back({PageId{entry->first.page_id}, entry->second});
     }
-    for (bool may_fit = true; may_fit;) {
-      is_written = co_await table_.write_scns(versions);
-      if (is_written) break;
-      may_fit = co_await reserve_.release_space();
-    }
+    const bool is_written = co_await table_.write_scns(versions, generation);
+    if (!is_written) co_return false;
+    start = {range_end};
   }
-  is_previous_file_merged_ = is_written;
+}
+
+Task<> PageScnIndex::run_merge() {
+  is_merging_ = true;
+  PageId start;
+  for (bool may_fit = true; may_fit;) {
+    const bool is_merged = co_await merge_entries(start);
+    if (is_merged) break;
+    may_fit = co_await reserve_.release_space();
+  }
   is_merging_ = false;
   task_finished_.notify_all();
 }
 
 std::optional<PageScnIndex::Entry> PageScnIndex::find_entry(PageId page_id) const {
+  if (!is_complete_) return Entry{kLostPageScn};
   for (const Entries* entries : {&current_entries_, &previous_entries_}) {
     const auto entry = entries->lower_bound({page_id.value, false});
     if (entry != entries->end() && entry->first.page_id == page_id.value)

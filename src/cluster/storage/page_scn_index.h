@@ -6,12 +6,13 @@
 namespace redoguard::storage {
 
 // The SCNs that a stored page can have if the disk has lost no write. Empty if the page lacks a skipped
-// change.
+// change, or if its SCN is lost.
 struct ScnRange {
   Scn minimum;
   Scn maximum = kMaxScn;
 
   [[nodiscard]] bool is_empty() const { return maximum < minimum; }
+  [[nodiscard]] bool is_scn_lost() const { return minimum.value == kLostPageScn.value - kSkippedChangeFlag; }
   [[nodiscard]] bool contains_scn(Scn scn) const { return scn >= minimum && scn <= maximum; }
 };
 
@@ -21,9 +22,19 @@ struct ScnRange {
 class PageScnIndex {
  public:
   PageScnIndex(DiskClient& disk, const StorageSettings& settings, ReserveFile& reserve)
-      : reserve_(reserve), log_(disk, settings), table_(disk, settings), task_finished_(disk.get_loop()) {}
+      : disk_(disk),
+        reserve_(reserve),
+        log_(disk, settings),
+        table_(disk, settings),
+        task_finished_(disk.get_loop()) {}
 
-  Task<> recover_index();
+  // `required_position` is the control record's.
+  Task<> recover_index(PageScnLogPosition required_position);
+  // False if the disk has lost entries of unknown pages. Then no page can be verified, and none may be
+  // written before discard_index.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  // The position that a control record stores, so that recover_index detects the loss of an earlier entry.
+  [[nodiscard]] PageScnLogPosition get_required_position() const;
   // No page may be written meanwhile.
   Task<> discard_index();
   // The stored pages have every change up to `checkpoint_scn`, also after any later crash.
@@ -39,6 +50,9 @@ class PageScnIndex {
   void record_skipped_change(PageId page_id, Scn scn) {
     record_write({page_id, {scn.value | kSkippedChangeFlag}});
   }
+  // Call this with a valid page that an applier has read. A crash drops the entries of the last writes, and
+  // recovery does not repeat a write that it finds stored.
+  void record_read(PageVersion version);
   // Earlier processes recorded no page at or above it.
   [[nodiscard]] PageId get_recovered_page_limit() const { return recovered_page_limit_; }
   // Makes the earlier calls of record_write durable.
@@ -63,18 +77,30 @@ class PageScnIndex {
   static_assert(sizeof(EntryKey) == sizeof(PageId));
   using Entries = absl::btree_map<EntryKey, Scn>;  // At most one per page.
 
+  [[nodiscard]] uint64_t get_previous_generation() const { return log_.get_position().generation - 1; }
+  [[nodiscard]] bool is_previous_file_merged() const {
+    return table_.get_merged_generation() == get_previous_generation();
+  }
+  [[nodiscard]] bool has_log_space(size_t unlogged_count) const;
   [[nodiscard]] std::optional<Entry> find_entry(PageId page_id) const;
   [[nodiscard]] ScnRange get_expected_range(const Entry& entry) const;
   Task<> run_lookup(std::vector<PageId> page_ids, Future<std::vector<ScnRange>> result);
   Task<> run_merge();
+  // Merges the previous file's entries from `start` on, and advances `start`. Returns false if the disk is
+  // full.
+  Task<bool> merge_entries(PageId& start);
 
+  DiskClient& disk_;
   ReserveFile& reserve_;
   PageScnLog log_;
   PageScnTable table_;
   std::vector<PageVersion> unlogged_versions_;
-  Entries current_entries_;   // Of the log's current file, and the unlogged ones.
-  Entries previous_entries_;  // Of the log's previous file.
-  bool is_previous_file_merged_ = true;
+  absl::btree_map<PageId, Scn> read_scns_;  // From record_read, until the log has space for them.
+  size_t reserved_count_ = 0;               // Of the last reserve_space.
+  Entries current_entries_;                 // Of the log's current file, and the unlogged ones.
+  Entries previous_entries_;                // Of the log's previous file.
+  PageScnLogPosition recovered_position_;
+  bool is_complete_ = true;
   bool is_merging_ = false;
   bool is_flushing_ = false;
   Scn checkpoint_scn_;

@@ -1,4 +1,4 @@
-#include "cluster/storage/page_scn_table.h"
+#include "cluster/storage/page_store.h"
 #include "cluster/storage/test_fixture.h"
 
 namespace redoguard::storage {
@@ -26,6 +26,23 @@ class LostWriteTest : public StandbyTest {
   }
   bool is_valid(PageId page_id) {
     return validate_page(read_page(page_id), kTestDatabaseId, page_id).has_value();
+  }
+  // The files whose names match `pattern` get their content in `old_image`, or are removed if it lacks them.
+  void restart_with_old_files(const SimulatedDisk::Image& old_image, const std::string& pattern) {
+    site.crash_storage();
+    const auto is_old = testing::Matches(testing::MatchesRegex("(" + pattern + ")"));
+    SimulatedDisk::Image image = site.disk.copy_image();
+    std::erase_if(image, [&](const auto& file) { return is_old(file.first); });
+    for (const auto& file : old_image) {
+      if (is_old(file.first)) image.insert(file);
+    }
+    site.disk.restore_image(image);
+    ASSERT_TRUE(site.start_storage());
+    join_and_open();
+  }
+  void expect_lost_scn(PageId page_id) {
+    EXPECT_FALSE(is_valid(page_id));
+    EXPECT_THAT(site.get_status().damage, testing::StartsWith(std::string(kLostPageScnDamage)));
   }
   void expect_lost_write(PageId page_id) {
     EXPECT_FALSE(is_valid(page_id));
@@ -163,6 +180,175 @@ TEST_F(LostWriteTest, DamagedIndexReportsNoPage) {
   site.disk.flip_bit("page-scn-log-0", 50);
   ASSERT_TRUE(site.start_storage());
   EXPECT_TRUE(is_valid({1}));
+}
+
+TEST_F(LostWriteTest, IsDetectedForAPageWhoseEntryACrashDropped) {
+  write_pages({{1}}, 1);
+  advance_checkpoint(1);
+  const SimulatedDisk::Image old_image = site.disk.copy_image();
+  write_pages({{1}}, 2);
+  restart_and_open();
+  ASSERT_TRUE(site.send_request(ReadPages{{{1}}, view.applier.token}));
+  advance_checkpoint(2);
+  restart_with_old_files(old_image, "data-.*");
+  expect_lost_write({1});
+}
+
+// Every subset of the index files returns to every earlier state, together with the data file.
+TEST_F(LostWriteTest, NoOldPageIsValidAfterAnyLossOfIndexWrites) {
+  const std::array patterns{"page-scn-log-0", "page-scn-log-1",      "page-scns",
+                            "page-scns-copy", "page-scn-manifest-0", "page-scn-manifest-1"};
+  std::vector<SimulatedDisk::Image> images;
+  for (uint8_t version = 1; version <= 10; ++version) {
+    images.push_back(site.disk.copy_image());
+    write_pages({{version}, {version + uint64_t{1}}}, version);
+    advance_checkpoint(version);
+  }
+  const SimulatedDisk::Image newest_image = site.disk.copy_image();
+  ASSERT_TRUE(images[images.size() / 2].contains("page-scns"));
+  for (size_t image_index = 0; image_index < images.size(); ++image_index) {
+    for (size_t mask = 0; mask < size_t{1} << patterns.size(); ++mask) {
+      std::string pattern = "data-.*";
+      for (size_t bit = 0; bit < patterns.size(); ++bit) {
+        if ((mask >> bit & 1) != 0) pattern += fmt::format("|{}", patterns[bit]);
+      }
+      restart_with_old_files(newest_image, ".*");
+      restart_with_old_files(images[image_index], pattern);
+      for (uint64_t page = image_index + 1; page <= images.size() + 1; ++page)
+        ASSERT_FALSE(is_valid({page})) << fmt::format("page={} image={} {}", page, image_index, pattern);
+      ASSERT_NE(site.get_status().damage, "");
+    }
+  }
+}
+
+TEST_F(LostWriteTest, LostRecordBeforeALaterOneIsDetected) {
+  write_pages({{1}}, 1);
+  advance_checkpoint(1);
+  lose_write({1}, 2);
+  advance_checkpoint(2);
+  write_pages({{2}}, 3);
+  advance_checkpoint(3);
+  for (const uint64_t block : {2, 3}) site.disk.flip_bit("page-scn-log-1", block * kDiskBlockSize);
+  restart_and_open();
+  expect_lost_scn({1});
+}
+
+TEST_F(LostWriteTest, LossOfOneCopyOfTheTableOrManifestIsNoDamage) {
+  write_pages({{1}, {2}}, 1);
+  lose_write({2}, 2);
+  overwrite_log(2);
+  advance_checkpoint(2);
+  const SimulatedDisk::Image image = site.disk.copy_image();
+  for (const char* pattern : {"page-scns|page-scn-manifest-0", "page-scns-copy|page-scn-manifest-1"}) {
+    restart_with_old_files(image, ".*");
+    restart_with_old_files({}, pattern);
+    EXPECT_TRUE(is_valid({1}));
+    expect_lost_write({2});
+  }
+}
+
+TEST_F(LostWriteTest, LostTableSectorInvalidatesItsPagesUntilTheyAreRewritten) {
+  const PageId other_page{PageScnTable::kSectorPageCount};
+  write_pages({{1}, {2}, other_page}, 1);
+  overwrite_log(1);
+  advance_checkpoint(255);
+  site.scheduler.run_for(1s);
+  for (const char* name : {"page-scns", "page-scns-copy"}) site.disk.flip_bit(name, 100);
+  write_pages({{2}}, 2);
+  overwrite_log(2);
+  restart_and_open();
+  expect_lost_scn({1});
+  EXPECT_TRUE(is_valid({2}) && is_valid(other_page));
+}
+
+TEST_F(LostWriteTest, ManifestGrowsWithTheTable) {
+  std::vector<PageId> page_ids;
+  for (uint64_t index = 1; index <= 400; ++index) page_ids.push_back({index * PageScnTable::kRangePageCount});
+  write_pages(page_ids, 1);
+  overwrite_log(1);
+  advance_checkpoint(255);
+  restart_and_open();
+  EXPECT_TRUE(is_valid(page_ids.back()));
+  restart_with_old_files({}, "page-scns.*");
+  expect_lost_scn(page_ids.back());
+}
+
+TEST_F(LostWriteTest, IncompleteIndexFreezesThePagesUntilTheOperatorDiscardsIt) {
+  write_pages({{1}}, 1);
+  advance_checkpoint(1);
+  restart_with_old_files({}, "page-scn.*");
+  EXPECT_EQ(get_error_code(site.send_request(make_page_write({{1}}, 2))), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(site.send_request(RecordSkippedChanges{view.applier.token, {{{1}, {2}}}})),
+            ErrorCode::kCorruption);
+  advance_checkpoint(3);
+  restart_and_open();
+  expect_lost_scn({1});
+
+  SimulatedDisk::Image request;
+  request["discard-page-scns"];
+  restart_with_old_files(request, "discard-page-scns");
+  restart_and_open();
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 1));
+  EXPECT_EQ(site.get_status().damage, "");
+  lose_write({1}, 4);
+  advance_checkpoint(4);
+  restart_and_open();
+  expect_lost_write({1});
+}
+
+TEST_F(LostWriteTest, SeedRepairsAnIncompleteIndexAndRejectsItsEarlierFiles) {
+  overwrite_log(1);
+  advance_checkpoint(1);
+  const SimulatedDisk::Image old_image = site.disk.copy_image();
+  restart_with_old_files({}, "page-scn.*");
+  WritePages request = make_page_write({{1}}, 9, true);
+  request.token = FencingToken{site.set_role(SiteRole::kEmpty)->view.record.revision};
+  ASSERT_TRUE(site.send_request(ResetStreams{request.token.value, {{9}, {{}, {}}}, true}));
+  ASSERT_TRUE(site.send_request(request));
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+  restart_and_open();
+  EXPECT_TRUE(is_valid({1}));
+  EXPECT_EQ(site.get_status().damage, "");
+  restart_with_old_files(old_image, "page-scn.*|data-.*");
+  expect_lost_scn({1});
+}
+
+TEST_F(LostWriteTest, IndexWithoutManifestIsMigrated) {
+  const PageId far_page{3 * PageScnTable::kRangePageCount + 1000};
+  write_pages({{1}}, 1);
+  lose_write(far_page, 1);
+  overwrite_log(1);
+  advance_checkpoint(255);
+  SimulatedDisk::Image old_image;
+  for (const char* name : {"control-0", "control-1"}) {
+    Bytes bytes(site.settings.max_control_record_size, '\0');
+    SimulatedFile& file = old_image[name] = site.disk.copy_image().at(name);
+    file.read_range(0, bytes);
+    Envelope envelope = parse_envelope(bytes, 4).value();
+    envelope.body.resize(envelope.body.size() - sizeof(PageScnLogPosition));
+    file.write_range(1, 0, seal_envelope(kTestDatabaseId, envelope.header.sequence, envelope.body, 3));
+    file.make_writes_durable([](uint64_t) { return true; });
+  }
+  restart_with_old_files(old_image, "control-.|page-scn-manifest-.|page-scns-copy");
+  site.scheduler.run_for(1s);
+  advance_checkpoint(255);
+  restart_with_old_files({}, "page-scns");
+  EXPECT_TRUE(is_valid({1}));
+  expect_lost_write(far_page);
+  restart_with_old_files({}, "page-scn.*");
+  expect_lost_scn({1});
+}
+
+TEST_F(LostWriteTest, CrashAtAnyTimeLeavesTheIndexComplete) {
+  for (uint8_t version = 1; version < 200; ++version) {
+    write_pages({{version}}, version);
+    site.start_request(WriteCheckpoint{view.applier.token, {{version}, {{}, {}}, {255}}});
+    site.start_request(make_page_write({{1000}}, version, true));
+    site.scheduler.run_for(site.scheduler.draw_duration(0ms, 10ms));
+    restart_and_open();
+    for (uint64_t page = 1; page <= version; page += 16) ASSERT_TRUE(is_valid({page}));
+    ASSERT_EQ(site.get_status().damage, "");
+  }
 }
 
 TEST_F(LostWriteTest, CostsOneLogRecordPerCheckpoint) {

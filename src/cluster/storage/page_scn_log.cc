@@ -1,7 +1,10 @@
 #include "cluster/storage/page_scn_log.h"
 
+#include <map>
+
 #include "cluster/storage/record_file.h"
 #include "common/base/check.h"
+#include "common/base/checksum.h"
 #include "common/base/serialization.h"
 
 namespace redoguard::storage {
@@ -24,6 +27,12 @@ uint64_t get_copy_size(size_t version_count) {
       kDiskBlockSize);
 }
 
+// Idempotent, so the result does not depend on how many copies of the record are intact.
+uint64_t extend_file_checksum(uint64_t file_checksum, uint32_t record_checksum) {
+  if (static_cast<uint32_t>(file_checksum) == record_checksum) return file_checksum;
+  return uint64_t{compute_crc32c(get_object_bytes(file_checksum))} << 32 | record_checksum;
+}
+
 }  // namespace
 
 uint64_t PageScnLog::get_record_size(size_t version_count) {
@@ -42,21 +51,42 @@ Task<PageScnLog::File> PageScnLog::read_file(std::string name) {
     if (envelope->header.sequence > file.generation) file = {.generation = envelope->header.sequence};
     file.end_offset = offset + get_copy_size(record->versions.size());
     file.versions.insert(file.versions.end(), record->versions.begin(), record->versions.end());
+    if (!record->versions.empty())
+      file.prefix_checksums.push_back(
+          extend_file_checksum(file.prefix_checksums.back(), envelope->header.checksum));
     max_scn_ = std::max(max_scn_, record->max_scn);
   }
   co_return file;
 }
 
-Task<PageScnLog::Content> PageScnLog::open_files() {
+Task<PageScnLog::Content> PageScnLog::open_files(PageScnLogPosition required_position,
+                                                 uint64_t merged_generation) {
   max_scn_ = {};
-  Task<File> first_read = read_file(get_file_name(0));
-  Task<File> second_read = read_file(get_file_name(1));
-  File previous = co_await first_read;
-  File current = co_await second_read;
-  if (previous.generation > current.generation) std::swap(previous, current);
-  generation_ = std::max<uint64_t>(current.generation, 1);
+  std::map<uint64_t, File> files;  // By generation.
+  for (uint64_t parity = 0; parity < 2; ++parity) {
+    Task<File> read = read_file(get_file_name(parity));
+    File file = co_await read;
+    files[file.generation] = std::move(file);
+  }
+  // The disk may have lost every record of the current file.
+  const uint64_t generation =
+      std::max({files.rbegin()->first, required_position.generation, merged_generation + 1});
+  const auto has_prefix = [&](uint64_t file_generation, uint64_t checksum) {
+    return file_generation <= merged_generation ||
+           std::ranges::count(files[file_generation].prefix_checksums, checksum) != 0;
+  };
+  // A file is reused only after its merge.
+  const bool is_complete =
+      required_position.generation == 0 ||
+      (generation <= merged_generation + 2 &&
+       has_prefix(required_position.generation - 1, required_position.previous_file_checksum) &&
+       has_prefix(required_position.generation, required_position.current_file_checksum));
+  File& previous = files[generation - 1];
+  File& current = files[generation];
+  if (generation - 1 == merged_generation) previous = {};
+  position_ = {generation, previous.prefix_checksums.back(), current.prefix_checksums.back()};
   end_offset_ = current.end_offset;
-  co_return Content{std::move(previous.versions), std::move(current.versions)};
+  co_return Content{std::move(previous.versions), std::move(current.versions), is_complete};
 }
 
 Task<> PageScnLog::replace_files() {
@@ -64,29 +94,34 @@ Task<> PageScnLog::replace_files() {
     const std::string name = get_file_name(generation);
     co_await disk_.remove_file(name);
   }
-  co_await open_files();
+  co_await open_files({}, position_.generation);
 }
 
 Task<> PageScnLog::append_record(DatabaseId database_id, std::vector<PageVersion> versions) {
   for (const PageVersion& version : versions) {
     if (version.scn.value < kSkippedChangeFlag) max_scn_ = std::max(max_scn_, version.scn);
   }
-  const SharedBytes record = disk_.gather_bytes(
-      seal_envelope(database_id, generation_, encode_value(LogRecord{max_scn_, std::move(versions)})));
+  const bool has_entries = !versions.empty();
+  const SharedBytes record = disk_.gather_bytes(seal_envelope(
+      database_id, position_.generation, encode_value(LogRecord{max_scn_, std::move(versions)})));
   REDOGUARD_CHECK(kCopyCount * record.size() <= get_free_size(), "record_size={} free_size={}", record.size(),
                   get_free_size());
-  const std::string name = get_file_name(generation_);
+  const std::string name = get_file_name(position_.generation);
   const uint64_t start_offset = std::exchange(end_offset_, end_offset_ + kCopyCount * record.size());
   // Separate requests, so that a lost write does not remove both copies.
   for (uint64_t copy_index = 0; copy_index < kCopyCount; ++copy_index) {
     const uint64_t offset = start_offset + copy_index * record.size();
     co_await disk_.write_durably(name, offset, record);
   }
+  if (has_entries) {
+    position_.current_file_checksum = extend_file_checksum(
+        position_.current_file_checksum, load_unaligned<EnvelopeHeader>(record.data()).checksum);
+  }
 }
 
 // One record of the new generation invalidates all older records of the file.
 Task<> PageScnLog::switch_files(DatabaseId database_id) {
-  ++generation_;
+  position_ = {position_.generation + 1, position_.current_file_checksum};
   end_offset_ = 0;
   return append_record(database_id, {});
 }

@@ -5,14 +5,14 @@
 namespace redoguard::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-constexpr const char* kFileName = "page-scns";
+constexpr std::array kFileNames{"page-scns", "page-scns-copy"};
 constexpr size_t kMaxReadCount = 32;  // In flight per call.
 constexpr size_t kBlockPageCount = PageScnTable::kBlockPageCount;
+constexpr uint64_t kRangeBlockCount = PageScnTable::kRangePageCount / kBlockPageCount;
 
 struct Sector {
-  uint32_t checksum;  // CRC32C of the sector's offset in the file, then of the rest of the sector.
-  uint32_t format_version;
+  uint32_t checksum;         // CRC32C of the sector's offset in the file, then of the rest of the sector.
+  uint32_t next_generation;  // The sector holds the entries of all earlier log files.
   std::array<Scn, PageScnTable::kSectorPageCount> scns;
 
   [[nodiscard]] uint32_t compute_checksum(uint64_t offset) const {
@@ -22,20 +22,25 @@ struct Sector {
 };
 static_assert(sizeof(Sector) == 512);
 
+// Replaces each kLostPageScn of `scns` whose sector in `bytes` is intact and as new as `range` requires.
 // `bytes` begins at `offset` of the file, and is empty if the file is absent.
-void decode_sectors(ByteSpan bytes, uint64_t offset, std::span<Scn> scns) {
-  for (size_t index = 0; index < bytes.size() / sizeof(Sector); ++index) {
-    const auto sector = load_unaligned<Sector>(bytes.data() + index * sizeof(Sector));
-    if (sector.format_version == kFormatVersion &&
-        sector.checksum == sector.compute_checksum(offset + index * sizeof(Sector))) {
-      std::ranges::copy(sector.scns, &scns[index * sector.scns.size()]);
+void decode_sectors(ByteSpan bytes, PageScnManifest::Range range, uint64_t offset, std::span<Scn> scns) {
+  for (size_t start = 0; !scns.empty(); start += sizeof(Sector), offset += sizeof(Sector)) {
+    const std::span sector_scns = scns.first(PageScnTable::kSectorPageCount);
+    scns = scns.subspan(sector_scns.size());
+    const bool is_listed = offset / kDiskBlockSize % kRangeBlockCount < range.block_count;
+    auto sector = start < bytes.size() ? load_unaligned<Sector>(bytes.data() + start) : Sector{};
+    if (sector.checksum != sector.compute_checksum(offset)) sector = {};
+    if (is_listed && sector.next_generation <= range.generation) continue;
+    for (size_t index = 0; index < sector_scns.size(); ++index) {
+      if (sector_scns[index] == kLostPageScn) sector_scns[index] = sector.scns[index];
     }
   }
 }
 
-Bytes encode_sectors(std::span<const Scn> scns, uint64_t offset) {
+Bytes encode_sectors(std::span<const Scn> scns, uint64_t offset, uint32_t generation) {
   Bytes bytes;
-  for (Sector sector{0, kFormatVersion, {}}; !scns.empty(); scns = scns.subspan(sector.scns.size())) {
+  for (Sector sector{0, generation + 1, {}}; !scns.empty(); scns = scns.subspan(sector.scns.size())) {
     std::ranges::copy(scns.first(sector.scns.size()), sector.scns.begin());
     sector.checksum = sector.compute_checksum(offset + bytes.size());
     bytes.append(get_object_bytes(sector));
@@ -45,26 +50,41 @@ Bytes encode_sectors(std::span<const Scn> scns, uint64_t offset) {
 
 uint64_t get_block_index(PageId page_id) { return page_id.value / kBlockPageCount; }
 
+bool has_lost_scn(std::span<const Scn> scns) { return std::ranges::find(scns, kLostPageScn) != scns.end(); }
+
 }  // namespace
 
 PageScnTable::PageScnTable(DiskClient& disk, const StorageSettings& settings)
-    : disk_(disk), cache_slot_count_(std::max<uint64_t>(settings.page_scn_cache_size / kDiskBlockSize, 1)) {}
+    : disk_(disk),
+      manifest_(disk),
+      write_finished_(disk.get_loop()),
+      cache_slot_count_(std::max<uint64_t>(settings.page_scn_cache_size / kDiskBlockSize, 1)) {}
 
 Task<> PageScnTable::open_file() {
   const std::vector<DiskFile> files = co_await disk_.list_files();
-  const auto file = std::ranges::find(files, kFileName, &DiskFile::name);
-  if (file == files.end()) co_return;
-  file_size_ = file->size;
-  // A killed process leaves writes that are readable but not durable.
-  co_await disk_.sync_file(file->name);
+  co_await manifest_.load_manifest(files);
+  for (size_t copy_index = 0; copy_index < kFileNames.size(); ++copy_index) {
+    const auto file = std::ranges::find(files, kFileNames[copy_index], &DiskFile::name);
+    if (file == files.end()) continue;
+    file_sizes_[copy_index] = file->size;
+    // A killed process leaves writes that are readable but not durable.
+    co_await disk_.sync_file(file->name);
+  }
 }
 
-Task<> PageScnTable::remove_file() {
-  const std::string name = kFileName;
-  file_size_ = 0;
+PageId PageScnTable::get_page_limit() const {
+  const PageScnManifest::Range last_range = manifest_.get_last_range();
+  return {kBlockPageCount * std::max(std::ranges::max(file_sizes_) / kDiskBlockSize,
+                                     last_range.range_index * kRangeBlockCount + last_range.block_count)};
+}
+
+Task<> PageScnTable::remove_file(uint64_t generation) {
+  file_sizes_ = {};
   change_sequence_ += 2;
   cache_.clear();
-  co_await disk_.remove_file(name);
+  manifest_.remove_ranges();
+  for (const std::string name : kFileNames) co_await disk_.remove_file(name);
+  co_await manifest_.store_manifest(generation);
 }
 
 PageScnTable::Block* PageScnTable::find_cached_block(uint64_t block_index) {
@@ -72,17 +92,33 @@ PageScnTable::Block* PageScnTable::find_cached_block(uint64_t block_index) {
   return slot != cache_.end() && slot->second.block_index == block_index ? slot->second.scns.get() : nullptr;
 }
 
+Task<> PageScnTable::decode_blocks(Future<SharedBytes> first_copy, PageScnManifest::Range range,
+                                   uint64_t offset, std::span<Scn> scns) {
+  SharedBytes bytes = co_await first_copy;
+  std::ranges::fill(scns, kLostPageScn);
+  decode_sectors(bytes.get_span(), range, offset, scns);
+  if (!has_lost_scn(scns)) co_return;
+  const std::string name = kFileNames[1];
+  bytes = co_await disk_.read_range(name, offset, scns.size() / kBlockPageCount * kDiskBlockSize);
+  decode_sectors(bytes.get_span(), range, offset, scns);
+}
+
 Task<> PageScnTable::read_scns(std::vector<PageVersion>& versions) {
-  absl::btree_map<uint64_t, std::vector<PageVersion*>> uncached_blocks;
+  struct BlockRead {
+    PageScnManifest::Range range;
+    std::vector<PageVersion*> versions;
+  };
+  absl::btree_map<uint64_t, BlockRead> uncached_blocks;
   for (PageVersion& version : versions) {
     const uint64_t block_index = get_block_index(version.page_id);
     const Block* block = find_cached_block(block_index);
     version.scn = block != nullptr ? (*block)[version.page_id.value % kBlockPageCount] : Scn{};
-    if (block == nullptr && block_index * kDiskBlockSize < file_size_) {
-      uncached_blocks[block_index].push_back(&version);
-    }
+    if (block != nullptr || version.page_id >= get_page_limit()) continue;
+    BlockRead& read = uncached_blocks[block_index];
+    read.range = manifest_.get_range(block_index / kRangeBlockCount);
+    read.versions.push_back(&version);
   }
-  const std::string name = kFileName;
+  const std::string name = kFileNames[0];
   const uint64_t initial_sequence = change_sequence_;
   std::deque<Future<SharedBytes>> reads;
   auto next = uncached_blocks.begin();
@@ -90,52 +126,96 @@ Task<> PageScnTable::read_scns(std::vector<PageVersion>& versions) {
     for (; next != uncached_blocks.end() && reads.size() < kMaxReadCount; ++next) {
       reads.push_back(disk_.read_range(name, next->first * kDiskBlockSize, kDiskBlockSize));
     }
-    const Future<SharedBytes> read = reads.front();
-    reads.pop_front();
-    const SharedBytes bytes = co_await read;
+    const uint64_t offset = entry.first * kDiskBlockSize;
     Block block{};
-    decode_sectors(bytes.get_span(), entry.first * kDiskBlockSize, block);
-    for (PageVersion* version : entry.second) version->scn = block[version->page_id.value % kBlockPageCount];
-    if (change_sequence_ == initial_sequence && initial_sequence % 2 == 0) {
+    co_await decode_blocks(reads.front(), entry.second.range, offset, block);
+    reads.pop_front();
+    // A read that overlaps a write or the removal may return invalid sectors.
+    for (uint64_t sequence = initial_sequence; !is_unchanged_since(sequence) && has_lost_scn(block);) {
+      while (change_sequence_ % 2 != 0) co_await write_finished_.wait_for_notification();
+      sequence = change_sequence_;
+      const Future<SharedBytes> read = disk_.read_range(name, offset, kDiskBlockSize);
+      co_await decode_blocks(read, manifest_.get_range(entry.first / kRangeBlockCount), offset, block);
+    }
+    for (PageVersion* version : entry.second.versions)
+      version->scn = block[version->page_id.value % kBlockPageCount];
+    if (is_unchanged_since(initial_sequence)) {
       cache_[entry.first % cache_slot_count_] = {entry.first, std::make_unique<Block>(block)};
     }
   }
 }
 
-Task<bool> PageScnTable::write_scns(const std::vector<PageVersion>& ascending_versions) {
-  const std::string name = kFileName;
-  const uint64_t first_block_index = get_block_index(ascending_versions.front().page_id);
-  const uint64_t block_count = get_block_index(ascending_versions.back().page_id) + 1 - first_block_index;
-  const uint64_t offset = first_block_index * kDiskBlockSize;
-  const uint64_t end = offset + block_count * kDiskBlockSize;
-  if (end > file_size_) {
+Task<bool> PageScnTable::write_copy(size_t copy_index, uint64_t offset, SharedBytes bytes) {
+  const std::string name = kFileNames[copy_index];
+  if (const uint64_t end = offset + bytes.size(); end > file_sizes_[copy_index]) {
     const bool is_resized = co_await disk_.resize_file(name, end);
     if (!is_resized) co_return false;
-    file_size_ = end;
+    file_sizes_[copy_index] = end;
   }
-  const SharedBytes stored = co_await disk_.read_range(name, offset, end - offset);
-  std::vector<Scn> scns(block_count * kBlockPageCount);
-  decode_sectors(stored.get_span(), offset, scns);
-  bool has_changed = false;
-  for (const PageVersion& version : ascending_versions) {
-    Scn& scn = scns[version.page_id.value - first_block_index * kBlockPageCount];
-    has_changed |= std::exchange(scn, version.scn) != version.scn;
-  }
+  const bool is_written = co_await disk_.write_range(name, offset, bytes);
+  if (is_written) co_await disk_.sync_file(name);
+  co_return is_written;
+}
+
+// All used blocks of the range are written, so that the manifest needs only one generation for them.
+Task<bool> PageScnTable::rewrite_range(uint64_t last_block_index, std::span<const PageVersion> versions,
+                                       uint64_t generation) {
+  const PageScnManifest::Range stored_range = manifest_.get_range(last_block_index / kRangeBlockCount);
+  const PageScnManifest::Range range{
+      stored_range.range_index,
+      std::max<uint32_t>(stored_range.block_count, last_block_index % kRangeBlockCount + 1),
+      static_cast<uint32_t>(generation)};
+  const uint64_t first_block_index = range.range_index * kRangeBlockCount;
+  const uint64_t offset = first_block_index * kDiskBlockSize;
+  std::vector<Scn> scns(range.block_count * kBlockPageCount);
+  const Future<SharedBytes> read =
+      disk_.read_range(kFileNames[0], offset, range.block_count * kDiskBlockSize);
+  co_await decode_blocks(read, stored_range, offset, scns);
+  for (const PageVersion& version : versions) scns[version.page_id.value % kRangePageCount] = version.scn;
+  const SharedBytes bytes = disk_.gather_bytes(encode_sectors(scns, offset, range.generation));
   bool is_written = true;
   ++change_sequence_;
-  if (has_changed) {
-    const SharedBytes bytes = disk_.gather_bytes(encode_sectors(scns, offset));
-    is_written = co_await disk_.write_range(name, offset, bytes);
-    // Also after a partial write, which a repeated call may find complete.
-    co_await disk_.sync_file(name);
-  }
+  for (size_t copy_index = 0; is_written && copy_index < kFileNames.size(); ++copy_index)
+    is_written = co_await write_copy(copy_index, offset, bytes);
   ++change_sequence_;
-  for (uint64_t index = 0; index < block_count; ++index) {
+  if (is_written) manifest_.set_range(range);
+  for (uint64_t index = 0; index < range.block_count; ++index) {
     if (Block* block = find_cached_block(first_block_index + index)) {
       std::copy_n(&scns[index * kBlockPageCount], kBlockPageCount, block->begin());
     }
   }
+  write_finished_.notify_all();
   co_return is_written;
+}
+
+Task<bool> PageScnTable::write_scns(const std::vector<PageVersion>& ascending_versions, uint64_t generation) {
+  return rewrite_range(get_block_index(ascending_versions.back().page_id), ascending_versions, generation);
+}
+
+// Releases up to 0.5.0 wrote one copy and no manifest.
+Task<bool> PageScnTable::migrate_ranges(uint64_t generation) {
+  if (file_sizes_[0] == 0) co_return true;
+  const std::string name = kFileNames[0];
+  const std::vector<DiskRange> data_ranges = co_await disk_.list_data_ranges(name, 0, file_sizes_[0]);
+  // In descending order, so that each range is written once.
+  for (auto data = data_ranges.rbegin(); data != data_ranges.rend(); ++data) {
+    for (uint64_t end = round_up(data->end, kDiskBlockSize); end > data->start; end -= kDiskBlockSize) {
+      const uint64_t block_index = end / kDiskBlockSize - 1;
+      if (block_index % kRangeBlockCount < manifest_.get_range(block_index / kRangeBlockCount).block_count)
+        continue;
+      const bool is_written = co_await rewrite_range(block_index, {}, generation);
+      if (!is_written) co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> PageScnTable::finish_merge(uint64_t generation) {
+  if (get_merged_generation() == 0) {
+    const bool is_migrated = co_await migrate_ranges(generation);
+    if (!is_migrated) co_return false;
+  }
+  co_return co_await manifest_.store_manifest(generation);
 }
 
 }  // namespace redoguard::storage

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "cluster/storage/disk_client.h"
+#include "cluster/storage/page_scn_manifest.h"
 #include "cluster/storage/storage_settings.h"
 
 namespace redoguard::storage {
@@ -14,9 +14,11 @@ struct PageVersion {
 
 // Set in a stored SCN if the page lacks the change with that SCN.
 inline constexpr uint64_t kSkippedChangeFlag = uint64_t{1} << 63;
+// Replaces an SCN that neither copy of the table holds any more.
+inline constexpr Scn kLostPageScn{UINT64_MAX};
 
-// A sparse file with one SCN per page, and a cache of its blocks. Each sector has its own checksum, so a torn
-// block is valid. The SCNs of an unwritten or damaged sector are 0.
+// Two copies of a sparse file with one SCN per page, and a cache of its blocks. Each sector has its own
+// checksum, so a torn block is valid. The SCNs of an unwritten sector are 0.
 class PageScnTable {
  public:
   static constexpr size_t kSectorPageCount = 63;
@@ -28,10 +30,14 @@ class PageScnTable {
 
   Task<> open_file();
   // No page at or above it has an SCN.
-  [[nodiscard]] PageId get_page_limit() const { return {file_size_ / kDiskBlockSize * kBlockPageCount}; }
-  // Calls of these two must not overlap. write_scns is durable, and returns false if the disk is full.
-  Task<bool> write_scns(const std::vector<PageVersion>& ascending_versions);
-  Task<> remove_file();
+  [[nodiscard]] PageId get_page_limit() const;
+  // The table holds the entries of all log files up to this generation.
+  [[nodiscard]] uint64_t get_merged_generation() const { return manifest_.get_merged_generation(); }
+  // Calls of these three must not overlap. They are durable, and return false if the disk is full.
+  // `generation` is that of the log file whose entries are written, or discarded with all earlier ones.
+  Task<bool> write_scns(const std::vector<PageVersion>& ascending_versions, uint64_t generation);
+  Task<bool> finish_merge(uint64_t generation);
+  Task<> remove_file(uint64_t generation);
   // Fills in the `scn` fields. A concurrent write gives each page its old or its new SCN.
   Task<> read_scns(std::vector<PageVersion>& versions);
 
@@ -43,9 +49,21 @@ class PageScnTable {
   };
 
   [[nodiscard]] Block* find_cached_block(uint64_t block_index);
+  [[nodiscard]] bool is_unchanged_since(uint64_t sequence) const {
+    return change_sequence_ == sequence && sequence % 2 == 0;
+  }
+  // `first_copy` is a read of the blocks that fill `scns`, and `range` their manifest entry before that read.
+  Task<> decode_blocks(Future<SharedBytes> first_copy, PageScnManifest::Range range, uint64_t offset,
+                       std::span<Scn> scns);
+  Task<bool> rewrite_range(uint64_t last_block_index, std::span<const PageVersion> versions,
+                           uint64_t generation);
+  Task<bool> migrate_ranges(uint64_t generation);
+  Task<bool> write_copy(size_t copy_index, uint64_t offset, SharedBytes bytes);
 
   DiskClient& disk_;
-  uint64_t file_size_ = 0;
+  PageScnManifest manifest_;
+  std::array<uint64_t, 2> file_sizes_{};  // Per copy.
+  Condition write_finished_;
   // Odd while the file changes. A block that was read across a change is not cached.
   uint64_t change_sequence_ = 0;
   uint64_t cache_slot_count_;

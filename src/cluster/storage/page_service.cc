@@ -48,8 +48,10 @@ Future<bool> PageService::run_on_page_loop(std::function<Task<>()> create_task) 
   return completion;
 }
 
-Future<bool> PageService::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
-  return run_on_page_loop([=, this] { return store_.recover_pages(data_file_size, database_id); });
+Future<bool> PageService::recover_pages(uint64_t data_file_size, DatabaseId database_id,
+                                        PageScnLogPosition log_position) {
+  return run_on_page_loop(
+      [=, this] { return store_.recover_pages(data_file_size, database_id, log_position); });
 }
 
 void PageService::enable_format_search(Scn recovery_end_scn,
@@ -88,8 +90,15 @@ Future<bool> PageService::wait_for_writes() {
   return run_on_page_loop([this] { return store_.wait_for_writes(); });
 }
 
-Future<bool> PageService::flush_page_scns() {
-  return run_on_page_loop([this] { return store_.flush_page_scns(); });
+Task<> PageService::run_page_scn_flush(Future<PageScnLogPosition> result) {
+  const PageScnLogPosition position = co_await store_.flush_page_scns();
+  main_loop_.post_task([result, position] { result.set_value(position); });
+}
+
+Future<PageScnLogPosition> PageService::flush_page_scns() {
+  Future<PageScnLogPosition> result;
+  page_loop_.post_task([this, result] { tasks_.start_task(run_page_scn_flush(result)); });
+  return result;
 }
 
 void PageService::set_checkpoint_scn(Scn scn) {

@@ -12,7 +12,8 @@ class PageService {
   // `disk` belongs to the page loop.
   PageService(EventLoop& main_loop, DiskClient& disk, const StorageSettings& settings);
 
-  Future<bool> recover_pages(uint64_t data_file_size, DatabaseId database_id);
+  Future<bool> recover_pages(uint64_t data_file_size, DatabaseId database_id,
+                             PageScnLogPosition log_position);
   // See InvalidPages. `search_formats` runs on the main loop.
   void enable_format_search(Scn recovery_end_scn,
                             std::function<Task<PageBatch>(std::vector<PageId>)> search_formats);
@@ -20,7 +21,7 @@ class PageService {
   void route_requests(RequestRouter& router);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier);
   void set_checkpoint_scn(Scn scn);
-  Future<bool> flush_page_scns();
+  Future<PageScnLogPosition> flush_page_scns();
   Future<Result<EmptyResponse>> write_pages(const WritePages& request);
   Future<bool> wait_for_writes();
   Future<bool> discard_pages();
@@ -36,6 +37,7 @@ class PageService {
   void route_request(RequestRouter& router, Handler& handler);
   Future<bool> run_on_page_loop(std::function<Task<>()> create_task);
   Task<> report_completion(Task<> task, Future<bool> completion);
+  Task<> run_page_scn_flush(Future<PageScnLogPosition> result);
   Task<> run_format_search(std::vector<PageId> page_ids, Future<PageBatch> result);
 
   EventLoop& main_loop_;

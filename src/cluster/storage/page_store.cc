@@ -30,6 +30,11 @@ std::string describe_skipped_change(const SkippedChange& change) {
                      change.scn);
 }
 
+std::string describe_incomplete_index() {
+  return fmt::format("{}, so any page may be outdated: files=page-scn-log-*,page-scn-manifest-*",
+                     kLostPageScnDamage);
+}
+
 void remove_unused_pages(std::vector<PageId>& page_ids, Bytes& pages) {
   size_t kept_count = 0;
   for (size_t index = 0; index < page_ids.size(); ++index) {
@@ -56,10 +61,12 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
       invalid_pages_(disk, [this] { report_status(); }),
       write_finished_(disk.get_loop()) {}
 
-Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id) {
+Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id,
+                                PageScnLogPosition log_position) {
   database_id_ = database_id;
   co_await reserve_.open_file();
-  co_await scn_index_.recover_index();
+  co_await scn_index_.recover_index(log_position);
+  if (!scn_index_.is_complete()) spdlog::critical("{}", describe_incomplete_index());
   unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
   co_await finish_batch();
@@ -67,9 +74,10 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id)
   recovered_invalid_page_ids_ = co_await invalid_pages_.load_pages();
 }
 
-Task<> PageStore::flush_page_scns() {
+Task<PageScnLogPosition> PageStore::flush_page_scns() {
   co_await invalid_pages_.wait_until_durable();
   co_await scn_index_.flush_log(database_id_);
+  co_return scn_index_.get_required_position();
 }
 
 void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
@@ -107,14 +115,18 @@ Task<> PageStore::discard_pages() {
 
 void PageStore::report_status() {
   // A data file may have lost its end.
-  PageStatus status{std::max(files_.get_page_limit(), scn_index_.get_recovered_page_limit()),
-                    invalid_pages_.describe_damage()};
+  PageStatus status{
+      std::max(files_.get_page_limit(), scn_index_.get_recovered_page_limit()),
+      scn_index_.is_complete() ? invalid_pages_.describe_damage() : describe_incomplete_index()};
+  // Without any data file, a copy of the site would otherwise read no page and succeed.
+  if (!scn_index_.is_complete()) status.page_limit = std::max(status.page_limit, PageId{1});
   if (!unfinished_batch_.empty()) {
     status.page_limit = std::max(status.page_limit, PageId{unfinished_batch_.rbegin()->first.value + 1});
   }
   if (std::exchange(reported_status_, status) != status) on_status_(std::move(status));
   const PageRange range = invalid_pages_.get_range_to_scan();
-  if (range.start < range.end && !is_scanning_overflow_) tasks_.start_task(run_overflow_scan());
+  if (range.start < range.end && !is_scanning_overflow_ && scn_index_.is_complete())
+    tasks_.start_task(run_overflow_scan());
 }
 
 void PageStore::serve_request(ReadPages request, ResultCallback<PageImages> callback) {
@@ -170,6 +182,14 @@ void PageStore::invalidate_outdated_pages(const std::vector<PageId>& page_ids,
       continue;
     }
     pages[index * kPageSize] ^= 1;
+    if (!scn_index_.is_complete()) continue;
+    if (expected_scns[index].is_scn_lost()) {
+      invalid_pages_.add_page(page_id,
+                              fmt::format("{}, so the page may be outdated: page_id={} page_scn={}",
+                                          kLostPageScnDamage, page_id, page_scn),
+                              true);
+      continue;
+    }
     if (expected_scns[index].is_empty()) {
       invalid_pages_.add_page(page_id, describe_skipped_change({page_id, expected_scns[index].minimum}),
                               true);
@@ -207,13 +227,16 @@ Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids, b
   Bytes& pages = stored.pages;
   if (stored.overlaps_discard) co_return std::move(pages);
   invalidate_outdated_pages(page_ids, stored.expected_scns, pages);
+  if (!scn_index_.is_complete()) co_return std::move(pages);
   std::vector<size_t> invalid_indexes;
   for (size_t index = 0; index < page_ids.size(); ++index) {
     const PageId page_id = page_ids[index];
-    const Result<> validity =
-        validate_page(ByteSpan(pages).substr(index * kPageSize, kPageSize), database_id_, page_id);
+    const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
+    const Result<> validity = validate_page(page, database_id_, page_id);
     if (validity) {
       invalid_pages_.record_valid_read(page_id);
+      if (is_for_applier && get_page_scn(page) > stored.expected_scns[index].minimum)
+        scn_index_.record_read({page_id, get_page_scn(page)});
       continue;
     }
     invalid_pages_.add_page(page_id, validity.error().message, true);
@@ -335,8 +358,16 @@ void PageStore::invalidate_handoff_log(const InvalidateHandoffLog& message) {
   if (check_token(message.token)) handoff_log_.invalidate_log();
 }
 
+// The refusal also holds the checkpoint back, so the pages and the redo stay usable as the last copy.
+Result<> PageStore::check_writable(FencingToken token) const {
+  return check_token(token).and_then([this]() -> Result<> {
+    if (scn_index_.is_complete()) return {};
+    return make_error(ErrorCode::kCorruption, "{}", describe_incomplete_index());
+  });
+}
+
 Result<> PageStore::validate_write(const WritePages& request) const {
-  if (Result<> validity = check_token(request.token); !validity) return validity;
+  if (Result<> validity = check_writable(request.token); !validity) return validity;
   if (Result<> validity = validate_page_ids(request.page_ids); !validity) return validity;
   if (request.pages.size() != request.page_ids.size() * kPageSize) {
     return make_error(ErrorCode::kInvalidArgument, "payload_size={} does not match page_count={}",
@@ -373,7 +404,8 @@ void PageStore::serve_request(RecordSkippedChanges request, ResultCallback<Empty
       return callback(make_error(ErrorCode::kInvalidArgument, "invalid scn={}", change.scn));
     page_ids.push_back(change.page_id);
   }
-  const Result<> validity = check_token(request.token).and_then([&] { return validate_page_ids(page_ids); });
+  const Result<> validity =
+      check_writable(request.token).and_then([&] { return validate_page_ids(page_ids); });
   if (!validity) return callback(tl::unexpected(validity.error()));
   writes_.push_back({.callback = std::move(callback), .skipped_changes = std::move(request.changes)});
   if (!is_writing_) tasks_.start_task(run_writes());

@@ -12,6 +12,8 @@ namespace redoguard::storage {
 
 inline constexpr size_t kMaxStoredPagesPerRequest = 8192;
 inline constexpr PageId kMaxPageId{uint64_t{1} << 40};
+// The beginning of StorageStatus::damage for pages that cannot be checked for a lost write.
+inline constexpr std::string_view kLostPageScnDamage = "the disk lost page SCNs";
 
 struct PageStatus {
   PageId page_limit;
@@ -26,7 +28,7 @@ class PageStore {
   // `on_status` runs when the status changes.
   PageStore(DiskClient& disk, const StorageSettings& settings, std::function<void(PageStatus)> on_status);
 
-  Task<> recover_pages(uint64_t data_file_size, DatabaseId database_id);
+  Task<> recover_pages(uint64_t data_file_size, DatabaseId database_id, PageScnLogPosition log_position);
   // Reads the pages that earlier processes found invalid. Call it once, after set_checkpoint_scn.
   Task<> check_known_damage();
   // Writes need `token`; none is accepted if it is empty.
@@ -35,7 +37,8 @@ class PageStore {
   void set_checkpoint_scn(Scn scn);
   // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart,
   // and likewise the skipped changes and the set of invalid pages.
-  Task<> flush_page_scns();
+  // The result belongs in the next control record.
+  Task<PageScnLogPosition> flush_page_scns();
   // Returns when the writes that were accepted before the call have ended.
   Task<> wait_for_writes();
   // Requires that set_writer has cleared the token.
@@ -80,6 +83,7 @@ class PageStore {
   };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
+  [[nodiscard]] Result<> check_writable(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
   Task<StoredPages> read_stored_pages(const std::vector<PageId>& page_ids);
   Task<> run_probe(ResultCallback<EmptyResponse> callback);

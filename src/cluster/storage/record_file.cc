@@ -49,7 +49,7 @@ Task<SharedBytes> read_preallocated_file(DiskClient& disk, std::string name, uin
   co_return co_await disk.read_range(name, 0, size);
 }
 
-Task<std::optional<Envelope>> RecordFile::load_record() {
+Task<std::optional<Envelope>> RecordFile::load_record(bool tolerates_damage) {
   std::optional<Envelope> newest;
   bool is_second_copy_damaged = false;
   for (uint64_t copy = 0; copy < 2; ++copy) {
@@ -65,11 +65,30 @@ Task<std::optional<Envelope>> RecordFile::load_record() {
     }
   }
   // The first write of all goes to copy 0, so only that copy can be torn while no record exists.
-  if (!newest && is_second_copy_damaged) {
+  if (!newest && is_second_copy_damaged && !tolerates_damage) {
     disk_.terminate_process(fmt::format("both copies are damaged: files={0}-0,{0}-1", name_));
   }
   if (newest) next_sequence_ = newest->header.sequence + 1;
   co_return newest;
+}
+
+Task<bool> RecordFile::reserve_space(uint64_t body_size) {
+  if (body_size <= get_max_body_size()) co_return true;
+  const uint64_t file_size = round_up(sizeof(EnvelopeHeader) + body_size, kDiskBlockSize);
+  for (uint64_t copy = 0; copy < 2; ++copy) {
+    const std::string name = get_file_name(copy);
+    const bool is_allocated = co_await disk_.allocate_file(name, file_size);
+    if (!is_allocated) co_return false;
+  }
+  file_size_ = file_size;
+  co_return true;
+}
+
+void RecordFile::adopt_stored_size(const std::vector<DiskFile>& files) {
+  for (const DiskFile& file : files) {
+    if (file.name == get_file_name(0) || file.name == get_file_name(1))
+      file_size_ = std::max(file_size_, round_up(file.size, kDiskBlockSize));
+  }
 }
 
 SharedBytes RecordFile::seal_record(DatabaseId database_id, ByteSpan body) {

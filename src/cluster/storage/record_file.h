@@ -37,8 +37,12 @@ class RecordFile {
       : disk_(disk), name_(std::move(name)), file_size_(file_size), format_version_(format_version) {}
 
   // Creates absent files and returns the newest valid copy, or nothing if no write ever completed. Ends the
-  // process if both copies are damaged.
-  Task<std::optional<Envelope>> load_record();
+  // process if both copies are damaged, unless `tolerates_damage` is set.
+  Task<std::optional<Envelope>> load_record(bool tolerates_damage = false);
+  // Grows the files to fit a body of `body_size`. Returns false if the disk is full.
+  Task<bool> reserve_space(uint64_t body_size);
+  // Precedes load_record for files that may have grown. `files` lists the directory.
+  void adopt_stored_size(const std::vector<DiskFile>& files);
   // Damage to the written copy would bring back the previous record.
   Task<> write_one_copy(DatabaseId database_id, Bytes body);
   // Without a flush, so a crash may bring back earlier records.

@@ -45,8 +45,8 @@ Task<> SiteStore::recover_site() {
   co_await segments_.load_segments(files, control_);
   co_await migrate_segment_files(disk_, segments_, control_, files);
   membership_.start_serving(control_.site);
-  const Future<bool> page_recovery =
-      pages_.recover_pages(control_.data_file_size, control_.site.configuration.database_id);
+  const Future<bool> page_recovery = pages_.recover_pages(
+      control_.data_file_size, control_.site.configuration.database_id, control_.page_scn_log_position);
 
   const Checkpoint checkpoint = control_.get_checkpoint();
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
@@ -82,8 +82,9 @@ Task<> SiteStore::replace_missing_segments(StreamIndex stream) {
 
 Task<> SiteStore::store_control_record(ControlRecord record) {
   // No redo repeats the page writes before a checkpoint, or those of a seed or rewind.
-  if (record.checkpoint.scn != control_.checkpoint.scn || control_.site.role == SiteRole::kEmpty) {
-    co_await pages_.flush_page_scns();
+  if (record.checkpoint.scn != control_.checkpoint.scn || control_.site.role == SiteRole::kEmpty ||
+      control_.page_scn_log_position.generation == 0) {
+    record.page_scn_log_position = co_await pages_.flush_page_scns();
   }
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     if (!record.find_erasure_end(stream)) record.boundaries[stream] = streams_[stream].get_boundaries();

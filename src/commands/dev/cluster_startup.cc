@@ -129,8 +129,10 @@ Result<> probe_site(const DevCluster& cluster, const ClusterState& state, const 
     return make_error(ErrorCode::kUnavailable, "not open in epoch {}: {}", record.configuration.epoch,
                       fmt::join(report.reasons, "; "));
   }
+  // A damaged primary is ready for the operator's switchover, even if it cannot read its catalog.
+  const bool must_commit = is_primary && status->storage.damage.empty();
   for (const InstanceConfig& instance : cluster.get_config().find_site(report.name).value()->instances) {
-    if (auto result = execute_sql(cluster, instance, is_primary ? kCommitProbe : kReadProbe); !result)
+    if (auto result = execute_sql(cluster, instance, must_commit ? kCommitProbe : kReadProbe); !result)
       return result;
   }
   return {};
