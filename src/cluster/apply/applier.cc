@@ -68,6 +68,7 @@ class Applier::Implementation {
     if (view_ && (!view || view->applier != view_->applier)) {
       spdlog::info("applier role ended");
       end_service();
+      snapshots_.start_grace_period({}, loop_.get_time());
       destroy_session();
       recovery_reader_.reset();
       early_protected_scn_ = {};
@@ -145,7 +146,14 @@ class Applier::Implementation {
     pending_page_count_ = 0;
     for (const auto& [query_id, pending] : std::exchange(queries_, {})) pending.fail(make_role_error());
     publisher_.close_subscriptions();
-    snapshots_.handle_close_of_all(loop_.get_time());
+    handle_closed_subscriptions({});
+  }
+
+  // A standby's instance may be cut off and continue its transactions later. That of a primary loses them
+  // with its membership.
+  void handle_closed_subscriptions(std::optional<PeerId> peer) {
+    if (view_ && view_->record.role == SiteRole::kPrimary)
+      snapshots_.start_grace_period(peer, loop_.get_time());
   }
 
   void handle_tick() {
@@ -176,7 +184,7 @@ class Applier::Implementation {
   void handle_close(PeerId peer) {
     offering_peers_.erase(peer);
     publisher_.remove_subscriber(peer);
-    snapshots_.handle_close(peer, loop_.get_time());
+    handle_closed_subscriptions(peer);
     for (const auto& [scn, query_id] : std::exchange(waiting_queries_, {})) {
       if (queries_.at(query_id).peer == peer) {
         remove_query(query_id);
@@ -203,6 +211,10 @@ class Applier::Implementation {
   void handle_offer(const OfferFrames& offer, PeerId peer) {
     if (!is_addressee(offer)) return;
     offering_peers_.try_emplace(peer);
+    forward_offer(offer);
+  }
+
+  void forward_offer(const OfferFrames& offer) {
     if (is_serving_) return session_->offer_frames(offer);
     early_protected_scn_ = std::max(early_protected_scn_, offer.protected_scn);
   }
@@ -222,9 +234,14 @@ class Applier::Implementation {
 
   void handle_request(const SubscribeCommitPoints& request, Responder<SubscribeCommitPoints> responder) {
     if (!is_addressee(request)) return server_.send_response(responder, tl::unexpected(make_role_error()));
-    server_.send_response(responder, EmptyResponse{});
     publisher_.add_subscriber(responder.peer, request);
-    snapshots_.set_snapshots(responder.peer, request.snapshot_scns, loop_.get_time());
+    SubscriptionState state;
+    if (request.registers_commit_point)
+      state.registered_scn = std::max(publisher_.get_published_scn(), request.received_scn);
+    snapshots_.set_snapshots(request.instance, responder.peer, request.snapshot_scns, state.registered_scn,
+                             loop_.get_time());
+    server_.send_response(responder, state);
+    if (view_->record.role == SiteRole::kStandby) forward_offer({.protected_scn = request.received_scn});
     if (!is_serving_) return;
     update_reader_demand();
     session_->schedule_merge();

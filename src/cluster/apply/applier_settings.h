@@ -17,7 +17,7 @@ struct ApplierSettings {
   // The versions of a snapshot go there after this long at the latest, so that a successor can serve it.
   Duration long_snapshot_age = 5s;
   // While the site has readers, apply overwrites no younger before-image. It covers the time until a new
-  // snapshot is registered.
+  // snapshot reaches the workers.
   Duration min_history_age = 300ms;
   // Changes of pages that are not worth a dirty slot in the cache.
   uint64_t change_buffer_size = 512 * kMebibyte;

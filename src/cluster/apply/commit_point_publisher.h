@@ -18,6 +18,7 @@ class CommitPointPublisher {
                             const std::vector<std::shared_ptr<ApplyBatch>>& batches);
   // Sends the newest commit point to the subscribers that lack it.
   void update_subscribers();
+  [[nodiscard]] Scn get_published_scn() const { return point_ ? point_->scn : Scn{}; }
   // Whether any subscriber has active readers.
   [[nodiscard]] bool is_listing_pages() const;
   // Whether the sessions of any subscriber wait for commit points.

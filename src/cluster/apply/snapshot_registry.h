@@ -4,44 +4,33 @@
 
 namespace redoguard {
 
-// The snapshots that the site's readers have registered. Those of a closed connection stay for a grace
-// period, because a promotion closes all subscriptions and must not end the reads.
+// The snapshots that the site's readers have registered.
 class SnapshotRegistry {
  public:
+  // A promotion closes all subscriptions and must not end the reads.
   static constexpr Duration kGracePeriod = 10s;
-  // Above SnapshotSettings::max_snapshot_age, so only the registration of a frozen reader expires.
+  // Above SnapshotSettings::max_snapshot_age, so only the registration of a frozen or absent reader expires.
   static constexpr Duration kRegistrationLifetime = 4h + 1min;
+  // A new snapshot is listed after this time, so that short reads cost the workers nothing.
+  // ApplierSettings::min_history_age covers it.
+  static constexpr Duration kListingDelay = 100ms;
 
-  void set_snapshots(PeerId peer, std::vector<Scn> scns, TimePoint now) {
-    registrations_[peer] = {std::move(scns), now + kRegistrationLifetime};
-  }
-
-  void handle_close(PeerId peer, TimePoint now) {
-    if (const auto entry = registrations_.find(peer); entry != registrations_.end())
-      entry->second.deadline = std::min(entry->second.deadline, now + kGracePeriod);
-  }
-  void handle_close_of_all(TimePoint now) {
-    for (const auto& [peer, registration] : registrations_) handle_close(peer, now);
-  }
-
+  // Replaces the snapshots of `instance` by `scns` and `new_scn`.
+  void set_snapshots(InstanceId instance, PeerId peer, const std::vector<Scn>& scns,
+                     std::optional<Scn> new_scn, TimePoint now);
+  // Limits the lifetime of the registration of `peer`, or of all, to kGracePeriod.
+  void start_grace_period(std::optional<PeerId> peer, TimePoint now);
   // Ascending and distinct.
-  [[nodiscard]] std::vector<Scn> list_snapshots(TimePoint now) {
-    absl::erase_if(registrations_, [now](const auto& entry) { return entry.second.deadline <= now; });
-    std::vector<Scn> scns;
-    for (const auto& [peer, registration] : registrations_)
-      scns.insert(scns.end(), registration.scns.begin(), registration.scns.end());
-    std::ranges::sort(scns);
-    scns.erase(std::unique(scns.begin(), scns.end()), scns.end());
-    return scns;
-  }
+  [[nodiscard]] std::vector<Scn> list_snapshots(TimePoint now);
 
  private:
   struct Registration {
-    std::vector<Scn> scns;
+    PeerId peer{};
+    absl::btree_map<Scn, TimePoint> listing_times;
     TimePoint deadline;
   };
 
-  absl::btree_map<PeerId, Registration> registrations_;
+  absl::btree_map<InstanceId, Registration> registrations_;
 };
 
 }  // namespace redoguard

@@ -26,7 +26,7 @@ class VersionArchiver {
       enqueue_if_needed(page_id, previous_scn, scn);
   }
 
-  // While set, a snapshot may be open that is not registered yet.
+  // While set, a snapshot may be open that set_snapshots has not listed yet.
   void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
   // Whether the history must not grow now. The caller polls it.
   [[nodiscard]] bool is_history_full() {

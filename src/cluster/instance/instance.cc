@@ -62,7 +62,7 @@ Engine::Access Instance::get_access() const {
 void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
   log_.get_read_gate().get_snapshot_floor([this, callback = std::move(callback)](Result<Scn> floor) mutable {
     if (!floor) return callback(tl::unexpected(floor.error()));
-    snapshot_reader_.wait_for_commit_point(*floor, snapshot_timeout_, std::move(callback));
+    snapshot_reader_.open_snapshot(*floor, snapshot_timeout_, std::move(callback));
   });
 }
 

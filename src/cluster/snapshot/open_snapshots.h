@@ -17,17 +17,28 @@ class OpenSnapshots {
     bool is_first = false;  // Since list_snapshots has last reported that none is left.
   };
 
-  [[nodiscard]] Registration register_snapshot(Scn scn) {
+  // `is_acknowledged` is set if the applier has registered `scn`.
+  [[nodiscard]] Registration register_snapshot(Scn scn, bool is_acknowledged) {
     const std::lock_guard lock(mutex_);
     const bool is_first = entries_.empty();
     Entry& entry = entries_[scn];
     if (!entry.handle) entry.handle = std::make_shared<char>();
     entry.first_check_time.reset();
+    entry.is_acknowledged |= is_acknowledged;
     return {entry.handle, is_first};
   }
 
+  // Returns nullptr unless the applier has registered `scn`.
+  [[nodiscard]] std::shared_ptr<const void> share_registration(Scn scn) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(scn);
+    if (entry == entries_.end() || !entry->second.is_acknowledged) return nullptr;
+    entry->second.first_check_time.reset();
+    return entry->second.handle;
+  }
+
   // Returns the snapshots that are open and were registered at most `max_age` ago, or nothing if none is
-  // open. It omits those that the previous call has not seen, so that short reads cause no message.
+  // open.
   [[nodiscard]] std::optional<std::vector<Scn>> list_snapshots(TimePoint now, Duration max_age) {
     const std::lock_guard lock(mutex_);
     absl::erase_if(entries_, [](const auto& item) { return item.second.handle.use_count() == 1; });
@@ -35,8 +46,11 @@ class OpenSnapshots {
     std::vector<Scn> scns;
     for (auto& [scn, entry] : entries_) {
       if (!entry.first_check_time) entry.first_check_time = now;
-      if (std::exchange(entry.was_seen, true) && now - *entry.first_check_time <= max_age)
+      if (now - *entry.first_check_time <= max_age) {
         scns.push_back(scn);
+      } else {
+        entry.is_acknowledged = false;
+      }
     }
     return scns;
   }
@@ -50,7 +64,7 @@ class OpenSnapshots {
   struct Entry {
     std::shared_ptr<const void> handle;
     std::optional<TimePoint> first_check_time;  // After the last registration.
-    bool was_seen = false;
+    bool is_acknowledged = false;
   };
 
   std::mutex mutex_;

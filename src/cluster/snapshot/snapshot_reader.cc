@@ -14,8 +14,8 @@ namespace {
 
 // Deadlines of fetches and the idle timeout are checked this many times per timeout.
 constexpr int kChecksPerTimeout = 8;
-// A snapshot is registered with the applier after one or two of these.
-constexpr Duration kRegistrationInterval = 100ms;
+// The applier learns of the end of a snapshot after at most this time.
+constexpr Duration kRegistrationInterval = 20ms;
 // Values get this fraction of `cache_size`, and pages the rest.
 constexpr uint64_t kValueCacheDivisor = 8;
 // While a value fetch is in flight, further ones are collected for this time. Otherwise each lookup would
@@ -111,8 +111,21 @@ class SnapshotReader::Implementation {
         [this] { value_timer_->start_after(value_fetcher_.awaits_response() ? kValueBatchDelay : 0s); });
   }
 
+  void open_snapshot(Scn minimum_scn, Duration timeout, CommitPointRegister::Callback callback) {
+    wait_for_commit_point(minimum_scn, timeout,
+                          [this, deadline = loop_.get_time() + timeout,
+                           callback = std::move(callback)](Result<CommitPoint> point) mutable {
+                            if (point) point->registration = open_snapshots_.share_registration(point->scn);
+                            if (!point || point->registration) return callback(std::move(point));
+                            loop_.post_task([this, request = SnapshotRequest{point->scn, deadline,
+                                                                             std::move(callback)}]() mutable {
+                              request_registration(std::move(request));
+                            });
+                          });
+  }
+
   std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) {
-    auto [handle, is_first] = open_snapshots_.register_snapshot(snapshot.scn);
+    auto [handle, is_first] = open_snapshots_.register_snapshot(snapshot.scn, false);
     if (is_first) loop_.post_task([this] { registration_timer_->start_after(kRegistrationInterval); });
     return handle;
   }
@@ -129,9 +142,19 @@ class SnapshotReader::Implementation {
     CommitPoint snapshot;
     ValueFetcher::Callback callback;
   };
+  struct SnapshotRequest {
+    Scn minimum_scn;
+    TimePoint deadline;
+    CommitPointRegister::Callback callback;
+  };
 
   static Error make_reset_error() {
     return {ErrorCode::kSnapshotTooOld, "the snapshot belongs to a history that the site has abandoned"};
+  }
+
+  static Error make_interruption_error() {
+    return {ErrorCode::kUnavailable,
+            "the site abandoned its history while the snapshot was being registered"};
   }
 
   void start_value_fetches() {
@@ -164,8 +187,11 @@ class SnapshotReader::Implementation {
 
   void check_activity() {
     fetcher_.fail_expired_requests();
+    fail_snapshot_requests(loop_.get_time(),
+                           {ErrorCode::kUnavailable, "no applier registered the snapshot in time"});
     report_waiters(has_recent_wait_.exchange(false) || register_.has_waiters());
-    const bool is_active = has_activity_.exchange(false) || fetcher_.has_requests() || has_waiters_;
+    const bool is_active = has_activity_.exchange(false) || fetcher_.has_requests() || has_waiters_ ||
+                           !snapshot_requests_.empty();
     idle_check_count_ = is_active ? 0 : idle_check_count_ + 1;
     if (idle_check_count_ * get_check_interval() < settings_.idle_timeout) {
       return activity_timer_->start_after(get_check_interval());
@@ -180,12 +206,53 @@ class SnapshotReader::Implementation {
     if (std::exchange(has_waiters_, has_waiters) != has_waiters) send_subscription();
   }
 
-  void check_registrations() {
+  // Returns whether snapshot_scns_ has changed.
+  bool update_snapshot_scns() {
     const std::optional<std::vector<Scn>> open_scns =
         open_snapshots_.list_snapshots(loop_.get_time(), settings_.max_snapshot_age);
     if (open_scns) registration_timer_->start_after(kRegistrationInterval);
     const std::vector<Scn> scns = open_scns.value_or(std::vector<Scn>());
-    if (std::exchange(snapshot_scns_, scns) != scns) send_subscription();
+    return std::exchange(snapshot_scns_, scns) != scns;
+  }
+
+  void check_registrations() {
+    if (update_snapshot_scns()) send_subscription();
+  }
+
+  [[nodiscard]] bool needs_registration() const { return !snapshot_requests_.empty() && get_commit_point(); }
+
+  void request_registration(SnapshotRequest request) {
+    snapshot_requests_.push_back(std::move(request));
+    has_activity_ = true;
+    start_listing();
+    if (!is_subscription_in_flight_) send_subscription();
+  }
+
+  // The commit point differs from `registered_scn` if the applier has skipped it for a full send queue.
+  void answer_snapshot_requests(Scn registered_scn) {
+    if (snapshot_scns_.empty() || snapshot_scns_.back() != registered_scn)
+      snapshot_scns_.push_back(registered_scn);
+    registration_timer_->start_after(kRegistrationInterval);
+    std::optional<CommitPoint> point = get_commit_point();
+    if (!point || point->scn != registered_scn) return;
+    point->registration = open_snapshots_.register_snapshot(registered_scn, true).handle;
+    for (SnapshotRequest& request : std::exchange(snapshot_requests_, {})) {
+      if (request.minimum_scn <= registered_scn) {
+        request.callback(*point);
+      } else {
+        request.callback(tl::unexpected(make_interruption_error()));
+      }
+    }
+  }
+
+  void fail_snapshot_requests(TimePoint max_deadline, const Error& error) {
+    for (SnapshotRequest& request : std::exchange(snapshot_requests_, {})) {
+      if (request.deadline <= max_deadline) {
+        request.callback(tl::unexpected(error));
+      } else {
+        snapshot_requests_.push_back(std::move(request));
+      }
+    }
   }
 
   void check_waiters() {
@@ -254,6 +321,7 @@ class SnapshotReader::Implementation {
     first_valid_epoch_ = first_valid_epoch;
     ++reset_count_;
     open_snapshots_.remove_all_snapshots();
+    fail_snapshot_requests(TimePoint::max(), make_interruption_error());
     cache_.remove_all_versions();
     cache_.set_listed_scn({});
     fetcher_.fail_all_requests(make_reset_error());
@@ -265,6 +333,7 @@ class SnapshotReader::Implementation {
     subscribe_timer_->cancel_schedule();
     fetcher_.set_route(std::nullopt);
     client_.reset();
+    is_subscription_in_flight_ = false;
   }
 
   void open_subscription() {
@@ -284,13 +353,21 @@ class SnapshotReader::Implementation {
     subscribe_timer_->start_after(settings_.retry_interval);
   }
 
+  // One request is in flight, because a second one would lack the snapshot that the first registers.
   void send_subscription() {
-    if (!client_) return;
-    client_->send_request(SubscribeCommitPoints{subscription_->applier.token, subscription_->epoch,
-                                                lists_pages_, has_waiters_, snapshot_scns_},
-                          settings_.fetch_timeout, [this](const Result<EmptyResponse>& response) {
-                            if (!response) retry_subscription();
-                          });
+    is_subscription_outdated_ = is_subscription_in_flight_;
+    if (!client_ || std::exchange(is_subscription_in_flight_, true)) return;
+    update_snapshot_scns();
+    client_->send_request(
+        SubscribeCommitPoints{subscription_->applier.token, subscription_->epoch, lists_pages_, has_waiters_,
+                              snapshot_scns_, identity_.instance, point_ ? point_->scn : Scn{},
+                              needs_registration()},
+        settings_.fetch_timeout, [this](const Result<SubscriptionState>& state) {
+          if (!state) return retry_subscription();
+          is_subscription_in_flight_ = false;
+          if (state->registered_scn) answer_snapshot_requests(*state->registered_scn);
+          if (is_subscription_outdated_ || needs_registration()) send_subscription();
+        });
   }
 
   void handle_commit_point(const CommitPointPublished& published) {
@@ -344,6 +421,7 @@ class SnapshotReader::Implementation {
     }
     const bool may_serve = has_passed_start_watermark_ && point_ && point_->scn >= minimum_scn_;
     register_.set_commit_point(may_serve ? point_ : std::nullopt);
+    if (needs_registration() && !is_subscription_in_flight_) send_subscription();
   }
 
   const InstanceIdentity identity_;
@@ -380,6 +458,9 @@ class SnapshotReader::Implementation {
   bool lists_pages_ = false;
   bool has_waiters_ = false;
   std::vector<Scn> snapshot_scns_;
+  std::vector<SnapshotRequest> snapshot_requests_;  // These wait for a registration.
+  bool is_subscription_in_flight_ = false;
+  bool is_subscription_outdated_ = false;
   int idle_check_count_ = 0;
   std::unique_ptr<Timer> value_timer_;
   std::unique_ptr<Timer> subscribe_timer_;
@@ -420,6 +501,11 @@ void SnapshotReader::fetch_values(std::vector<ValueReference> references, const 
 
 std::shared_ptr<const void> SnapshotReader::register_snapshot(const CommitPoint& snapshot) {
   return implementation_->register_snapshot(snapshot);
+}
+
+void SnapshotReader::open_snapshot(Scn minimum_scn, Duration timeout,
+                                   std::function<void(Result<CommitPoint>)> callback) {
+  implementation_->open_snapshot(minimum_scn, timeout, std::move(callback));
 }
 
 uint64_t SnapshotReader::get_reset_count() const { return implementation_->get_reset_count(); }

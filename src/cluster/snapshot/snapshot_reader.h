@@ -39,6 +39,9 @@ class SnapshotReader final : public SnapshotSource {
   void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                     std::function<void(Result<std::vector<SharedBytes>>)> callback) override;
   [[nodiscard]] std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) override;
+  // Like wait_for_commit_point, but the applier has registered the result, so no pause or partition of this
+  // instance can lose its versions. Thread-safe.
+  void open_snapshot(Scn minimum_scn, Duration timeout, std::function<void(Result<CommitPoint>)> callback);
 
   // Increases whenever a commit point that this reader had published may have left the history: by a cut, or
   // because a primary instance lost its membership. Thread-safe.

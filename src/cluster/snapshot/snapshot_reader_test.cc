@@ -9,6 +9,7 @@ using Pages = Result<std::vector<SnapshotPagePointer>>;
 
 const Host kReaderHost{"a", {3}};
 const Host kFirstApplierHost{"a", {1}};
+const Host kSecondApplierHost{"a", {2}};
 
 struct ReaderSite : TestSite {
   explicit ReaderSite(SiteRole role, uint64_t seed = 1, const SnapshotSettings& settings = {},
@@ -25,6 +26,13 @@ struct ReaderSite : TestSite {
     std::optional<Result<CommitPoint>> result;
     reader.wait_for_commit_point(scn, timeout, [&](Result<CommitPoint> point) { result = std::move(point); });
     REDOGUARD_CHECK(scheduler.run_until([&] { return result.has_value(); }, 2 * timeout));
+    return *result;
+  }
+
+  Result<CommitPoint> open_snapshot() {
+    std::optional<Result<CommitPoint>> result;
+    reader.open_snapshot({}, kTimeout, [&](Result<CommitPoint> point) { result = std::move(point); });
+    REDOGUARD_CHECK(scheduler.run_until([&] { return result.has_value(); }, 2 * kTimeout));
     return *result;
   }
 
@@ -80,15 +88,16 @@ class LongSnapshotTest : public testing::Test {
  protected:
   static constexpr uint64_t kPageCount = 300;
 
-  void open_snapshot(uint64_t version_store_size, const SnapshotSettings& settings = {}) {
+  void open_snapshot(uint64_t version_store_size, const SnapshotSettings& settings = {}, Duration age = 1s) {
     ApplierSettings applier_settings = TestSite::make_small_settings();
     applier_settings.version_history_size = kMebibyte;
     applier_settings.version_store_size = version_store_size;
     site.emplace(SiteRole::kStandby, 1, settings, applier_settings);
     for (uint64_t page_id = 0; page_id < kPageCount; ++page_id) site->commit_pages(0, {page_id});
-    snapshot = site->commit_and_wait({0});
-    registration = site->reader.register_snapshot(snapshot);
-    site->scheduler.run_for(1s);
+    site->commit_and_wait({0});
+    snapshot = site->open_snapshot().value();
+    registration = std::move(snapshot.registration);
+    site->scheduler.run_for(age);
   }
 
   void overwrite_history() {
@@ -117,6 +126,34 @@ TEST_F(LongSnapshotTest, KeepsVersionsThroughPromotionUntilTheSnapshotIsReleased
   EXPECT_TRUE(site->storage.version_files.empty());
   EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
   EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), kPageCount);
+}
+
+TEST_F(LongSnapshotTest, SurvivesAPartitionOfItsReaderRightAfterItsStart) {
+  for (const bool closes_connection : {false, true}) {
+    open_snapshot(kGibibyte, {}, 0s);
+    Network& network = site->environment.get_network();
+    if (closes_connection) network.reset_connections(kReaderHost, kFirstApplierHost);
+    network.cut_link(kReaderHost, kFirstApplierHost);
+    site->scheduler.run_for(30s);
+    overwrite_history();
+    network.heal_link(kReaderHost, kFirstApplierHost);
+    site->commit_and_wait({0});
+    EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0) << "closes_connection=" << closes_connection;
+    registration.reset();
+    site->scheduler.run_for(6s);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
+  }
+}
+
+TEST(SnapshotReaderTest, CutOffReaderOpensOnlyARegisteredSnapshot) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  CommitPoint first = site.open_snapshot().value();
+  site.environment.get_network().cut_link(kReaderHost, kFirstApplierHost);
+  EXPECT_EQ(site.open_snapshot().value().registration, first.registration);
+  first = {};
+  site.scheduler.run_for(1s);
+  EXPECT_EQ(site.open_snapshot().error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(LongSnapshotTest, SurvivesHandoffsUnderLoad) {
@@ -241,10 +278,13 @@ TEST(SnapshotReaderTest, IdleReaderDropsCacheAndKeepsFollowing) {
 TEST(SnapshotReaderTest, CommitPointDoesNotDecreaseAcrossHandoff) {
   ReaderSite site(SiteRole::kStandby);
   const CommitPoint snapshot = site.commit_and_wait({1});
+  site.environment.get_network().cut_link(kReaderHost, kSecondApplierHost);
   site.assign_applier({2});  // Publishes SCN 0 until it is told what is protected.
   site.scheduler.run_for(100ms);
   ASSERT_EQ(site.get_status().progress.published_scn, Scn{});
-  EXPECT_EQ(site.reader.get_commit_point()->scn, snapshot.scn);
+  site.environment.get_network().heal_link(kReaderHost, kSecondApplierHost);
+  EXPECT_FALSE(
+      site.scheduler.run_until([&] { return site.reader.get_commit_point()->scn != snapshot.scn; }, 10s));
   site.append_heartbeats();
   EXPECT_TRUE(site.is_expected_version(site.fetch_pages({{1}}, snapshot)->at(0), {1}, snapshot.scn));
 }
@@ -377,14 +417,14 @@ TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {
   }
 }
 
-// Without offers, the successor does not learn which SCN is protected.
+// Without offers, only the reader can tell the successor which SCN is protected.
 TEST(SnapshotReaderTest, CutOffStandbyServesItsCommitPointAfterAHandoff) {
   ReaderSite site(SiteRole::kStandby);
   site.commit_and_wait({1});
   const CommitPoint point = site.commit_and_wait({2});
   site.assign_applier({2});
   const Pages pages = site.fetch_pages({{1}}, point);
-  if (!pages) GTEST_SKIP() << "expected failure: " << pages.error().message;
+  ASSERT_TRUE(pages) << pages.error().message;
   EXPECT_TRUE(site.is_expected_version(pages->at(0), {1}, point.scn));
 }
 

@@ -90,17 +90,26 @@ struct GetApplierStatus {
   using Response = ApplierStatus;
 };
 
+struct SubscriptionState {
+  std::optional<Scn> registered_scn;  // The result of `registers_commit_point`.
+};
+
 // From a snapshot reader. The applier then sends CommitPointPublished on this connection, starting with its
 // newest commit point: with `lists_pages` every commit point, otherwise about one every 10 ms. Repeating the
 // request changes the subscription. The applier closes the connection when the role or the epoch changes.
 struct SubscribeCommitPoints {
   static constexpr uint16_t kType = 204;
-  using Response = EmptyResponse;
+  using Response = SubscriptionState;
   FencingToken applier_token;
   Epoch epoch;
   bool lists_pages = false;
   bool has_waiters = false;  // Sessions wait for commit points, so a primary publishes them without delay.
   std::vector<Scn> snapshot_scns;  // The applier keeps the page versions that these need.
+  InstanceId instance;  // The request replaces its earlier registrations, also those of other connections.
+  // The highest commit point that the reader has received. It was protected, so a standby applies up to it.
+  Scn received_scn;
+  // Also registers the newest commit point, which is sent before the response.
+  bool registers_commit_point = false;
 };
 
 struct CommitPointPublished {

@@ -18,6 +18,7 @@ struct CommitPoint {
   Scn scn;
   WallTime time{};  // The primary's clock when it had committed nothing later; the lag is the age of this.
   Epoch epoch;
+  std::shared_ptr<const void> registration{};  // Set by Engine::open_snapshot; see register_snapshot.
 };
 
 enum class AccessMode : uint8_t { kUnavailable, kReadOnly, kReadWrite };
@@ -63,7 +64,7 @@ class Engine {
   [[nodiscard]] virtual Access get_access() const = 0;
   [[nodiscard]] virtual SnapshotSource& get_snapshot_source() = 0;
   // On a primary, a commit point that includes every commit that any client has seen; on a standby, the
-  // newest.
+  // newest. The applier has acknowledged its registration.
   virtual void open_snapshot(std::function<void(Result<CommitPoint>)> callback) = 0;
   // Whether open_snapshot would now wait for the primary's applier. Advisory.
   [[nodiscard]] virtual bool is_commit_point_behind() const { return false; }

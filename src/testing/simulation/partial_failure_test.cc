@@ -439,14 +439,19 @@ TEST(PartialFailureTest, InstanceThatHasLeftReportsNoLeasedTime) {
         scenario.run_until_all_writable("a");
         Network& network = scenario.environment.get_network();
         const std::shared_ptr<bool> has_left = scenario.observe_departures();
-        network.add_observer([departed_hosts = std::set<Host>()](const Host& source, const Host&,
-                                                                 const Message& message) mutable {
-          if (message.type == LeaveSite::kType) departed_hosts.insert(source);
-          if (message.type == JoinSite::kType) departed_hosts.erase(source);
-          if (message.type == ShipperReport::kType && departed_hosts.contains(source) &&
-              decode_value<ShipperReport>(message.header).value().state.leased_time != WallTime{})
-            throw Violation("leased time after LeaveSite: host={}", source.get_name());
-        });
+        // The observer sees deliveries, and a report from before the departure can take a slower link.
+        network.add_observer(
+            [&scheduler = scenario.environment.get_scheduler(), departure_times = std::map<Host, WallTime>()](
+                const Host& source, const Host&, const Message& message) mutable {
+              if (message.type == LeaveSite::kType)
+                departure_times.emplace(
+                    source, kWallClockStart + std::chrono::floor<WallTime::duration>(scheduler.get_time()));
+              if (message.type == JoinSite::kType) departure_times.erase(source);
+              if (message.type == ShipperReport::kType && departure_times.contains(source) &&
+                  decode_value<ShipperReport>(message.header).value().state.leased_time >=
+                      departure_times[source])
+                throw Violation("leased time after LeaveSite: host={}", source.get_name());
+            });
         network.stall_service_connections({"a", {2}}, {"a", {1}}, Service::kLog, 2s);
         scenario.run_for(2s);
         EXPECT_TRUE(*has_left);

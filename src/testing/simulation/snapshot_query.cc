@@ -25,7 +25,7 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
     }
     engine_.open_snapshot(continue_with<CommitPoint>([this](const Result<CommitPoint>& snapshot) {
       read_.snapshot = *snapshot;
-      registration_ = engine_.get_snapshot_source().register_snapshot(*snapshot);
+      registration_ = std::exchange(read_.snapshot.registration, nullptr);
       hooks_.delay_statements(
           std::bind_front(continue_with<void>([this](const Result<>&) { run_query(); }), Result<>()));
     }));
