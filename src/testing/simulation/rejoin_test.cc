@@ -202,6 +202,14 @@ TEST(RejoinTest, PreviousStandbyReplacesASiteThatFailsDuringItsReturn) {
 
 // The last action of the primary, site b, is to store the return of site a. The result executes that write.
 std::unique_ptr<ConfigurationStore> stop_primary_during_return(Scenario& scenario) {
+  // As the primary does before each change of the protection term.
+  const SiteView view = scenario.cluster_operator.get_status().state.statuses.at("b").storage.view;
+  const ClusterConfiguration& configuration = view.record.configuration;
+  RpcClient storage(scenario.cluster_operator.get_loop(), {"b"});
+  bool is_drained = false;
+  storage.send_request(DrainEarlyShipping{view.storage_start_id, configuration.epoch, configuration.version},
+                       1s, [&](const Result<EmptyResponse>& response) { is_drained = response.has_value(); });
+  EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return is_drained; }, 1s));
   scenario.stop_site("b");
   const ClusterState state = scenario.cluster_operator.get_status().state;
   ClusterRecord next = plan_standby_return(*state.record, state.statuses).value();
