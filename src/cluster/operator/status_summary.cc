@@ -90,6 +90,12 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   } else if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
     report.needs_seed = true;
     add_reason(report, fmt::format("run `redoguard seed {}` to replace the damaged copy", site));
+  } else if (!status->storage.damage.empty() && status->is_open_primary_of(record)) {
+    add_reason(
+        report,
+        fmt::format(
+            "switch over to an intact standby and then seed site {}; see the runbook \"Lost page write\"",
+            site));
   }
   if (status->is_empty()) return report;
   if (std::ranges::count(list_forked_sites(record, state.statuses), site) != 0) {
@@ -210,6 +216,9 @@ std::string describe_commit_risk(const ClusterStatus& cluster, const ClusterResp
     return check_apply_progress(cluster, primary, responses.at(site)).error().message;
   if (!primary.published_scn)
     return fmt::format("commits need pages, but the applier of site {} reports no commit point", site);
+  if (!cluster.state.statuses.at(site).storage.damage.empty())
+    return fmt::format("the storage of site {} is damaged, and commits that need the damaged data fail",
+                       site);
   return {};
 }
 

@@ -265,6 +265,12 @@ TEST_F(StatusSummaryTest, EmptyStandbyProtectsNothing) {
   EXPECT_EQ(get_status().actual_protection, "blocked");
 }
 
+TEST_F(StatusSummaryTest, DamagedPrimaryIsNotKnownToAcceptCommits) {
+  statuses_["a"].storage.damage = "page_id=2";
+  EXPECT_EQ(get_status().accepts_commits, std::nullopt);
+  EXPECT_THAT(get_status().sites[0].reasons, testing::Contains(testing::StartsWith("switch over")));
+}
+
 TEST_F(StatusSummaryTest, AdviceToSeedNamesWhatThePrimaryLacks) {
   statuses_["c"].control = {};
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("`redoguard seed c`"));
