@@ -173,6 +173,19 @@ TEST_F(PrimaryWriterTest, RefusesATransactionThatExceedsTheUsableDiskSize) {
   expect_serial_results();
 }
 
+TEST_F(PrimaryWriterTest, OutputOfAForwardedTransactionCountsAgainstTheUsableDiskSize) {
+  start_writers(2);
+  run_query(make_insert('t', 0, 3000));
+  writers_[0].input.control.usable_disk_size = 256 * kKibibyte;
+  for (const uint32_t origin : {1, 2}) {
+    submit_task(fmt::format("INSERT INTO u VALUES ({}, ''); SELECT repeat('x', 100) FROM t", origin), 0,
+                {.id = {{origin}}});
+    finish_queries();
+    EXPECT_EQ(submissions_.back().result->outcome,
+              origin == 1 ? CommitOutcome::kCommitted : CommitOutcome::kUnavailable);
+  }
+}
+
 TEST_F(PrimaryWriterTest, LeafOfAPartDependsOnTheFinalRecord) {
   start_writers(1);
   run_query(make_insert('t', 0, 3000));

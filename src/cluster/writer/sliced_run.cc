@@ -89,6 +89,8 @@ void SlicedRun::run_deferred_actions() try {
 // Every other instance may commit an equally large record before the free space shows it. Parts are small and
 // paced.
 void SlicedRun::check_disk_space(uint64_t record_size, uint64_t parts_size) {
+  // The receipt of a forwarded program holds its output.
+  if (transaction_.task.header.id.origin != writer_.identity.instance) record_size += output_.size();
   const uint64_t size = record_size * writer_.stream_count + parts_size + new_page_count_ * kPageSize;
   if (auto reason = writer_.control->find_space_refusal(transaction_.task.header.kind, size))
     fail_run(CommitOutcome::kUnavailable, std::move(*reason));

@@ -22,6 +22,8 @@ constexpr size_t kMaxErasureCount = 16;  // Transactions per release.
 // One scan appends at most this fraction of the free space.
 constexpr uint64_t kFreeSizeDivisor = 4;
 constexpr size_t kMaxOutputCount = 256;
+// Fewer spare extents of a stream are not worth a commit.
+constexpr size_t kMinFreedSpareCount = 4;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ class ValueCollector::Implementation {
     std::vector<SegmentUsage> outputs;       // See RelocationLimits.
 
     PendingChangeMonitor pending_changes;
+    std::array<std::vector<PageId>, kMaxStreamCount> spare_extents;  // At the previous examination.
   };
 
   [[noreturn]] void run_steps() {
@@ -145,7 +148,21 @@ class ValueCollector::Implementation {
     if (!term_.scan && is_deleted) advance_window(window, live_size);
     if (view.record.role != SiteRole::kPrimary) return;
     term_.pending_changes.abort_abandoned_changes(site_, settings_.pending_change_timeout);
+    release_spare_extents(run);
     erase_counters(window.obsolete_keys);
+  }
+
+  // Spare extents that no commit has taken since the previous examination may hold the parts of a transaction
+  // that was rolled back.
+  void release_spare_extents(const RunContext& run) {
+    for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+      const std::vector<PageId> extents = list_spare_extents(run, stream);
+      if (std::exchange(term_.spare_extents[stream], extents) != extents ||
+          extents.size() < kMinFreedSpareCount)
+        continue;
+      for (size_t count = 0; count < extents.size(); count += kMaxFreedSpareCount)
+        site_.commit_request(build_spare_release_request(stream));
+    }
   }
 
   void send_pending_release() {

@@ -27,10 +27,11 @@ enum class ProgramKind : uint8_t {
   kLookup,   // Reads one row by its key, and leaves large values to the session.
   kPreview,  // Reserves rows, reports results from the current pages, and rolls back.
   // See service_program.h for the other kinds.
-  kReadCatalog,     // From a list of table names to the catalog rows of those that exist.
-  kRelocateValues,  // From RelocationArguments to the number of changed rows.
-  kEraseCounters,   // From a list of UsageKey to nothing.
-  kChangeStep,      // From ChangeStepArguments to sql::ChangeStatus.
+  kReadCatalog,       // From a list of table names to the catalog rows of those that exist.
+  kRelocateValues,    // From RelocationArguments to the number of changed rows.
+  kEraseCounters,     // From a list of UsageKey to nothing.
+  kChangeStep,        // From ChangeStepArguments to sql::ChangeStatus.
+  kFreeSpareExtents,  // From a StreamIndex to nothing.
 };
 
 // The *read SCN* of a run is that of the last change to the rows and definitions that it has read. Until one

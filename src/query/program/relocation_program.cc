@@ -30,4 +30,11 @@ CommitRequest build_counter_erasure_request(std::span<const UsageKey> keys) {
                                 encode_value(std::vector(keys.begin(), keys.end())))};
 }
 
+CommitRequest build_spare_release_request(StreamIndex stream) {
+  CommitRequest request{build_service_program(ProgramKind::kFreeSpareExtents, encode_value(stream))};
+  request.placement.frees_space = true;
+  request.placement.is_background = true;
+  return request;
+}
+
 }  // namespace redoguard

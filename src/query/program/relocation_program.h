@@ -21,5 +21,7 @@ struct ValueRelocation {
 
 // The request runs erase_obsolete_counters for each of `keys`.
 [[nodiscard]] CommitRequest build_counter_erasure_request(std::span<const UsageKey> keys);
+// The request runs free_spare_extents, also on a full disk.
+[[nodiscard]] CommitRequest build_spare_release_request(StreamIndex stream);
 
 }  // namespace redoguard

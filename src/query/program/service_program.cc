@@ -1,6 +1,7 @@
 #include "query/program/service_program.h"
 
 #include "query/program/statement_error.h"
+#include "query/tree/page_allocator.h"
 #include "query/tree/tree_store.h"
 #include "query/tree/value_usage.h"
 
@@ -38,6 +39,10 @@ Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
   if (program.header.reservation.kind == ProgramKind::kEraseCounters) {
     for (const UsageKey& key : decode_arguments<std::vector<UsageKey>>(program))
       erase_obsolete_counters(run, key);
+    return {};
+  }
+  if (program.header.reservation.kind == ProgramKind::kFreeSpareExtents) {
+    free_spare_extents(run, decode_arguments<StreamIndex>(program));
     return {};
   }
   const auto arguments = decode_arguments<RelocationArguments>(program);

@@ -165,21 +165,6 @@ std::optional<PageId> allocate_extent(const RunContext& run) {
   return take_unused_extent(run);
 }
 
-std::vector<PageId> list_spare_extents(const RunContext& run) {
-  std::vector<PageId> extents;
-  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
-    for (size_t ring_index = 0; ring_index < kSpareRingCount; ++ring_index) {
-      const Page& added = *run.pages.read_page(get_added_spares_page(stream, ring_index));
-      const Page& taken = *run.pages.read_page(get_taken_spares_page(stream, ring_index));
-      for (auto index = load_field<uint64_t>(taken, kSpareCountOffset);
-           index < load_field<uint64_t>(added, kSpareCountOffset); ++index) {
-        extents.push_back(load_field<PageId>(added, get_spare_offset(index)));
-      }
-    }
-  }
-  return extents;
-}
-
 // The pages of `extents` and of the streams' free extents, except for trunks.
 std::vector<PageRange> list_unused_pages(const RunContext& run, std::vector<PageId> extents) {
   std::vector<PageId> trunk_ids;
@@ -198,6 +183,14 @@ std::vector<PageRange> list_unused_pages(const RunContext& run, std::vector<Page
   return ranges;
 }
 
+void push_free_extents(const RunContext& run, StreamIndex stream, const std::vector<PageId>& extents) {
+  const PageId state_id = get_stream_allocation_page(stream);
+  const Page* state = extents.empty() ? nullptr : run.pages.open_page_for_write(state_id);
+  if (state == nullptr) return;
+  PageStack free_extents(run.pages, state_id, *state, kFreeExtentsOffset);
+  for (const PageId extent : extents) free_extents.push_page(extent);
+}
+
 void release_extents(const RunContext& run, const TreeId& tree) {
   // A push may overwrite the first page of an extent, so all lists are read first.
   std::array<std::vector<PageId>, kMaxStreamCount> extents;
@@ -211,13 +204,8 @@ void release_extents(const RunContext& run, const TreeId& tree) {
   // For is_tree_dropped.
   if (const PageId state_id = get_tree_allocation_page(tree, 0); run.pages.open_page_for_write(state_id))
     write_field(run.pages, state_id, 0, PageType::kUnused);
-  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
-    const PageId state_id = get_stream_allocation_page(stream);
-    const Page* state = extents[stream].empty() ? nullptr : run.pages.open_page_for_write(state_id);
-    if (state == nullptr) continue;
-    PageStack free_extents(run.pages, state_id, *state, kFreeExtentsOffset);
-    for (const PageId extent : extents[stream]) free_extents.push_page(extent);
-  }
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream)
+    push_free_extents(run, stream, extents[stream]);
 }
 
 }  // namespace
@@ -250,8 +238,45 @@ bool is_tree_dropped(const RunContext& run, const TreeId& tree) {
   return state != nullptr && !is_page_of_tree(*state, state_id, PageType::kAllocation, tree);
 }
 
+void free_spare_extents(const RunContext& run, StreamIndex stream) {
+  if (stream >= run.stream_count)
+    throw TreeError(ErrorCode::kCorruption, fmt::format("invalid stream={}", stream));
+  std::vector<PageId> extents;
+  for (size_t ring_index = 0; ring_index < kSpareRingCount; ++ring_index) {
+    const PageId taken_id = get_taken_spares_page(stream, ring_index);
+    const Page* taken = run.pages.open_page_for_write(taken_id);
+    // The sliced transaction that locks this page may need the others.
+    if (taken == nullptr) return;
+    const Page* added = run.pages.read_page(get_added_spares_page(stream, ring_index));
+    if (added == nullptr) return;
+    const auto start = load_field<uint64_t>(*taken, kSpareCountOffset);
+    const uint64_t end = std::min(load_field<uint64_t>(*added, kSpareCountOffset),
+                                  start + kMaxFreedSpareCount - extents.size());
+    for (uint64_t index = start; index < end; ++index)
+      extents.push_back(load_field<PageId>(*added, get_spare_offset(index)));
+    if (start < end) write_field(run.pages, taken_id, kSpareCountOffset, end);
+  }
+  push_free_extents(run, stream, extents);
+}
+
+std::vector<PageId> list_spare_extents(const RunContext& run, StreamIndex stream) {
+  std::vector<PageId> extents;
+  for (size_t ring_index = 0; ring_index < kSpareRingCount; ++ring_index) {
+    const Page& added = *run.pages.read_page(get_added_spares_page(stream, ring_index));
+    const Page& taken = *run.pages.read_page(get_taken_spares_page(stream, ring_index));
+    for (auto index = load_field<uint64_t>(taken, kSpareCountOffset);
+         index < load_field<uint64_t>(added, kSpareCountOffset); ++index) {
+      extents.push_back(load_field<PageId>(added, get_spare_offset(index)));
+    }
+  }
+  return extents;
+}
+
 std::vector<PageRange> list_free_extent_pages(const RunContext& run) {
-  return list_unused_pages(run, list_spare_extents(run));
+  std::vector<PageId> extents;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream)
+    std::ranges::copy(list_spare_extents(run, stream), std::back_inserter(extents));
+  return list_unused_pages(run, std::move(extents));
 }
 
 std::vector<PageRange> list_deletable_pages(const RunContext& run) { return list_unused_pages(run, {}); }

@@ -19,12 +19,18 @@ class PageAllocator;
 void free_tree(const RunContext& run, const TreeId& tree);
 // `tree` must have existed. False if a page is missing.
 [[nodiscard]] bool is_tree_dropped(const RunContext& run, const TreeId& tree);
+// Moves up to kMaxFreedSpareCount spare extents of `stream` to its free extents, whose pages the sites
+// delete. It waits for a sliced transaction that has taken any, because that one locks the same pages.
+inline constexpr size_t kMaxFreedSpareCount = 128;
+void free_spare_extents(const RunContext& run, StreamIndex stream);
 
 // These require that no page is missing. An unused page is formatted before its next use, so each site may
 // delete it at its own time. The unused pages of the extents that belong to no tree, ascending.
 [[nodiscard]] std::vector<PageRange> list_free_extent_pages(const RunContext& run);
 // The same without the spare extents, to which a sliced transaction may be writing.
 [[nodiscard]] std::vector<PageRange> list_deletable_pages(const RunContext& run);
+// The first pages of the spare extents of `stream`.
+[[nodiscard]] std::vector<PageId> list_spare_extents(const RunContext& run, StreamIndex stream);
 // The unused pages in the extents of `tree`, in no order.
 [[nodiscard]] std::vector<PageId> list_unused_tree_pages(const RunContext& run, const TreeId& tree);
 // Whether `page_id`, in an extent that a tree owns, is unused and left from an earlier owner.

@@ -32,6 +32,32 @@ TEST(SpareExtentTest, SlicedTransactionsNeitherLeakNorShareExtents) {
   EXPECT_EQ(*extents.rbegin(), PageId{2 * kTreeCount * kExtentPageCount});
 }
 
+TEST(SpareExtentTest, FreedSpareExtentsAreDeletableAndReused) {
+  struct RolledBack {};
+  constexpr size_t kTreeCount = 1100;
+  MemoryPages pages({.stream_count = 1, .is_sliced = true});
+  const RunContext& run = pages.get_context();
+  const auto allocate_extents = [&] {
+    std::set<PageId> extents;
+    for (size_t index = 0; index < kTreeCount; ++index) extents.insert(allocate_tree(run).value().root);
+    return extents;
+  };
+  std::set<PageId> extents;
+  const auto allocate_and_roll_back = [&] {
+    extents = allocate_extents();
+    throw RolledBack{};
+  };
+  EXPECT_THROW(pages.run_transaction(0, allocate_and_roll_back), RolledBack);
+  for (size_t count = 0; count < kTreeCount; count += kMaxFreedSpareCount)
+    pages.run_transaction(0, [&] { free_spare_extents(run, 0); });
+  pages.run_transaction(0, [&] {
+    EXPECT_TRUE(list_spare_extents(run, 0).empty());
+    const std::vector<PageRange> ranges = list_deletable_pages(run);
+    for (const PageId extent : extents) EXPECT_TRUE(contains_page(ranges, {extent.value + 1}));
+    EXPECT_EQ(allocate_extents(), extents);
+  });
+}
+
 // Both the tree's list of extents and the list of free ones exceed one stack, so each has a trunk.
 TEST(UnusedPageTest, ListsEveryPageOfADroppedTreeExceptForTrunks) {
   constexpr size_t kPageCount = 502 * kExtentPageCount;
