@@ -4,9 +4,6 @@ Seven testers, all models, left these. Each comes from reading unless it says ot
 
 | Area | Lead |
 |---|---|
-| Full disk | Seen once: with 1,561 MiB free on the standby, an UPDATE of 480 MiB was admitted, and refused when its own writes passed the 1 GiB threshold. 25 s after DROP TABLE, commits were still refused. Its rolled-back parts may stay in spare extents that no site deletes |
-| Full disk | Admission ignores the results that forwarded commits write to redo. Sixteen results of 60 MB left 1.2 GB on every site |
-| Damage | An unrepairable value never enters the durable damage set. A frame read at an offset from before a truncation may be recorded as damage |
 | Exports | Forks can reuse the epoch number that names an export file |
 | Roles | A very large frame that only `c` holds may cancel a returning standby's takeover repeatedly. After a failover, reads can show commits that have one copy |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |

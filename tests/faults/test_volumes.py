@@ -128,6 +128,24 @@ def test_absent_standby_does_not_fill_primary_disk(start_scenario, volume):
     scenario.check_promises("a", "bc")
 
 
+def test_storage_changes_no_file_without_hole_punching(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    cluster.run_dev("kill", "c.storage")
+    image = save_image(cluster, "c.storage")
+    directory = cluster.directory / "c.storage"
+    if subprocess.run(["mount", "-t", "ramfs", "ramfs", directory], check=False).returncode != 0:
+        pytest.skip("cannot mount ramfs")
+    try:
+        shutil.copy(image / "control-0", directory)
+        (cluster.directory / "credentials" / "c.database").unlink()
+        cluster.run_dev("start", "c.storage", check=False)
+        wait_until(lambda: cluster.list_processes()["c.storage"]["state"] == "stopped", "the refusal")
+        assert "cannot punch holes" in cluster.read_log("c.storage")
+        assert [file.name for file in directory.iterdir()] == ["control-0"]
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
 def test_storage_restarts_and_recycles_on_full_xfs(start_scenario, volume):
     scenario = start_scenario(
         instance_count=1,

@@ -25,10 +25,28 @@ Task<ValidFrames> FrameReader::read_valid_frames(ReadFrames request, RedoOffset 
   co_return co_await scanner.read_valid_frames(request.offset, limit, max_size);
 }
 
-bool FrameReader::is_read_ahead(const ReadFrames& request) const {
-  return read_ahead_ && read_ahead_->truncation_count == stream_.get_truncation_count() &&
-         read_ahead_->request.offset == request.offset && read_ahead_->request.max_size == request.max_size &&
-         read_ahead_->request.layout == request.layout;
+bool FrameReader::is_same_read(const StartedRead& read, const ReadFrames& request) const {
+  return read.truncation_count == stream_.get_truncation_count() && read.request.offset == request.offset &&
+         read.request.max_size == request.max_size && read.request.layout == request.layout;
+}
+
+// A client repeats a read that has timed out, and each read of a large frame would hold its own copy.
+Task<ValidFrames> FrameReader::read_shared_frames(ReadFrames request, RedoOffset limit) {
+  auto read = std::ranges::find_if(active_reads_,
+                                   [&](const ActiveRead& active) { return is_same_read(active, request); });
+  if (read != active_reads_.end()) {
+    const Future<ValidFrames> frames = read->followers.emplace_back();
+    ValidFrames valid = co_await frames;
+    if (!valid.frames.empty()) co_return valid;
+    // The damage that the first read found may have been repaired since.
+    co_return co_await read_valid_frames(request, limit);
+  }
+  read = active_reads_.insert(read, {{request, stream_.get_truncation_count()}});
+  const ValidFrames valid = co_await read_valid_frames(request, limit);
+  const std::vector<Future<ValidFrames>> followers = std::move(read->followers);
+  active_reads_.erase(read);
+  for (const Future<ValidFrames>& follower : followers) follower.set_value(valid);
+  co_return valid;
 }
 
 void FrameReader::start_read_ahead(const ReadFrames& request) {
@@ -37,7 +55,7 @@ void FrameReader::start_read_ahead(const ReadFrames& request) {
       stream_.get_tail().offset.value - request.offset.value < std::max<uint64_t>(request.max_size, 1)) {
     return;
   }
-  read_ahead_ = ReadAhead{request, stream_.get_truncation_count()};
+  read_ahead_ = ReadAhead{{request, stream_.get_truncation_count()}};
   read_ahead_timer_->start_after(kReadAheadLifetime);
   tasks_.start_task(run_read_ahead());
 }
@@ -58,12 +76,12 @@ Task<Result<FrameRange>> FrameReader::read_frames(ReadFrames request, StreamPosi
   ValidFrames valid;
   StreamPosition scan_end;
   if (offset >= stream_.get_start().offset && offset.value % kFrameAlignment == 0) {
-    if (is_read_ahead(request)) {
+    if (read_ahead_ && is_same_read(*read_ahead_, request)) {
       const Future<ValidFrames> frames = std::exchange(read_ahead_, std::nullopt)->frames;
       valid = co_await frames;
     }
     // Damage that the read-ahead found may have been repaired since.
-    if (valid.frames.empty()) valid = co_await read_valid_frames(request, tail.offset);
+    if (valid.frames.empty()) valid = co_await read_shared_frames(request, tail.offset);
   }
   if (valid.frames.empty() && offset >= stream_.get_start().offset) {
     // Only a scan from a known boundary distinguishes damage from an offset inside a frame.

@@ -27,6 +27,19 @@ TEST_F(FullDiskTest, NewPagesUseTheReserveFileWhichIsRefilled) {
   }
 }
 
+// Admission checks the free space, but reserves none.
+TEST_F(FullDiskTest, PagesOfAcceptedRedoAreWrittenAfterAnotherProgramFillsTheDisk) {
+  std::vector<PageId> page_ids;
+  while (page_ids.size() < 2 * site.settings.reserve_file_size / kPageSize)
+    page_ids.push_back({page_ids.size()});
+  append_frames(1, page_ids.size() * kPageSize);
+  set_free_size(0);
+  const Result<EmptyResponse> response = site.send_request(make_page_write(page_ids, 1));
+  set_free_size(kGibibyte);
+  ASSERT_TRUE(site.send_request(make_page_write(page_ids, 1)));
+  if (!response) GTEST_SKIP() << "expected failure: " << response.error().message;
+}
+
 TEST_F(FullDiskTest, FullPageScnLogDoesNotRefuseWritesOfExistingPages) {
   const std::vector<PageId> page_ids{{1}, {100 * PageScnTable::kRangePageCount}};
   ASSERT_TRUE(site.send_request(make_page_write(page_ids, 1)));

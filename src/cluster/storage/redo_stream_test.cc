@@ -142,6 +142,37 @@ TEST_F(RedoTest, OffsetInsideFrameIsNotDamage) {
   EXPECT_EQ(site.get_status().damage, "");
 }
 
+TEST_F(RedoTest, OffsetFromBeforeATruncationIsNotDamage) {
+  const StreamPosition end = append_frames(1);
+  std::vector<RedoOffset> old_offsets;
+  while (old_offsets.size() < 20) old_offsets.push_back(append_frames(1).offset);
+  ASSERT_TRUE(
+      site.send_request(TruncateStreams{site.set_role(SiteRole::kClosed)->view.record.revision, {end, {}}}));
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+  join_and_open();
+  append_frames(1, 200 * kKibibyte);
+  for (const RedoOffset offset : old_offsets) {
+    for (const FrameLayout layout : {FrameLayout::kStored, FrameLayout::kWithoutValues})
+      EXPECT_EQ(get_error_code(site.send_request(ReadFrames{0, offset, 1, layout})),
+                ErrorCode::kInvalidArgument);
+  }
+  EXPECT_EQ(site.get_status().damage, "");
+}
+
+TEST_F(RedoTest, RepeatedReadsOfALargeFrameShareOneDiskRead) {
+  append_frames(1, kMebibyte);
+  uint64_t read_size = 0;
+  site.on_disk_request = [&](const DiskRequest& request) {
+    if (request.operation == DiskOperation::kRead) read_size += request.size;
+  };
+  site.disk.set_extra_latency(5ms);
+  std::vector<TestSite::PendingResponse<ReadFrames>> reads;
+  while (reads.size() < 8) reads.push_back(site.start_request(ReadFrames{0, {}, 1}));
+  for (const auto& read : reads)
+    EXPECT_EQ(site.wait_for_response(read).value().frames.get_span(), expected_frames);
+  EXPECT_LT(read_size, 2 * kMebibyte);
+}
+
 TEST_F(RedoTest, FrameAfterTornFrameDoesNotComeBack) {
   append_frames(1);
   site.scheduler.run_for(200ms);

@@ -48,6 +48,15 @@ int sync_with_ancestors(int descriptor) {
   }
 }
 
+// Checked before any file changes, because the earlier release refuses a migrated directory.
+bool lacks_hole_punching(int descriptor) {
+  constexpr const char* kProbeFileName = "hole-probe";
+  const OwnedDescriptor file(openat(descriptor, kProbeFileName, O_WRONLY | O_CREAT | O_CLOEXEC, S_IWUSR));
+  unlinkat(descriptor, kProbeFileName, 0);
+  return fallocate(file.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kDiskBlockSize) != 0 &&
+         errno == EOPNOTSUPP;
+}
+
 }  // namespace
 
 using enum DiskOperation;
@@ -69,6 +78,12 @@ Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesyst
       return make_error(ErrorCode::kConflict, "another storage process uses directory={}", path.string());
     }
     std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  if (lacks_hole_punching(descriptor)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the file system of directory={} cannot punch holes; use one that can, such as ext4 or XFS",
+        path.string());
   }
   if (const int error_number = sync_with_ancestors(descriptor))
     return directory->make_system_error("fsync", ".", error_number);
