@@ -306,6 +306,7 @@ bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, co
     archiver_.record_change(cached.page_id, previous_scn, scn);
   } else {
     cached.uncached_format = history;
+    archiver_.record_uncached_format(cached.page_id, scn);
   }
   if (cached.dirty_state != DirtyState::kFormatted) add_changed_lines(cached.changed_lines, change);
   return true;

@@ -25,6 +25,12 @@ class VersionArchiver {
     if (!archived_scns_.empty() && previous_scn <= archived_scns_.back())
       enqueue_if_needed(page_id, previous_scn, scn);
   }
+  // The same for a format whose predecessor is only in the data file. Its SCN is unknown, so the newest
+  // earlier snapshot may need it.
+  void record_uncached_format(PageId page_id, Scn scn) {
+    const auto later_snapshot = std::ranges::lower_bound(archived_scns_, scn);
+    record_change(page_id, later_snapshot == archived_scns_.begin() ? scn : *std::prev(later_snapshot), scn);
+  }
 
   // While set, a snapshot may be open that set_snapshots has not listed yet.
   void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
