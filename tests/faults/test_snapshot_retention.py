@@ -26,9 +26,10 @@ def test_snapshot_survives_a_pause_of_its_instance_right_after_its_start(start_c
                 for version in range(1, 40):
                     content = os.urandom(100).hex()
                     writer.execute("UPDATE notes SET version = %s, content = %s", [version, content])
+                (scn,) = writer.execute("SELECT current_scn()").fetchone()
                 with cluster.connect(f"b.{applier}") as observer:
-                    observer.execute("SELECT wait_for_scn(%s)", writer.execute("SELECT current_scn()").fetchone())
+                    observer.execute("SELECT wait_for_scn(%s)", [scn])
             finally:
                 os.kill(reader_pid, signal.SIGCONT)
-            wait_until(lambda: cluster.connect(reader_name), "the reader's return", ignored=(psycopg.Error,)).close()
+            wait_until(lambda: cluster.connect(reader_name), "the reader", ignored=(psycopg.Error,)).close()
             assert reader.execute("SELECT sum(version) FROM notes").fetchall() == [(0,)]
