@@ -1,5 +1,8 @@
 """The primary loses frames that it has shipped and not flushed."""
 
+import time
+
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -29,4 +32,37 @@ def test_15_power_loss_with_shipped_and_unflushed_frames(scenario, failed_sites,
     has_copied = any(COPY_MESSAGE in scenario.cluster.read_log(instance) for instance in instances)
     assert has_copied == (expected_primary == "a")
     assert scenario.get_epochs()[-1]["loss"] is None
+    scenario.check_recovery()
+
+
+def test_15_promoted_standby_reveals_no_unflushed_commit(start_scenario):
+    scenario = start_scenario(instance_count=2)
+    cluster = scenario.cluster
+    with cluster.connect("a.1") as connection:
+        for table in ("flushed_rows", "unflushed_rows"):
+            connection.execute(f"CREATE TABLE {table} (content text PRIMARY KEY)")
+            connection.execute(f"INSERT INTO {table} VALUES ('first')")
+        for process in ("c.1", "c.storage"):
+            scenario.run_dev("kill", process)
+        # Without load, no backlog makes admission delay the INSERT.
+        scenario.suspend_load()
+        scenario.set_disk_faults("a", "slow-redo 1 600000", "slow-redo 2 600000")
+        scenario.wait_for_log("a.storage", "disk faults: slow-redo")
+        start_time = time.monotonic()
+        connection.pgconn.send_query(b"INSERT INTO unflushed_rows VALUES ('single copy')")
+        scenario.resume_load()
+        dump_arguments = ("redo", "dump", "--site", "b")
+        wait_until(lambda: "single copy" in cluster.run_command(*dump_arguments).stdout, "the INSERT on b")
+        scenario.cut_power("a")
+        connection.close()
+    cluster.wait_for_primary("b")
+    with cluster.connect("b.1") as connection:
+        assert connection.execute("SELECT count(*) FROM flushed_rows").fetchone() == (1,)
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            connection.execute("SELECT count(*) FROM unflushed_rows")
+        scenario.expectations.single_copy_periods.append((start_time, time.monotonic()))
+        for site in "ca":
+            scenario.run_dev("start", site)
+        scenario.wait_for_commits("b")
+        assert connection.execute("SELECT count(*) FROM unflushed_rows").fetchone() == (2,)
     scenario.check_recovery()

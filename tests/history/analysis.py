@@ -20,6 +20,8 @@ class Expectations:
     # Of the only forced promotion, after which no other site may have become the primary.
     loss_report: LossReport | None = None
     allowed_sqlstates: set[str] = field(default_factory=set)  # Beyond those that any fault may cause.
+    # The start and end times of the periods in which the faults let only one site store new redo.
+    single_copy_periods: list[tuple[float, float]] = field(default_factory=list)
 
 
 class Analysis:

@@ -69,6 +69,14 @@ def check_read_payments_survive(analysis: Analysis) -> Iterator[str]:
             yield f"read at {analysis.get_known_time(payment):.4f}, then lost: {payment}"
 
 
+def check_answers_are_protected(analysis: Analysis) -> Iterator[str]:
+    """No acknowledgement, read or duplicate-key error reveals a payment while it has one copy."""
+    for start_time, end_time in analysis.expectations.single_copy_periods:
+        for payment in itertools.chain(*analysis.chains):
+            if payment.start_time > start_time and analysis.get_known_time(payment) < end_time:
+                yield f"revealed at {analysis.get_known_time(payment):.4f} with one copy: {payment}"
+
+
 def check_snapshots_are_atomic(analysis: Analysis) -> Iterator[str]:
     """The balances of a snapshot are those of exactly its payments, and it skips no payment of a writer."""
     expected_balances = numpy.zeros((len(analysis.reads), analysis.history.account_count), dtype=numpy.int64)
@@ -282,6 +290,7 @@ CHECKS: list[Callable[[Analysis], Iterator[str]]] = [
     check_rows_were_sent,
     check_final_balances,
     check_read_payments_survive,
+    check_answers_are_protected,
     check_snapshots_are_atomic,
     check_snapshots_share_one_order,
     check_snapshots_follow_real_time,

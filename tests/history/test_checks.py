@@ -109,6 +109,13 @@ def lose_payment_after_read(builder):
     builder.store_payments([])
 
 
+def read_payment_with_one_copy(builder):
+    payment = builder.add_payment(0, UNKNOWN)
+    builder.add_read("b.1", [payment])
+    builder.store_payments([payment])
+    builder.expectations.single_copy_periods.append((0, builder.time + 2))
+
+
 def read_half_of_payment(builder):
     payment = builder.add_payment(0)
     builder.add_read("b.1", [payment]).balances[1] = 0
@@ -195,6 +202,7 @@ ANOMALIES = {
     alter_stored_payment: "check_rows_were_sent",
     store_half_of_unknown_payment: "check_final_balances",
     lose_payment_after_read: "check_read_payments_survive",
+    read_payment_with_one_copy: "check_answers_are_protected",
     read_half_of_payment: "check_snapshots_are_atomic",
     read_two_orders: "check_snapshots_share_one_order",
     read_later_payment_only: "check_snapshots_follow_real_time",

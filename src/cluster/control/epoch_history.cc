@@ -1,6 +1,7 @@
 #include "cluster/control/epoch_history.h"
 
 #include "cluster/control/early_shipping_rules.h"
+#include "cluster/control/kept_protection.h"
 #include "cluster/control/standby_selection.h"
 #include "common/base/mutation.h"
 #include "common/protocol/stream_positions.h"
@@ -67,6 +68,7 @@ ScnVector find_acknowledged_vector(const ClusterRecord& record, const SiteStatus
   const std::string& site = record.promotion->target;
   // A record of version 0.4.0 lists no standby of an ended epoch.
   const bool was_standby_at_restart =
+      record.history.back().promotion.reason == PromotionReason::kRestart &&
       configuration.restart_protected_scn && configuration.synchronous_site == site;
   const auto standby = std::ranges::find(record.replaced_standbys, site, &ReplacedStandby::site);
   ScnVector acknowledged;
@@ -178,15 +180,10 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   cut.epoch = {configuration.epoch.value++};
   configuration.cuts.push_back(std::move(cut));
 
-  configuration.restart_protected_scn.reset();
-  if (!record.is_restart_pending()) {
-    configuration.is_degraded = false;
-  } else if (configuration.requires_standby()) {
-    const SiteStatus& standby = statuses.at(configuration.synchronous_site);
-    configuration.restart_protected_scn =
-        std::max(record.configuration.get_protected_base_scn(),
-                 standby.is_in_epoch_of(record) ? standby.get_watermark() : Scn{});
-  }
+  configuration.restart_protected_scn = find_kept_protected_scn(record, statuses);
+  if (promotion.is_failover() && is_mutation_enabled(Mutation::kRevealKeptRecords))
+    configuration.restart_protected_scn.reset();
+  if (!record.is_restart_pending()) configuration.is_degraded = false;
   configuration.version = select_start_scn(record, sites, target);
   configuration.primary_site = promotion.target;
   configuration.protection_mode = promotion.protection_mode;

@@ -4,6 +4,7 @@
 
 #include "cluster/control/early_shipping_rules.h"
 #include "cluster/control/tail_copier.h"
+#include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard {
 namespace {
@@ -462,6 +463,13 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
     if (!statuses) co_return tl::unexpected(statuses.error());
     const Result<> fence = check_all_sites_fenced(*record.promotion, *statuses);
     if (!fence) co_return get_step_result(fence);
+  }
+  if (status.get_configuration().synchronous_site == inputs.site) {
+    const GetPrimaryVector request{status.control.epoch_ids.back()};
+    const Result<ScnVector> reported = co_await context_.clients.send_request(
+        inputs.site, {}, Service::kIngest, request, failure_timing::kReconfigurationTime);
+    // Without an answer, more reads wait for the next standby.
+    statuses->at(inputs.site).reported_primary_vector = reported.value_or(ScnVector{});
   }
   // The leases of a silent site can end before its poll times out, and commits would then wait for that site.
   if (const std::string& primary = record.configuration.primary_site;

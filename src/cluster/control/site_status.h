@@ -11,7 +11,8 @@ namespace redoguard {
 struct SiteStatus {
   StorageStatus storage;
   SiteControlState control;
-  Duration round_trip{};  // From the agent that polls the site; 0 if unknown.
+  Duration round_trip{};              // From the agent that polls the site; 0 if unknown.
+  ScnVector reported_primary_vector;  // See GetPrimaryVector. Only the target of a promotion fetches it.
 
   [[nodiscard]] SiteRole get_role() const { return storage.view.record.role; }
   [[nodiscard]] const ClusterConfiguration& get_configuration() const {

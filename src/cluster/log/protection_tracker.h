@@ -11,8 +11,7 @@ namespace redoguard {
 // Knows, for one epoch, up to which SCN of each stream redo is protected as the configuration requires.
 class ProtectionTracker {
  public:
-  // What the previous epoch's cut kept counts as protected, so a promoted site without a standby serves
-  // reads.
+  // The protected base needs no acknowledgement, so a promoted site without a standby serves reads of it.
   explicit ProtectionTracker(const ClusterConfiguration& configuration)
       : stream_count_(configuration.stream_count),
         protected_(ScnVector::make_uniform(configuration.get_protected_base_scn(), stream_count_)),
@@ -66,6 +65,7 @@ class ProtectionTracker {
   }
   [[nodiscard]] const ScnVector& get_protected_vector() const { return protected_; }
   [[nodiscard]] Scn get_protected_scn() const { return protected_.get_minimum(stream_count_); }
+  [[nodiscard]] const ScnVector& get_primary_vector() const { return primary_durable_; }
   [[nodiscard]] Scn get_primary_watermark() const { return primary_durable_.get_minimum(stream_count_); }
   [[nodiscard]] uint64_t get_term() const { return term_; }
   // Of the synchronous standby; unlimited if there is none.

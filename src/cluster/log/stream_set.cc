@@ -46,14 +46,24 @@ void StreamSet::add_stream(StreamIndex stream, FencingToken token) {
     if (stream == context_.own_stream) on_progress_();
   };
   if (stream == context_.own_stream) {
-    callbacks.on_durable_vector = [this](const DurableVector& durable) {
-      if (durable.epoch != context_.get_configuration().epoch) return;
-      const ScnVector previous = context_.protection.get_protected_vector();
-      context_.protection.process_primary_vector(durable.scns);
-      if (context_.protection.get_protected_vector() != previous) on_progress_();
-    };
+    callbacks.on_durable_vector = std::bind_front(&StreamSet::process_durable_vector, this);
   }
   streams_[stream] = std::make_unique<LogStream>(context_, stream, token, std::move(callbacks));
+}
+
+void StreamSet::process_durable_vector(const DurableVector& durable) {
+  if (durable.epoch != context_.get_configuration().epoch) return;
+  ProtectionTracker& protection = context_.protection;
+  const ScnVector previous = protection.get_protected_vector();
+  const Scn appended_scn = get_own_stream().get_appender().get_appended_tail().scn;
+  const bool completes_appends = protection.get_primary_vector()[context_.own_stream] < appended_scn &&
+                                 appended_scn <= durable.scns[context_.own_stream];
+  protection.process_primary_vector(durable.scns);
+  // A promoted standby reveals the last commits before an idle period only if it has learned of their flush.
+  for (const auto& shipper : shippers_) {
+    if (completes_appends && protection.is_synchronous(shipper->get_site())) shipper->send_report();
+  }
+  if (protection.get_protected_vector() != previous) on_progress_();
 }
 
 void StreamSet::process_durable_frames(StreamIndex stream, const FrameBatch& batch) {
@@ -158,7 +168,8 @@ ShipperState StreamSet::get_shipper_state(const std::string& site) const {
       .apply_limit = is_synchronous && holds_write_lease ? synchronous_limit : protection.get_protected_scn(),
       .holds_write_lease = holds_write_lease,
       // The stream of a former member may have a writer that adds records.
-      .leased_time = context_.is_open && is_member ? leased_time : WallTime{}};
+      .leased_time = context_.is_open && is_member ? leased_time : WallTime{},
+      .primary_durable = protection.get_primary_vector()};
 }
 
 void StreamSet::process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) {

@@ -39,6 +39,7 @@ class StreamSet final : private ShipperHost {
 
  private:
   void add_stream(StreamIndex stream, FencingToken token);
+  void process_durable_vector(const DurableVector& durable);
   void process_durable_frames(StreamIndex stream, const FrameBatch& batch);
   void offer_frames(StreamIndex stream, const SharedBytes& frames);
 

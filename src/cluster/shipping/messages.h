@@ -64,6 +64,7 @@ struct ShipperState {
   // At this time the site held the write lease, and the writer's streams had no record above `clock`. 0 if
   // the writer cannot vouch for that.
   WallTime leased_time{};
+  ScnVector primary_durable;  // Of the primary's storage.
 };
 
 // On the control connection of the current route. The ingest forwards it to the receiver.

@@ -2,6 +2,7 @@
 
 #include "cluster/shipping/send_window.h"
 #include "common/base/mutation.h"
+#include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard {
 namespace {
@@ -25,8 +26,13 @@ RedoIngest::RedoIngest(EventLoop& loop, std::string site, const ShippingSettings
   });
   server_.handle_notification<RouteProbe>(std::bind_front(&RedoIngest::process_probe, this));
   server_.handle_notification<RedoChunk>(std::bind_front(&RedoIngest::receive_chunk, this));
-  server_.handle_notification<ShipperReport>(
-      [this](const ShipperReport& report, PeerId) { forward_report(report); });
+  server_.handle_notification<ShipperReport>([this](const ShipperReport& report, PeerId) {
+    record_primary_vector(report.state);
+    forward_report(report);
+  });
+  server_.handle_request<GetPrimaryVector>([this](GetPrimaryVector request, auto responder) {
+    server_.send_response(responder, request.epoch_id == reported_epoch_id_ ? primary_durable_ : ScnVector{});
+  });
   server_.handle_close([this](PeerId peer) {
     subscribers_.erase(peer);
     data_connections_.erase(peer);
@@ -112,6 +118,15 @@ void RedoIngest::receive_chunk(RedoChunk chunk, PeerId peer) {
     schedule_acknowledgements(chunk.route_id);
   IngestedStream& stream = active_session_->streams[chunk.stream];
   stream.receive_chunk(std::move(chunk));
+}
+
+void RedoIngest::record_primary_vector(const ShipperState& state) {
+  if (state.identity.epoch_id != reported_epoch_id_) {
+    if (active_session_ == nullptr || state.identity != active_session_->acknowledgement.identity) return;
+    reported_epoch_id_ = state.identity.epoch_id;
+    primary_durable_ = {};
+  }
+  primary_durable_.merge_from(state.primary_durable);
 }
 
 void RedoIngest::forward_report(const ShipperReport& report) {

@@ -39,6 +39,7 @@ class RedoIngest {
   [[nodiscard]] Result<IngestStatus> renew_session(const RenewIngest& request, PeerId receiver);
   void process_probe(const RouteProbe& probe, PeerId peer);
   void receive_chunk(RedoChunk chunk, PeerId peer);
+  void record_primary_vector(const ShipperState& state);
   void forward_report(const ShipperReport& report);
   void process_durable_frames(Session& session, StreamIndex stream, const FrameBatch& batch);
   // For one route, or for all.
@@ -55,6 +56,9 @@ class RedoIngest {
   std::map<PeerId, Subscriber> subscribers_;
   std::map<PeerId, DataConnection> data_connections_;
   uint64_t sequence_ = 0;
+  // See GetPrimaryVector. These outlive the session, which a promotion ends.
+  uint64_t reported_epoch_id_ = 0;
+  ScnVector primary_durable_;
   std::unique_ptr<Timer> acknowledgement_timer_;
   std::unique_ptr<Timer> keepalive_timer_;
 };

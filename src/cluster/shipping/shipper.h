@@ -32,6 +32,8 @@ class Shipper {
   void ship_stream(StreamIndex stream);
   // Call it every few milliseconds.
   void maintain_link();
+  // Sends the host's state without waiting for maintain_link.
+  void send_report();
 
   // The released redo that the standby lacks, and how much that should be at most if commits wait for it.
   [[nodiscard]] uint64_t get_backlog_size() const;
@@ -62,7 +64,6 @@ class Shipper {
   void send_chunks();
   // Returns whether it has sent a chunk.
   bool send_chunk(StreamIndex stream, Cursor& cursor);
-  void send_report();
   [[nodiscard]] uint64_t get_in_flight_size() const;
 
   EventLoop& loop_;

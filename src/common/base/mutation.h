@@ -44,6 +44,7 @@ enum class Mutation {
   kRestartWithoutTailCopy,
   kCopyTailsInEveryMode,
   kKeepPartialTailCopy,
+  kRevealKeptRecords,
 };
 
 #ifdef REDOGUARD_MUTATIONS

@@ -62,8 +62,8 @@ struct ClusterConfiguration {
   std::string switchover_target;  // Not empty: the primary starts no new commit.
   // Of consecutive epochs, up to the one before `epoch`. The oldest are dropped eventually.
   std::vector<EpochCut> cuts;
-  // Set if the epoch began with a restart of the primary, whose cut keeps records that the synchronous
-  // standby may lack: the SCN up to which earlier epochs are known to be protected.
+  // Set if the restart or failover that began the epoch kept records that only the primary may hold: the SCN
+  // up to which earlier epochs are known to be protected.
   std::optional<Scn> restart_protected_scn;
 
   [[nodiscard]] bool requires_standby() const {

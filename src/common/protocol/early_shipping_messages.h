@@ -1,6 +1,6 @@
 #pragma once
 
-// Requests to Service::kStorage that exist because the synchronous standby gets frames before they are
+// Requests to a storage process that exist because the synchronous standby gets frames before they are
 // durable on the primary.
 
 #include "common/protocol/storage_messages.h"
@@ -31,6 +31,14 @@ struct ExtendStream {
   uint64_t record_revision = 0;
   StreamIndex stream = 0;
   SharedBytes frames;
+};
+
+// To Service::kIngest: the highest durable vector that the primary of the epoch with `epoch_id` has reported
+// since this process started. Zero if it has reported none.
+struct GetPrimaryVector {
+  static constexpr uint16_t kType = 414;
+  using Response = ScnVector;
+  uint64_t epoch_id = 0;
 };
 
 }  // namespace redoguard

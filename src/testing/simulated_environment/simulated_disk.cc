@@ -172,6 +172,7 @@ Result<DiskResponse> SimulatedDisk::execute_file_request(Operation& operation) {
     return make_error(ErrorCode::kDiskFull, "no space: file={} size={}", request.file_name, size);
   }
   file.write_range(operation.id, request.offset, request.data.get_span());
+  if (write_observer_) write_observer_(request.data.get_span());
   return DiskResponse{};
 }
 

@@ -44,6 +44,8 @@ class SimulatedDisk final : public Disk {
   void lose_next_write(std::string file_prefix) { lost_write_prefix_ = std::move(file_prefix); }
   void stop_losing_writes() { lost_write_prefix_.reset(); }
   [[nodiscard]] bool has_lost_write() const { return has_lost_write_; }
+  // `observer` gets the data of each write that takes effect.
+  void set_write_observer(std::function<void(ByteSpan)> observer) { write_observer_ = std::move(observer); }
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
   [[nodiscard]] uint64_t get_used_size() const;
 
@@ -80,6 +82,7 @@ class SimulatedDisk final : public Disk {
   Duration request_delay_{};
   std::optional<std::string> lost_write_prefix_;
   bool has_lost_write_ = false;
+  std::function<void(ByteSpan)> write_observer_;
   uint64_t capacity_ = kDefaultCapacity;
 };
 

@@ -117,13 +117,12 @@ class IdleCluster {
   Scenario& scenario_;
 };
 
-bool has_payment(Scenario& scenario, const CommitAttempt& attempt) {
+bool has_payment(Scenario& scenario, const CommitAttempt& attempt, const Host& host = kFirstInstance) {
   const auto is_found = std::make_shared<bool>();
   const PaymentId id = attempt.program.payment.id;
-  scenario.workload.submit_query(kFirstInstance, {.payment_ids = {id}},
-                                 [is_found, id](const CompletedRead* read) {
-                                   *is_found = read != nullptr && read->result.payments.at(id).has_value();
-                                 });
+  scenario.workload.submit_query(host, {.payment_ids = {id}}, [is_found, id](const CompletedRead* read) {
+    *is_found = read != nullptr && read->result.payments.at(id).has_value();
+  });
   scenario.run_for(1s);
   return *is_found;
 }
@@ -149,6 +148,51 @@ TEST(EarlyShippingMutationTest, StandbyAppliesOnlyWhatThePrimaryHasFlushed) {
         scenario.cluster.get_disk("a").set_hanging(false);
       },
       make_options(Mutation::kApplyWithoutPrimaryFlush), "one copy is readable");
+}
+
+void fail_over_without_standby(Scenario& scenario) {
+  for (const char* site : {"c", "a"}) scenario.stop_site(site);
+  scenario.cluster.get_disk("a").set_hanging(false);
+  scenario.run_until_primary("b");
+}
+
+TEST(EarlyShippingMutationTest, PromotedStandbyRevealsAnUnflushedCommitOnlyOnceItIsProtected) {
+  check_scenario_with_mutation(
+      [](Scenario& scenario) {
+        const Host host{"b", {1}};
+        IdleCluster cluster(scenario);
+        const CommitAttempt& attempt = cluster.submit_unflushed_payment();
+        fail_over_without_standby(scenario);
+        EXPECT_FALSE(has_payment(scenario, attempt, host));
+        for (const Program& program : {attempt.program, {Program::Kind::kLookUp, attempt.program.payment}}) {
+          scenario.workload.submit_program(host, program, [](const CommitAttempt&) {});
+          const CommitAttempt& repetition = scenario.history.attempts.back();
+          scenario.run_for(2s);
+          EXPECT_EQ(repetition.outcome, CommitOutcome::kUnavailable);
+        }
+        const size_t read_count = scenario.history.reads.size();
+        scenario.workload.submit_query(host, {.scans_scratch = true}, [](const CompletedRead*) {});
+        scenario.run_for(1s);
+        EXPECT_EQ(scenario.history.reads.size(), read_count + 1);
+        scenario.start_site("c");
+        cluster.expect_commit();
+        EXPECT_TRUE(has_payment(scenario, attempt, host));
+        scenario.start_site("a");
+      },
+      make_options(Mutation::kRevealKeptRecords), "revealed a commit with one copy");
+}
+
+TEST(EarlyShippingTest, PromotedStandbyServesTheLastCommitOfAnIdlePrimaryWithoutAStandby) {
+  check_scenario(
+      [](Scenario& scenario) {
+        IdleCluster cluster(scenario);
+        cluster.commit_payment(kFirstInstance);
+        const CommitAttempt& attempt = scenario.history.attempts.back();
+        fail_over_without_standby(scenario);
+        EXPECT_TRUE(has_payment(scenario, attempt, {"b", {1}}));
+        for (const char* site : {"a", "c"}) scenario.start_site(site);
+      },
+      make_options());
 }
 
 TEST(EarlyShippingMutationTest, RestartedPrimaryCopiesItsUnflushedFrames) {

@@ -32,6 +32,7 @@ struct CompletedRead {
   size_t epoch_index = 0;  // See EpochTracker::find_epoch_index.
   Query query;
   QueryResult result;
+  ScnVector dependencies;  // Of the pages that it read.
 };
 
 // Commits that may be missing: a promotion has reported them, or no disk that it could consult held them.

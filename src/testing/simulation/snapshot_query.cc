@@ -75,8 +75,8 @@ class SnapshotQuery : public std::enable_shared_from_this<SnapshotQuery> {
       return callback_(make_error(ErrorCode::kSnapshotTooOld, "{}", result.error));
     }
     read_.result = parse_query_result(read_.query, result);
-    engine_.confirm_read(read_.snapshot, pages.get_dependencies(),
-                         continue_with<void>([this](const Result<>&) {
+    read_.dependencies = pages.get_dependencies();
+    engine_.confirm_read(read_.snapshot, read_.dependencies, continue_with<void>([this](const Result<>&) {
                            if (is_session_open()) return callback_(read_);
                            callback_(make_error(ErrorCode::kUnavailable, "the session was closed"));
                          }));

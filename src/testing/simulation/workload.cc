@@ -17,6 +17,7 @@ Workload::Workload(Environment& environment, SimulatedCluster& cluster, History&
     : scheduler_(environment.get_scheduler()),
       cluster_(cluster),
       history_(history),
+      protection_checker_(environment, cluster),
       retention_checker_(
           environment, history,
           cluster.get_settings().collector.min_free_disk_size > SimulatedDisk::kDefaultCapacity),
@@ -62,6 +63,7 @@ void Workload::submit_program(const Host& host, Program program,
     attempt.scn = result.scn;
     const bool has_output = result.outcome <= CommitOutcome::kRolledBack;
     if (has_output) {
+      protection_checker_.check_revealed_scn(node.host, result.scn);
       const SqlResult sql_result = decode_sql_output(result.output);
       if (sql_result.is_queued) {
         attempt.outcome = CommitOutcome::kUnavailable;
@@ -117,6 +119,8 @@ void Workload::submit_query(const Host& host, Query query, std::function<void(co
             throw Violation("snapshot went backwards: host={} scn={} earlier_scn={}", node.host.get_name(),
                             read->snapshot.scn, initial_floor);
           }
+          for (const Scn scn : read->dependencies.scns)
+            protection_checker_.check_revealed_scn(node.host, scn);
           floor = std::max(floor, read->snapshot.scn);
           read->host = node.host;
           read->epoch_index = cluster_.get_epoch_tracker().find_epoch_index(node.host.site, read->snapshot);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "testing/simulation/protection_checker.h"
 #include "testing/simulation/retention_checker.h"
 #include "testing/simulation/simulated_cluster.h"
 
@@ -55,6 +56,7 @@ class Workload {
   Scheduler& scheduler_;
   SimulatedCluster& cluster_;
   History& history_;
+  ProtectionChecker protection_checker_;
   RetentionChecker retention_checker_;
   std::vector<Host> instances_;
   std::deque<Client> clients_;
