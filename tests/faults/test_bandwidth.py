@@ -74,7 +74,6 @@ def test_returning_standby_catches_up_over_a_slow_link_without_retransmission(st
     assert_no_retransmission(cluster, "c")
 
 
-@pytest.mark.xfail(strict=False, reason="a frame that takes more than 1 s to ship counts as standby lag")
 def test_one_large_frame_does_not_degrade_maximum_availability(start_cluster):
     cluster = start_cluster(instance_count=1)
     create_table(cluster)

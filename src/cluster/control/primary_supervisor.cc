@@ -143,7 +143,15 @@ Task<bool> PrimarySupervisor::is_degradation_change_due(const RoleInputs& inputs
     catch_up_scn_ = inputs.get_own_status().get_watermark();
     catch_up_start_time_ = now;
   }
-  const Duration lag = std::max({link->silence, link->apply_stall_time, now - catch_up_start_time_});
+  Duration lag = std::max(link->silence, link->apply_stall_time);
+  for (StreamIndex stream = 0; stream < configuration.stream_count; ++stream) {
+    if (link->durable[stream] >= catch_up_scn_) continue;
+    // The transfer of one large frame is no failure, but commits that have stopped waiting stay that way.
+    const bool counts_large_frames =
+        !configuration.is_degraded && stream < link->large_frame_idle_times.size();
+    const Duration idle_time = counts_large_frames ? link->large_frame_idle_times[stream] : Duration::max();
+    lag = std::max(lag, std::min(now - catch_up_start_time_, idle_time));
+  }
   const bool admits_commits = link->is_protecting && !link->is_backlog_full;
   if (!configuration.is_degraded && is_continuous && mismatch_start_time_ && lag >= timeout &&
       now - opened_time_ >= timeout) {

@@ -139,6 +139,7 @@ void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
   if (acknowledgement.drain_index != acknowledgement_.drain_index) window_.drain_if_congested();
   acknowledgement_ = acknowledgement;
   acknowledgement_time_ = loop_.get_time();
+  large_frames_.process_acknowledgement(acknowledgement.streams, acknowledgement_time_);
   const bool has_new_stream =
       std::ranges::any_of(cursors_, [](const auto& entry) { return !entry.second.acknowledged; });
   advance_cursors();
@@ -222,6 +223,7 @@ StandbyLinkStatus Shipper::get_status() const {
   }
   status.apply_stall_time = acknowledgement_.apply_stall_time;
   status.is_backlog_full = acknowledgement_.credit.is_backlog_full();
+  status.large_frame_idle_times = large_frames_.get_idle_times(loop_.get_time());
   status.assistant = link_.get_assistant();
   // The standby is also ahead if another instance has taken over a stream. A membership lease that was
   // granted after the acknowledgement rules that out.

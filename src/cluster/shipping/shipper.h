@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/shipping/backlog_limit.h"
+#include "cluster/shipping/large_frame_tracker.h"
 #include "cluster/shipping/send_window.h"
 #include "cluster/shipping/standby_link.h"
 #include "cluster/shipping/stream_reader.h"
@@ -74,6 +75,7 @@ class Shipper {
   StandbyLink link_;
   SendWindow window_;
   BacklogLimit backlog_limit_;
+  LargeFrameTracker large_frames_;
   std::map<StreamIndex, Cursor> cursors_;
   StreamIndex last_sent_stream_ = 0;
   Acknowledgement acknowledgement_;

@@ -18,6 +18,9 @@ struct StandbyLinkStatus {
   Duration apply_stall_time{};     // How long the standby has had redo to apply without publishing any.
   bool is_backlog_full = false;    // Its unapplied redo or checkpoint age exceeds what commits may build up.
   bool has_other_history = false;  // Its redo differs from the primary's.
+  // Per stream, the time since the standby was last seen to receive or flush a large frame. Empty before the
+  // first acknowledgement.
+  std::vector<Duration> large_frame_idle_times;
 };
 
 struct WriterStatus {

@@ -1,0 +1,49 @@
+#include "cluster/shipping/large_frame_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace redoguard {
+namespace {
+
+class LargeFrameTrackerTest : public testing::Test {
+ protected:
+  // Stream 0 receives `size` more bytes of one frame every 100 ms.
+  void receive_bytes(uint64_t size, Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      streams_[0].received_offset.value += size;
+      tracker_.process_acknowledgement(streams_, now_ += 100ms);
+    }
+  }
+  [[nodiscard]] Duration get_idle_time(StreamIndex stream) const {
+    return tracker_.get_idle_times(now_).at(stream);
+  }
+
+  LargeFrameTracker tracker_;
+  std::vector<AcknowledgedStream> streams_{2};
+  TimePoint now_;
+};
+
+TEST_F(LargeFrameTrackerTest, OnlyArrivingBytesOfTheSameStreamAreProgress) {
+  receive_bytes(kMebibyte, 3s);
+  EXPECT_EQ(get_idle_time(0), 0s);
+  EXPECT_EQ(get_idle_time(1), Duration::max());
+  receive_bytes(0, 1s);
+  EXPECT_EQ(get_idle_time(0), 1s);
+}
+
+TEST_F(LargeFrameTrackerTest, TransferThatWouldOutlastItsCommitStopsCounting) {
+  receive_bytes(100 * kKibibyte, 7s);
+  EXPECT_GT(get_idle_time(0), 1s);
+}
+
+TEST_F(LargeFrameTrackerTest, FlushCountsForALimitedTime) {
+  receive_bytes(20 * kMebibyte, 1s);
+  streams_[0].appended_offset = streams_[0].received_offset;
+  receive_bytes(0, 1500ms);
+  EXPECT_EQ(get_idle_time(0), 0s);
+  receive_bytes(0, 2s);
+  EXPECT_GT(get_idle_time(0), 1s);
+}
+
+}  // namespace
+}  // namespace redoguard
