@@ -146,7 +146,6 @@ def test_maximum_availability_degrades_while_apply_stalls_on_the_standby(start_s
     scenario.check_promises("a", "bc")
 
 
-@pytest.mark.xfail(strict=False, reason="only the log's thread can answer a commit request")
 def test_commit_is_answered_while_the_log_loop_is_stalled(start_scenario):
     scenario = start_scenario(instance_count=2)
     with scenario.cluster.connect("a.2") as connection, ThreadPoolExecutor(1) as executor:

@@ -90,7 +90,8 @@ class Agent::Implementation {
                         has_stalled_loop(),
                         observer_.get_left_fork_count(),
                         observer_.get_stored_barrier_term(),
-                        observer_.get_storage_epoch_id()};
+                        observer_.get_storage_epoch_id(),
+                        loop_monitor_.get_stall_time("log")};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();

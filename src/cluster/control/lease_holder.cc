@@ -43,6 +43,11 @@ bool LeaseHolder::can_renew_lease() const {
          (holds_stored_lease() || (observer_.are_peers_current() && observer_.list_forks().empty()));
 }
 
+// Without a release, the standby would take a member for one that cannot reach the store, and wait for it.
+bool LeaseHolder::has_lease_expired_in_stall() const {
+  return member_.is_member() && member_.has_stalled_loop() && loop_.get_time() >= last_deadline_;
+}
+
 TimePoint LeaseHolder::get_deadline() const {
   if (!is_lease_needed()) return {};
   const ClusterRecord& record = *observer_.get_newest_record();
@@ -96,9 +101,9 @@ Duration LeaseHolder::get_poll_interval() const {
   if (record && record->promotion && record->promotion->target == identity_.site) {
     return settings_.retry_interval / 4;
   }
-  // The synchronous standby also polls after each LeaseChanged.
+  // The synchronous standby also polls after each LeaseChanged, but an instance may fail before it sends one.
   const bool is_synchronous = record && record->configuration.synchronous_site == identity_.site;
-  return settings_.store_poll_interval * (is_synchronous ? 4 : 8);
+  return settings_.store_poll_interval * (is_synchronous ? 2 : 8);
 }
 
 // Renewals start at multiples of the interval on the wall clock, so that those of all
@@ -121,7 +126,8 @@ Task<> LeaseHolder::run_lease_loop() {
       const Result<bool> is_renewed = co_await renew_lease();
       if (is_renewed.value_or(false)) interval = renewal_interval;
       if (is_renewed == false) interval = {};
-    } else if (!is_lease_needed() && own_lease.holder_id == holder_id_ && !own_lease.is_released) {
+    } else if ((!is_lease_needed() || has_lease_expired_in_stall()) && own_lease.holder_id == holder_id_ &&
+               !own_lease.is_released) {
       co_await release_lease();
     } else {
       StoreTransaction poll;
@@ -165,7 +171,7 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
   if (!was_last_renewal_applied_) co_return false;
   if (!holds_stored_lease()) spdlog::info("acquired the write lease");
   epoch_id_ = lease.epoch_id;
-  deadline_ = deadline;
+  deadline_ = last_deadline_ = deadline;
   on_change_();
   notify_standby();
   co_return true;
@@ -176,9 +182,11 @@ Task<Result<bool>> LeaseHolder::release_lease() {
   on_change_();
   // The writer answers after it has processed the state without a lease. A new primary may acknowledge a
   // write as soon as the release is stored, and this instance must not serve a read that misses it.
-  const Result<WriterStatus> barrier = co_await clients_.send_request(
-      identity_.site, identity_.instance, Service::kLog, GetWriterStatus{}, settings_.write_lease_duration);
-  if (!barrier && barrier.error().code == ErrorCode::kTimeout) co_return tl::unexpected(barrier.error());
+  if (!has_lease_expired_in_stall()) {
+    const Result<WriterStatus> barrier = co_await clients_.send_request(
+        identity_.site, identity_.instance, Service::kLog, GetWriterStatus{}, settings_.write_lease_duration);
+    if (!barrier && barrier.error().code == ErrorCode::kTimeout) co_return tl::unexpected(barrier.error());
+  }
 
   const ClusterObserver::ObservedLease observed = get_own_lease();
   if (observed.lease.holder_id != holder_id_) co_return false;

@@ -24,6 +24,7 @@ class LeaseHolder {
  private:
   [[nodiscard]] bool is_lease_needed() const;
   [[nodiscard]] bool can_renew_lease() const;
+  [[nodiscard]] bool has_lease_expired_in_stall() const;
   [[nodiscard]] const ClusterObserver::ObservedLease& get_own_lease() const;
   [[nodiscard]] Duration get_poll_interval() const;
   [[nodiscard]] Duration get_renewal_interval() const;
@@ -44,6 +45,7 @@ class LeaseHolder {
   uint64_t holder_id_;
   uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
   TimePoint deadline_;
+  TimePoint last_deadline_;  // A release does not reset it, because the log may not have seen the release.
   uint64_t max_condition_revision_ = 0;  // The highest revision of the own key that a renewal has required.
   bool was_last_renewal_applied_ = false;
   std::tuple<bool, bool, uint64_t> role_;  // What update_role last saw.

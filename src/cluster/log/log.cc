@@ -38,6 +38,34 @@ void Log::handle_peer_messages() {
 
 void Log::update_state(const InstanceState& state) {
   loop_.post_task([this, state] { apply_state(state); });
+  // Storage evicts an instance with a stalled loop unless it is the last one.
+  const Duration timeout = state.view ? settings_.outage_timeout : Duration::zero();
+  if (state.log_stall_time > timeout && !has_abandoned_requests_.exchange(true)) abandon_requests();
+}
+
+void Log::abandon_requests() {
+  const std::string reason =
+      fmt::format("the log thread of instance {} of site {} has stalled", identity_.instance, identity_.site);
+  const CommitResult refusal{CommitOutcome::kUnavailable, {}, reason};
+  const Result<> read_failure = make_error(ErrorCode::kUnavailable, "{}", reason);
+  read_gate_.get_callbacks().close_registry(read_failure, read_failure);
+  short_read_callbacks_.close_registry(refusal, refusal);
+  submissions_.refuse_requests(refusal);
+  short_reads_.refuse_requests(refusal);
+  commit_callbacks_.close_registry({CommitOutcome::kUnknown, {}, reason}, refusal);
+  // An abandoned program must not run after the next one of its session, so the role ends first.
+  loop_.post_task([this] {
+    if (!primary_) return accept_requests();
+    is_role_abandoned_ = true;
+    primary_->leave_site("its log thread has stalled");
+  });
+}
+
+void Log::accept_requests() {
+  read_gate_.get_callbacks().open_registry();
+  short_read_callbacks_.open_registry();
+  commit_callbacks_.open_registry();
+  has_abandoned_requests_ = false;
 }
 
 void Log::apply_state(const InstanceState& state) {
@@ -87,6 +115,7 @@ void Log::end_primary_role() {
   primary_.reset();
   read_gate_.set_clock(nullptr);
   writer_.attach_channel(nullptr);
+  if (std::exchange(is_role_abandoned_, false)) accept_requests();
 }
 
 CommitResult Log::get_refusal() const {
@@ -100,6 +129,9 @@ CommitResult Log::get_refusal() const {
 }
 
 void Log::submit_commit(CommitRequest request, CommitCallback callback) {
+  callback = (request.placement.is_short_read ? short_read_callbacks_ : commit_callbacks_)
+                 .register_callback(std::move(callback));
+  if (!callback) return;
   if (request.placement.is_short_read || request.placement.has_reservations) {
     short_reads_.add_request(std::move(request), std::move(callback));
     return signal_.notify_loop_urgently();

@@ -41,6 +41,9 @@ class Log {
   template <typename... Messages>
   void handle_peer_messages();
   void apply_state(const InstanceState& state);
+  // On another thread, while the loop has stalled: answers the clients that wait for it.
+  void abandon_requests();
+  void accept_requests();
   void start_primary_role();
   void end_primary_role();
   void process_signal();
@@ -55,6 +58,10 @@ class Log {
   RpcServer server_;
   SpareConnections spare_connections_{loop_};
   WakeupSignal signal_;
+  CallbackRegistry<CommitResult> commit_callbacks_;
+  CallbackRegistry<CommitResult> short_read_callbacks_;
+  std::atomic<bool> has_abandoned_requests_ = false;  // From abandon_requests until accept_requests.
+  bool is_role_abandoned_ = false;                    // `primary_` may hold such requests.
   SubmissionQueue submissions_;
   SubmissionQueue short_reads_;
   InstanceState state_;

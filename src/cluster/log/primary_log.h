@@ -33,6 +33,8 @@ class PrimaryLog {
   void update_state(const InstanceState& state);
   // Answers every request; call it before destruction.
   void end_requests(CommitOutcome refusal, const std::string& reason);
+  // Starts and answers no further request, and ends the membership.
+  void leave_site(std::string_view reason);
   void schedule_batch() { batch_timer_->start_after(0s); }
 
   void process_message(const PeerState& message);
@@ -72,7 +74,6 @@ class PrimaryLog {
   void process_tick();
   void expire_transactions(const Admission& admission);
   void advance_idle_clock();
-  void leave_site(std::string_view reason);
 
   Dependencies dependencies_;
   LogContext context_;

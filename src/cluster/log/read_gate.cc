@@ -44,6 +44,8 @@ void ReadGate::confirm_read(const CommitPoint& snapshot, const ScnVector& depend
 }
 
 void ReadGate::queue_read(const ScnVector& dependencies, PendingRead read) {
+  read.callback = callbacks_.register_callback(std::move(read.callback));
+  if (!read.callback) return;
   loop_.post_task([this, dependencies, read = std::move(read)]() mutable {
     reads_.add_reply(dependencies, loop_.get_time() + settings_.outage_timeout, std::move(read));
     if (dependencies.is_covered_by(revealable_) || !retry_timer_->is_scheduled()) release_reads();

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "cluster/log/callback_registry.h"
 #include "cluster/log/reply_queue.h"
 #include "cluster/log/scn_clock.h"
 #include "cluster/log/settings.h"
@@ -33,6 +34,9 @@ class ReadGate {
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback);
 
+  // Of the reads that wait for the loop.
+  [[nodiscard]] CallbackRegistry<Result<>>& get_callbacks() { return callbacks_; }
+
   void update_configuration(const ClusterConfiguration& configuration) { configuration_ = configuration; }
   // nullptr unless the instance is a primary. The window must be closed.
   void set_clock(std::shared_ptr<const ScnClock> clock);
@@ -53,6 +57,7 @@ class ReadGate {
   EventLoop& loop_;
   const LogSettings& settings_;
   ClusterConfiguration configuration_;
+  CallbackRegistry<Result<>> callbacks_;
   ReplyQueue<PendingRead> reads_;
   std::unique_ptr<Timer> retry_timer_;
 

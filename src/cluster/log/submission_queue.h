@@ -27,6 +27,14 @@ class SubmissionQueue {
     return request_count;
   }
 
+  // Passes `refusal` to the callbacks of the requests that the loop has not taken. Thread-safe.
+  void refuse_requests(const CommitResult& refusal) {
+    std::unique_lock lock(mutex_);
+    const std::vector<Submission> submissions = std::exchange(submissions_, {});
+    lock.unlock();
+    for (const Submission& submission : submissions) submission.callback(refusal);
+  }
+
  private:
   struct Submission {
     CommitRequest request;

@@ -19,12 +19,20 @@ LoopMonitor::LoopMonitor(EventLoop& loop, const std::vector<MonitoredLoop>& moni
   timer_->start_after(kLoopCheckInterval);
 }
 
+Duration LoopMonitor::get_stall_time(std::string_view name) const {
+  for (const Subject& subject : subjects_) {
+    if (subject.has_stalled && subject.monitored.name == name) return subject.detector.get_silence();
+  }
+  return {};
+}
+
 void LoopMonitor::check_loops() {
   timer_->start_after(kLoopCheckInterval);
   std::string_view stalled_loop_name;
   const bool has_starved_loop = std::ranges::any_of(subjects_, &Subject::is_starved);
   for (Subject& subject : subjects_) {
-    if (check_loop(subject, has_starved_loop)) stalled_loop_name = subject.monitored.name;
+    subject.has_stalled = check_loop(subject, has_starved_loop);
+    if (subject.has_stalled) stalled_loop_name = subject.monitored.name;
   }
   if (stalled_loop_name == stalled_loop_name_) return;
   if (stalled_loop_name.empty()) {

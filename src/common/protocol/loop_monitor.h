@@ -18,6 +18,8 @@ class LoopMonitor {
 
   // Empty if all loops advance.
   [[nodiscard]] const std::string& get_stalled_loop_name() const { return stalled_loop_name_; }
+  // How long the loop with `name` has not advanced; 0 unless it has stalled.
+  [[nodiscard]] Duration get_stall_time(std::string_view name) const;
 
  private:
   struct Subject {
@@ -27,6 +29,7 @@ class LoopMonitor {
     FailureDetector detector;
     std::optional<Duration> cpu_time;  // At the last check, if the loop was runnable with a pending probe.
     bool is_starved = false;           // It was so, and had got no CPU time since the check before.
+    bool has_stalled = false;
     std::atomic<bool> is_probe_pending = false;
   };
 
