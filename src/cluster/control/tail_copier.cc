@@ -10,21 +10,24 @@ namespace {
 
 // Small enough for a slow link to answer within peer_timeout.
 constexpr uint64_t kReadSize = 256 * kKibibyte;
+constexpr uint64_t kMinDiskRate = 16 * kKibibyte;  // Per millisecond.
 
 Task<Result<>> copy_stream_tail(RoleContext& context, const SiteStatus& own, const std::string& source_site,
                                 StreamIndex stream, RedoOffset end) {
   const SiteView& view = own.storage.view;
   for (RedoOffset offset = own.storage.streams[stream].tail.offset; offset < end;) {
+    // Storage is silent while it reads or writes one frame, which may be all that is missing.
+    const Duration transfer_time = std::chrono::milliseconds((end.value - offset.value) / kMinDiskRate);
     const ReadFrames read{stream, offset, kReadSize};
-    const Result<FrameRange> range =
-        co_await context.clients.send_storage_request(source_site, read, context.settings.peer_timeout);
+    const Result<FrameRange> range = co_await context.clients.send_storage_request(
+        source_site, read, context.settings.peer_timeout + transfer_time);
     if (!range) co_return get_outcome(range);
     if (range->frames.empty())
       co_return make_error(ErrorCode::kUnavailable, "thread={} ends before offset={}", stream + 1, end);
     const ExtendStream extension{view.storage_start_id, view.record.revision, stream,
                                  range->frames.get_slice(0, end.value - offset.value)};
     const Result<StreamPosition> tail = co_await context.clients.send_storage_request(
-        context.identity.site, extension, context.settings.storage_timeout);
+        context.identity.site, extension, context.settings.storage_timeout + transfer_time);
     if (!tail) co_return get_outcome(tail);
     offset = tail->offset;
   }

@@ -219,6 +219,39 @@ std::unique_ptr<ConfigurationStore> stop_primary_during_return(Scenario& scenari
   return store;
 }
 
+TEST(RejoinTest, ReturningStandbyWaitsForTheSlowReadOfALargeFrame) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    scenario.workload.stop_clients();
+    scenario.start_site("a");
+    scenario.run_for(1600ms);
+    ASSERT_TRUE(get_status_of_a(scenario).is_verified());
+    scenario.set_shipping_cut(true, {"a"}, "b");
+    Program program = scenario.workload.draw_payment(0);
+    program.message_size = 6'000'000;
+    scenario.workload.submit_program({"b", {1}}, program, [](const CommitAttempt&) {});
+    const CommitAttempt& attempt = scenario.history.attempts.back();
+    ASSERT_TRUE(scenario.environment.get_scheduler().run_until(
+        [&] { return attempt.outcome == CommitOutcome::kCommitted; }, 5s));
+    const auto store = stop_primary_during_return(scenario);
+    Network& network = scenario.environment.get_network();
+    const RedoOffset frame_end{get_status_of_a(scenario).get_tails()[0].offset.value + kMebibyte};
+    network.add_observer(
+        [&network, frame_end](const Host& source, const Host& destination, const Message& message) {
+          if (source != Host{"a", {1}}) return;
+          Duration& delay = network.get_link({"c"}, source).extra_delay;
+          if (message.type == ExtendStream::kType) delay = 0s;
+          if (message.type != ReadFrames::kType || destination.site != "c") return;
+          const auto read = decode_value<ReadFrames>(message.header).value();
+          if (read.stream == 0 && read.offset < frame_end) delay = failure_timing::kSiteRequestTimeout;
+        });
+    scenario.run_until_primary("a", 8s);
+    scenario.set_shipping_cut(false, {"a"}, "b");
+    scenario.start_site("b");
+  });
+}
+
 TEST(RejoinTest, ReturningStandbyTakesOverOnlyWithAllRedoOfThePreviousOne) {
   enum class Redo : uint8_t { kComplete, kMissing, kUnreachable };
   for (const Redo redo : {Redo::kComplete, Redo::kMissing, Redo::kUnreachable}) {
