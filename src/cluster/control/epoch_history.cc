@@ -67,9 +67,9 @@ ScnVector find_acknowledged_vector(const ClusterRecord& record, const SiteStatus
   const ClusterConfiguration& configuration = record.configuration;
   const std::string& site = record.promotion->target;
   // A record of version 0.4.0 lists no standby of an ended epoch.
-  const bool was_standby_at_restart =
-      record.history.back().promotion.reason == PromotionReason::kRestart &&
-      configuration.restart_protected_scn && configuration.synchronous_site == site;
+  const bool was_standby_at_restart = record.history.back().promotion.reason == PromotionReason::kRestart &&
+                                      configuration.restart_protected_scn &&
+                                      configuration.synchronous_site == site;
   const auto standby = std::ranges::find(record.replaced_standbys, site, &ReplacedStandby::site);
   ScnVector acknowledged;
   Scn previous_last_scn;
@@ -160,10 +160,9 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
     epoch.complete_scn = find_complete_scn(target);
     cut.kept = ScnVector::make_uniform(epoch.complete_scn, configuration.stream_count);
-    const ScnVector acknowledged = find_acknowledged_vector(record, target);
-    promotion.keeps_durable_vector |= !acknowledged.is_covered_by(cut.kept);
-    cut.kept.merge_from(acknowledged);
+    cut.kept.merge_from(find_acknowledged_vector(record, target));
   }
+  if (!promotion.is_lossless) promotion.keeps_durable_vector = cut.kept.get_maximum() > epoch.complete_scn;
   if (promotion.abandons_epochs) {
     const Epoch common_epoch = find_last_common_epoch(record, target);
     for (const EpochRecord& missed : record.get_epochs_after(common_epoch)) {
@@ -307,6 +306,25 @@ std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record, cons
     if (has_void_redo && !promotion.is_lossless) cuts.push_back(*cut);
   }
   return cuts;
+}
+
+bool has_partly_kept_range(const EpochCut& cut) { return cut.kept.get_maximum() > get_kept_scn(cut); }
+
+std::string make_kept_file_name(const std::string& site, Epoch epoch) {
+  return fmt::format("kept-{}-epoch-{}.jsonl", site, epoch);
+}
+
+std::string describe_epoch_loss(const ClusterRecord& record, Epoch epoch) {
+  const Promotion& promotion = record.get_epoch(epoch).promotion;
+  std::string text = record.get_epoch(epoch).describe_loss();
+  const EpochCut* cut = record.configuration.find_cut({epoch.value - 1});
+  if (promotion.is_lossless || !promotion.keeps_durable_vector || cut == nullptr) return text;
+  text += fmt::format("; none after SCN {} is kept", cut->kept.get_maximum());
+  if (has_partly_kept_range(*cut)) {
+    text += fmt::format(", and exports/{} on site {} lists those after SCN {} that are",
+                        make_kept_file_name(promotion.target, epoch), promotion.target, get_kept_scn(*cut));
+  }
+  return text;
 }
 
 }  // namespace redoguard

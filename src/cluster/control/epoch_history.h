@@ -42,5 +42,11 @@ struct FollowPlan {
 [[nodiscard]] std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record,
                                                              const std::string& site,
                                                              const SiteStatus& status);
+// Whether `cut` may keep a commit that follows one which it drops.
+[[nodiscard]] bool has_partly_kept_range(const EpochCut& cut);
+// The file in which `site` lists the commits of that range that its forced promotion to `epoch` has kept.
+[[nodiscard]] std::string make_kept_file_name(const std::string& site, Epoch epoch);
+// EpochRecord::describe_loss of `epoch`, which `record` lists, and which of the later commits are kept.
+[[nodiscard]] std::string describe_epoch_loss(const ClusterRecord& record, Epoch epoch);
 
 }  // namespace redoguard

@@ -28,6 +28,22 @@ TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInTheCurrentEpoch) {
   EXPECT_EQ(record_.configuration.cuts.back().kept, statuses_["b"].get_durable_vector());
 }
 
+TEST_F(ReplacedStandbyTest, LosesExactlyATailAfterTheBarrierOfALaterTerm) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
+  adopt_record("b");
+  set_tails("b", 17, 19);
+  promote_site("b", {true});
+  EXPECT_EQ(record_.configuration.cuts.back().kept, ScnVector::make_uniform({17}, kStreamCount));
+  EXPECT_TRUE(describe_epoch_loss(record_, {2}).ends_with("are lost"));
+}
+
+TEST_F(ReplacedStandbyTest, LosesExactlyATailIfItsStreamsEndAtOneScn) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
+  set_tails("b", 15, 15);
+  promote_site("b", {true});
+  EXPECT_TRUE(describe_epoch_loss(record_, {2}).ends_with("are lost"));
+}
+
 TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInAnEarlierEpoch) {
   store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumPerformance, ""));
   restart_primary();

@@ -19,6 +19,11 @@ bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
   return std::ranges::find(sites, site) != sites.end();
 }
 
+// The last protection term whose barrier the site has passed, also before a restart of its storage.
+uint64_t get_verified_term(const SiteStatus& status) {
+  return std::max(status.control.verified_term, status.storage.view.verification.protection_term);
+}
+
 // Returns the first stream in which `positions` has redo that `status` lacks.
 std::optional<StreamIndex> find_missing_stream(const SiteStatus& status,
                                                const std::vector<StreamPosition>& positions) {
@@ -275,8 +280,7 @@ Result<> check_primary_verification(const ClusterRecord& record, const std::vect
     if (site == configuration.primary_site || status.is_empty() || status.is_foreign_to(record)) continue;
     compared_sites.push_back(site);
     if (!status.is_in_epoch_of(record)) continue;
-    verified_term = std::max(
-        {verified_term, status.control.verified_term, status.storage.view.verification.protection_term});
+    verified_term = std::max(verified_term, get_verified_term(status));
   }
   std::vector<std::string> required_sites;
   if (configuration.requires_standby() ||
@@ -387,10 +391,14 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
     return make_refusal("{}; commits after SCN {} may be lost, so the promotion needs --accept-data-loss",
                         eligibility.error().message, status.get_watermark());
   }
-  // Commits have waited for such a site, so it may hold acknowledged ones above its watermark.
+  // Commits have waited for such a site, so it may hold acknowledged ones above its watermark. The barrier of
+  // a later term is above all of them.
+  const auto is_replaced_since_barrier = [&](const ReplacedStandby& standby) {
+    return standby.site == site && get_verified_term(status) < standby.end_term;
+  };
   const bool has_protected_commits =
       site == configuration.primary_site || has_passed_barrier(configuration, site, status) ||
-      std::ranges::count(record.list_replaced_standbys(), site, &ReplacedStandby::site) != 0;
+      std::ranges::any_of(record.list_replaced_standbys(), is_replaced_since_barrier);
   next.promotion =
       Promotion{.target = site,
                 .reason = PromotionReason::kManualFailover,

@@ -10,7 +10,7 @@ std::string describe_epoch(const ClusterRecord& record) {
   const EpochRecord& epoch = record.history.back();
   return fmt::format("site {} is the primary in epoch {} ({}); {}", record.configuration.primary_site,
                      record.configuration.epoch, get_promotion_reason_name(epoch.promotion.reason),
-                     epoch.describe_loss());
+                     describe_epoch_loss(record, record.configuration.epoch));
 }
 
 bool is_open_primary(const ClusterState& state, const std::string& site) {

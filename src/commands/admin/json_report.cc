@@ -81,7 +81,15 @@ Json describe_epoch(const ClusterRecord& record, size_t index) {
   if (!promotion.is_lossless) {
     json["loss"] = {{"after_scn", epoch.complete_scn.value},
                     {"after_time", make_json(epoch.complete_time)},
-                    {"is_exact", !promotion.keeps_durable_vector}};
+                    {"is_exact", !promotion.keeps_durable_vector},
+                    {"max_kept_scn", nullptr},
+                    {"kept_file", nullptr}};
+    const Epoch number{record.get_first_epoch().value + index};
+    if (const EpochCut* cut = record.configuration.find_cut({number.value - 1})) {
+      json["loss"]["max_kept_scn"] = cut->kept.get_maximum().value;
+      if (has_partly_kept_range(*cut))
+        json["loss"]["kept_file"] = make_kept_file_name(promotion.target, number);
+    }
   }
   return json;
 }

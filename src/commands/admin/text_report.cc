@@ -184,8 +184,9 @@ std::string format_history_text(const ClusterStatus& status) {
                                                   : "ended before its opening was recorded";
     text +=
         fmt::format("  cut    SCN per thread {}\n  loss   {}\n  steps  fenced after {}, cut after {}, {}\n",
-                    fmt::join(std::span(cut.kept.scns).first(cut.ends.size()), ", "), epoch.describe_loss(),
-                    format_step(epoch.fenced_time), format_step(epoch.cut_time), opening);
+                    fmt::join(std::span(cut.kept.scns).first(cut.ends.size()), ", "),
+                    describe_epoch_loss(*status.state.record, {number}), format_step(epoch.fenced_time),
+                    format_step(epoch.cut_time), opening);
     if (!promotion.sites_off.empty())
       text += fmt::format("  off    {}\n", fmt::join(promotion.sites_off, ", "));
   }

@@ -4,9 +4,11 @@
 
 #include <fstream>
 
+#include "cluster/control/epoch_history.h"
 #include "cluster/operator/rejoin_messages.h"
 #include "commands/admin/transaction_export.h"
 #include "commands/tools/export_file.h"
+#include "commands/tools/redo_export.h"
 #include "platform/config/files.h"
 
 namespace redoguard {
@@ -49,6 +51,21 @@ Result<> ExportDirectory::prepare_directory() const {
   return sync_path(directory_.parent_path());
 }
 
+Result<> ExportDirectory::write_kept_file(const ExportRequest& request) const {
+  const std::filesystem::path file = directory_ / make_kept_file_name(site_, request.new_epoch);
+  std::error_code error;
+  if (!request.is_limit_adopted || !has_partly_kept_range(*request.limit) ||
+      std::filesystem::exists(file, error))
+    return {};
+  Result<> result = BlockingClient::create_client(config_).and_then([&](const auto& client) {
+    return export_kept_transactions(*client, site_, request.record_revision, *request.limit, file);
+  });
+  if (result || result.error().code != ErrorCode::kNotFound) return result;
+  // Repeating cannot help, and the site would recycle no redo meanwhile.
+  spdlog::warn("cannot write file={}: {}", file.string(), result.error().message);
+  return {};
+}
+
 Result<ExportReport> ExportDirectory::write_export(const ExportRequest& request) {
   const std::lock_guard lock(export_mutex_);
   if (is_stopped_) return make_error(ErrorCode::kUnavailable, "the storage of site {} is stopping", site_);
@@ -57,7 +74,9 @@ Result<ExportReport> ExportDirectory::write_export(const ExportRequest& request)
   if (std::error_code error; request.is_limit_adopted && std::filesystem::exists(options.file, error))
     return ExportReport{.file = options.file};
   Result<ExportReport> report =
-      prepare_directory().and_then([&] { return export_transactions(config_, options, request); });
+      prepare_directory().and_then([&] { return write_kept_file(request); }).and_then([&] {
+        return export_transactions(config_, options, request);
+      });
   if (report) spdlog::warn("automatic export: {}", report->summary);
   return report;
 }

@@ -20,6 +20,9 @@ class ExportDirectory {
 
  private:
   [[nodiscard]] Result<> prepare_directory() const;
+  // After a forced promotion whose loss is not a tail, lists the commits that it has kept among the lost
+  // ones.
+  [[nodiscard]] Result<> write_kept_file(const ExportRequest& request) const;
 
   const Config& config_;
   const std::string site_;

@@ -139,6 +139,22 @@ Result<> dump_redo(const RedoSource& source, const RedoSelection& selection, std
   return result;
 }
 
+Result<> export_kept_transactions(BlockingClient& client, const std::string& site, uint64_t record_revision,
+                                  const EpochCut& cut, const std::filesystem::path& file) {
+  Result<RedoSource> source = open_site_redo(client, site);
+  if (!source) return tl::unexpected(source.error());
+  if (Result<> validity = check_record_revision(site, source->status, record_revision); !validity)
+    return validity;
+  const RedoSelection selection{.first_scn = {get_kept_position(cut).scn.value + 1},
+                                .last_scn = cut.kept.get_maximum()};
+  ExportFile export_file(file);
+  const Result<> result = export_file.open_file().and_then(
+      [&] { return dump_redo(*source, selection, export_file.get_stream()); });
+  if (Result<> validity = check_record_revision(site, source->fetch_status(), record_revision); !validity)
+    return validity;
+  return result.and_then([&] { return export_file.publish_file(); });
+}
+
 Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::string& site,
                                         uint64_t record_revision, const std::optional<EpochCut>& limit,
                                         const std::filesystem::path& file, bool is_limit_adopted,

@@ -59,4 +59,11 @@ struct ExportMode {
     const std::optional<EpochCut>& limit, const std::filesystem::path& file, bool is_limit_adopted = false,
     const std::vector<SiteTopology>& other_sites = {}, ExportMode mode = {});
 
+// Writes to `file`, atomically and durably, the transactions that `cut`, which `site` has adopted, keeps
+// above the SCN up to which it keeps all. The file may be empty. Fails with kNotFound if that redo was
+// recycled, and with kUnavailable if the site record does not have `record_revision` throughout.
+[[nodiscard]] Result<> export_kept_transactions(BlockingClient& client, const std::string& site,
+                                                uint64_t record_revision, const EpochCut& cut,
+                                                const std::filesystem::path& file);
+
 }  // namespace redoguard

@@ -40,8 +40,9 @@ struct PermittedLoss {
   size_t first_epoch_index = 0;
   size_t end_epoch_index = 0;  // Exclusive.
   Scn last_kept_scn;
-  WallTime complete_time{};  // No commit that was acknowledged before is lost.
-  bool is_exact = false;     // All those commits must be missing.
+  WallTime complete_time{};    // No commit that was acknowledged before is lost.
+  bool is_exact = false;       // All those commits must be missing.
+  Scn max_kept_scn = kMaxScn;  // Those above it must be missing in any case.
 
   [[nodiscard]] bool includes_commit(size_t epoch_index, Scn scn) const {
     return epoch_index >= first_epoch_index && epoch_index < end_epoch_index && scn > last_kept_scn;

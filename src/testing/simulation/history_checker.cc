@@ -79,7 +79,8 @@ class HistoryChecker {
  private:
   [[nodiscard]] bool is_reported_lost(size_t epoch_index, Scn scn, bool needs_exact_report = false) const {
     return std::ranges::any_of(history_.losses, [&](const PermittedLoss& loss) {
-      return loss.includes_commit(epoch_index, scn) && (loss.is_exact || !needs_exact_report);
+      return loss.includes_commit(epoch_index, scn) &&
+             (loss.is_exact || scn > loss.max_kept_scn || !needs_exact_report);
     });
   }
 

@@ -171,6 +171,10 @@ std::vector<PermittedLoss> SimulatedOperator::list_reported_losses() const {
     }
     losses.push_back(
         {0, epoch_index, epoch.complete_scn, epoch.complete_time, !promotion.keeps_durable_vector});
+    if (const EpochCut* cut = record_.configuration.find_cut({number.value - 1});
+        cut != nullptr && epoch_index < tracker.get_epochs().size()) {
+      losses.back().max_kept_scn = cut->kept.get_maximum();
+    }
     // A promotion cannot report the epochs of a fork whose primary was off.
     for (size_t index = 0; index < epoch_index; ++index) {
       const EpochTracker::OpenedEpoch& other = tracker.get_epochs()[index];
