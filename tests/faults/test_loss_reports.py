@@ -18,12 +18,12 @@ def test_report_lists_the_protected_commit_that_follows_a_lost_one(start_cluster
         insert_row(first_connection, "kept_rows", 1)
         insert_row(second_connection, "lost_rows", 1)
         # Commits that do not depend on thread 2 continue, above the watermark of site b.
-        cluster.run_dev("link", "a.2", "b", "--cut")
+        cluster.run_dev("link", "a.2", "b", "--cut", "--one-way")
         second_connection.pgconn.send_query(b"INSERT INTO lost_rows VALUES (2)")
 
         def find_lost_scn():
             lines = cluster.run_command("redo", "dump", "--site", "a").stdout.splitlines()
-            return next((json.loads(line)["scn"] for line in lines if '"row_id":2' in line), None)
+            return next((json.loads(line)["scn"] for line in lines if '"row_id":"2"' in line), None)
 
         lost_scn = wait_until(find_lost_scn, "the INSERT in the redo of site a")
         kept_scn = insert_row(first_connection, "kept_rows", 3)

@@ -122,7 +122,11 @@ TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
         expect_unavailable(scenario, {"a", {1}});
         membership.expect_change_count(0);
       },
-      {.adjust_settings = use_one_instance});
+      {.adjust_settings = [](ClusterSettings& settings) {
+        use_one_instance(settings);
+        // A takeover would change the stream writers.
+        settings.instance.agent.is_automatic_failover_enabled = false;
+      }});
 }
 
 TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoMembership) {
