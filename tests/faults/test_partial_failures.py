@@ -92,8 +92,17 @@ def test_instance_with_a_stalled_loop_is_evicted_and_returns(scenario, site, sta
     scenario.check_promises("a", "bc")
 
 
-def test_only_instance_stays_a_member_while_its_writer_stalls(start_scenario):
+def test_standby_takes_over_soon_after_the_only_instance_stalls(start_scenario):
     scenario = start_scenario(instance_count=1)
+    with stall_loop(scenario, "a.1", "log"):
+        scenario.wait_for_commits("b")
+        log = scenario.cluster.read_log("a.1")
+        assert log.index("released the write lease") < log.index("epoch=2")
+    scenario.check_recovery()
+
+
+def test_only_instance_stays_a_member_while_its_writer_stalls(start_scenario):
+    scenario = start_scenario(instance_count=1, settings={"automatic_failover": False})
     with stall_loop(scenario, "a.1", "writer"):
         wait_until(lambda: get_health_code(scenario, "a.1") == 503, "a.1 to be unhealthy")
         scenario.keep_fault(1)

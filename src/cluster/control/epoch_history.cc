@@ -160,9 +160,10 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
     epoch.complete_scn = find_complete_scn(target);
     cut.kept = ScnVector::make_uniform(epoch.complete_scn, configuration.stream_count);
-    cut.kept.merge_from(find_acknowledged_vector(record, target));
+    const ScnVector acknowledged = find_acknowledged_vector(record, target);
+    promotion.keeps_durable_vector |= !acknowledged.is_covered_by(cut.kept);
+    cut.kept.merge_from(acknowledged);
   }
-  if (!promotion.is_lossless) promotion.keeps_durable_vector = cut.kept.get_maximum() > epoch.complete_scn;
   if (promotion.abandons_epochs) {
     const Epoch common_epoch = find_last_common_epoch(record, target);
     for (const EpochRecord& missed : record.get_epochs_after(common_epoch)) {

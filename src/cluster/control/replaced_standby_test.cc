@@ -41,7 +41,8 @@ TEST_F(ReplacedStandbyTest, LosesExactlyATailIfItsStreamsEndAtOneScn) {
   store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
   set_tails("b", 15, 15);
   promote_site("b", {true});
-  EXPECT_TRUE(describe_epoch_loss(record_, {2}).ends_with("are lost"));
+  EXPECT_EQ(describe_epoch_loss(record_, {2}),
+            "commits after SCN 15 (1970-01-01T00:00:00.015000Z) may be lost; none after SCN 15 is kept");
 }
 
 TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInAnEarlierEpoch) {

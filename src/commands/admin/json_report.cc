@@ -87,6 +87,7 @@ Json describe_epoch(const ClusterRecord& record, size_t index) {
     const Epoch number{record.get_first_epoch().value + index};
     if (const EpochCut* cut = record.configuration.find_cut({number.value - 1})) {
       json["loss"]["max_kept_scn"] = cut->kept.get_maximum().value;
+      if (cut->kept.get_maximum() <= epoch.complete_scn) json["loss"]["is_exact"] = true;
       if (has_partly_kept_range(*cut))
         json["loss"]["kept_file"] = make_kept_file_name(promotion.target, number);
     }
