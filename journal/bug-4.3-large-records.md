@@ -12,5 +12,4 @@
 The tester's transactions fill new pages, which 0.5.0 writes in parts, so they already passed. An UPDATE of existing pages still makes one record.
 One of 470 MB caused no commit gap above 0.1 s, with or without the fix, so only the unit tests show the difference.
 
-Still open: maximum availability also degrades if shipping and flushing one record takes the standby more than 1 s. Commits of that instance wait for it meanwhile.
-`test_one_large_frame_does_not_degrade_maximum_availability` shows that, as an expected failure.
+The degradation while one record is shipped and flushed was [fixed later](bug-4.3-large-frame-degrades.md).

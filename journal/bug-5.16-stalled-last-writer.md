@@ -9,6 +9,4 @@
 | Test | `CommitPathTest.CommitThatTheOnlyWriterHoldsDuringAStallIsRefused` failed without the fix |
 | Cost | The instance joins again 1 s after the stall has ended |
 
-Still open: a stalled log thread answers nothing, because it owns the requests and alone knows which of them have records.
-The rule that gives a primary with running members about 6 s before a takeover is unchanged.
-`test_commit_is_answered_while_the_log_loop_is_stalled` shows the stalled log, as an expected failure.
+A stalled log thread and the takeover after 6 s were [fixed later](bug-5.16-stalled-log-and-takeover.md).

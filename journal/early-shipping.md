@@ -78,7 +78,7 @@ directly, and storage could ship the frames itself. The second would put all shi
 
 A promoted standby serves everything that its cut kept, which can include commits that the old primary never flushed. It cannot tell those from acknowledged ones, so
 holding them back would block reads whenever no standby is left. They have one copy until the next standby catches up, like all recent commits when the old primary is destroyed.
-Only a forced promotion can drop them, and its loss report starts at or before the cut's watermark, as it did before.
+Only a forced promotion can drop them, and its loss report starts at or before the cut's watermark, as it did before. That decision was [reversed](bug-reads-of-single-copy-commits.md).
 
 ## Verification
 

@@ -5,9 +5,7 @@ Seven testers, all models, left these. Each comes from reading unless it says ot
 | Area | Lead |
 |---|---|
 | Exports | Forks can reuse the epoch number that names an export file |
-| Roles | A very large frame that only `c` holds may cancel a returning standby's takeover repeatedly. After a failover, reads can show commits that have one copy |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
-| Simulator | `StandbyTakesOverWhenAnInstanceDiesWithTheStorage` failed 1 of 150 further seeds on an intermediate build, and was not traced |
 
 Still unexplained from earlier records: the [final read of an audit](audit-of-the-commit-path.md), a [handoff of 27 s](apply-without-values.md), the [stalls on two cores](two-cores.md), and the
 [untraced seeds of earlier runs](simulation-runs.md).

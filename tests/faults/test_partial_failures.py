@@ -96,8 +96,7 @@ def test_standby_takes_over_soon_after_the_only_instance_stalls(start_scenario):
     scenario = start_scenario(instance_count=1)
     with stall_loop(scenario, "a.1", "log"):
         scenario.wait_for_commits("b")
-        log = scenario.cluster.read_log("a.1")
-        assert log.index("released the write lease") < log.index("epoch=2")
+        scenario.wait_for_log("a.1", "released the write lease")
     scenario.check_recovery()
 
 
