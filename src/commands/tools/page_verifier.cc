@@ -48,6 +48,19 @@ bool is_any_site_adopting_epoch(const std::vector<SiteStorageStatus>& statuses) 
          });
 }
 
+struct ApplierIdentity {
+  FencingToken token;
+  uint64_t epoch_id = 0;
+
+  bool operator==(const ApplierIdentity&) const = default;
+};
+
+ApplierIdentity identify_applier(const StorageStatus& storage) {
+  const std::vector<uint64_t> epoch_ids =
+      decode_site_status(storage).value_or(SiteStatus{}).control.epoch_ids;
+  return {storage.view.applier.token, epoch_ids.empty() ? 0 : epoch_ids.back()};
+}
+
 class PageVerifier {
  public:
   PageVerifier(BlockingClient& client, Duration timeout, std::ostream& output)
@@ -157,6 +170,7 @@ class PageVerifier {
     for (Address& applier : sites_) {
       const auto storage = client_.send_request({applier.site}, GetStorageStatus{}, timeout_);
       if (!storage) return tl::unexpected(storage.error());
+      appliers_[applier.site] = identify_applier(*storage);
       applier = {applier.site, storage->view.applier.instance, Service::kApplier};
       const auto status = client_.send_request(applier, GetApplierStatus{}, timeout_);
       if (!status) return tl::unexpected(status.error());
@@ -330,12 +344,26 @@ class PageVerifier {
   // Storage takes an outdated page for valid, and would otherwise serve it and let the site take over.
   Result<> record_outdated_pages(const std::string& site, std::vector<SkippedChange> changes) {
     if (changes.empty()) return {};
-    return client_.send_request({site}, GetStorageStatus{}, timeout_)
-        .and_then([&](const StorageStatus& status) {
-          const RecordSkippedChanges request{status.view.applier.token, std::move(changes)};
-          return client_.send_request({site, {}, Service::kPageStorage}, request, timeout_)
-              .map([](EmptyResponse) {});
-        });
+    return check_common_history().and_then([&] {
+      const RecordSkippedChanges request{appliers_.at(site).token, std::move(changes)};
+      return client_.send_request({site, {}, Service::kPageStorage}, request, timeout_)
+          .map([](EmptyResponse) {});
+    });
+  }
+
+  // After a promotion, the pages of two intact sites can differ at one SCN.
+  Result<> check_common_history() {
+    for (const Address& address : sites_) {
+      const auto storage = client_.send_request({address.site}, GetStorageStatus{}, timeout_);
+      if (!storage) return tl::unexpected(storage.error());
+      const ApplierIdentity applier = identify_applier(*storage);
+      if (storage->view.record.role < SiteRole::kStandby || applier != appliers_.at(address.site) ||
+          applier.epoch_id != appliers_.at(sites_.front().site).epoch_id) {
+        return make_error(ErrorCode::kUnavailable,
+                          "a role, epoch or applier changed during the comparison: site={}", address.site);
+      }
+    }
+    return {};
   }
 
   // Every site has applied `scn_` by now, so the limit covers all pages that existed at that SCN.
@@ -398,6 +426,7 @@ class PageVerifier {
   std::ostream& output_;
   std::vector<Address> sites_;  // Of their appliers.
   std::vector<std::string> skipped_sites_;
+  std::map<std::string, ApplierIdentity> appliers_;  // By site, from when scn_ was selected.
   Scn min_scn_{1};  // The highest of the commit points that the sites reported first.
   std::optional<Scn> first_scn_;
   Scn scn_;

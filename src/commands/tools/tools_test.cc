@@ -29,7 +29,8 @@ constexpr uint64_t kPageCount = 10000;
 // status has at most `initial_scn`.
 struct SiteProcesses {
   SiteProcesses(const Config& config, const std::string& site, std::map<PageId, PageDigest> changed_digests,
-                Scn published_scn, Scn oldest_scn, Scn initial_scn)
+                Scn published_scn, Scn oldest_scn, Scn initial_scn,
+                const std::function<void()>& on_digest_request)
       : storage_runtime(IoRuntime::create_for_process(config, {site}).value()),
         disk(open_uring_disk(config.credentials.directory.parent_path() / site).value()),
         storage(*storage_runtime, *disk,
@@ -46,6 +47,7 @@ struct SiteProcesses {
       applier.send_response(responder, ApplierStatus{{.published_scn = scn}});
     });
     applier.handle_request<GetPageDigests>([=, this](GetPageDigests request, auto responder) {
+      if (on_digest_request) on_digest_request();
       if (request.scn < oldest_scn && request.ranges.front().start != PageId{}) {
         return applier.send_response(responder, make_error(ErrorCode::kSnapshotTooOld, "expired"));
       }
@@ -94,7 +96,8 @@ class ToolsTest : public testing::Test {
   }
   SiteView start_site(const std::string& site, std::map<PageId, PageDigest> changed_digests = {},
                       Scn published_scn = {10}, Scn oldest_scn = {}, Scn initial_scn = {10}) {
-    sites.emplace_back(config, site, std::move(changed_digests), published_scn, oldest_scn, initial_scn);
+    sites.emplace_back(config, site, std::move(changed_digests), published_scn, oldest_scn, initial_scn,
+                       on_digest_request);
     const auto deadline = std::chrono::steady_clock::now() + kToolRequestTimeout;
     while (!send_request(site, GetStorageStatus{}) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(5ms);
@@ -110,6 +113,7 @@ class ToolsTest : public testing::Test {
   std::deque<SiteProcesses> sites;
   std::unique_ptr<BlockingClient> client;
   std::stringstream output;
+  std::function<void()> on_digest_request;  // Of the sites that start later, on their threads.
 };
 
 TEST_F(ToolsTest, VerifiesAtOneScn) {
@@ -162,6 +166,19 @@ TEST_F(ToolsTest, RecordsAnOutdatedPageAsDamageOfItsSite) {
   EXPECT_FALSE(is_page_valid("b"));
   EXPECT_EQ(send_request("a", GetStorageStatus{}).value().damage, "");
   EXPECT_THAT(send_request("b", GetStorageStatus{}).value().damage, HasSubstr("page_id=3"));
+}
+
+TEST_F(ToolsTest, RecordsNoDamageIfASiteIsDeposedDuringTheComparison) {
+  SiteRecord record = start_site("a").record;
+  record.role = SiteRole::kClosed;
+  const std::shared_ptr<BlockingClient> other_client = BlockingClient::create_client(config).value();
+  on_digest_request = [other_client, record] {
+    std::ignore = other_client->send_request({"a"}, UpdateSiteRecord{record}, kToolRequestTimeout);
+  };
+  start_site("b", {{{3}, {{4}, 8}}});
+  EXPECT_FALSE(verify_pages(*client, config.get_topology(), 3s, output));
+  const PageImages images = send_request("b", ReadPages{{{3}}}).value();
+  EXPECT_TRUE(validate_page(images.pages.get_span(), kDatabaseId, {3}));
 }
 
 TEST_F(ToolsTest, NamesDifferingAndDamagedPages) {
