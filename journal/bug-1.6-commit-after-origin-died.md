@@ -12,3 +12,6 @@
 Rejected: cancelling when the origin's connection closes misses a program in flight, and a close that is delayed. Probing only before a session's first commit misses pooled connections.
 
 The first version queued for the probe before it chose the executor. That bypassed the check for a late origin, and `LateOriginDelaysOnlyItsOwnPayments` failed.
+
+The commit tester, a model, showed that the lost transaction can still commit after a read. That order is serializable and overwrites nothing. It is kept, because
+a probe before each read would stop all reads whenever an instance is silent.

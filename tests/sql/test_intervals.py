@@ -14,6 +14,7 @@ INPUTS = [
     "100:00", "1h30m", "178956971 years", "9223372036854775808 us",
     "2562047789 hours", "infinity", "1e3", "1/2", "1 日", "P", "PT", "P1W", "PT-1.5H", "P1.5Y", "P1H", "p1d",
     "0 years 0 mons 1 days 2 hours 3 mins 4.5 secs", "-1 days, 23:59:59", "1 days 0.000000 seconds",
+    "P1000000.1W", "P-3.3W", "P1.D", "P-.5D",
 ]
 FIELDS = ["", "year", "month", "day", "hour", "day to minute", "minute to second", "second(0)"]
 # The last ones are around changes of the UTC offset in the zones of the tests.
@@ -56,6 +57,12 @@ def test_calendar_arithmetic(comparison, time_zone):
         comparison.compare_statement(f"SELECT {value} - timestamptz '2024-03-01 12:00'")
         comparison.compare_statement(f"SELECT date_trunc('DAY', {value}, 'Europe/Berlin')")
     comparison.assert_no_difference(1400)
+
+
+def test_fraction_that_rounds_to_a_change_of_the_offset(comparison):
+    for text in ("2024-03-10 02:59:59", "2024-11-03 00:59:59"):
+        comparison.compare_statement(f"SELECT timestamptz '{text}.9999999 America/New_York'", [])
+    comparison.assert_no_difference(2)
 
 
 def test_columns_and_functions(comparison):

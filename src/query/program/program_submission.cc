@@ -27,6 +27,8 @@ bool frees_space(const LoggedStatement& logged) {
          logged.statement->kind == sql::StatementKind::kTruncate;
 }
 
+bool needs_space(const LoggedStatement& logged) { return logged.statement->is_write && !frees_space(logged); }
+
 }  // namespace
 
 CommitRequest ProgramSubmission::build_request(const ReservationRequest& reservation,
@@ -43,8 +45,8 @@ CommitRequest ProgramSubmission::build_request(const ReservationRequest& reserva
   if (awaits_catalog_) return {build_service_program(ProgramKind::kReadCatalog, encode_value(table_names))};
 
   CommitRequest request;
-  request.placement.frees_space =
-      !logged_statements.empty() && std::ranges::all_of(logged_statements, frees_space);
+  request.placement.frees_space = std::ranges::none_of(logged_statements, needs_space) &&
+                                  std::ranges::any_of(logged_statements, frees_space);
   request.placement.has_reservations = reservation.has_reservations;
   if (reservation.kind == ProgramKind::kPreview && reservation.is_retry)
     request.placement.reservation_lifetime = reservation.duration + kGrantMargin;

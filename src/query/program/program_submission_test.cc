@@ -85,6 +85,13 @@ TEST_F(ProgramSubmissionTest, EncodesTheKeyOnlyOfAStatementOnOneRowAsSingle) {
   EXPECT_TRUE(requests.back().placement.frees_space);
 }
 
+TEST_F(ProgramSubmissionTest, OnlyAnotherWriteKeepsATruncationFromAFullDisk) {
+  commit_query("SELECT count(*) FROM t; TRUNCATE t");
+  EXPECT_TRUE(requests.back().placement.frees_space);
+  commit_query("TRUNCATE t; INSERT INTO t VALUES (1)");
+  EXPECT_FALSE(requests.back().placement.frees_space);
+}
+
 TEST_F(ProgramSubmissionTest, ReportsTheFirstErrorInStatementAndRowOrder) {
   commit_query("INSERT INTO t VALUES (1)");
   EXPECT_EQ(commit_query("INSERT INTO t (a, c) VALUES (1, 0), (2, -1)"), "23505");

@@ -138,8 +138,8 @@ class DatetimeParser {
     }
     require_supported(!is_at_digit() && !rest_.starts_with('.'));
     // PostgreSQL also rounds the fraction in double precision.
-    time_of_day_ = ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond +
-                   std::llrint(fraction * kMicrosecondsPerSecond);
+    fraction_microseconds_ = std::llrint(fraction * kMicrosecondsPerSecond);
+    time_of_day_ = ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond + fraction_microseconds_;
     require_in_range(minute < 60 && second <= 60 && time_of_day_ <= kMicrosecondsPerDay);
   }
 
@@ -179,8 +179,10 @@ class DatetimeParser {
     require_in_range(day >= kMinimumDay - 1 && day <= kTimestampEndDay);
     const int64_t local = day * kMicrosecondsPerDay + time_of_day_;
     if (type_ == TypeId::kTimestamp) return check_datetime_range(type_, local);
-    return check_datetime_range(type_, utc_offset_ ? local - *utc_offset_ * kMicrosecondsPerSecond
-                                                   : convert_local_to_instant(local, time_zone_));
+    if (utc_offset_) return check_datetime_range(type_, local - *utc_offset_ * kMicrosecondsPerSecond);
+    // As in PostgreSQL, a fraction that rounds up to a second does not select another offset.
+    return check_datetime_range(
+        type_, convert_local_to_instant(local - fraction_microseconds_, time_zone_) + fraction_microseconds_);
   }
 
   TypeId type_;
@@ -193,6 +195,7 @@ class DatetimeParser {
   int64_t month_ = 0;
   int64_t day_ = 0;
   int64_t time_of_day_ = 0;
+  int64_t fraction_microseconds_ = 0;  // Included in `time_of_day_`.
   std::optional<int64_t> utc_offset_;
   bool is_before_christ_ = false;
 };

@@ -92,6 +92,17 @@ class IntervalParser {
     return {whole, sign * take_fraction(text)};
   }
 
+  // In this format PostgreSQL reads the whole number in double precision.
+  Number take_iso_number(std::string_view& text) const {
+    constexpr double kMaxExactMagnitude = 1e15;
+    const char* start = text.data();
+    const Number number = take_number(text);
+    double value = 0;
+    if (!absl::SimpleAtod(std::string(start, text.data()), &value) || std::abs(value) > kMaxExactMagnitude)
+      return number;
+    return {static_cast<int64_t>(value), value - std::trunc(value)};
+  }
+
   // Rounds half toward zero.
   void add_microseconds(double microseconds) {
     const double whole = std::trunc(microseconds);
@@ -133,7 +144,7 @@ class IntervalParser {
         is_time = true;
         continue;
       }
-      const Number number = take_number(rest);
+      const Number number = take_iso_number(rest);
       if (rest.empty() || rest.find_first_of("-:TeE") == 0)
         throw_unsupported("an ISO 8601 interval with an exponent or without unit letters");
       const size_t index = std::string_view(is_time ? "HMS" : "YMWD").find(take_bytes(rest, 1));
