@@ -297,16 +297,22 @@ void add_seed_conditions(ClusterStatus& cluster) {
   }
 }
 
-// A primary without a copy runs no coordinator step that could give this advice. While a site is unreachable,
-// its return may still allow a lossless failover.
+// For a primary without a copy or with an old disk. While a site is unreachable, its return may still allow a
+// lossless failover.
 void advise_successor(ClusterStatus& cluster, const std::vector<SiteTopology>& sites) {
   const ClusterState& state = cluster.state;
   const auto primary = std::ranges::find(cluster.sites, state.record->get_next_primary(), &SiteReport::name);
   if (primary == cluster.sites.end() || state.statuses.size() != sites.size() ||
-      !state.statuses.at(primary->name).is_empty() ||
       std::ranges::any_of(cluster.sites, &SiteReport::holds_all_commits)) {
     return;
   }
+  const ClusterRecord& record = *state.record;
+  const SiteStatus& status = state.statuses.at(primary->name);
+  // The statuses are not simultaneous, so only storage that has restarted can be compared.
+  const bool has_restarted =
+      !record.promotion && !status.is_foreign_to(record) &&
+      record.history.back().promotion.storage_start_id != status.storage.view.storage_start_id;
+  if (!status.is_empty() && (!has_restarted || check_primary_disk(record, state.statuses))) return;
   if (const std::optional<std::string> successor = find_newest_site(*state.record, state.statuses)) {
     add_reason(*primary, fmt::format("site {} cannot open, and no other is known to hold every commit; {}",
                                      primary->name,

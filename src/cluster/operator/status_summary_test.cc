@@ -82,6 +82,17 @@ class StatusSummaryTest : public RoleRulesTest {
   std::vector<StoreMemberStatus> members_;
 };
 
+TEST_F(StatusSummaryTest, NamesTheSuccessorOfAPrimaryWithAnOldDisk) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumPerformance, ""));
+  set_tails("a", 10, 10);
+  set_tails("c", 20, 20);
+  const auto has_advice = testing::Contains(HasSubstr("failover --to b --accept-data-loss"));
+  EXPECT_THAT(get_status().sites.front().reasons, testing::Not(has_advice));
+  restart_storage("a");
+  ++statuses_["a"].storage.view.storage_start_id;
+  EXPECT_THAT(get_status().sites.front().reasons, has_advice);
+}
+
 TEST_F(StatusSummaryTest, HealthyClusterIsReadyAndAcceptsCommits) {
   EXPECT_EQ(get_readiness(), "ready");
   EXPECT_EQ(get_status().accepts_commits, true);
