@@ -156,7 +156,7 @@ void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) con
 }
 
 PageReadAhead::Waiter TransactionSnapshot::start_page_fetch(std::span<const PageId> page_ids) {
-  const CommitPoint snapshot = open_snapshot();
+  const CommitPoint& snapshot = open_snapshot();
   SnapshotSource& source = context_.environment.engine.get_snapshot_source();
   if (std::ranges::all_of(
           page_ids, [&](PageId page_id) { return source.find_cached_page(page_id, snapshot) != nullptr; }))
@@ -195,7 +195,7 @@ void TransactionSnapshot::record_reads(const std::vector<SnapshotPagePointer>& p
 }
 
 std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<const PageId> page_ids) {
-  const CommitPoint snapshot = open_snapshot();
+  const CommitPoint& snapshot = open_snapshot();
   context_.yield_to_other_sessions();
   SnapshotSource& source = context_.environment.engine.get_snapshot_source();
   std::vector<SnapshotPagePointer> pages;
