@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <barrier>
 #include <random>
 #include <thread>
 
@@ -133,7 +134,10 @@ Result<double> run_applier(const Config& config, FencingToken token, uint32_t wo
 Result<> measure_apply(uint64_t payment_count, uint32_t worker_count, double rate) {
   TestCluster cluster;
   const auto runtime = IoRuntime::create_for_process(cluster.get_config(), {"a"}).value();
-  MemoryStorage storage(runtime->create_loop("redo"), runtime->create_loop("pages"), kStreamCount);
+  const std::array loops{&runtime->create_loop("redo"), &runtime->create_loop("pages")};
+  MemoryStorage storage(*loops[0], *loops[1], kStreamCount);
+  // Both loops read the token. The new one fences the predecessor's queued handoff segments.
+  std::barrier token_change(loops.size() + 1, [&storage]() noexcept { ++storage.applier_token.value; });
   storage.applier_token = {1};
   storage.checks_page_writes = false;
   const Scn last_scn = PaymentGenerator(storage).generate_payments(payment_count);
@@ -145,6 +149,8 @@ Result<> measure_apply(uint64_t payment_count, uint32_t worker_count, double rat
                payment_count / *seconds, storage.written_size / payment_count);
   }
   if (seconds && rate > 0) {
+    for (EventLoop* loop : loops) loop->post_task([&token_change] { token_change.arrive_and_wait(); });
+    token_change.arrive_and_wait();
     seconds = run_applier(cluster.get_config(), storage.applier_token, worker_count, last_scn, 0);
     if (seconds) fmt::print("handoff_ms={:.0f}\n", *seconds * 1e3);
   }
