@@ -306,5 +306,21 @@ TEST_F(ReservationTest, RangeAndKeyReadsWaitForEachOther) {
   change_balance(3);
 }
 
+TEST_F(ReservationTest, WaitingRangeTakesNoRowFromTheHoldersOnItsLeaf) {
+  WireClient first = reserve_account(1);
+  WireClient range_reader = connect_client();
+  send_blocked_query(
+      range_reader,
+      "BEGIN; SELECT sum(balance) FROM accounts; SELECT id FROM accounts WHERE id > 5 FOR UPDATE");
+  WireClient second = reserve_account(2);
+  const uint64_t suspension_count = engine_.get_counters().suspension_count;
+  first.run_query("COMMIT");
+  wait_until([&] { return engine_.get_counters().suspension_count > suspension_count; });
+  second.run_query(format_locking_read(3));
+  ASSERT_EQ(engine_.get_counters().suspension_count, suspension_count + 1);
+  EXPECT_THAT(second.run_query(format_increment(2) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_THAT(range_reader.read_responses(), testing::HasSubstr("D(301)"));
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -47,7 +47,7 @@ const Page* RecordingPageAccess::read_page(PageId page_id) {
   if (scanned_tree_stamp_ == tree_stamp) {
     add_needed_key(leaf_key);
     if (!reservations_.is_claimed_by(leaf_key, request_.owner_id)) add_blocking_row(*page, tree_stamp);
-  } else if (is_reserving_new_row_ && reservations_.is_granted_to_other(leaf_key, request_.owner_id)) {
+  } else if (is_reserving_new_row_ && reservations_.blocks_read(leaf_key, request_.owner_id)) {
     add_needed_key(leaf_key);
   }
   return page;

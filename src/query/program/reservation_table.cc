@@ -75,9 +75,17 @@ bool ReservationTable::is_claimed_by(ReservationKey key, uint64_t owner_id) cons
   return found != entries_.end() && found->second.is_claimed && found->second.holder->id == owner_id;
 }
 
-bool ReservationTable::is_granted_to_other(ReservationKey key, uint64_t owner_id) const {
+bool ReservationTable::blocks_read(ReservationKey key, uint64_t owner_id) const {
   const auto found = entries_.find(key);
-  return found != entries_.end() && found->second.holder != nullptr && found->second.holder->id != owner_id;
+  if (found == entries_.end() || found->second.holder == nullptr || found->second.holder->id == owner_id)
+    return false;
+  const auto owner = owners_.find(owner_id);
+  return found->second.is_claimed || owner == owners_.end() || !has_claim(owner->second);
+}
+
+bool ReservationTable::has_claim(const Owner& owner) const {
+  return std::ranges::any_of(owner.held_keys,
+                             [this](ReservationKey key) { return entries_.at(key).is_claimed; });
 }
 
 std::vector<ReservationKey> ReservationTable::dequeue_owner(Owner& owner) {
@@ -152,7 +160,9 @@ ReservationTable::Owner* ReservationTable::find_deadlock_victim(Owner& owner, co
     if (holder == &target) return &owner;
     if (holder == nullptr || std::ranges::find(visited, holder) != visited.end()) continue;
     if (Owner* victim = find_deadlock_victim(*holder, target, visited)) {
-      return victim->priority > owner.priority ? victim : &owner;
+      return std::pair(!has_claim(*victim), victim->priority) > std::pair(!has_claim(owner), owner.priority)
+                 ? victim
+                 : &owner;
     }
   }
   return nullptr;

@@ -51,8 +51,8 @@ class ReservationTable {
   [[nodiscard]] bool is_empty() const { return owners_.empty(); }
   [[nodiscard]] bool is_claimed_by_other(ReservationKey key, uint64_t owner_id) const;
   [[nodiscard]] bool is_claimed_by(ReservationKey key, uint64_t owner_id) const;
-  // Also if the key is not claimed yet.
-  [[nodiscard]] bool is_granted_to_other(ReservationKey key, uint64_t owner_id) const;
+  // Whether another owner has claimed `key`, or was granted it while `owner_id` has claimed nothing.
+  [[nodiscard]] bool blocks_read(ReservationKey key, uint64_t owner_id) const;
 
  private:
   struct Owner {
@@ -77,6 +77,7 @@ class ReservationTable {
   // Returns the keys for which `owner` waited.
   std::vector<ReservationKey> dequeue_owner(Owner& owner);
   [[nodiscard]] bool is_first_in_all_queues(const Owner& owner) const;
+  [[nodiscard]] bool has_claim(const Owner& owner) const;
   [[nodiscard]] bool is_grantable(const Owner& owner) const;
   void grant_keys(Owner& owner);
   void revoke_keys(Owner& owner) { free_keys(std::exchange(owner.held_keys, {})); }
@@ -85,6 +86,7 @@ class ReservationTable {
   // Grants each free key of `keys` if possible, and removes the unused entries.
   void serve_queues(std::span<const ReservationKey> keys);
   // The youngest owner on a path of waits from `owner` to `target`, or nullptr if there is no such path.
+  // One that has claimed nothing precedes the others, because it loses only its turn.
   Owner* find_deadlock_victim(Owner& owner, const Owner& target, std::vector<const Owner*>& visited) const;
   void set_deadline(Owner& owner, TimePoint deadline);
 

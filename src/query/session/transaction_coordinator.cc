@@ -514,6 +514,8 @@ void TransactionCoordinator::end_round() {
 }
 
 void TransactionCoordinator::discard_unconfirmed_output() {
+  // A GapStream has sent the output up to the rewind point and beyond.
+  if (is_output_incomplete() && !can_rewind()) return context_.output.clear();
   context_.output.resize(is_output_incomplete() ? rewind_point_->output_size
                                                 : context_.completed_output_size);
 }

@@ -8,6 +8,23 @@
 #include "query/session/transaction_coordinator.h"
 
 namespace redoguard {
+namespace {
+
+// Only lets the verification yield and be cancelled.
+class SilentStream final : public ResultStream {
+ public:
+  explicit SilentStream(SessionContext& context) : context_(context) {}
+
+  void start_statement(size_t /*statement_index*/) override {}
+  void reserve_row(size_t /*row_size*/) override {}
+  void write_messages(ByteSpan /*messages*/) override {}
+  void check_for_interrupt() override { context_.yield_to_other_sessions(); }
+
+ private:
+  SessionContext& context_;
+};
+
+}  // namespace
 
 void TransactionCoordinator::forget_unsent_results() {
   clear_buffer(unsent_results_, SessionContext::kMaxRetainedBufferSize);
@@ -100,7 +117,13 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
   }
   GapStream stream(gaps, results, program, context_);
   std::optional<sql::SqlError> error = capture_statement_error([&] {
-    transaction.snapshot.advance_to_scn(*read_scn);
+    // Only the open snapshot was registered before the commit, so a later one may lack page versions.
+    if (SilentStream silent_stream(context_);
+        transaction.snapshot.pin_snapshot() < *read_scn && replay_statements(&silent_stream)) {
+      // The applier keeps the versions directly before a large record.
+      const Scn scn_before_commit{context_.last_commit_scn.value_or(Scn{1}).value - 1};
+      transaction.snapshot.advance_to_scn(std::max(*read_scn, scn_before_commit));
+    }
     if (const std::optional<StatementConflict> conflict = replay_statements(&stream)) {
       sql::throw_error(sqlstate::kInternalError,
                        "a result differs on the snapshot: statement_index={} read_scn={}",
