@@ -10,14 +10,14 @@ from faults.pause_points import PausePoint
 from faults.site_damage import (
     LARGE_VALUE,
     SETTINGS,
-    create_marker_table,
     damage_page,
     get_data_directory,
+    lose_inserted_row,
     run_statement,
     wait_for_checkpoints,
 )
 from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status, pause_command
-from faults.test_exports import promote_c_and_restart_a
+from faults.test_exports import promote_c, promote_c_and_restart_a, start_cluster_with_partly_shipped_commit
 from harness import wait_until
 
 
@@ -112,18 +112,7 @@ def test_repeated_command_accepts_only_a_file_with_its_transactions(start_cluste
 
 def test_seed_of_a_closed_standby_exports_the_commit_that_the_primary_lost(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
-    create_marker_table(cluster, "notes")
-    wait_for_checkpoints(cluster, "a", "a")
-    directory = get_data_directory(cluster, "a")
-    old_pages = (directory / "data-000000").read_bytes()
-    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
-    wait_for_checkpoints(cluster, "a", "abc")
-    cluster.run_dev("stop", "a.storage")
-    (directory / "data-000000").write_bytes(old_pages)
-    for file in (directory / "double-write", *directory.glob("page-scn*")):
-        file.unlink()
-    (directory / "discard-page-scns").touch()
-    cluster.run_dev("start", "a.storage")
+    lose_inserted_row(cluster, "a")
     cluster.wait_for_primary("a")
     with contextlib.suppress(psycopg.OperationalError):
         run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
@@ -142,6 +131,18 @@ def test_seed_of_a_closed_standby_exports_the_commit_that_the_primary_lost(start
     arguments = ["seed", "c", "--discard-data", "--export", export_file]
     with pause_command(cluster, "c", PausePoint("before", "ResetStreams"), *arguments):
         assert "lost row" in export_file.read_text()
+
+
+def test_promoted_site_exports_beside_the_file_of_another_fork(start_cluster):
+    cluster, content = start_cluster_with_partly_shipped_commit(start_cluster)
+    directory = get_data_directory(cluster, "c") / "exports"
+    directory.mkdir()
+    export_file = directory / "dropped-c-epoch-2.jsonl"
+    export_file.write_text("an earlier export")
+    (directory / ".epoch-2").write_text("0123456789abcdef")
+    promote_c(cluster)
+    wait_until(lambda: content in export_file.read_text(), "the export", ignored=(FileNotFoundError,))
+    assert (directory / "dropped-c-fork-0123456789abcdef-epoch-2.jsonl").read_text() == "an earlier export"
 
 
 def test_dump_describes_changes_of_a_definition(start_cluster):
@@ -165,7 +166,7 @@ def test_dump_describes_changes_of_a_definition(start_cluster):
     assert names == [("notes", "note"), ("memos", "memo")]
     (change,) = list_changes("ALTER TABLE memos ADD amount numeric(9,2) NOT NULL DEFAULT 5")
     expected_column = {"name": "amount", "type": "numeric(9,2)", "not_null": True, "default": "5"}
-    assert change["definition"]["columns"][2] == expected_column
+    assert change["definition"]["columns"][2] == expected_column | {"initial_value": "5.00"}
     (change,) = list_changes("ALTER TABLE memos ADD CHECK (amount > 0)")
     assert change["definition"]["checks"][0]["condition"] == "amount > 0"
     assert list_operations("CREATE INDEX ON memos (amount)") == ["create_index"]

@@ -16,6 +16,7 @@ from faults.site_damage import (
     damage_value,
     get_data_directory,
     insert_large_value,
+    lose_inserted_row,
     run_statement,
     wait_for_checkpoints,
 )
@@ -78,6 +79,24 @@ def test_backup_has_the_pages_beyond_a_shortened_data_file(start_cluster):
     wait_for_checkpoints(cluster, "a", "c")
     backup.run_command("--site", "c")
     assert query_newest_state(backup, "SELECT note FROM last_table") == [(marker,)]
+
+
+def test_backup_copies_no_pages_from_a_site_with_a_page_mismatch(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "c")
+    scn = commit_statement(cluster, "INSERT INTO notes VALUES (3, 'later row')")
+    wait_until(lambda: "mismatch" in str(cluster.get_status()["sites"]["c"]["reasons"]), "the mismatch on c")
+    for site in "ab":
+        cluster.run_dev("kill", f"{site}.storage")
+    assert backup.run_command("--timeout", "2s", check=False).returncode == 1
+    for site in "ab":
+        cluster.run_dev("start", f"{site}.storage")
+    cluster.wait_for_primary("a")
+    backup.run_command()
+    cluster.run_dev("down")
+    scn = max(scn, backup.get_listing()["series"][0]["bases"][0]["first_scn"])
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(3,)]
 
 
 def test_dump_names_tables_after_the_catalog_was_split_during_the_backup(start_cluster):

@@ -82,7 +82,7 @@ Result<> AutomaticRejoiner::export_void_transactions(const ClusterRecord& record
     const uint64_t epoch_id = record.get_epoch(new_epoch).promotion.id;
     if (exported_epoch_ids_.contains(epoch_id)) continue;
     const Result<ExportReport> report =
-        export_transactions_({cut, new_epoch, status.storage.view.record.revision, true});
+        export_transactions_({cut, new_epoch, status.storage.view.record.revision, true, false, epoch_id});
     if (!report) return get_outcome(report);
     exported_epoch_ids_.insert(epoch_id);
   }

@@ -168,7 +168,7 @@ Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<Epoc
   if (!copy.options.export_transactions) return {};
   Result<ExportReport> report = copy.options.export_transactions(
       {limit, copy.record.configuration.epoch, copy.target.storage.view.record.revision, false,
-       copy.target.control.exported_epoch_id == copy.record.get_epoch_id()});
+       copy.target.control.exported_epoch_id == copy.record.get_epoch_id(), copy.record.get_epoch_id()});
   if (!report) return report;
   copy.summary = report->summary + "\n";
   copy.has_exported = true;

@@ -11,8 +11,9 @@ struct ExportRequest {
   // with kUnavailable.
   uint64_t record_revision = 0;
   bool is_limit_adopted =
-      false;                 // The site's redo after the ends of `limit` is of later epochs, and is omitted.
-  bool is_repeated = false;  // An earlier command made this export, possibly to another file.
+      false;                  // The site's redo after the ends of `limit` is of later epochs, and is omitted.
+  bool is_repeated = false;   // An earlier command made this export, possibly to another file.
+  uint64_t new_epoch_id = 0;  // Forks can have the same new_epoch.
 };
 
 struct ExportReport {

@@ -103,6 +103,7 @@ class Archiver {
       throw SiteError(ErrorCode::kUnavailable,
                       "site {} is unreachable, has restarted or has changed its epoch", source_site_);
     }
+    if (has_copied_base && had_pages_to_copy) check_source_applier(appliers);
     if (has_copied_base) record_base_limits(*after, had_pages_to_copy);
     const Scn previous_scn = get_series().last_scn;
     advance_last_scn(record, appliers);
@@ -280,6 +281,15 @@ class Archiver {
       base_copier_.emplace(cluster_, directory_, throttle_, source_site_, std::move(other_sites));
     }
     return base_copier_->copy_until(Clock::now() + kCopyDuration);
+  }
+
+  // A restore from the same pages would stop at the same record.
+  void check_source_applier(const ApplierStatuses& appliers) const {
+    const auto applier = appliers.find(source_site_);
+    if (applier == appliers.end() || applier->second.failure.empty() || applier->second.has_newer_page)
+      return;
+    throw SiteError(ErrorCode::kCorruption, "site {} has stopped applying redo: {}", source_site_,
+                    applier->second.failure);
   }
 
   void record_base_limits(const SiteStatus& source, bool has_copied_pages) {

@@ -40,7 +40,7 @@ WallTime get_newest_redo_time(const ClusterState& state) {
 std::optional<std::string> select_source(const ClusterState& state, const SourcePreferences& preferences) {
   const ClusterConfiguration& configuration = state.record->configuration;
   const WallTime newest_time = get_newest_redo_time(state);
-  std::optional<std::pair<std::array<bool, 6>, std::string>> best;
+  std::optional<std::pair<std::array<bool, 7>, std::string>> best;
   for (const auto& [site, status] : state.statuses) {
     if (!is_possible_source(status, *state.record)) continue;
     const std::vector<StreamPosition> tails = status.get_tails();
@@ -52,9 +52,11 @@ std::optional<std::string> select_source(const ClusterState& state, const Source
       const bool has_stopped = newest_time - get_newest_time(tails) > kMaxSourceLag;
       if (!retains_claimed_redo(status, *claim) || (has_stopped && !has_new_redo)) continue;
     }
+    // Only an applier detects a lost page write from after the checkpoint.
+    const bool lacks_applier = status.storage.view.applier.instance == InstanceId{};
     const std::pair candidate(
         std::array{preferences.failed_sites.contains(site), lags, !status.storage.damage.empty(),
-                   site != preferences.preferred_site, site == configuration.primary_site,
+                   lacks_applier, site != preferences.preferred_site, site == configuration.primary_site,
                    site == configuration.synchronous_site},
         site);
     if (!best || candidate < *best) best = candidate;

@@ -16,8 +16,8 @@ struct SourcePreferences {
 [[nodiscard]] bool is_possible_source(const SiteStatus& status, const ClusterRecord& record);
 // The time of the newest frame of any site in the current epoch.
 [[nodiscard]] WallTime get_newest_redo_time(const ClusterState& state);
-// Prefers, in this order, a site that has not failed, does not lag, is undamaged, is the preferred one, is
-// not the primary, and is not the synchronous standby.
+// Prefers, in this order, a site that has not failed, does not lag, is undamaged, has an applier, is the
+// preferred one, is not the primary, and is not the synchronous standby.
 [[nodiscard]] std::optional<std::string> select_source(const ClusterState& state,
                                                        const SourcePreferences& preferences);
 // Whether every acknowledged commit is in the redo of a site that has answered.

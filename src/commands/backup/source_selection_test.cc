@@ -20,5 +20,15 @@ TEST_F(BackupCompletenessTest, RestartedStandbyConfirmsNothing) {
   EXPECT_FALSE(is_confirmed_without_primary());
 }
 
+TEST_F(BackupCompletenessTest, PrefersASourceWithAnApplier) {
+  ClusterState state;
+  state.record = record_;
+  state.statuses = statuses_;
+  for (auto& [site, status] : state.statuses) status.storage.view.applier.instance = {1};
+  EXPECT_EQ(select_source(state, {}), "c");
+  state.statuses["c"].storage.view.applier = {};
+  EXPECT_EQ(select_source(state, {}), "b");
+}
+
 }  // namespace
 }  // namespace redoguard::backup

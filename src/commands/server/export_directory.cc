@@ -7,6 +7,7 @@
 #include "cluster/control/epoch_history.h"
 #include "cluster/operator/rejoin_messages.h"
 #include "commands/admin/transaction_export.h"
+#include "commands/server/export_epoch.h"
 #include "commands/tools/export_file.h"
 #include "commands/tools/redo_export.h"
 #include "platform/config/files.h"
@@ -70,13 +71,16 @@ Result<ExportReport> ExportDirectory::write_export(const ExportRequest& request)
   const std::lock_guard lock(export_mutex_);
   if (is_stopped_) return make_error(ErrorCode::kUnavailable, "the storage of site {} is stopping", site_);
   const ExportOptions options{site_, directory_ / make_export_file_name(site_, request.new_epoch)};
-  // After a restart, a part of the redo of a finished export may have been recycled.
-  if (std::error_code error; request.is_limit_adopted && std::filesystem::exists(options.file, error))
+  const Result<> preparation = prepare_directory().and_then(
+      [&] { return claim_export_epoch(directory_, request.new_epoch, request.new_epoch_id); });
+  // After a restart, a part of the redo of a finished export may have been recycled. The operator's empty
+  // file also counts if the directory is not writable.
+  if (std::error_code error; request.is_limit_adopted && std::filesystem::exists(options.file, error) &&
+                             (preparation || std::filesystem::is_empty(options.file, error)))
     return ExportReport{.file = options.file};
-  Result<ExportReport> report =
-      prepare_directory().and_then([&] { return write_kept_file(request); }).and_then([&] {
-        return export_transactions(config_, options, request);
-      });
+  Result<ExportReport> report = preparation.and_then([&] { return write_kept_file(request); }).and_then([&] {
+    return export_transactions(config_, options, request);
+  });
   if (report) spdlog::warn("automatic export: {}", report->summary);
   return report;
 }

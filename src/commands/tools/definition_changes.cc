@@ -21,6 +21,8 @@ nlohmann::ordered_json describe_with_common_indexes(sql::TableDefinition definit
   std::erase_if(definition.indexes, [&](const sql::Index& index) {
     return std::ranges::count(other.indexes, index.tree, &sql::Index::tree) == 0;
   });
+  // TRUNCATE removes the initial values.
+  definition.reset_row_format();
   return describe_definition(definition);
 }
 

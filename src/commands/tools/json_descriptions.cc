@@ -1,6 +1,7 @@
 #include "commands/tools/json_descriptions.h"
 
 #include "query/sql/system_schema.h"
+#include "query/sql/value_codec.h"
 
 namespace redoguard {
 namespace {
@@ -23,6 +24,11 @@ Json describe_definition(const sql::TableDefinition& definition) {
                                  {"type", sql::format_type(column.get_type())},
                                  {"not_null", column.is_not_null},
                                  {"default", default_text.empty() ? Json() : Json(default_text)}});
+    if (ByteSpan encoding = column.initial_value; !encoding.empty()) {
+      const sql::TypeId type = column.get_type().id;
+      const sql::Value value = sql::take_encoded_value(type, encoding);
+      if (!value.is_null()) object["columns"].back()["initial_value"] = sql::format_value(type, value, {});
+    }
   }
   if (!definition.key_columns.empty()) object["primary_key"]["name"] = definition.key_name;
   for (const size_t index : definition.key_columns)
