@@ -17,3 +17,12 @@ The protocol tester, a model, found the first two rows. The others come from rea
 - **Found on the way.** The pages of the tests' `MemoryEngine` had SCNs one below those of their commits.
 - **Comparison.** 324 random protocol episodes beside a contended row matched PostgreSQL, except for 40001 in several round trips or with COPY or a session function above 64 KiB.
 - Some combinations [remain open](open-session-bugs.md).
+
+## Regressions
+
+The commit tester, a model, found both.
+
+- A bulk UPDATE that split its pages committed and then got 08007: the session can register the read SCN only after the commit, whose apply overwrote those versions.
+  Reading directly before the commit's SCN still failed beside another writer. So a write of over 256 pages again streams first, at the cost of one more run, and a smaller one
+  prefers its earlier snapshot. `BulkWriteReadsItsLargeResultBeforeItCommits` shows it.
+- A FATAL error resized the output to an offset from before the streamed rows. `test_termination_adds_no_padding_to_a_large_result` failed without the fix.

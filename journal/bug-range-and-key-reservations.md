@@ -10,3 +10,6 @@
 | Cost | While any reservation exists, a locking scan hashes the keys of its leaves. Both also wait for a row that shares a leaf with the range |
 
 Keeping the granted leaf was rejected: every later lookup on that leaf would have queued for it, and kept it in turn.
+
+**Regression.** The commit tester, a model, found that a waiting range deadlocked with transfers on other rows of its leaf, of which 3% got 40001. A transaction that has
+rows now waits only for a claimed leaf, and a deadlock first revokes grants that nobody has claimed. `WaitingRangeTakesNoRowFromTheHoldersOnItsLeaf` shows it.

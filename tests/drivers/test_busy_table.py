@@ -97,3 +97,10 @@ def test_very_large_result_that_is_fetched_in_parts_never_conflicts(start_cluste
         messages += make_parse(UPDATE.format(0, 0)) + bind + make_execute() + make_message(b"S")
         last_response = client.exchange_messages(messages)[-2]
         assert last_response == (b"C", b"UPDATE 1\0")
+
+
+@pytest.mark.xfail(strict=False, reason="a bulk write sends results above 64 MiB before its commit")
+def test_bulk_write_with_a_very_large_result_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 5000), cluster.connect() as connection:
+        connection.execute("UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)")

@@ -72,6 +72,21 @@ TEST_F(OneRoundTripTest, LargeResultPrecedesTheErrorOfALaterStatement) {
   EXPECT_EQ(read_current_balances(), "D(101) D(101) D(101)");
 }
 
+TEST_F(OneRoundTripTest, BulkWriteReadsItsLargeResultBeforeItCommits) {
+  engine_.set_behavior({});
+  std::string insert = "INSERT INTO accounts VALUES (0, 0)";
+  for (int id = 4; id < 4000; ++id) insert += fmt::format(", ({}, 0)", id);
+  for (const char* column : {"first", "second", "third"})
+    run_query(fmt::format("ALTER TABLE accounts ADD {} text", column));
+  run_query(insert);
+  WireClient client = connect_client();
+  client.exchange_messages(make_query("UPDATE accounts SET first = repeat('x', 250), second = repeat('x', "
+                                      "250), third = repeat('x', 250) RETURNING repeat(first, 100)"),
+                           "D");
+  EXPECT_EQ(run_query("SELECT count(first) FROM accounts"), "T(count) D(0) C(SELECT 1) Z(I)");
+  EXPECT_TRUE(client.read_responses().ends_with("C(UPDATE 4000) Z(I)"));
+}
+
 TEST_F(OneRoundTripTest, FailedReadOfLargeResultDoesNotDenyTheCommit) {
   engine_.set_behavior({.fetch_error = ErrorCode::kSnapshotTooOld});
   EXPECT_EQ(run_query(kIncrement + " RETURNING " + kLargeColumns), "E(08007) Z(I)");

@@ -135,6 +135,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
     std::vector<PreviewedRow> rows;
     if (is_preview && outcome.status == ProgramStatus::kCompleted) rows = read_previewed_rows(program, run);
     if (run.control.is_incomplete()) return {};
+    if (tracker != nullptr && request.result_mode == ResultMode::kDigests && tracker->has_many_changes())
+      outcome.status = ProgramStatus::kOutputTooLarge;
     if (outcome.status == ProgramStatus::kCompleted) {
       outcome.status = acquire_keys(request, recorder.get_needed_keys());
     }

@@ -90,6 +90,12 @@ bool TransactionCoordinator::commit_with_discarded_rows() {
 }
 
 bool TransactionCoordinator::handle_large_output() {
+  if (result_mode_ == ResultMode::kDigests) {
+    transaction.program.restore_parameters();
+    rewind_round(Mode::kOnSnapshot);
+    context_.stop_holding_output();
+    return false;
+  }
   if (!is_deferring()) return handle_conflict(ProgramStatus::kNeedsSession, {});
   context_.set_retry_deadline();
   transaction.program.restore_parameters();
@@ -115,14 +121,19 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
     context_.reset_retry_deadline();
     context_.start_timer(0s);
   }
+  TransactionSnapshot& snapshot = transaction.snapshot;
+  const TransactionSnapshot::SavedSnapshot first_snapshot = snapshot.take_snapshot();
+  snapshot.restore_snapshot(first_snapshot);
   GapStream stream(gaps, results, program, context_);
   std::optional<sql::SqlError> error = capture_statement_error([&] {
-    // Only the open snapshot was registered before the commit, so a later one may lack page versions.
-    if (SilentStream silent_stream(context_);
-        transaction.snapshot.pin_snapshot() < *read_scn && replay_statements(&silent_stream)) {
-      // The applier keeps the versions directly before a large record.
-      const Scn scn_before_commit{context_.last_commit_scn.value_or(Scn{1}).value - 1};
-      transaction.snapshot.advance_to_scn(std::max(*read_scn, scn_before_commit));
+    if (first_snapshot.commit_point->scn < *read_scn) {
+      snapshot.advance_to_scn(*read_scn);
+      const TransactionSnapshot::SavedSnapshot read_snapshot = snapshot.take_snapshot();
+      // Only the first snapshot was registered before the commit, so it is preferred if its results are
+      // equal.
+      snapshot.restore_snapshot(first_snapshot);
+      if (SilentStream silent_stream(context_); replay_statements(&silent_stream))
+        snapshot.restore_snapshot(read_snapshot);
     }
     if (const std::optional<StatementConflict> conflict = replay_statements(&stream)) {
       sql::throw_error(sqlstate::kInternalError,
