@@ -10,6 +10,8 @@ The automatic rejoin stores no `CopyProgress`, so by reading it never had this s
 
 **Test.** `test_rejoin_that_wrote_no_page_leaves_a_site_that_can_be_promoted`, which now also covers a seed and promotes the site, and `test_seed_keeps_its_target_if_the_primary_fails_during_the_export`.
 
+The copy tester, a model, then found that a rewind emptied a site that had lost its page SCNs, and failed afterwards. It is now refused first: `test_rejoin_refuses_a_site_that_has_lost_its_page_scns`.
+
 **Cost.** A new request.
 
 **Rejected.** Restoring the role afterwards does not help a killed command, and a concurrent one may have written pages. Staging all pages first needs a second copy of them, and the site would still be unusable

@@ -76,3 +76,11 @@ def lose_inserted_row(cluster: Cluster, site: str) -> None:
         file.unlink()
     (directory / "discard-page-scns").touch()
     cluster.run_dev("start", f"{site}.storage")
+
+
+def wait_for_stored_mismatch(cluster: Cluster, site: str) -> None:
+    directory = get_data_directory(cluster, site)
+    wait_until(
+        lambda: any(b"record_scn" in file.read_bytes() for file in directory.glob("page-mismatch*")),
+        f"a stored page mismatch on {site}",
+    )

@@ -163,6 +163,18 @@ def test_seed_keeps_its_target_if_the_primary_fails_during_the_export(start_clus
     assert_promotion_restores_the_tail(cluster)
 
 
+def test_rejoin_refuses_a_site_that_has_lost_its_page_scns(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    commit_dropped_tail(cluster)
+    promote_c(cluster)
+    for file in get_data_directory(cluster, "a").glob("page-scn*"):
+        file.unlink()
+    cluster.run_dev("start", "a")
+    wait_until(lambda: "lost page SCNs" in str(get_site_status(cluster, "a")["reasons"]), "the damage on a")
+    assert_refusal(cluster, ["rejoin", "a", "--timeout", "10s"], "seed a --discard-data")
+    assert get_site_status(cluster, "a")["role"] == "deposed"
+
+
 def test_rejoin_keeps_a_page_that_is_damaged_on_the_primary(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     marker = create_marker_table(cluster, "notes")

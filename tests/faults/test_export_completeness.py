@@ -15,6 +15,7 @@ from faults.site_damage import (
     lose_inserted_row,
     run_statement,
     wait_for_checkpoints,
+    wait_for_stored_mismatch,
 )
 from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status, pause_command
 from faults.test_exports import promote_c, promote_c_and_restart_a, start_cluster_with_partly_shipped_commit
@@ -116,12 +117,7 @@ def test_seed_of_a_closed_standby_exports_the_commit_that_the_primary_lost(start
     cluster.wait_for_primary("a")
     with contextlib.suppress(psycopg.OperationalError):
         run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
-    wait_until(lambda: "outdated page" in str(get_site_status(cluster, "c")["reasons"]), "the mismatch on c")
-    standby_directory = get_data_directory(cluster, "c")
-    wait_until(
-        lambda: any(b"outdated" in file.read_bytes() for file in standby_directory.glob("page-mismatch*")),
-        "a stored mismatch",
-    )
+    wait_for_stored_mismatch(cluster, "c")
     cluster.run_dev("kill", "c.1")
     epoch = cluster.get_status()["epoch"]
     for action in ("kill", "start"):

@@ -19,6 +19,7 @@ from faults.site_damage import (
     lose_inserted_row,
     run_statement,
     wait_for_checkpoints,
+    wait_for_stored_mismatch,
 )
 from faults.test_copy_sources import pause_command
 from harness import wait_until
@@ -86,7 +87,7 @@ def test_backup_copies_no_pages_from_a_site_with_a_page_mismatch(start_cluster):
     backup = Backup(cluster)
     lose_inserted_row(cluster, "c")
     scn = commit_statement(cluster, "INSERT INTO notes VALUES (3, 'later row')")
-    wait_until(lambda: "mismatch" in str(cluster.get_status()["sites"]["c"]["reasons"]), "the mismatch on c")
+    wait_for_stored_mismatch(cluster, "c")
     for site in "ab":
         cluster.run_dev("kill", f"{site}.storage")
     assert backup.run_command("--timeout", "2s", check=False).returncode == 1

@@ -1,6 +1,7 @@
 #include "cluster/apply/apply_shard.h"
 
 #include "common/base/check.h"
+#include "common/protocol/damage_prefixes.h"
 
 namespace redoguard {
 namespace {
@@ -332,8 +333,8 @@ void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, S
   const Scn page_scn = cached.page->header.scn;
   const Scn expected_scn = change.header.previous_scn;
   const bool has_newer_page = expected_scn < page_scn && page_scn < scn;
-  const char* cause = has_newer_page ? "the primary changed an outdated page"
-                                     : "page SCN mismatch (lost page write or redo of another history)";
+  const std::string_view cause =
+      has_newer_page ? "the primary changed an outdated page" : kPageMismatchDamage;
   context_.on_failure({fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}", cause,
                                    cached.page_id, page_scn, expected_scn, scn),
                        scn, has_newer_page});

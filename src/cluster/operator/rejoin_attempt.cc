@@ -6,6 +6,7 @@
 #include "cluster/control/role_rules.h"
 #include "cluster/operator/dropped_redo.h"
 #include "common/base/mutation.h"
+#include "common/protocol/damage_prefixes.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard {
@@ -25,6 +26,9 @@ Result<> check_rewind(const std::string& site, const SiteStatus& status, Scn com
   }
   if (status.has_page_that_primary_lost())
     return make_seed_refusal(site, "site {} holds a commit that the disk of its primary lost", site);
+  // Storage would not return the copied pages either.
+  if (status.storage.damage.starts_with(kLostPageScnDamage))
+    return make_seed_refusal(site, "site {} is damaged: {}", site, status.storage.damage);
   // A dropped transaction may have removed the last reference to a segment.
   if (status.storage.deletion_scn > common_scn && !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
     return make_seed_refusal(site, "site {} has deleted values that rows before SCN {} may reference", site,

@@ -5,6 +5,7 @@
 #include "cluster/storage/invalid_pages.h"
 #include "cluster/storage/page_handoff_log.h"
 #include "cluster/storage/page_scn_index.h"
+#include "common/protocol/damage_prefixes.h"
 #include "common/protocol/probe_messages.h"
 #include "common/protocol/storage_messages.h"
 
@@ -12,8 +13,6 @@ namespace redoguard::storage {
 
 inline constexpr size_t kMaxStoredPagesPerRequest = 8192;
 inline constexpr PageId kMaxPageId{uint64_t{1} << 40};
-// The beginning of StorageStatus::damage for pages that cannot be checked for a lost write.
-inline constexpr std::string_view kLostPageScnDamage = "the disk lost page SCNs";
 
 struct PageStatus {
   PageId page_limit;

@@ -7,6 +7,7 @@
 #include "commands/backup/maintenance.h"
 #include "commands/backup/redo_copier.h"
 #include "commands/backup/source_selection.h"
+#include "common/protocol/damage_prefixes.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard::backup {
@@ -103,7 +104,6 @@ class Archiver {
       throw SiteError(ErrorCode::kUnavailable,
                       "site {} is unreachable, has restarted or has changed its epoch", source_site_);
     }
-    if (has_copied_base && had_pages_to_copy) check_source_applier(appliers);
     if (has_copied_base) record_base_limits(*after, had_pages_to_copy);
     const Scn previous_scn = get_series().last_scn;
     advance_last_scn(record, appliers);
@@ -283,19 +283,14 @@ class Archiver {
     return base_copier_->copy_until(Clock::now() + kCopyDuration);
   }
 
-  // A restore from the same pages would stop at the same record.
-  void check_source_applier(const ApplierStatuses& appliers) const {
-    const auto applier = appliers.find(source_site_);
-    if (applier == appliers.end() || applier->second.failure.empty() || applier->second.has_newer_page)
-      return;
-    throw SiteError(ErrorCode::kCorruption, "site {} has stopped applying redo: {}", source_site_,
-                    applier->second.failure);
-  }
-
   void record_base_limits(const SiteStatus& source, bool has_copied_pages) {
     BaseBackup& base = get_base();
     if (has_copied_pages && source.storage.page_deletion_scn > base.checkpoint.scn)
       throw SiteError(ErrorCode::kUnavailable, "site {} deleted pages during the copy", source_site_);
+    // A restore from those pages would stop at the same record.
+    if (const std::string& damage = source.storage.damage;
+        has_copied_pages && damage.starts_with(kPageMismatchDamage))
+      throw SiteError(ErrorCode::kCorruption, "site {} is damaged: {}", source_site_, damage);
     base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), source.storage.checkpoint.page_scn_limit);
     base.deletion_scn = std::max(base.deletion_scn, source.storage.deletion_scn);
     base.end_time = get_newest_time(source.get_tails());
