@@ -4,7 +4,7 @@ The protocol tester, a model, found the first two rows. The others come from rea
 
 | Trigger, on contended rows | Cause | Fix |
 |---|---|---|
-| Over 64 KiB of results, with `ROLLBACK TO`, `DISCARD ALL`, `ANALYZE` or an open portal | The round ran on a snapshot and sent its results before the commit | It holds up to 64 MiB |
+| Over 64 KiB of results, with `ROLLBACK TO`, `DISCARD ALL`, `ANALYZE`, a catalog query or an open portal | The round ran on a snapshot and sent its results before the commit | It holds up to 64 MiB |
 | Over 64 MiB of results | They fit neither a program's output nor the held one | The program commits first and returns digests and its read SCN. The session repeats it on that snapshot and streams the rows |
 | `current_scn()`, and reads of over 256 busy leaves | The results had to hold at the snapshot's SCN, and no retry could reserve all leaves | The program takes its read SCN, from a trial run, as `current_scn()` |
 | Such reads through a portal that is fetched in parts, or after a later write | A program reported each result in one piece and in the order of the statements | Each fetch has a gap, and the session divides the rows among them |

@@ -44,6 +44,13 @@ TEST_F(OneRoundTripTest, SessionCommandKeepsLaterResultsReplaceable) {
   }
 }
 
+TEST_F(OneRoundTripTest, CatalogQueryKeepsLaterResultsReplaceable) {
+  EXPECT_THAT(
+      exchange_messages(make_statement("SELECT tableowner FROM pg_tables") +
+                        make_statement(kIncrement + " RETURNING balance, repeat('x', 70000)") + make_sync()),
+      EndsWith("D(102,) C(UPDATE 3) Z(I)"));
+}
+
 TEST_F(OneRoundTripTest, CurrentScnIsThatOfTheRowsWhichTheCommitReads) {
   WireClient client = connect_client();
   client.run_query(kIncrement);
@@ -89,7 +96,10 @@ TEST_F(OneRoundTripTest, BulkWriteReadsItsLargeResultBeforeItCommits) {
 
 TEST_F(OneRoundTripTest, FailedReadOfLargeResultDoesNotDenyTheCommit) {
   engine_.set_behavior({.fetch_error = ErrorCode::kSnapshotTooOld});
-  EXPECT_EQ(run_query(kIncrement + " RETURNING " + kLargeColumns), "E(08007) Z(I)");
+  WireClient client = connect_client();
+  EXPECT_EQ(client.run_query("SET lock_timeout = 7;" + kIncrement + " RETURNING " + kLargeColumns),
+            "C(SET) E(08007) Z(I)");
+  EXPECT_THAT(client.run_query("SHOW lock_timeout"), testing::HasSubstr("D(7ms)"));
   EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
 }
 

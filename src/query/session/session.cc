@@ -331,7 +331,11 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   }
   const bool changes_portal_rows = may_change_portal_rows(*statement);
   const bool is_started = portal.is_started(coordinator_.get_deferral_id());
-  if ((is_started || changes_portal_rows) && !coordinator_.stop_deferring_and_hold_output()) return;
+  const bool may_conflict_at_commit =
+      plan->uses_session_functions && plan->reads_table && (!is_before_sync || transaction_.state.has_write);
+  if ((is_started || changes_portal_rows || may_conflict_at_commit) &&
+      !coordinator_.stop_deferring_and_hold_output())
+    return;
   const bool needs_snapshot = portal.needs_snapshot() || is_copy(*statement) ||
                               plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement) &&
