@@ -32,5 +32,7 @@ The simulator now also fails if a commit above the upper SCN exists.
 
 **Cost.** A standby that was replaced long ago drops the unprotected commits above its watermark, like any asynchronous one; it exports them. The second file holds whole transactions. No format changes.
 
+**Regression.** An epoch that a later promotion had abandoned named a file that no site writes. The takeover tester, a model, found it; `AbandonedEpochNamesNoKeptFile`.
+
 **Rejected.** Reading the redo above the watermark before the cut would show when it has only heartbeats, but after a late thread it can be gigabytes, and the outage would last that long. The file is then empty.
 A list of SCNs in the configuration record has no bound.

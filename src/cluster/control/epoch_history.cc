@@ -1,6 +1,7 @@
 #include "cluster/control/epoch_history.h"
 
 #include "cluster/control/early_shipping_rules.h"
+#include "cluster/control/kept_file.h"
 #include "cluster/control/kept_protection.h"
 #include "cluster/control/standby_selection.h"
 #include "common/base/mutation.h"
@@ -321,9 +322,9 @@ std::string describe_epoch_loss(const ClusterRecord& record, Epoch epoch) {
   const EpochCut* cut = record.configuration.find_cut({epoch.value - 1});
   if (promotion.is_lossless || !promotion.keeps_durable_vector || cut == nullptr) return text;
   text += fmt::format("; none after SCN {} is kept", cut->kept.get_maximum());
-  if (has_partly_kept_range(*cut)) {
-    text += fmt::format(", and exports/{} on site {} lists those after SCN {} that are",
-                        make_kept_file_name(promotion.target, epoch), promotion.target, get_kept_scn(*cut));
+  if (const std::optional<std::string> file_name = find_kept_file_name(record, epoch)) {
+    text += fmt::format(", and exports/{} on site {} lists those after SCN {} that are", *file_name,
+                        promotion.target, get_kept_scn(*cut));
   }
   return text;
 }

@@ -45,6 +45,15 @@ TEST_F(ReplacedStandbyTest, LosesExactlyATailIfItsStreamsEndAtOneScn) {
             "commits after SCN 15 (1970-01-01T00:00:00.015000Z) may be lost; none after SCN 15 is kept");
 }
 
+TEST_F(ReplacedStandbyTest, AbandonedEpochNamesNoKeptFile) {
+  set_tails("a", 18, 20);
+  promote_site("c", {true});
+  statuses_.erase("c");
+  promote_site("a", {true});
+  EXPECT_EQ(describe_epoch_loss(record_, {2}).find("kept-"), std::string::npos);
+  EXPECT_NE(describe_epoch_loss(record_, {3}).find("kept-a-epoch-3.jsonl"), std::string::npos);
+}
+
 TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInAnEarlierEpoch) {
   store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumPerformance, ""));
   restart_primary();

@@ -6,6 +6,8 @@ namespace {
 // Smaller frames are late only on a link or a disk that is unusable.
 constexpr uint64_t kMinTransferSize = 512 * kKibibyte;
 constexpr uint64_t kMinFlushSize = 32 * kMebibyte;
+constexpr Duration kMinTransferTime = 250ms;
+constexpr Duration kMinPauseTime = 1s;
 // Together these are below the timeout of the frame's commit, so that a degradation precedes it.
 constexpr Duration kBaseTransferTime = 5s;
 constexpr Duration kTransferTimePerMebibyte = 40ms;
@@ -30,12 +32,15 @@ void LargeFrameTracker::process_acknowledgement(const std::vector<AcknowledgedSt
     if (const uint64_t size = get_incomplete_size(previous); has_completed_frame && size >= kMinFlushSize)
       flush_deadline_ = std::max(flush_deadline_, now + count_mebibytes(size) * kFlushTimePerMebibyte);
     const uint64_t incomplete_size = get_incomplete_size(current);
-    if (has_completed_frame || incomplete_size == 0) progress.frame_start_time = now;
+    // Consecutive slow frames share one time limit, or an overloaded link would never cause a degradation.
+    const bool follows_slow_frame = progress.progress_time && now - *progress.progress_time < kMinPauseTime;
+    if ((has_completed_frame || incomplete_size == 0) && !follows_slow_frame) progress.frame_start_time = now;
 
+    const Duration transfer_time = now - progress.frame_start_time;
     const bool is_receiving =
         incomplete_size >= kMinTransferSize && current.received_offset > previous.received_offset &&
-        now - progress.frame_start_time <
-            kBaseTransferTime + count_mebibytes(incomplete_size) * kTransferTimePerMebibyte;
+        transfer_time >= kMinTransferTime &&
+        transfer_time < kBaseTransferTime + count_mebibytes(incomplete_size) * kTransferTimePerMebibyte;
     const bool is_flushing = current.durable_offset < current.appended_offset && now < flush_deadline_;
     if ((is_receiving || is_flushing) && !current.is_refusing) progress.progress_time = now;
   }

@@ -36,6 +36,19 @@ TEST_F(LargeFrameTrackerTest, TransferThatWouldOutlastItsCommitStopsCounting) {
   EXPECT_GT(get_idle_time(0), 1s);
 }
 
+TEST_F(LargeFrameTrackerTest, ConsecutiveSlowFramesShareOneTimeLimit) {
+  for (int index = 0; index < 3; ++index) {
+    receive_bytes(100 * kKibibyte, 3s);
+    streams_[0].durable_offset = streams_[0].appended_offset = streams_[0].received_offset;
+    if (index == 1) {
+      EXPECT_GT(get_idle_time(0), 500ms);
+      receive_bytes(0, 2s);
+    } else {
+      EXPECT_EQ(get_idle_time(0), 0s);
+    }
+  }
+}
+
 TEST_F(LargeFrameTrackerTest, FlushCountsForALimitedTime) {
   receive_bytes(20 * kMebibyte, 1s);
   streams_[0].appended_offset = streams_[0].received_offset;

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cluster/control/kept_file.h"
 #include "commands/admin/reports.h"
 
 namespace redoguard {
@@ -88,8 +89,7 @@ Json describe_epoch(const ClusterRecord& record, size_t index) {
     if (const EpochCut* cut = record.configuration.find_cut({number.value - 1})) {
       json["loss"]["max_kept_scn"] = cut->kept.get_maximum().value;
       if (cut->kept.get_maximum() <= epoch.complete_scn) json["loss"]["is_exact"] = true;
-      if (has_partly_kept_range(*cut))
-        json["loss"]["kept_file"] = make_kept_file_name(promotion.target, number);
+      if (const auto file_name = find_kept_file_name(record, number)) json["loss"]["kept_file"] = *file_name;
     }
   }
   return json;

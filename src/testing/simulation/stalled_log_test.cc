@@ -49,7 +49,12 @@ TEST_P(StalledPrimaryTest, StandbyTakesOverWhenTheLeaseOfTheLastInstanceHasExpir
         scenario.cluster.get_store().disable_anomalies();
         scenario.run_for(2s);
         stall_loop(scenario, kStalledHost, GetParam(), 4s);
+        scenario.workload.submit_program(kStalledHost, scenario.workload.draw_payment(0), [](const auto&) {});
+        const CommitAttempt& attempt = scenario.history.attempts.back();
         scenario.run_until_primary("b", 2300ms);
+        scenario.run_for(1s);
+        EXPECT_NE(attempt.end_time, 0s);
+        EXPECT_GT(attempt.outcome, CommitOutcome::kRolledBack);
       },
       make_options(1, true));
 }
