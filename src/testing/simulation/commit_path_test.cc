@@ -65,14 +65,16 @@ class ConflictingPayments {
   }
 
   void expect_commits(size_t first_index, const Host& host, Duration max_latency) const {
-    expect_outcomes(first_index, host, max_latency, {CommitOutcome::kCommitted});
+    expect_outcomes(first_index, scenario_.history.attempts.size(), host, max_latency,
+                    {CommitOutcome::kCommitted});
   }
 
   // Each of `expected_outcomes` must occur, and no other one.
-  void expect_outcomes(size_t first_index, const Host& host, Duration max_latency,
+  void expect_outcomes(size_t first_index, size_t end_index, const Host& host, Duration max_latency,
                        const std::set<CommitOutcome>& expected_outcomes) const {
     std::set<CommitOutcome> outcomes;
-    for (const CommitAttempt& attempt : scenario_.history.attempts | std::views::drop(first_index)) {
+    for (const CommitAttempt& attempt :
+         scenario_.history.attempts | std::views::take(end_index) | std::views::drop(first_index)) {
       const Duration latency = attempt.end_time - attempt.start_time;
       if (attempt.host != host) continue;
       outcomes.insert(attempt.outcome);
@@ -104,10 +106,13 @@ void kill_executor_before_its_results_arrive(Scenario& scenario) {
   scenario.cluster.stop_host(kExecutor);
   network.heal_link({"a"}, kExecutor);
   network.heal_link(kExecutor, {"a"});
+  const size_t end_index = scenario.history.attempts.size();
+  for (const Host& host : {kOrigin, kOtherOrigin}) payments.submit_payment(host);
   scenario.run_for(2s);
   // The history checker requires that exactly the committed payments exist.
   for (const Host& host : {kOrigin, kOtherOrigin}) {
-    payments.expect_outcomes(first_index, host, failure_timing::kMaxRecoveryTime,
+    payments.expect_commits(end_index, host, failure_timing::kMaxRecoveryTime);
+    payments.expect_outcomes(first_index, end_index, host, failure_timing::kMaxRecoveryTime,
                              {CommitOutcome::kCommitted, CommitOutcome::kUnavailable});
   }
   scenario.cluster.start_host(kExecutor);
