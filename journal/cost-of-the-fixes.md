@@ -12,11 +12,24 @@
 
 Payments show no cost. The p99 of a run with an instance crash rose by 10 to 39 ms, probably because the survivors now reload pages after the lease wait.
 
-`913f6f6` also has the fixes for expensive statements and large records. Its comparison, of `zipf` only, met a starved host and shows nothing either way. It should be repeated.
+`913f6f6` also has the fixes for expensive statements and large records. Its comparison, of `zipf` only, met a starved host and shows nothing either way.
 
 | Commit | Committed/s | p50, ms | p99, ms | Steal, s |
 |---|---|---|---|---|
 | `ce4c048` | 58,621; 69,210; 60,010 | 41; 1,984; 5.3 | 304; 2,907; 10.5 | 87; 73; 13 |
 | `913f6f6` | 54,485; 60,090; 60,181 | 1,468; 17; 10.2 | 2,095; 266; 577 | 98; 53; 46 |
 
-Not measured: `FOR UPDATE` and retries, whose previews now repeat all earlier writes; `seed`, which first reads the whole primary; bulk apply under open snapshots.
+`3d06c90` has all of those, and a probe of the other instances before each commit. Its comparison added `read-then-write@2000`.
+
+| Commit | Case | Committed/s | p50, ms | p99, ms | Steal, s |
+|---|---|---|---|---|---|
+| `ce4c048` | `zipf` | 60,032; 59,992; 59,983 | 6.4; 4.8; 4.7 | 12.1; 8.8; 6.5 | 28; 2.9; 0.8 |
+| `3d06c90` | `zipf` | 60,051; 60,080; 59,903 | 4.4; 4.6; 6.7 | 5.7; 5.9; 15.8 | 0.0; 0.3; 26 |
+| `ce4c048` | `instance-killed` | 60,082; 59,869; 54,972 | 4.8; 4.5; 215 | 179; 210; 483 | 1.2; 0.3; 34 |
+| `3d06c90` | `instance-killed` | 59,935; 59,936; 60,046 | 4.5; 4.6; 4.5 | 222; 204; 208 | 0.2; 0.2; 0.1 |
+| `ce4c048` | `read-then-write` | 2,038; 2,016; 2,000 | 4.5; 4.4; 4.8 | 7.6; 7.4; 20.9 | 0.8; 0.3; 22 |
+| `3d06c90` | `read-then-write` | 2,009; 2,010; 1,979 | 4.4; 4.4; 4.2 | 7.4; 7.8; 7.2 | 0.3; 0.6; 0.2 |
+
+No difference in latency exceeds that between runs, which follows the steal time. An instance crash now refuses 24 to 42 payments with 57P03 that ran again before.
+
+Not measured: the probe between separate machines; `seed`, which first reads the whole primary; bulk apply under open snapshots.
