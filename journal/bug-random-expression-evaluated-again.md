@@ -6,6 +6,6 @@
 
 **Cause.** A group kept only columns, and computed its keys again. A small operand was copied for each use.
 
-**Fix.** A group keeps its random keys, and a random operand is always shared.
+**Fix.** A group keeps its random keys, and a random operand is always shared. The first version gave two equal keys the value of the first, which the commit tester, a model, found.
 
 **Tests.** Both cases of `RandomExpressionTest` fail without it. **Cost.** None.

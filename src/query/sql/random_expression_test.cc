@@ -26,6 +26,7 @@ TEST_F(RandomExpressionTest, GroupKeyIsEvaluatedOncePerRow) {
   EXPECT_THAT(run_query("SELECT substr(gen_random_uuid()::text, 20, 1), id, max(id) FROM jobs "
                         "GROUP BY id, 1 ORDER BY 1"),
               ElementsAre("8|7|7", "9|7|7", "a|7|7", "b|7|7"));
+  EXPECT_THAT(run_query("SELECT {0}, {0} FROM jobs GROUP BY 1, 2"), ElementsAre("f|f", "f|t", "t|f", "t|t"));
   EXPECT_THAT(run_query("SELECT NOT {0} FROM jobs GROUP BY {0} HAVING {0}"), ElementsAre("f"));
 }
 

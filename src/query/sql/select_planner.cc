@@ -137,11 +137,10 @@ class SelectPlanner {
   }
 
   void bind_groups(NodeList items) {
-    std::vector<size_t> indexes;
     for (const Node* item : items) {
       const size_t index = resolve_target(*item, true);
-      if (std::ranges::count(indexes, index) > 0) continue;
-      indexes.push_back(index);
+      if (std::ranges::count(key_target_indexes_, index) > 0) continue;
+      key_target_indexes_.push_back(index);
       Expression& key = targets_[index].expression;
       if (has_aggregate(key))
         throw_error(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
@@ -185,7 +184,11 @@ class SelectPlanner {
       });
     }
     for (size_t index = 0; index < grouping.keys.size(); ++index) {
-      if (has_random_call(grouping.keys[index])) grouping.retained_keys.push_back(index);
+      if (!has_random_call(grouping.keys[index])) continue;
+      select_.targets[key_target_indexes_[index]] =
+          make_reference(ExpressionKind::kColumn, grouping.keys[index].type,
+                         get_column_count() + grouping.retained_keys.size());
+      grouping.retained_keys.push_back(index);
     }
     std::vector<bool> is_retained(get_column_count());
     const auto plan_expression = [&](Expression& expression) {
@@ -202,6 +205,9 @@ class SelectPlanner {
   // Replaces aggregates and random keys by columns, and checks that the rest of `expression` has one value
   // per group.
   void extract_aggregates(Grouping& grouping, Expression& expression) const {
+    if (expression.kind == ExpressionKind::kColumn &&
+        std::cmp_greater_equal(expression.integer, get_column_count()))
+      return;
     if (expression.kind == ExpressionKind::kAggregate) {
       const size_t index = get_column_count() + grouping.retained_keys.size() + grouping.aggregates.size();
       grouping.aggregates.push_back(
@@ -277,6 +283,7 @@ class SelectPlanner {
   SelectPlan select_;
   std::vector<NamedExpression> targets_;
   size_t result_count_ = 0;
+  std::vector<size_t> key_target_indexes_;  // For each key of GROUP BY.
   bool is_grouped_by_key_ = false;
 };
 
