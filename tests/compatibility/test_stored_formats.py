@@ -73,7 +73,7 @@ def check_backup(cluster):
         assert "the indexes of table transfers match its rows" in copy.run_command("verify")
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])
 def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_version):
     directory = output_directory / "cluster"
     directory.mkdir(mode=0o700)
