@@ -14,3 +14,6 @@ The second period keeps the end of an outage, which the instances see at differe
 **Test.** `StandbyTakesOverAlthoughItsFirstInstanceCannotReachTheStore` fails without it.
 
 **Cost.** The sessions of that instance end. The membership request has one more field.
+
+**A regression.** The first version kept that instance out even when the only member had stalled, so commits stopped. The takeover tester, a model, found it. A stalled instance no longer counts
+as a possible coordinator; `InstanceWithoutTheStoreReplacesAStalledReceiver` shows it.

@@ -19,8 +19,8 @@ Task<StepResult> PrimarySupervisor::execute_step(const RoleInputs& inputs) {
     const bool is_due = co_await is_degradation_change_due(inputs);
     // Storage that has stalled renews no membership. It may be why the standby lacks redo, and a degradation
     // would rule out the failover.
-    const bool is_storage_responsive = context_.member.get_membership_deadline() - context_.loop.get_time() >
-                                       context_.settings.membership_renewal_interval;
+    const bool is_storage_responsive = context_.loop.get_time() - context_.member.get_renewal_time() <
+                                       3 * context_.settings.membership_renewal_interval;
     if (is_due && (is_storage_responsive || configuration.is_degraded)) {
       spdlog::warn("maximum availability {} waiting for site {}",
                    configuration.is_degraded ? "resumes" : "stops", configuration.synchronous_site);

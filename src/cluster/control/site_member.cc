@@ -105,6 +105,7 @@ bool SiteMember::leave_if_storage_is_slow(const LateResponseDetector::RequestSta
 void SiteMember::accept_response(TimePoint send_time, MembershipResponse response) {
   storage_detector_.record_progress(loop_.get_time());
   has_storage_failed_ = false;
+  renewal_time_ = loop_.get_time();
   membership_deadline_ = send_time + response.lease_duration;
   accept_view(response.evicted_lease_remaining, std::move(response.view));
 }

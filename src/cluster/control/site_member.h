@@ -25,6 +25,8 @@ class SiteMember {
   [[nodiscard]] const SiteView& get_last_view() const { return view_; }
   [[nodiscard]] FencingToken get_incarnation() const { return incarnation_; }
   [[nodiscard]] TimePoint get_join_time() const { return join_time_; }
+  // When the last lease arrived.
+  [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
   [[nodiscard]] TimePoint get_membership_deadline() const { return membership_deadline_; }
   [[nodiscard]] TimePoint get_evicted_lease_deadline() const { return evicted_lease_deadline_; }
   // When this instance learned of the view's verification.
@@ -68,6 +70,7 @@ class SiteMember {
   std::string join_refusal_;
   TimePoint rejoin_time_;
   TimePoint join_time_;
+  TimePoint renewal_time_;
   TimePoint membership_deadline_;
   TimePoint evicted_lease_deadline_;
   TimePoint verification_time_;

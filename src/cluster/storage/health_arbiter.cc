@@ -14,7 +14,7 @@ Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
   std::optional<TimePoint>& fault_time = reports_.at(instance).fault_time;
   const bool has_other_member = std::ranges::any_of(
       view_.members, [&](const Assignment& member) { return member.instance != instance; });
-  if (has_other_member) {
+  if (has_other_member || blocks_role_changes(instance, now)) {
     if (Result<> health = check_health(instance, now); !health) {
       if (fault_time) fault_time = now;
       return health;
@@ -92,11 +92,11 @@ std::optional<InstanceId> HealthArbiter::find_stalled_member() const {
   return member == view_.members.end() ? std::nullopt : std::optional(member->instance);
 }
 
-// Prefers the member with the most failed links, so that the majority stays. Among equals it keeps the
-// applier, and then the lowest identifier, which is the coordinator.
+// Prefers the member with the most failed links, so that the majority stays. Among equals it keeps one that
+// can renew its write lease, then the applier, and then the lowest identifier, which is the coordinator.
 std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now) const {
   if (view_.record.role != SiteRole::kPrimary) return std::nullopt;
-  std::optional<std::tuple<int64_t, bool, InstanceId>> worst;
+  std::optional<std::tuple<int64_t, bool, bool, InstanceId>> worst;
   for (const Assignment& member : view_.members) {
     // Nobody reaches a paused or dead instance. That is no fault of the others, and its silence evicts it.
     const auto is_disconnected_from = [&](InstanceId other) {
@@ -106,7 +106,10 @@ std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now)
     if (std::ranges::none_of(view_.members, is_disconnected_from, &Assignment::instance)) continue;
     const int64_t failed_link_count =
         std::ranges::count_if(reports_, [&](const auto& entry) { return is_disconnected_from(entry.first); });
-    const std::tuple rank(failed_link_count, member.instance != view_.applier.instance, member.instance);
+    const bool has_lost_store =
+        get_health(member.instance).store_downtime > failure_timing::kWriteLeaseDuration / 2;
+    const std::tuple rank(failed_link_count, has_lost_store, member.instance != view_.applier.instance,
+                          member.instance);
     worst = std::max(worst.value_or(rank), rank);
   }
   return worst ? std::optional(std::get<InstanceId>(*worst)) : std::nullopt;
@@ -137,14 +140,14 @@ std::optional<InstanceId> HealthArbiter::choose_new_receiver(TimePoint now) cons
 }
 
 bool HealthArbiter::blocks_role_changes(InstanceId instance, TimePoint now) const {
-  const auto reaches_store = [&](InstanceId other) {
-    return has_current_report(other, now) &&
-           get_health(other).store_downtime <
-               failure_timing::kWriteLeaseDuration + failure_timing::kStoreRequestTimeout;
+  const auto can_coordinate = [&](const auto& entry) {
+    const MemberHealth& health = entry.second.health;
+    return has_current_report(entry.first, now) && !health.has_stalled_loop &&
+           health.store_downtime < failure_timing::kWriteLeaseDuration + failure_timing::kStoreRequestTimeout;
   };
   return get_health(instance).store_downtime > failure_timing::kStoreOutageTimeout &&
-         std::ranges::any_of(view_.members, reaches_store, &Assignment::instance) &&
-         instance <= view_.members.front().instance;
+         (view_.members.empty() || instance <= view_.members.front().instance) &&
+         std::ranges::any_of(reports_, can_coordinate);
 }
 
 bool HealthArbiter::has_link_failed(InstanceId first, InstanceId second) const {

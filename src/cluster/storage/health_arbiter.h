@@ -42,7 +42,7 @@ class HealthArbiter {
   void count_applier_stall(TimePoint now);
   [[nodiscard]] std::optional<InstanceId> find_stalled_member() const;
   [[nodiscard]] std::optional<InstanceId> find_disconnected_member(TimePoint now) const;
-  // Whether `instance` is or would be the coordinator, and unlike another member gets no answer from the
+  // Whether `instance` is or would be the coordinator, and unlike another instance gets no answer from the
   // store.
   [[nodiscard]] bool blocks_role_changes(InstanceId instance, TimePoint now) const;
   [[nodiscard]] bool has_link_failed(InstanceId first, InstanceId second) const;

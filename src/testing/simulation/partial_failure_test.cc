@@ -65,6 +65,11 @@ void check_commit_gap(Scenario& scenario, Duration max_gap = kMaxRecoveryTime) {
   }
 }
 
+void change_store_links(Scenario& scenario, const Host& host, auto change_link) {
+  for (const std::string& site : scenario.cluster.list_sites())
+    (scenario.environment.get_network().*change_link)(host, MemoryStore::get_member_host(site));
+}
+
 void expect_unavailable(Scenario& scenario, const Host& host) {
   if (scenario.workload.get_access_mode(host) != AccessMode::kUnavailable)
     throw Violation("instance {} accepts clients", host.get_name());
@@ -266,11 +271,7 @@ TEST(PartialFailureTest, StandbyTakesOverAlthoughItsFirstInstanceCannotReachTheS
       [](Scenario& scenario) {
         scenario.cluster.get_store().disable_anomalies();
         const MembershipObserver membership(scenario, "b");
-        const auto change_links = [&](auto change_link) {
-          for (const std::string& site : scenario.cluster.list_sites())
-            (scenario.environment.get_network().*change_link)({"b", {1}}, MemoryStore::get_member_host(site));
-        };
-        change_links(&Network::cut_link);
+        change_store_links(scenario, {"b", {1}}, &Network::cut_link);
         scenario.run_for(8s);
         membership.expect_change_count(1);
         scenario.cluster.stop_host({"a"});
@@ -279,8 +280,61 @@ TEST(PartialFailureTest, StandbyTakesOverAlthoughItsFirstInstanceCannotReachTheS
         };
         EXPECT_TRUE(
             scenario.environment.get_scheduler().run_until(is_writable, failure_timing::kMaxTakeoverTime));
-        change_links(&Network::heal_link);
+        change_store_links(scenario, {"b", {1}}, &Network::heal_link);
         scenario.cluster.start_host({"a"});
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, InstanceWithoutTheStoreReplacesAStalledReceiver) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.workload.stop_clients();
+        change_store_links(scenario, {"b", {1}}, &Network::cut_link);
+        scenario.run_for(6s);
+        stall_loop(scenario, {"b", {2}}, "receiver", failure_timing::kRejoinDelay + kFaultDuration);
+        scenario.run_for(failure_timing::kRejoinDelay);
+        check_commit_gap(scenario);
+        change_store_links(scenario, {"b", {1}}, &Network::heal_link);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, ApplierThatReachesOnlyStorageIsEvictedInsteadOfItsPeer) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        const MembershipObserver membership(scenario, "a");
+        const Host applier = membership.get_initial_applier();
+        const auto change_links = [&](auto change_link) {
+          change_store_links(scenario, applier, change_link);
+          (scenario.environment.get_network().*change_link)(applier, {"a", {3 - applier.instance.value}});
+        };
+        change_links(&Network::cut_link);
+        check_commit_gap(scenario);
+        membership.expect_change_count(1);
+        change_links(&Network::heal_link);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.sites = {{"a", 2}, {"b", 2}, {"c", 1}};
+      }});
+}
+
+TEST(PartialFailureTest, MaximumAvailabilityDegradesOverASlowLinkToStorage) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.workload.stop_clients();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.run_for(3s);
+        Link& link = scenario.environment.get_network().get_link({"a"}, {"a", {1}});
+        link.extra_delay = 160ms;
+        scenario.set_cut("a", "b", true);
+        scenario.run_for(3s);
+        check_commit_gap(scenario);
+        link.extra_delay = {};
+        scenario.set_cut("a", "b", false);
       },
       {.adjust_settings = use_three_instances});
 }
