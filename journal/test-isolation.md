@@ -24,6 +24,10 @@ The applier stayed at SCN 980, and a fetch at 994 timed out. The test now sends 
 Blaming only the test was a wrong guess. A reviewer, a model, showed from the code that a standby which is cut off from the primary sends no such message either. That bug is **open**, and has not been run on real processes:
 `CutOffStandbyServesItsCommitPointAfterAHandoff` shows it as an expected failure. The successor needs the last published SCN, for example from the readers' subscriptions.
 
+`test_02_failover_with_unassisted_late_link_loses_nothing` failed once with a commit of 184 ms in the thread whose round trip is 300 ms. Its record showed that placement had moved the rows of a.1 to a.4.
+Such a commit crosses the slow link once, because the standby acknowledges to a.1 directly. The test now requires 300 ms of a.4's own clients, and 150 ms of the others.
+Two more failures came from a load average of 240 to 300, which no run of `.ci/run` reaches: that test's setup timed out, and a spinning writer needed 4 s to use its 0.6 s of CPU time.
+
 ## Review of changed tests
 
 The second SQL tester, a model, read the 14 changes that the fixes made to existing tests and checkers. It judged these weaker, and the others as strict or stricter.

@@ -35,13 +35,13 @@ def assert_not_delayed(scenario, instances, is_shared):
         )
 
 
-def get_thread_latencies(scenario, thread, since):
+def get_thread_latencies(scenario, thread, since, origin="a"):
     """The latencies of the commits in redo thread `thread`. A payment that needs a contended page is
     forwarded, so its thread may differ from the instance that received it.
     """
     return [
         payment.finish_time - payment.send_time
-        for payment in scenario.get_acknowledged("a", since=since)
+        for payment in scenario.get_acknowledged(origin, since=since)
         if payment.scn is not None and payment.scn % MAX_THREAD_COUNT == thread - 1
     ]
 
@@ -84,8 +84,10 @@ def test_02_failover_with_unassisted_late_link_loses_nothing(start_scenario):
     since = time.monotonic()
     assert_not_delayed(scenario, ["a.1", "a.2", "a.3"], is_shared=False)
     scenario.wait_for_commits("a.4", count=3)
-    wait_until(lambda: len(get_thread_latencies(scenario, 4, since)) >= 3, "3 commits in thread 4")
-    assert min(get_thread_latencies(scenario, 4, since)) >= DELAY
+    wait_until(lambda: len(get_thread_latencies(scenario, 4, since, "a.4")) >= 3, "3 commits in thread 4")
+    assert min(get_thread_latencies(scenario, 4, since, "a.4")) >= DELAY
+    # An instance that has forwarded a payment to a.4 gets the acknowledgement over its own, fast link.
+    assert min(get_thread_latencies(scenario, 4, since)) >= DELAY / 2
     assert scenario.get_shipper("b", 4) == 4
     assert scenario.get_site_status("b")["apply_lag_ms"] >= DELAY / 2 * 1000
     scenario.run_dev("destroy", "a.storage")
