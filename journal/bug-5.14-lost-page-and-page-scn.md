@@ -14,6 +14,7 @@ then writes none, so the copy stays as it was. `seed` refuses such a source, and
 
 **Cost.** The loss of two adjacent log blocks now takes a site's pages out of service even if no page write was lost, and a primary needs a manual switchover. If that site is the last copy, the operator
 accepts its pages with the file `discard-page-scns`. The table is stored twice, so that one flipped bit damages no page, and a merge writes every used block of a changed range. The control record has version 4.
+A synchronous standby in that state stops applying once its cache is full, and with it the commits, as a tester confirmed. Letting it skip the changes would give up its copy for good.
 Losses from before the upgrade stay undetected.
 
 **Rejected.**

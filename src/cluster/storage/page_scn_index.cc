@@ -92,7 +92,7 @@ void PageScnIndex::record_write(PageVersion version) {
 void PageScnIndex::record_read(PageVersion version) {
   if (version.scn <= checkpoint_scn_) return;
   const std::optional<Entry> entry = find_entry(version.page_id);
-  if (!entry || (!entry->is_exact && entry->scn < version.scn)) read_scns_[version.page_id] = version.scn;
+  if (!entry || (!entry->is_exact && entry->scn != version.scn)) read_scns_[version.page_id] = version.scn;
 }
 
 Task<> PageScnIndex::flush_log(DatabaseId database_id) {
@@ -150,7 +150,9 @@ ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
   if (entry.is_exact && entry.scn != Scn{}) return {entry.scn, entry.scn};
   // An applier that repeats a format writes an older version, and a crash can hide that write. The redo after
   // the checkpoint changes such a page, so the applier itself repairs or detects a lost write.
-  if (entry.scn > checkpoint_scn_ && entry.scn <= recovered_max_scn_) return {};
+  // A hidden write is still newer than the checkpoint at that crash.
+  if (entry.scn > checkpoint_scn_ && entry.scn <= recovered_max_scn_)
+    return {.copy_minimum = {lowest_checkpoint_scn_.value_or(Scn{}).value + 1}};
   return {entry.scn};
 }
 

@@ -10,6 +10,8 @@ namespace redoguard::storage {
 struct ScnRange {
   Scn minimum;
   Scn maximum = kMaxScn;
+  // Only an applier may get an older version, because it repairs or detects that by the redo.
+  Scn copy_minimum;
 
   [[nodiscard]] bool is_empty() const { return maximum < minimum; }
   [[nodiscard]] bool is_scn_lost() const { return minimum.value == kLostPageScn.value - kSkippedChangeFlag; }
@@ -38,7 +40,10 @@ class PageScnIndex {
   // No page may be written meanwhile.
   Task<> discard_index();
   // The stored pages have every change up to `checkpoint_scn`, also after any later crash.
-  void set_checkpoint_scn(Scn checkpoint_scn) { checkpoint_scn_ = checkpoint_scn; }
+  void set_checkpoint_scn(Scn checkpoint_scn) {
+    checkpoint_scn_ = checkpoint_scn;
+    lowest_checkpoint_scn_ = std::min(lowest_checkpoint_scn_.value_or(checkpoint_scn), checkpoint_scn);
+  }
 
   // Makes space in the log for `page_count` calls of record_write, so that flush_log never waits for a merge.
   // Returns false if the disk is full. Calls must not overlap.
@@ -104,7 +109,8 @@ class PageScnIndex {
   bool is_merging_ = false;
   bool is_flushing_ = false;
   Scn checkpoint_scn_;
-  Scn recovered_max_scn_;  // Higher SCNs were written by this process.
+  std::optional<Scn> lowest_checkpoint_scn_;  // Of this process.
+  Scn recovered_max_scn_;                     // Higher SCNs were written by this process.
   PageId recovered_page_limit_;
   Condition task_finished_;
   TaskScope tasks_;

@@ -194,6 +194,28 @@ TEST_F(LostWriteTest, IsDetectedForAPageWhoseEntryACrashDropped) {
   expect_lost_write({1});
 }
 
+TEST_F(LostWriteTest, OnlyAnApplierGetsAnOldPageWhoseEntryIsAboveTheCheckpoint) {
+  write_pages({{1}}, 1);
+  lose_write({1}, 2);
+  lose_write({1}, 9);
+  advance_checkpoint(3);
+  restart_and_open();
+  expect_lost_write({1});
+  EXPECT_EQ(site.send_request(ReadPages{{{1}}, view.applier.token}).value().pages.get_span(),
+            make_test_page({1}, 1));
+}
+
+TEST_F(LostWriteTest, RepeatedFormatThatRecoveryHasReadIsNoDamageAfterASecondCrash) {
+  write_pages({{1}}, 9);
+  advance_checkpoint(3);
+  write_pages({{1}}, 5);
+  restart_and_open();
+  ASSERT_TRUE(site.send_request(ReadPages{{{1}}, view.applier.token}));
+  advance_checkpoint(8);
+  restart_and_open();
+  EXPECT_TRUE(is_valid({1}));
+}
+
 // Every subset of the index files returns to every earlier state, together with the data file.
 TEST_F(LostWriteTest, NoOldPageIsValidAfterAnyLossOfIndexWrites) {
   const std::array patterns{"page-scn-log-0", "page-scn-log-1",      "page-scns",

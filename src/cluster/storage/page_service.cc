@@ -122,7 +122,7 @@ void PageService::set_writer(std::optional<FencingToken> token, DatabaseId datab
   page_loop_.post_task([=, this] {
     database_id_ = database_id;
     store_.set_writer(token, database_id);
-    version_files_.set_token(is_applier ? token : std::nullopt);
+    version_files_.set_token(token, !is_applier);
   });
 }
 

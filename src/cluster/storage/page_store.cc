@@ -226,6 +226,9 @@ Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids, b
   StoredPages stored = co_await read_stored_pages(page_ids);
   Bytes& pages = stored.pages;
   if (stored.overlaps_discard) co_return std::move(pages);
+  if (!is_for_applier) {
+    for (ScnRange& range : stored.expected_scns) range.minimum = std::max(range.minimum, range.copy_minimum);
+  }
   invalidate_outdated_pages(page_ids, stored.expected_scns, pages);
   if (!scn_index_.is_complete()) co_return std::move(pages);
   std::vector<size_t> invalid_indexes;
@@ -303,7 +306,8 @@ Task<> PageStore::run_listing(PageRange range, ResultCallback<PageRanges> callba
   PageRanges stored;
   for (size_t index = 0; index < page_ids.size(); ++index) {
     // A hole with an expected SCN is a lost write, which the caller's read must detect.
-    if (is_unfinished[index] || expected_scns[index].minimum != Scn{} ||
+    if (is_unfinished[index] ||
+        std::max(expected_scns[index].minimum, expected_scns[index].copy_minimum) != Scn{} ||
         contains_page(data_ranges, page_ids[index])) {
       append_page_range(stored.ranges, {page_ids[index], {page_ids[index].value + 1}});
     }

@@ -30,8 +30,10 @@ VersionFiles::VersionFiles(DiskClient& disk, const StorageSettings& settings)
         if (!files_.empty()) changes_.enqueue_task(check_free_space());
       })) {}
 
-void VersionFiles::set_token(std::optional<FencingToken> token) {
-  if (std::exchange(token_, token).has_value() != token.has_value())
+void VersionFiles::set_token(std::optional<FencingToken> token, bool is_site_empty) {
+  token_ = is_site_empty ? std::nullopt : token;
+  if (!is_site_empty && !token) return;
+  if (std::exchange(are_files_current_, !is_site_empty) == is_site_empty)
     changes_.enqueue_task(remove_all_files());
 }
 

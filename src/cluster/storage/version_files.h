@@ -11,9 +11,9 @@ class VersionFiles {
  public:
   VersionFiles(DiskClient& disk, const StorageSettings& settings);
 
-  // Requests need `token`. It is empty unless the site has an applier, and that removes the files. So none
-  // survive a seed, a rewind or a restart of this process.
-  void set_token(std::optional<FencingToken> token);
+  // Requests need `token`, unless `is_site_empty` refuses them. That and the first token remove the files, so
+  // none survive a seed, a rewind or a restart of this process.
+  void set_token(std::optional<FencingToken> token, bool is_site_empty);
   void serve_request(const OpenVersions& request, ResultCallback<VersionList> callback);
   void serve_request(WriteVersions request, ResultCallback<EmptyResponse> callback);
   void serve_request(ReadVersions request, ResultCallback<VersionImages> callback);
@@ -37,6 +37,7 @@ class VersionFiles {
   DiskClient& disk_;
   const StorageSettings& settings_;
   std::optional<FencingToken> token_;
+  bool are_files_current_ = false;         // They were removed since the start and since the last empty role.
   absl::btree_map<uint32_t, File> files_;  // By file index.
   bool has_spare_space_ = true;
   std::unique_ptr<Timer> space_timer_;

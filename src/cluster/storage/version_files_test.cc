@@ -59,6 +59,14 @@ TEST_F(VersionFilesTest, FilesSurviveAnApplierThatNeverStartedButNoEmptyRole) {
   EXPECT_EQ(read_versions({0}), make_pages("0"));
 }
 
+TEST_F(VersionFilesTest, FilesSurviveTheAbsenceOfAllMembers) {
+  ASSERT_TRUE(write_versions({0}, "a"));
+  site.close_connection(1);
+  ASSERT_TRUE(site.get_status().view.members.empty());
+  join_and_open();
+  EXPECT_EQ(read_versions({0}), make_pages("a"));
+}
+
 TEST_F(VersionFilesTest, RestartRemovesTheFiles) {
   ASSERT_TRUE(write_versions({0}, "a"));
   restart_and_open();
