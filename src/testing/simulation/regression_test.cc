@@ -128,6 +128,8 @@ TEST(ScenarioTest, LeaseDoesNotCountFromTheRetryOfAnUnansweredRenewal) {
 TEST(ScenarioTest, StandbyTakesOverWhenAnInstanceDiesWithTheStorage) {
   check_scenario([](Scenario& scenario) {
     scenario.cluster.get_store().disable_anomalies();
+    // A poll whose response was lost earlier hides the last renewal until it times out.
+    scenario.run_load(failure_timing::kStoreRequestTimeout);
     const std::vector<Host> hosts{{"a", {1}}, {"a"}};
     for (const Host& host : hosts) scenario.cluster.stop_host(host);
     scenario.run_until_primary("b", 1300ms);
