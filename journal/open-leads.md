@@ -4,7 +4,7 @@ Seven testers, all models, left these. Each comes from reading unless it says ot
 
 | Area | Lead |
 |---|---|
-| Copies | Seen: DROP TABLE gets XX001 if an allocation page of the table or its index is damaged, so the advice to drop it fails. A restarted seed keeps its set of skipped pages, a seed may skip a damaged page of a running large transaction, and a deleted automatic export may be written again after a restart |
+| Copies | A restarted seed keeps its set of skipped pages, a seed may skip a damaged page of a running large transaction, and a deleted automatic export may be written again after a restart |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
 Still unexplained from earlier records: the [final read of an audit](audit-of-the-commit-path.md), a [handoff of 27 s](apply-without-values.md), the [stalls on two cores](two-cores.md), and the

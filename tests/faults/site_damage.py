@@ -62,20 +62,25 @@ def replace_with_empty_disk(cluster: Cluster, site: str) -> None:
     cluster.run_dev("start", f"{site}.storage")
 
 
-def lose_inserted_row(cluster: Cluster, site: str) -> None:
-    """Gives `site` an outdated page of the new table notes, which its storage cannot detect."""
-    create_marker_table(cluster, "notes")
-    wait_for_checkpoints(cluster, "a", site)
+def start_storage_with_old_pages(cluster: Cluster, site: str, old_pages: bytes) -> None:
+    """Discards the page SCNs, so that storage cannot detect that `old_pages` are outdated."""
     directory = get_data_directory(cluster, site)
-    old_pages = (directory / "data-000000").read_bytes()
-    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
-    wait_for_checkpoints(cluster, "a", "abc")
-    cluster.run_dev("stop", f"{site}.storage")
     (directory / "data-000000").write_bytes(old_pages)
     for file in (directory / "double-write", *directory.glob("page-scn*")):
         file.unlink()
     (directory / "discard-page-scns").touch()
     cluster.run_dev("start", f"{site}.storage")
+
+
+def lose_inserted_row(cluster: Cluster, site: str) -> None:
+    """Gives `site` an outdated page of the new table notes, which its storage cannot detect."""
+    create_marker_table(cluster, "notes")
+    wait_for_checkpoints(cluster, "a", site)
+    old_pages = (get_data_directory(cluster, site) / "data-000000").read_bytes()
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
+    wait_for_checkpoints(cluster, "a", "abc")
+    cluster.run_dev("stop", f"{site}.storage")
+    start_storage_with_old_pages(cluster, site, old_pages)
 
 
 def wait_for_stored_mismatch(cluster: Cluster, site: str) -> None:

@@ -1,0 +1,128 @@
+"""A damaged page does not block DROP TABLE, and an outdated page does not replace an intact copy."""
+
+import contextlib
+import re
+
+import psycopg
+import pytest
+
+from faults.disk_images import write_bulk_redo
+from faults.pause_points import PausePoint
+from faults.site_damage import (
+    SETTINGS,
+    create_marker_table,
+    damage_page,
+    get_data_directory,
+    lose_inserted_row,
+    run_statement,
+    start_storage_with_old_pages,
+    wait_for_checkpoints,
+    wait_for_stored_mismatch,
+)
+from faults.test_copy_sources import pause_command
+from harness import get_binary_path, wait_until
+from operations.backups import Backup
+
+PAGE_SIZE = 8192
+
+
+def read_pages(cluster, site):
+    return (get_data_directory(cluster, site) / "data-000000").read_bytes()
+
+
+def find_page_ids(cluster, marker):
+    wait_for_checkpoints(cluster, "a", "abc")
+    pages = read_pages(cluster, "a")
+    return {match.start() // PAGE_SIZE for match in re.finditer(marker.encode(), pages)}
+
+
+@pytest.mark.xfail(strict=False, reason="DROP TABLE reads the extent lists in the allocation pages")
+@pytest.mark.parametrize("damaged_tree", ["table", "index"])
+def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damaged_tree):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    marker = create_marker_table(cluster, "notes")
+    (root_page_id,) = find_page_ids(cluster, marker)
+    if damaged_tree == "index":
+        run_statement(cluster, "a", "CREATE INDEX ON notes (note)")
+        (root_page_id,) = find_page_ids(cluster, marker) - {root_page_id}
+    cluster.run_dev("kill", "a.1")
+    for site in "abc":
+        with (get_data_directory(cluster, site) / "data-000000").open("r+b") as file:
+            # The allocation page follows the root.
+            file.seek((root_page_id + 1) * PAGE_SIZE + PAGE_SIZE // 2)
+            file.write(b"\xff")
+    cluster.run_dev("start", "a.1")
+    cluster.wait_for_primary("a")
+    run_statement(cluster, "a", "DROP TABLE notes")
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        run_statement(cluster, "a", "SELECT * FROM notes")
+
+
+@pytest.mark.xfail(strict=False, reason="only the source's applier compares page SCNs with the redo")
+def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    # Unrelated damage ranks the sites that have an applier below c.
+    for site in "ab":
+        marker = create_marker_table(cluster, f"table_{site}")
+        wait_for_checkpoints(cluster, "a", "abc")
+        damage_page(cluster, site, marker)
+    assert cluster.run_command("verify", check=False).returncode == 1
+    lose_inserted_row(cluster, "c")
+    cluster.run_dev("kill", "c.1")
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
+    wait_for_checkpoints(cluster, "a", "ab")
+    cluster.log_event(backup.run_command().stderr)
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn, "--timeout", "5s") == [(3,)]
+
+
+@pytest.mark.xfail(strict=False, reason="seed ignores a recorded page SCN mismatch of its source")
+def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster):
+    environment = {"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
+    cluster = start_cluster(instance_count=1, settings=SETTINGS, environment=environment)
+    marker = create_marker_table(cluster, "notes")
+    table_page_ids = find_page_ids(cluster, marker)
+    # The check of values reads the pages of tables through the applier, which refuses an outdated one.
+    run_statement(cluster, "a", "CREATE INDEX ON notes (note)")
+    (index_page_id,) = find_page_ids(cluster, marker) - table_page_ids
+    index_range = slice(index_page_id * PAGE_SIZE, (index_page_id + 1) * PAGE_SIZE)
+    old_page = read_pages(cluster, "a")[index_range]
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
+    wait_for_checkpoints(cluster, "a", "abc")
+    # The checkpoint of a stays before the next insert, so its recovery applies that to the outdated page.
+    faults_file = cluster.directory / "a.storage.faults"
+    faults_file.write_text("hang-data\n")
+    wait_until(lambda: "disk faults: hang-data" in cluster.read_log("a.storage"), "the disk fault")
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
+    cluster.run_dev("kill", "a.storage")
+    faults_file.unlink()
+    pages = bytearray(read_pages(cluster, "a"))
+    pages[index_range] = old_page
+    start_storage_with_old_pages(cluster, "a", pages)
+    wait_for_stored_mismatch(cluster, "a")
+    assert read_pages(cluster, "c")[index_range].count(b"lost row") > 0
+    result = cluster.run_command("seed", "c", "--discard-data", "--timeout", "3s", check=False)
+    remaining_row_count = read_pages(cluster, "c")[index_range].count(b"lost row")
+    assert remaining_row_count > 0, f"exit_status={result.returncode}: {result.stdout}{result.stderr}"
+    assert result.returncode == 1 and "site c keeps its data" in result.stderr
+
+
+@pytest.mark.xfail(strict=False, reason="an export without a known cut writes no FILE.rows")
+def test_seed_exports_the_recycled_row_that_the_primary_lost(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
+    lose_inserted_row(cluster, "a")
+    cluster.wait_for_primary("a")
+    ((scn,),) = run_statement(cluster, "a", "SELECT current_scn()")
+    write_bulk_redo(cluster, 70)
+    arguments = ["redo", "dump", "--site", "c", "--from-scn", scn, "--limit", 0]
+    wait_until(lambda: "recycled" in cluster.run_command(*arguments, check=False).stderr, "recycled redo")
+    with contextlib.suppress(psycopg.OperationalError):
+        run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
+    wait_for_stored_mismatch(cluster, "c")
+    arguments = ["seed", "c", "--discard-data", "--export", cluster.directory / "lost.jsonl"]
+    with pause_command(cluster, "c", PausePoint("after", "ResetStreams"), *arguments):
+        export_files = cluster.directory.glob("lost.jsonl*")
+        row_counts = {file.name: file.read_bytes().count(b"lost row") for file in export_files}
+    assert row_counts.get("lost.jsonl.rows") == 1, row_counts
