@@ -14,8 +14,11 @@ then writes none, so the copy stays as it was. `seed` refuses such a source, and
 
 **Cost.** The loss of two adjacent log blocks now takes a site's pages out of service even if no page write was lost, and a primary needs a manual switchover. If that site is the last copy, the operator
 accepts its pages with the file `discard-page-scns`. The table is stored twice, so that one flipped bit damages no page, and a merge writes every used block of a changed range. The control record has version 4.
-A synchronous standby in that state stops applying once its cache is full, and with it the commits, as a tester confirmed. Letting it skip the changes would give up its copy for good.
+A standby in that state recycles no redo until its seed.
 Losses from before the upgrade stay undetected.
+
+**A regression.** The first version refused the applier's page writes. The copy tester, a model, showed that a synchronous standby then stopped the commits of an intact primary once its cache was full. Storage now discards those writes and keeps its
+checkpoint; see `IncompleteIndexFreezesThePagesUntilTheOperatorDiscardsIt`.
 
 **Rejected.**
 

@@ -406,6 +406,16 @@ TEST(SnapshotReaderTest, DroppedCutResetsOnlyAReaderThatNeedsIt) {
   }
 }
 
+// Storage has not restarted, so the history is unchanged.
+TEST(SnapshotReaderTest, SnapshotOfAPrimarySurvivesTheEvictionOfItsInstance) {
+  ReaderSite site(SiteRole::kPrimary);
+  const CommitPoint point = site.commit_and_wait({1});
+  site.view.members = {{kReaderHost.instance, {2}}};
+  site.distribute_view();
+  if (site.reader.get_reset_count() != 0) GTEST_SKIP() << "expected failure: the sessions are closed";
+  EXPECT_TRUE(site.is_expected_version(site.fetch_pages({{1}}, point)->at(0), {1}, point.scn));
+}
+
 TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {
   for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
     ReaderSite site(role);

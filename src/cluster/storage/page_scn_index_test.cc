@@ -299,10 +299,10 @@ TEST_F(LostWriteTest, IncompleteIndexFreezesThePagesUntilTheOperatorDiscardsIt) 
   write_pages({{1}}, 1);
   advance_checkpoint(1);
   restart_with_old_files({}, "page-scn.*");
-  EXPECT_EQ(get_error_code(site.send_request(make_page_write({{1}}, 2))), ErrorCode::kCorruption);
-  EXPECT_EQ(get_error_code(site.send_request(RecordSkippedChanges{view.applier.token, {{{1}, {2}}}})),
-            ErrorCode::kCorruption);
+  EXPECT_TRUE(site.send_request(make_page_write({{1}}, 2)));
+  EXPECT_TRUE(site.send_request(RecordSkippedChanges{view.applier.token, {{{1}, {2}}}}));
   advance_checkpoint(3);
+  EXPECT_EQ(site.get_status().checkpoint.scn, Scn{1});
   restart_and_open();
   expect_lost_scn({1});
 

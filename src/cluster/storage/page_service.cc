@@ -121,7 +121,7 @@ Future<bool> PageService::discard_pages() {
 void PageService::set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier) {
   page_loop_.post_task([=, this] {
     database_id_ = database_id;
-    store_.set_writer(token, database_id);
+    store_.set_writer(token, database_id, is_applier);
     version_files_.set_token(token, !is_applier);
   });
 }

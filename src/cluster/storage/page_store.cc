@@ -80,7 +80,8 @@ Task<PageScnLogPosition> PageStore::flush_page_scns() {
   co_return scn_index_.get_required_position();
 }
 
-void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id) {
+void PageStore::set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier) {
+  is_writer_applier_ = is_applier;
   if (std::exchange(token_, token) != token) {
     ++writer_sequence_;
     handoff_log_.close_log();
@@ -118,6 +119,7 @@ void PageStore::report_status() {
   PageStatus status{
       std::max(files_.get_page_limit(), scn_index_.get_recovered_page_limit()),
       scn_index_.is_complete() ? invalid_pages_.describe_damage() : describe_incomplete_index()};
+  status.has_incomplete_index = !scn_index_.is_complete();
   // Without any data file, a copy of the site would otherwise read no page and succeed.
   if (!scn_index_.is_complete()) status.page_limit = std::max(status.page_limit, PageId{1});
   if (!unfinished_batch_.empty()) {
@@ -362,7 +364,12 @@ void PageStore::invalidate_handoff_log(const InvalidateHandoffLog& message) {
   if (check_token(message.token)) handoff_log_.invalidate_log();
 }
 
-// The refusal also holds the checkpoint back, so the pages and the redo stay usable as the last copy.
+// With an incomplete index, the pages stay unchanged in case they are the last copy. A refusal would stall
+// the applier, and with it the primary's commits.
+bool PageStore::should_discard_write(FencingToken token) const {
+  return !scn_index_.is_complete() && is_writer_applier_ && token == token_;
+}
+
 Result<> PageStore::check_writable(FencingToken token) const {
   return check_token(token).and_then([this]() -> Result<> {
     if (scn_index_.is_complete()) return {};
@@ -395,6 +402,7 @@ Result<> PageStore::validate_write(const WritePages& request) const {
 }
 
 void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> callback) {
+  if (should_discard_write(request.token)) return callback(EmptyResponse{});
   if (Result<> validity = validate_write(request); !validity)
     return callback(tl::unexpected(validity.error()));
   handoff_log_.discard_unless_open();
@@ -402,6 +410,7 @@ void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> 
 }
 
 void PageStore::serve_request(RecordSkippedChanges request, ResultCallback<EmptyResponse> callback) {
+  if (should_discard_write(request.token)) return callback(EmptyResponse{});
   std::vector<PageId> page_ids;
   for (const SkippedChange& change : request.changes) {
     if (change.scn == Scn{} || change.scn.value >= kSkippedChangeFlag)

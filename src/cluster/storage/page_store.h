@@ -17,6 +17,8 @@ inline constexpr PageId kMaxPageId{uint64_t{1} << 40};
 struct PageStatus {
   PageId page_limit;
   std::string damage;
+  bool has_incomplete_index =
+      false;  // An applier's writes are then discarded, so the checkpoint must not advance.
 
   friend bool operator==(const PageStatus&, const PageStatus&) = default;
 };
@@ -31,7 +33,7 @@ class PageStore {
   // Reads the pages that earlier processes found invalid. Call it once, after set_checkpoint_scn.
   Task<> check_known_damage();
   // Writes need `token`; none is accepted if it is empty.
-  void set_writer(std::optional<FencingToken> token, DatabaseId database_id);
+  void set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier);
   // See PageScnIndex and InvalidPages.
   void set_checkpoint_scn(Scn scn);
   // Makes the SCNs of the finished writes durable, so that their loss is detected also after a restart,
@@ -82,6 +84,7 @@ class PageStore {
   };
 
   [[nodiscard]] Result<> check_token(FencingToken token) const;
+  [[nodiscard]] bool should_discard_write(FencingToken token) const;
   [[nodiscard]] Result<> check_writable(FencingToken token) const;
   [[nodiscard]] Result<> validate_write(const WritePages& request) const;
   Task<StoredPages> read_stored_pages(const std::vector<PageId>& page_ids);
@@ -114,6 +117,7 @@ class PageStore {
   PageScnIndex scn_index_;
   PageHandoffLog handoff_log_;
   std::optional<FencingToken> token_;
+  bool is_writer_applier_ = false;
   uint64_t writer_sequence_ = 0;
   DatabaseId database_id_;
 

@@ -334,7 +334,11 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(WriteCheckpoint request) 
     }
   }
   ControlRecord record = control_;
-  record.checkpoint = std::move(request.checkpoint);
+  if (pages_.get_status().has_incomplete_index && site.role != SiteRole::kEmpty) {
+    record.checkpoint.page_scn_limit = request.checkpoint.page_scn_limit;
+  } else {
+    record.checkpoint = std::move(request.checkpoint);
+  }
   co_await store_control_record(record);
   for (StreamIndex stream = 0; stream < record.checkpoint.starts.size(); ++stream) {
     streams_[stream].trim_frame_index(record.checkpoint.starts[stream].offset);
