@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/checksum.h"
+#include "common/runtime/rpc.h"
 #include "testing/simulated_environment/simulated_process.h"
 
 namespace redoguard {
@@ -24,6 +25,7 @@ struct Network::Packet {
   Duration arrival_time{};
 
   [[nodiscard]] size_t get_size() const { return header.size() + payload.size(); }
+  [[nodiscard]] Message get_message() const { return {type, request_id, header, payload}; }
 };
 
 struct Network::Endpoint {
@@ -42,6 +44,7 @@ struct Network::Endpoint {
 struct Network::Stream {
   Address address;
   std::array<Endpoint, 2> endpoints;
+  std::map<uint64_t, Packet> observed_requests;  // Unanswered, by request_id.
 };
 
 struct Network::Acceptor {
@@ -119,6 +122,27 @@ void Network::resume_senders(const Link& link) {
     scheduler_.schedule_after(link.delay + scheduler_.draw_duration(0ms, 30ms),
                               [this, stream = stream, side = side] { deliver_packets(stream, side); });
   }
+}
+
+void Network::remove_bottleneck(Link& link) {
+  link.bottleneck.reset();
+  for (const StreamPointer& stream : list_streams()) {
+    for (const int side : {kClient, kServer}) {
+      Endpoint& sender = stream->endpoints[side];
+      if (sender.link != &link || sender.packets_in_flight.empty()) continue;
+      const Duration max_time =
+          std::max(scheduler_.get_time() + link.delay + link.extra_delay, sender.stall_end_time);
+      const bool is_delivery_late = sender.packets_in_flight.front().arrival_time > max_time;
+      for (Packet& packet : sender.packets_in_flight)
+        packet.arrival_time = std::min(packet.arrival_time, max_time);
+      if (is_delivery_late) schedule_delivery(stream, side);
+    }
+  }
+}
+
+void Network::add_exchange_observer(uint16_t type, std::function<void(const Exchange&)> observer) {
+  const bool is_new = exchange_observers_.emplace(type, std::move(observer)).second;
+  REDOGUARD_CHECK(is_new, "type={} has an exchange observer already", type);
 }
 
 void Network::reset_connections(const Host& first, const Host& second) {
@@ -251,11 +275,25 @@ void Network::receive_packet(const StreamPointer& stream, int side, const Packet
     return;
   }
   scheduler_.record_trace(compute_crc32c(packet.header, packet.type) + packet.payload.size());
-  const Message message{packet.type, packet.request_id, packet.header, packet.payload};
+  const Message message = packet.get_message();
+  if (packet.request_id != 0) observe_exchange(*stream, side, packet);
   for (const Observer& observer : observers_) {
     observer(stream->endpoints[1 - side].host, stream->endpoints[side].host, message);
   }
   handlers->on_message(message);
+}
+
+void Network::observe_exchange(Stream& stream, int side, const Packet& packet) {
+  if (side == kServer) {
+    if (exchange_observers_.contains(packet.type))
+      (stream.observed_requests[packet.request_id] = packet).arrival_time = scheduler_.get_time();
+    return;
+  }
+  const auto entry = stream.observed_requests.extract(packet.request_id);
+  if (!entry || packet.type != kResponseMessageType) return;
+  const Packet& request = entry.mapped();
+  exchange_observers_.at(request.type)({stream.endpoints[kClient].host, stream.endpoints[kServer].host,
+                                        request.arrival_time, request.get_message(), packet.get_message()});
 }
 
 void Network::close_endpoint(const StreamPointer& stream, int side) {

@@ -49,6 +49,8 @@ class Network {
   void cut_link(const Host& source, const Host& destination) { ++get_link(source, destination).cut_count; }
   void heal_link(const Host& source, const Host& destination);
   void set_service_cut(const Host& source, const Host& destination, Service service, bool is_cut);
+  // The messages in the queue of the link's bottleneck arrive as if they were sent now.
+  void remove_bottleneck(Link& link);
   // Closes the connections between two hosts at both ends, and loses their undelivered messages.
   void reset_connections(const Host& first, const Host& second);
   // Delays what some existing connections of `host` carry during the next `duration` until its end. New
@@ -60,6 +62,17 @@ class Network {
   // `observer` sees each message just before its receiver does. It must not end a process.
   using Observer = std::function<void(const Host& source, const Host& destination, const Message&)>;
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  // A request and its successful response.
+  struct Exchange {
+    const Host& client;
+    const Host& server;
+    Duration request_time;  // When the server received the request.
+    const Message& request;
+    const Message& response;
+  };
+  // `observer` sees each response to a request of `type` just before the client does. One observer per type.
+  void add_exchange_observer(uint16_t type, std::function<void(const Exchange&)> observer);
 
   [[nodiscard]] std::unique_ptr<Connection> open_connection(SimulatedLoop& loop, const Address& address);
   [[nodiscard]] std::unique_ptr<Listener> listen_for_service(
@@ -83,12 +96,14 @@ class Network {
   void deliver_packets(const StreamPointer& stream, int side);
   void accept_stream(const StreamPointer& stream);
   void receive_packet(const StreamPointer& stream, int side, const Packet& packet);
+  void observe_exchange(Stream& stream, int side, const Packet& packet);
   void close_endpoint(const StreamPointer& stream, int side);
   std::vector<StreamPointer> list_streams();
 
   Scheduler& scheduler_;
   std::map<std::pair<Host, Host>, Link> links_;
   std::vector<Observer> observers_;
+  std::map<uint16_t, std::function<void(const Exchange&)>> exchange_observers_;
   std::map<Address, std::shared_ptr<Acceptor>> acceptors_;
   std::vector<std::weak_ptr<Stream>> streams_;
   size_t live_stream_count_ = 0;  // At the last pruning of `streams_`.

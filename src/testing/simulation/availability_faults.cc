@@ -14,16 +14,11 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kSlowTimingMargin = 500ms;
 // A standby gives a primary whose instances are still members 5 s to renew a lease.
 constexpr Duration kMaxStalledSiteTakeoverTime = 6500ms;
-constexpr Duration kCatchUpTimeout = 20s;
 
 }  // namespace
 
 void FaultInjector::check_progress_during_fault() {
   if (!prepare_timed_check()) return;
-  const SiteStatuses& statuses = operator_.get_status().state.statuses;
-  const std::string site = get_asynchronous_site();
-  const SiteStatus& primary = statuses.at(operator_.get_configuration().primary_site);
-  if (!check_transport_lag(site, get_transport_lag(primary, statuses.at(site)))) lagging_site_ = site;
   run_load();
   const std::optional<Duration> max_gap = inject_lasting_fault();
   spdlog::info("fault with required progress: max_gap_ms={}", max_gap.value_or(0s) / 1ms);
@@ -60,18 +55,18 @@ void FaultInjector::check_reported_readiness() {
 
 // A lost response of the store costs a whole timeout here, because no request is hedged.
 bool FaultInjector::prepare_timed_check() {
-  if (!restore_cluster(true)) return false;
+  if (damaged_site_) return false;
+  index_workload_.set_overload_allowed(false);
+  restore_cluster(RecoveryGoal::kNoBacklog);
   cluster_.get_store().disable_anomalies();
   scheduler_.run_for(1s);
-  restore_cluster(true);
+  restore_cluster(RecoveryGoal::kNoBacklog);
   operator_.set_repair_percent(0);
-  configuration_before_return_ =
-      operator_.is_complete_since({}) ? std::nullopt : std::optional(operator_.get_configuration());
   return true;
 }
 
 void FaultInjector::finish_timed_check() {
-  lagging_site_.reset();
+  index_workload_.set_overload_allowed(true);
   end_all_faults();
   operator_.set_repair_percent(100);
   if (has_store_anomalies_) cluster_.get_store().enable_anomalies();
@@ -80,18 +75,12 @@ void FaultInjector::finish_timed_check() {
 void FaultInjector::require_commit(Duration timeout, const std::string& failure, size_t pair_count) {
   if (!cluster_.get_settings().has_production_timing) timeout += kSlowTimingMargin;
   if (workload_.wait_for_commit(timeout, pair_count)) return;
-  // A fault that was drawn for the asynchronous standby may have hit the synchronous one.
-  const ClusterConfiguration& configuration = operator_.get_configuration();
-  if (configuration_before_return_ && configuration.epoch == configuration_before_return_->epoch &&
-      configuration.protection_term != configuration_before_return_->protection_term) {
-    return;
-  }
-  // After a takeover, commits wait for the backlog that earlier faults have left on the third site.
-  if (configuration.synchronous_site == lagging_site_ && workload_.wait_for_commit(kCatchUpTimeout)) return;
   throw Violation("{}: timeout_ms={} {}", failure, timeout / 1ms, operator_.describe_status());
 }
 
 std::optional<Duration> FaultInjector::inject_lasting_fault() {
+  // The synchronous standby may have changed automatically since the last status.
+  if (recoveries_.empty()) operator_.read_stored_record();
   const std::string site = draw_site();
   const Host host = draw_process(site);
   bool disables_site = host.instance == InstanceId{} || cluster_.list_instances(site).size() == 1;

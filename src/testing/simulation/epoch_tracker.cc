@@ -34,9 +34,7 @@ size_t EpochTracker::find_epoch_index(const std::string& site, const CommitPoint
     return std::pair(distance, epoch.number != point.epoch);
   };
   const size_t issuer_index = std::ranges::min_element(epochs_, {}, get_distance) - epochs_.begin();
-  const auto adopted = adopted_epoch_ids_.find({site, point.epoch});
-  const size_t reader_index =
-      adopted == adopted_epoch_ids_.end() ? epochs_.size() : find_epoch_index(adopted->second);
+  const size_t reader_index = find_reader_index(site, point);
   if (reader_index == epochs_.size()) return issuer_index;
   // The merge passes the SCNs of void records, whose commits may survive in another fork.
   const std::vector<uint64_t>& epoch_ids = epochs_[reader_index].epoch_ids;
@@ -46,6 +44,22 @@ size_t EpochTracker::find_epoch_index(const std::string& site, const CommitPoint
     if (last_kept_scns_.contains(*id) && last_kept_scns_.at(*id) < point.scn) return find_epoch_index(*id);
   }
   return issuer_index;
+}
+
+size_t EpochTracker::find_reader_index(const std::string& site, const CommitPoint& point) const {
+  const auto adopted = adopted_epoch_ids_.find({site, point.epoch});
+  return adopted == adopted_epoch_ids_.end() ? epochs_.size() : find_epoch_index(adopted->second);
+}
+
+Scn EpochTracker::find_last_kept_scn(const std::string& site, const CommitPoint& point) const {
+  const size_t reader_index = find_reader_index(site, point);
+  if (reader_index == epochs_.size()) return kMaxScn;
+  for (const EpochCut& cut : epochs_[reader_index].cuts) {
+    if (cut.get_last_scn() < point.scn) continue;
+    const Scn kept_scn = cut.kept.get_maximum();
+    return kept_scn < point.scn && kept_scn == cut.kept.get_minimum(cut.ends.size()) ? kept_scn : kMaxScn;
+  }
+  return kMaxScn;
 }
 
 void EpochTracker::check_scn_ranges() const {
@@ -81,6 +95,7 @@ void EpochTracker::observe_site_record(const std::string& site, const SiteRecord
   OpenedEpoch& epoch = epochs_[primary_indexes_[site] = find_epoch_index(epoch_ids.back())];
   epoch.number = record.configuration.epoch;
   epoch.site = site;
+  epoch.cuts = record.configuration.cuts;
   for (const EpochRecord& ancestor : control.newest_record->history) {
     if (!ancestor.promotion.is_lossless) epoch.forced_epoch_id = ancestor.promotion.id;
   }

@@ -19,6 +19,7 @@ class EpochTracker {
     uint64_t forced_epoch_id = 0;  // The last of `epoch_ids` whose promotion accepted data loss.
     Scn first_scn = kMaxScn;       // Of its frames.
     Scn last_scn;
+    std::vector<EpochCut> cuts;  // Of its ancestors.
   };
 
   explicit EpochTracker(Network& network);
@@ -29,6 +30,9 @@ class EpochTracker {
   // The epoch that issued the SCN of `point`, or the first later one of `site` whose promotion dropped
   // commits up to that SCN.
   [[nodiscard]] size_t find_epoch_index(const std::string& site, const CommitPoint& point) const;
+  // If the cuts of `site` void exactly the records from an SCN up to that of `point`, returns the last SCN
+  // before them. Otherwise returns kMaxScn.
+  [[nodiscard]] Scn find_last_kept_scn(const std::string& site, const CommitPoint& point) const;
   // The last epoch in which `site` wrote redo as the primary.
   [[nodiscard]] size_t get_written_epoch_index(const std::string& site) { return written_indexes_[site]; }
   // Throws Violation if two epochs issued the same SCN, or if an epoch started below an earlier one that no
@@ -36,6 +40,8 @@ class EpochTracker {
   void check_scn_ranges() const;
 
  private:
+  // The epoch in which `site` published `point`; the number of epochs if that is unknown.
+  [[nodiscard]] size_t find_reader_index(const std::string& site, const CommitPoint& point) const;
   void observe_site_record(const std::string& site, const SiteRecord& record);
   void observe_frame(const std::string& site, const FrameHeader& header);
 

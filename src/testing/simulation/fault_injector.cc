@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kRecoveryTimeout = 40s;
 // The operator waits this long before forcing a promotion.
 constexpr Duration kForcedRecoveryDelay = 10s;
-// The operator stops the load after this many seeds have failed because of it.
-constexpr uint64_t kMaxOverloadFailureCount = 3;
 
 }  // namespace
 
@@ -80,13 +78,15 @@ std::vector<std::string> FaultInjector::list_fault_names() {
 }
 
 FaultInjector::FaultInjector(Environment& environment, SimulatedCluster& cluster,
-                             SimulatedOperator& cluster_operator, Workload& workload, History& history,
+                             SimulatedOperator& cluster_operator, Workload& workload,
+                             IndexWorkload& index_workload, History& history,
                              const std::vector<std::string>& fault_names)
     : scheduler_(environment.get_scheduler()),
       network_(environment.get_network()),
       cluster_(cluster),
       operator_(cluster_operator),
       workload_(workload),
+      index_workload_(index_workload),
       history_(history),
       allows_disk_loss_(scheduler_.draw_percent(60)),
       has_store_anomalies_(scheduler_.draw_percent(30)),
@@ -160,14 +160,17 @@ void FaultInjector::end_all_faults() {
   if (expiry_time_ > scheduler_.get_time()) scheduler_.run_for(expiry_time_ - scheduler_.get_time());
 }
 
-void FaultInjector::wait_for_complete_cluster(bool allows_pending_return) {
+bool FaultInjector::has_recovered_since(Duration time, RecoveryGoal goal) const {
+  if (goal == RecoveryGoal::kFinalRoles) return operator_.is_complete_since(time);
+  return operator_.are_all_sites_following_since(time) && operator_.have_standbys_caught_up() &&
+         !index_workload_.is_draining();
+}
+
+void FaultInjector::wait_for_complete_cluster(RecoveryGoal goal) {
   const Duration start_time = scheduler_.get_time();
-  const uint64_t failure_count_limit = operator_.get_overload_failure_count() + kMaxOverloadFailureCount;
-  Duration timeout = kRecoveryTimeout;
-  while (allows_pending_return ? !operator_.are_all_sites_following_since(start_time)
-                               : !operator_.is_complete_since(start_time)) {
+  while (!has_recovered_since(start_time, goal)) {
     const Duration wait_time = scheduler_.get_time() - start_time;
-    if (wait_time > timeout)
+    if (wait_time > kRecoveryTimeout)
       throw Violation("no progress: waiting for all sites: {}", operator_.describe_status());
     if (wait_time > kForcedRecoveryDelay && !operator_.is_primary_open() &&
         (has_lost_disk_ || operator_.is_synchronous_standby_empty() ||
@@ -175,21 +178,18 @@ void FaultInjector::wait_for_complete_cluster(bool allows_pending_return) {
       operator_.start_forced_recovery();
     }
     // With a tiny retention limit, a seed cannot outrun a heavy load.
-    if (wait_time > kRecoveryTimeout / 2 || operator_.get_overload_failure_count() >= failure_count_limit) {
-      workload_.stop_clients();
-      timeout = std::min(timeout, wait_time + kRecoveryTimeout / 2);
-    }
+    if (wait_time > kRecoveryTimeout / 2) workload_.stop_clients();
     scheduler_.run_for(20ms);
   }
 }
 
-bool FaultInjector::restore_cluster(bool allows_pending_return) {
+bool FaultInjector::restore_cluster(RecoveryGoal goal) {
   if (damaged_site_) return false;
   crash_triggers_.clear();
   scheduler_.run_for(10ms);
   end_all_faults();
   operator_.set_repair_percent(100);
-  wait_for_complete_cluster(allows_pending_return);
+  wait_for_complete_cluster(goal);
   if (!workload_.is_running()) workload_.start_clients();
   return true;
 }

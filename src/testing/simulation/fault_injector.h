@@ -1,7 +1,7 @@
 #pragma once
 
+#include "testing/simulation/index_workload.h"
 #include "testing/simulation/simulated_operator.h"
-#include "testing/simulation/workload.h"
 
 namespace redoguard {
 
@@ -9,8 +9,15 @@ namespace redoguard {
 // random subset of the kinds. Disks are lost only while all sites follow one primary.
 class FaultInjector {
  public:
+  // What must hold besides that all sites follow one primary.
+  enum class RecoveryGoal : uint8_t {
+    kFinalRoles,  // No return of an old primary as the synchronous standby is pending.
+    kNoBacklog,   // Such a return may be pending, but no standby lags and no paused workload has requests.
+  };
+
   FaultInjector(Environment& environment, SimulatedCluster& cluster, SimulatedOperator& cluster_operator,
-                Workload& workload, History& history, const std::vector<std::string>& fault_names);
+                Workload& workload, IndexWorkload& index_workload, History& history,
+                const std::vector<std::string>& fault_names);
 
   [[nodiscard]] static std::vector<std::string> list_fault_names();
 
@@ -19,9 +26,8 @@ class FaultInjector {
   // A short power loss on all sites, after which they have only their disks.
   void restart_all_sites();
   // Runs the simulation until all sites follow one primary. The operator forces a promotion only if a fault
-  // has left no site that is known to hold every commit. With `allows_pending_return`, an old primary need
-  // not be the synchronous standby again.
-  void wait_for_complete_cluster(bool allows_pending_return = false);
+  // has left no site that is known to hold every commit.
+  void wait_for_complete_cluster(RecoveryGoal goal = RecoveryGoal::kFinalRoles);
 
  private:
   using Fault = void (FaultInjector::*)();
@@ -39,8 +45,9 @@ class FaultInjector {
   void schedule_expiry() { expiry_time_ = std::max(expiry_time_, scheduler_.get_time() + fault_duration_); }
   void end_fault(uint64_t fault_id);
   void end_all_faults();
+  [[nodiscard]] bool has_recovered_since(Duration time, RecoveryGoal goal) const;
   // Ends all faults and waits for a complete cluster. Returns false instead while a disk is damaged.
-  bool restore_cluster(bool allows_pending_return = false);
+  bool restore_cluster(RecoveryGoal goal = RecoveryGoal::kFinalRoles);
   void run_load();
   void observe_message(const Host& source, const Host& destination, const Message& message);
 
@@ -136,6 +143,7 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   SimulatedOperator& operator_;
   Workload& workload_;
+  IndexWorkload& index_workload_;
   History& history_;
   std::vector<Fault> enabled_faults_;
   bool allows_disk_loss_;  // Otherwise the operator may lower the protection or accept data loss.
@@ -151,11 +159,7 @@ class FaultInjector {
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
   bool has_lost_disk_ = false;
   std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.
-  // At the start of a timed check, if the return of an old primary was then pending.
-  std::optional<ClusterConfiguration> configuration_before_return_;
-  std::optional<std::string>
-      lagging_site_;             // The asynchronous standby, if it lagged before a progress check.
-  Duration disk_return_time_{};  // When the site that last lost its disk runs again.
+  Duration disk_return_time_{};              // When the site that last lost its disk runs again.
   // The message type and the number of its deliveries after which a process crashes.
   std::map<uint16_t, uint64_t> crash_triggers_;
   // By site, the sender of the last handoff segment that has changes.

@@ -164,11 +164,9 @@ void FaultInjector::limit_bandwidth() {
     for (const Host& destination : cluster_.list_processes(site)) {
       Link& link = network_.get_link(source, destination);
       link.bottleneck = bottleneck;
-      schedule_recovery([&link] { link.bottleneck.reset(); });
+      schedule_recovery([this, &link] { network_.remove_bottleneck(link); });
     }
   }
-  // Queued messages keep their arrival times, so the fault lasts until the queue is empty.
-  schedule_recovery([this, bottleneck] { expiry_time_ = std::max(expiry_time_, bottleneck->idle_time); });
   workload_.start_burst(scheduler_.draw_duration(10ms, 200ms));
 }
 

@@ -4,11 +4,14 @@
 
 #include <deque>
 
+#include "common/protocol/cluster.h"
 #include "common/protocol/engine.h"
 #include "testing/simulated_environment/network.h"
 #include "testing/simulation/payment_program.h"
 
 namespace redoguard {
+
+inline constexpr const char* kOperatorSite = "operator";  // Of the host that runs the commands.
 
 struct CommitAttempt {
   Host host;
@@ -33,6 +36,7 @@ struct CompletedRead {
   Query query;
   QueryResult result;
   ScnVector dependencies;  // Of the pages that it read.
+  Scn last_kept_scn = kMaxScn;  // See EpochTracker::find_last_kept_scn.
 };
 
 // Commits that may be missing: a promotion has reported them, or no disk that it could consult held them.
@@ -49,19 +53,39 @@ struct PermittedLoss {
   }
 };
 
-// At `time`, a command exported the transactions of `site` above `last_kept_scn`, or a fault destroyed them.
+// `site` began to hold a record durably between these times.
+struct RecordCopy {
+  std::string site;
+  Duration earliest_time{};
+  Duration latest_time{};
+};
+
+struct RedoRecord {
+  Epoch epoch;
+  ScnVector dependencies;
+  std::vector<RecordCopy> copies;
+
+  [[nodiscard]] bool is_voided_by(const std::vector<EpochCut>& cuts) const {
+    const auto cut = std::ranges::find(cuts, epoch, &EpochCut::epoch);
+    return cut != cuts.end() && !dependencies.is_covered_by(cut->kept);
+  }
+};
+
+// At `time`, an export saved the records of `site` that `kept` does not cover, or a fault destroyed them.
 struct RemovedTail {
   std::string site;
   Duration time{};
-  Scn last_kept_scn;
-  Duration copy_time{};  // Of a restored disk, which still has what the site held by then.
+  ScnVector kept;
+  std::vector<EpochCut> other_cuts;  // An export omits the records that these have voided.
+  Duration copy_time{};              // Of a restored disk, which still has what the site held by then.
 };
 
-// At `time`, when `epoch_count` epochs had opened, a seed erased the copy of `site`.
-struct StartedSeed {
+// At `time`, a seed had erased `site`. Its source had these epochs and cuts.
+struct ObservedSeed {
   std::string site;
   Duration time{};
-  size_t epoch_count = 0;
+  std::vector<size_t> epoch_indexes;
+  std::vector<EpochCut> cuts;
 };
 
 struct History {
@@ -71,7 +95,8 @@ struct History {
   std::map<Scn, WallTime> frame_times;       // The latest time of the shipped frames with each last_scn.
   std::vector<PermittedLoss> losses;
   std::vector<RemovedTail> removed_tails;
-  std::vector<StartedSeed> seeds;
+  std::vector<ObservedSeed> seeds;
+  std::map<Scn, RedoRecord> records;
   // The wall time of all hosts at simulated time 0; empty if a wall clock has jumped.
   std::optional<WallTime> wall_clock_start;
 };

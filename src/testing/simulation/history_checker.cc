@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "common/protocol/cluster.h"
-
 namespace redoguard {
 namespace {
 
@@ -135,36 +133,48 @@ class HistoryChecker {
     if (std::ranges::none_of(history_.losses, is_reported_in_time)) {
       throw Violation("lost commit precedes the reported time: {}", describe_attempt(attempt));
     }
-    for (const auto& [site, time] : find_holders(attempt)) check_export(attempt, site, time);
+    check_exports(attempt);
   }
 
-  // By site, the first time at which it is known to have held the commit.
-  [[nodiscard]] std::map<std::string, Duration> find_holders(const CommitAttempt& attempt) const {
+  // A seeded site can serve a commit that is only in its pages.
+  [[nodiscard]] std::vector<RecordCopy> list_copies(const CommitAttempt& attempt) const {
     std::map<std::string, Duration> times{{attempt.host.site, attempt.end_time}};
     for (const CompletedRead& read : history_.reads) {
       if (read.epoch_index != attempt.epoch_index || read.snapshot.scn < attempt.scn) continue;
       Duration& time = times.try_emplace(read.host.site, read.end_time).first->second;
       time = std::min(time, read.end_time);
     }
-    return times;
+    std::vector<RecordCopy> copies = history_.records.at(attempt.scn).copies;
+    for (const auto& [site, time] : times) copies.push_back({site, attempt.start_time, time});
+    return copies;
   }
 
-  void check_export(const CommitAttempt& attempt, const std::string& site, Duration held_time) const {
-    const auto includes_attempt = [&](const RemovedTail& tail) {
-      return tail.site == site && tail.time > attempt.start_time && tail.last_kept_scn < attempt.scn &&
-             tail.copy_time < held_time;
-    };
-    // A seed has nothing to export for a commit that only a later promotion drops.
-    const auto precedes_loss = [&](const StartedSeed& seed) {
-      return seed.site == site && seed.time > held_time &&
-             std::ranges::none_of(history_.losses, [&](const PermittedLoss& loss) {
-               return loss.includes_commit(attempt.epoch_index, attempt.scn) &&
-                      loss.end_epoch_index < seed.epoch_count;
-             });
-    };
-    if (std::ranges::none_of(history_.removed_tails, includes_attempt) &&
-        std::ranges::none_of(history_.seeds, precedes_loss))
-      throw Violation("dropped commit was not exported: site={} {}", site, describe_attempt(attempt));
+  void check_exports(const CommitAttempt& attempt) const {
+    if (!history_.records.contains(attempt.scn))
+      throw Violation("acknowledged commit was never flushed: {}", describe_attempt(attempt));
+    const RedoRecord& record = history_.records.at(attempt.scn);
+    bool has_removed_copy = false;
+    for (const RecordCopy& copy : list_copies(attempt)) {
+      const auto includes_copy = [&](const RemovedTail& tail) {
+        return tail.site == copy.site && tail.time > copy.earliest_time &&
+               tail.copy_time < copy.latest_time && !record.dependencies.is_covered_by(tail.kept) &&
+               !record.is_voided_by(tail.other_cuts);
+      };
+      // Such a seed drops nothing, and the copy on its source still needs an export.
+      const auto keeps_record = [&](const ObservedSeed& seed) {
+        return seed.site == copy.site && seed.time > copy.earliest_time &&
+               std::ranges::count(seed.epoch_indexes, attempt.epoch_index) != 0 &&
+               !record.is_voided_by(seed.cuts);
+      };
+      if (std::ranges::any_of(history_.removed_tails, includes_copy)) {
+        has_removed_copy = true;
+      } else if (std::ranges::none_of(history_.seeds, keeps_record)) {
+        throw Violation("dropped commit was not exported: site={} copy_time={:.6f} {}", copy.site,
+                        to_seconds(copy.latest_time), describe_attempt(attempt));
+      }
+    }
+    if (!has_removed_copy)
+      throw Violation("seeds erased every copy of a dropped commit: {}", describe_attempt(attempt));
   }
 
   void build_account_versions() {
@@ -242,7 +252,12 @@ class HistoryChecker {
     if (read.query.scans_accounts && total_balance != 0) {
       throw Violation("snapshot is no prefix: total_balance={} {}", total_balance, describe_read(read));
     }
-    if (is_reported_lost(read.epoch_index, read.snapshot.scn)) return;
+    if (is_reported_lost(read.epoch_index, read.snapshot.scn)) {
+      if (read.last_kept_scn >= read.snapshot.scn) return;
+      CompletedRead equivalent_read = read;
+      equivalent_read.snapshot.scn = read.last_kept_scn;
+      return check_read(equivalent_read);
+    }
 
     check_last_writers(read);
     for (const auto& [account, row] : read.result.accounts) {

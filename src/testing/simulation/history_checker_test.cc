@@ -5,6 +5,8 @@
 namespace redoguard {
 namespace {
 
+ScnVector make_vector(uint64_t scn) { return ScnVector::make_uniform({scn}, 1); }
+
 // Three acknowledged payments of 1 from account 0 to account 1, at SCNs 10, 20 and 30 and seconds 1, 2 and 3.
 class HistoryCheckerTest : public testing::Test {
  protected:
@@ -19,6 +21,7 @@ class HistoryCheckerTest : public testing::Test {
                                    .output = make_state(index + 1)});
     }
     final_state_ = make_state(3);
+    history_.records[{30}] = {{1}, make_vector(30)};
   }
 
   QueryResult make_state(uint64_t payment_count) {
@@ -61,7 +64,7 @@ TEST_F(HistoryCheckerTest, DetectsALostCommit) {
 
 TEST_F(HistoryCheckerTest, AcceptsExactlyTheReportedLoss) {
   history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}, .is_exact = true});
-  history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {25}});
+  history_.removed_tails.push_back({.time = 9s, .kept = make_vector(25)});
   EXPECT_NO_THROW(check_history(history_, make_state(2)));
   expect_violation("commit reported lost exists");
   final_state_ = make_state(1);
@@ -71,7 +74,7 @@ TEST_F(HistoryCheckerTest, AcceptsExactlyTheReportedLoss) {
 TEST_F(HistoryCheckerTest, DetectsALossThatIsNotExportedOrPrecedesTheReportedTime) {
   final_state_ = make_state(2);
   history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}, .complete_time = WallTime(4s)});
-  history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {30}});
+  history_.removed_tails.push_back({.time = 9s, .kept = make_vector(30)});
   expect_violation("dropped commit was not exported");
   history_.wall_clock_start = WallTime{};
   expect_violation("lost commit precedes the reported time");
@@ -80,18 +83,54 @@ TEST_F(HistoryCheckerTest, DetectsALossThatIsNotExportedOrPrecedesTheReportedTim
 TEST_F(HistoryCheckerTest, RequiresAnExportFromEachSiteWhoseDiskHeldADroppedCommit) {
   final_state_ = make_state(2);
   history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}});
-  history_.removed_tails.push_back({.time = 9s, .last_kept_scn = {25}});
+  history_.removed_tails.push_back({.time = 9s, .kept = make_vector(25)});
   CompletedRead& read = add_read(30, 3);
   read.host = {"b", {1}};
   read.end_time = 7s;
   expect_violation("dropped commit was not exported: site=b");
-  history_.seeds.push_back({.site = "b", .time = 8s, .epoch_count = 1});
-  EXPECT_NO_THROW(check_history(history_, final_state_));
-  history_.seeds.back().epoch_count = 2;
   history_.removed_tails.push_back({.site = "b", .time = 9s, .copy_time = 8s});
   expect_violation("dropped commit was not exported: site=b");
   history_.removed_tails.back().copy_time = 1s;
   EXPECT_NO_THROW(check_history(history_, final_state_));
+}
+
+TEST_F(HistoryCheckerTest, RequiresAnExportFromASiteThatOnlyStoredADroppedCommit) {
+  final_state_ = make_state(2);
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}});
+  history_.removed_tails.push_back({.time = 9s});
+  history_.records[{30}].copies.push_back({"b", 4s, 5s});
+  history_.removed_tails.push_back({.site = "b", .time = 3500ms});
+  expect_violation("dropped commit was not exported: site=b");
+  history_.removed_tails.push_back({.site = "b", .time = 9s, .other_cuts = {{{1}, {}, make_vector(25)}}});
+  expect_violation("dropped commit was not exported: site=b");
+  history_.removed_tails.back().other_cuts.clear();
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+}
+
+TEST_F(HistoryCheckerTest, AcceptsASeedWithoutAnExportOnlyIfItsSourceKeepsTheCommit) {
+  final_state_ = make_state(2);
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}});
+  history_.seeds.push_back({.time = 8s, .epoch_indexes = {0}});
+  expect_violation("seeds erased every copy");
+  history_.records[{30}].copies.push_back({"b", 4s, 5s});
+  history_.removed_tails.push_back({.site = "b", .time = 9s});
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  history_.seeds.back().cuts = {{{1}, {}, make_vector(25)}};
+  expect_violation("dropped commit was not exported");
+  history_.seeds.back() = {.time = 8s, .epoch_indexes = {1}};
+  expect_violation("dropped commit was not exported");
+}
+
+TEST_F(HistoryCheckerTest, JudgesAReadAtAVoidScnByItsLastKeptScn) {
+  history_.losses.push_back({.first_epoch_index = 1, .end_epoch_index = 2, .last_kept_scn = {25}});
+  CompletedRead& read = add_read(35, 2);
+  read.epoch_index = 1;
+  read.last_kept_scn = {25};
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  read.result = make_state(3);
+  expect_violation("row version that was not committed");
+  read.result = make_state(1);
+  expect_violation("snapshot is no prefix");
 }
 
 TEST_F(HistoryCheckerTest, DetectsASnapshotThatGoesBackwardsOnOneInstance) {

@@ -32,10 +32,15 @@ void IndexWorkload::start_clients() {
   run_client_step();
 }
 
+void IndexWorkload::set_overload_allowed(bool is_allowed) {
+  const WriterSettings& writer = cluster_.get_settings().instance.writer;
+  is_paused_ = !is_allowed && (writer.slice_work_count == 1 || writer.cache_size < 64 * kPageSize);
+}
+
 void IndexWorkload::run_client_step() {
   if (!is_running_) return;
   scheduler_.schedule_after(scheduler_.draw_duration(100us, 30ms), [this] { run_client_step(); });
-  if (!workload_.is_running()) return;
+  if (is_paused_ || !workload_.is_running()) return;
   if (scheduler_.draw_percent(8)) return start_change();
   scheduler_.draw_percent(8) ? compare_reads() : write_rows();
 }

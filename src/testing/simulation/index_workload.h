@@ -15,6 +15,10 @@ class IndexWorkload {
 
   void start_clients();
   void stop_clients() { is_running_ = false; }
+  // With the smallest slices or writer cache, the scans arrive faster than they finish. The clients of such a
+  // run pause while `is_allowed` is false.
+  void set_overload_allowed(bool is_allowed);
+  [[nodiscard]] bool is_draining() const { return is_paused_ && workload_.has_pending_attempt(attempts_); }
   // Runs the simulation briefly. Returns true if the primary has confirmed that no change is pending.
   [[nodiscard]] bool confirm_no_pending_change();
   // All requests, with only their hosts, processes and times.
@@ -39,6 +43,7 @@ class IndexWorkload {
   SimulatedCluster& cluster_;
   const Workload& workload_;
   bool is_running_ = false;
+  bool is_paused_ = false;
   std::deque<CommitAttempt> attempts_;
 };
 

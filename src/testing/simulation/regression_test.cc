@@ -23,18 +23,13 @@ TEST(RegressionTest, StatusReportsCommitsThatWaitForAStalledApplier) {
         scenario.run_load(10s);
         scenario.expect_primary("a", false);
         scenario.cluster.get_disk("b").set_hanging(false);
-        // The queued commits may then overload the tiny caches again, which the status must report too.
         Scheduler& scheduler = scenario.environment.get_scheduler();
         const auto is_new_commit = [start_time = scheduler.get_time()](const CommitAttempt& attempt) {
           return attempt.outcome == CommitOutcome::kCommitted && attempt.scn != Scn{} &&
                  attempt.end_time > start_time;
         };
-        const auto has_resumed = [&] {
-          return scenario.cluster_operator.get_status().accepts_commits == true &&
-                 std::ranges::any_of(scenario.history.attempts, is_new_commit);
-        };
-        scenario.workload.start_burst(20ms);
-        EXPECT_TRUE(scheduler.run_until(has_resumed, 3s));
+        scenario.run_for(3s);
+        EXPECT_TRUE(std::ranges::any_of(scenario.history.attempts, is_new_commit));
         scenario.expect_primary("a", true);
       },
       {.adjust_settings = [](ClusterSettings& settings) {

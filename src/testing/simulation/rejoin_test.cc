@@ -10,7 +10,7 @@ constexpr Duration kStabilityDuration = 2s;
 // Long enough for a rejoin and a change of the standby.
 constexpr Duration kObservationDuration = 5s;
 
-void check_without_repairs(const ScenarioScript& script) {
+void check_without_repairs(const ScenarioScript& script, const std::vector<SiteTopology>& sites = {}) {
   check_scenario(
       [&](Scenario& scenario) {
         scenario.cluster.get_store().disable_anomalies();
@@ -19,7 +19,8 @@ void check_without_repairs(const ScenarioScript& script) {
         script(scenario);
         scenario.cluster_operator.set_repair_percent(100);
       },
-      {.adjust_settings = [](ClusterSettings& settings) {
+      {.adjust_settings = [&](ClusterSettings& settings) {
+        if (!sites.empty()) settings.sites = sites;
         settings.instance.agent.standby_stability_duration = kStabilityDuration;
         settings.storage.max_retained_redo_size = 256 * kMebibyte;
       }});
@@ -200,6 +201,52 @@ TEST(RejoinTest, PreviousStandbyReplacesASiteThatFailsDuringItsReturn) {
   });
 }
 
+// The fault starts on the asynchronous standby, in the last moments before its return is due.
+class FaultBeforeReturnTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(FaultBeforeReturnTest, CommitsContinue) {
+  check_without_repairs(
+      [fault = GetParam()](Scenario& scenario) {
+        depose_site_a(scenario);
+        run_until_standby(scenario, "c");
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        const auto is_sampled = std::make_shared<bool>();
+        scenario.environment.get_network().add_observer(
+            [is_sampled](const Host& source, const Host& destination, const Message& message) {
+              *is_sampled |=
+                  source.site == "b" && destination.site == "a" && message.type == GetApplierStatus::kType;
+            });
+        scenario.start_site("a");
+        ASSERT_TRUE(scheduler.run_until([&] { return *is_sampled; }, 20s));
+        scenario.run_for(kStabilityDuration + scheduler.draw_duration(-100ms, 200ms));
+        scenario.cluster_operator.read_stored_record();
+        if (scenario.cluster_operator.get_configuration().synchronous_site == "a") return;
+
+        const auto set_fault = [&](bool is_active) {
+          if (fault == "isolation") {
+            set_isolation(scenario, "a", is_active);
+          } else if (fault == "disk") {
+            scenario.cluster.get_disk("a").set_hanging(is_active);
+          } else if (is_active) {
+            stall_loop(scenario, {"a", {1}}, fault, 2 * kObservationDuration);
+          }
+        };
+        set_fault(true);
+        for (const Duration end_time = scheduler.get_time() + kObservationDuration;
+             scheduler.get_time() < end_time;) {
+          if (!scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime))
+            throw Violation("no commit: {}", scenario.cluster_operator.describe_status());
+          scenario.run_for(20ms);
+        }
+        set_fault(false);
+      },
+      {{"a", 1}, {"b", 1}, {"c", 1}});
+}
+
+INSTANTIATE_TEST_SUITE_P(Rejoin, FaultBeforeReturnTest,
+                         testing::Values("isolation", "disk", "agent", "receiver", "apply", "apply-1", "log",
+                                         "writer"));
+
 // The last action of the primary, site b, is to store the return of site a. The result executes that write.
 std::unique_ptr<ConfigurationStore> stop_primary_during_return(Scenario& scenario) {
   // As the primary does before each change of the protection term.
@@ -344,8 +391,7 @@ TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) {
         };
         set_delay(115ms);
         scenario.start_site("c");
-        // The longer path makes SendWindow drain the link twice, and each pause restarts the stable period.
-        for (int count = 0; count < 1500; ++count) {
+        for (int count = 0; count < 500; ++count) {
           const auto record = scenario.cluster_operator.get_status().state.record;
           if (record && record->preferred_standby.empty()) break;
           scenario.workload.submit_program({"a", {2}}, scenario.workload.draw_payment(0),

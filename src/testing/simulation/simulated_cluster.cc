@@ -111,11 +111,12 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   return settings;
 }
 
-SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSettings settings)
+SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSettings settings, History& history)
     : environment_(environment),
       settings_(std::move(settings)),
       store_(environment, list_sites()),
-      epoch_tracker_(environment.get_network()) {
+      epoch_tracker_(environment.get_network()),
+      redo_tracker_(environment.get_scheduler(), environment.get_network(), epoch_tracker_, history) {
   set_link_delays();
   for (const std::string& site : list_sites()) {
     disks_.emplace(site, environment_.get_scheduler());
@@ -239,8 +240,7 @@ void SimulatedCluster::create_process(Node& node) {
       });
 }
 
-// The history does not record these exports, so its check fails if one replaces the export of an acknowledged
-// commit.
+// The history omits the export of an automatic rejoin, which must never drop an acknowledged commit.
 void SimulatedCluster::create_rejoiner(Node& node) {
   const auto export_transactions = [this, &node](const ExportRequest& request) -> Result<ExportReport> {
     if (is_export_failing_ ||
@@ -248,7 +248,10 @@ void SimulatedCluster::create_rejoiner(Node& node) {
       return make_error(ErrorCode::kIoError, "injected export failure");
     }
     spdlog::info("automatic export: site={} epoch={}", node.host.site, request.new_epoch);
-    if (request.is_limit_adopted) exported_cuts_[node.host.site] = request.limit.value();
+    if (request.is_limit_adopted) {
+      exported_cuts_[node.host.site] = request.limit.value();
+      redo_tracker_.record_export(node.host.site, request);
+    }
     return ExportReport{"exported", fmt::format("epoch-{}", request.new_epoch)};
   };
   node.process_server = std::make_unique<RpcServer>(node.storage->get_loop(), Service::kProcess);

@@ -7,7 +7,7 @@
 #include "query/collector/value_collector.h"
 #include "testing/simulated_environment/memory_store.h"
 #include "testing/simulated_environment/simulated_disk.h"
-#include "testing/simulation/epoch_tracker.h"
+#include "testing/simulation/redo_tracker.h"
 #include "testing/simulation/sql_adapter.h"
 
 namespace redoguard {
@@ -49,7 +49,7 @@ class SimulatedCluster {
     int pause_count = 0;
   };
 
-  SimulatedCluster(Environment& environment, ClusterSettings settings);
+  SimulatedCluster(Environment& environment, ClusterSettings settings, History& history);
   ~SimulatedCluster();
 
   [[nodiscard]] const ClusterSettings& get_settings() const { return settings_; }
@@ -64,6 +64,7 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedDisk& get_disk(const std::string& site) { return disks_.at(site); }
   [[nodiscard]] MemoryStore& get_store() { return store_; }
   [[nodiscard]] EpochTracker& get_epoch_tracker() { return epoch_tracker_; }
+  [[nodiscard]] RedoTracker& get_redo_tracker() { return redo_tracker_; }
 
   // Stops and pauses nest: each needs one start or resume.
   void stop_host(const Host& host);
@@ -95,6 +96,7 @@ class SimulatedCluster {
   std::map<std::string, SimulatedDisk> disks_;
   std::map<Host, Node> nodes_;
   EpochTracker epoch_tracker_;
+  RedoTracker redo_tracker_;
   std::set<std::string> sites_with_disk_errors_;
   std::map<std::string, EpochCut> exported_cuts_;
   bool are_collectors_stopped_ = false;

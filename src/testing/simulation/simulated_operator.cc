@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/control/record_order.h"
+#include "common/protocol/stream_positions.h"
 
 namespace redoguard {
 namespace {
@@ -69,9 +70,24 @@ std::optional<SimulatedOperator::AdvisedFailover> SimulatedOperator::find_advise
 
 void SimulatedOperator::start_forced_recovery() {
   const std::optional<AdvisedFailover> advice = find_advised_failover();
-  const std::optional<std::string> site =
-      advice ? advice->site : find_newest_site(record_, status_.state.statuses);
+  const std::optional<std::string> site = advice ? advice->site : find_successor_of_old_disk();
   if (site && commands_.empty()) start_failover(*site, {.accepts_data_loss = true});
+}
+
+// The runbook "Two old disks".
+std::optional<std::string> SimulatedOperator::find_successor_of_old_disk() const {
+  const std::string reason = fmt::format("site {} has an old disk", record_.configuration.primary_site);
+  if (describe_status().find(reason) == std::string::npos ||
+      std::ranges::any_of(status_.sites, &SiteReport::holds_all_commits)) {
+    return std::nullopt;
+  }
+  std::optional<std::tuple<bool, Scn, std::string>> best;
+  for (const auto& [site, status] : status_.state.statuses) {
+    const bool is_promotable = check_promotable(record_, site, status_.state.statuses).has_value();
+    if (!is_promotable && !is_deposed(record_, site, status_.state.statuses)) continue;
+    best = std::max(best, std::optional(std::tuple(is_promotable, status.get_watermark(), site)));
+  }
+  return best ? std::optional(std::get<std::string>(*best)) : std::nullopt;
 }
 
 void SimulatedOperator::interrupt_commands() {
@@ -145,6 +161,13 @@ bool SimulatedOperator::are_all_sites_following_since(Duration time) const {
   });
 }
 
+bool SimulatedOperator::have_standbys_caught_up() const {
+  const SiteStatus* primary = find_site_status(status_.state.statuses, record_.configuration.primary_site);
+  return primary != nullptr && std::ranges::all_of(status_.state.statuses, [&](const auto& entry) {
+           return check_transport_lag(entry.first, get_transport_lag(*primary, entry.second)).has_value();
+         });
+}
+
 std::string SimulatedOperator::describe_status() const {
   std::string text = fmt::format("epoch={} protection={} refusal=\"{}\"", record_.configuration.epoch,
                                  status_.actual_protection, status_.refusal);
@@ -213,8 +236,6 @@ void SimulatedOperator::start_command(const std::string& name, const std::string
                  result ? *result : result.error().message);
     if (!result && result.error().message.find("--discard-data") != std::string::npos)
       sites_to_discard_.insert(site);
-    if (!result && result.error().message.find("under less load") != std::string::npos)
-      ++overload_failure_count_;
     command_end_time_ = scheduler_.get_time();
   });
 }
@@ -224,14 +245,7 @@ void SimulatedOperator::poll_status() {
     status_ = std::move(status);
     status_time_ = start_time;
     poll_timer_->start_after(kPollInterval);
-    const std::optional<ClusterRecord>& record = status_.state.record;
-    if (record && !includes_record(record_, *record)) {
-      record_ = *record;
-      epochs_.erase(epochs_.lower_bound(record_.get_first_epoch()), epochs_.end());
-      for (Epoch epoch = record_.get_first_epoch(); epoch <= record_.configuration.epoch; ++epoch.value) {
-        epochs_[epoch] = record_.get_epoch(epoch);
-      }
-    }
+    if (status_.state.record) adopt_record(*status_.state.record);
     record_lags();
     spdlog::debug("status: {}", describe_status());
     if (record_.is_initialized && commands_.empty() && is_primary_open() &&
@@ -239,6 +253,20 @@ void SimulatedOperator::poll_status() {
       for (const SiteReport& report : status_.sites) repair_site(report);
     }
   });
+}
+
+void SimulatedOperator::adopt_record(const ClusterRecord& record) {
+  if (includes_record(record_, record)) return;
+  record_ = record;
+  epochs_.erase(epochs_.lower_bound(record_.get_first_epoch()), epochs_.end());
+  for (Epoch epoch = record_.get_first_epoch(); epoch <= record_.configuration.epoch; ++epoch.value) {
+    epochs_[epoch] = record_.get_epoch(epoch);
+  }
+}
+
+void SimulatedOperator::read_stored_record() {
+  const MemoryStore::Image image = cluster_.get_store().copy_image(record_.configuration.primary_site);
+  adopt_record(decode_cluster_record(image->values.at(kRecordKey).value).value());
 }
 
 // The lag was measured after `status_time_`, so the commit point's time is at least the one recorded here.
@@ -267,11 +295,9 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
   };
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
   const auto export_transactions = [this, site = report.name](const ExportRequest& request) {
-    const std::optional<EpochCut>& limit = request.limit;
-    history_.removed_tails.push_back(
-        {site, scheduler_.get_time(), limit ? limit->kept.get_minimum(limit->ends.size()) : Scn{}});
+    cluster_.get_redo_tracker().record_export(site, request);
     spdlog::info("operator exports transactions: site={} last_kept_scn={}", site,
-                 history_.removed_tails.back().last_kept_scn);
+                 request.limit ? get_kept_scn(*request.limit) : Scn{});
     return Result<ExportReport>(ExportReport{"exported"});
   };
   // An operator need not wait for the automatic rejoin.
@@ -283,7 +309,7 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
                           .on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
                          std::move(callback));
     });
-  } else if (report.name != unseeded_site_ && (discards_data || is_advised("`redoguard seed"))) {
+  } else if (discards_data || is_advised("`redoguard seed")) {
     start_command("seed", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
       client.seed_site(report.name, {discards_data, export_transactions}, std::move(callback));
     });

@@ -11,7 +11,7 @@ namespace redoguard {
 // number of commands runs, which is initially one.
 class SimulatedOperator {
  public:
-  static constexpr const char* kSite = "operator";
+  static constexpr const char* kSite = kOperatorSite;
 
   struct AdvisedFailover {
     std::string site;
@@ -25,13 +25,13 @@ class SimulatedOperator {
   void start_failover(const std::string& site, const FailoverOptions& options);
   void start_switchover(const std::string& site);
   void start_protection_change(ProtectionMode mode, const std::string& synchronous_site);
-  // Accepts data loss to open the site with the newest copy, as the runbook does when no site is eligible.
+  // Accepts data loss to open a site, if the status advises that or meets the condition of a runbook.
   void start_forced_recovery();
   void interrupt_commands();
   void set_max_command_count(size_t count) { max_command_count_ = count; }
   void set_repair_percent(uint64_t percent) { repair_percent_ = percent; }
-  // No seed of `site` starts, until the next call.
-  void set_unseeded_site(std::optional<std::string> site) { unseeded_site_ = std::move(site); }
+  // Updates get_configuration at once. Requires a healthy store without a fork.
+  void read_stored_record();
 
   // These run the simulation: until no command runs, and until a status has been collected after the call.
   void wait_for_commands();
@@ -43,8 +43,6 @@ class SimulatedOperator {
   [[nodiscard]] const ClusterConfiguration& get_configuration() const { return record_.configuration; }
   // Whether a site other than `site` could be promoted.
   [[nodiscard]] bool has_copy_outside(const std::string& site) const;
-  // The number of commands that failed with the advice to repeat them under less load.
-  [[nodiscard]] uint64_t get_overload_failure_count() const { return overload_failure_count_; }
   [[nodiscard]] bool is_primary_open() const;
   [[nodiscard]] bool is_synchronous_standby_empty() const;
   // A status from after `time` and the last command shows all sites following one primary with all instances,
@@ -52,6 +50,8 @@ class SimulatedOperator {
   [[nodiscard]] bool are_all_sites_following_since(Duration time) const;
   // Also, no automatic change of the synchronous standby is pending.
   [[nodiscard]] bool is_complete_since(Duration time) const;
+  // Whether every standby is within the transport lag that a role change allows.
+  [[nodiscard]] bool have_standbys_caught_up() const;
   // One of the `redoguard failover` commands that the status advises.
   [[nodiscard]] std::optional<AdvisedFailover> find_advised_failover() const;
   [[nodiscard]] std::string describe_status() const;
@@ -64,7 +64,9 @@ class SimulatedOperator {
   using Procedure = std::function<void(OperatorClient&, OperatorClient::Callback)>;
 
   void start_command(const std::string& name, const std::string& site, const Procedure& procedure);
+  [[nodiscard]] std::optional<std::string> find_successor_of_old_disk() const;
   void poll_status();
+  void adopt_record(const ClusterRecord& record);
   void record_lags();
   void repair_site(const SiteReport& report);
 
@@ -85,8 +87,6 @@ class SimulatedOperator {
   uint64_t last_command_id_ = 0;
   Duration command_end_time_{};
   uint64_t repair_percent_ = 100;  // The chance per status that a due repair starts.
-  std::optional<std::string> unseeded_site_;
-  uint64_t overload_failure_count_ = 0;
   bool is_rewind_expected_ = false;
   bool has_rewound_site_ = false;
   std::set<std::string> sites_accepting_loss_;

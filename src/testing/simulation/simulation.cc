@@ -31,12 +31,6 @@ ClusterSettings draw_settings(Environment& environment, const SimulationOptions&
   if (!options.run_scenario && !settings.has_production_timing && scheduler.draw_percent(20))
     environment.set_clock_slew(failure_timing::kClockSlewDivisor);
   settings.collector.pending_change_timeout = 500ms;
-  // With the smallest slices or cache, the scans of the index workload arrive faster than they finish.
-  if (uses_index_workload(options)) {
-    WriterSettings& writer = settings.instance.writer;
-    if (writer.slice_work_count == 1) writer.slice_work_count = 32;
-    writer.cache_size = std::max<uint64_t>(writer.cache_size, 64 * kPageSize);
-  }
   if (options.adjust_settings) options.adjust_settings(settings);
   return settings;
 }
@@ -47,20 +41,17 @@ class Simulation {
       : environment_(options.seed),
         scheduler_(environment_.get_scheduler()),
         log_(environment_, options.trace_level),
-        cluster_(environment_, draw_settings(environment_, options)),
+        cluster_(environment_, draw_settings(environment_, options), history_),
         operator_(environment_, cluster_, history_),
         workload_(environment_, cluster_, history_),
-        faults_(environment_, cluster_, operator_, workload_, history_, options.fault_names),
+        faults_(environment_, cluster_, operator_, workload_, index_workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
     check_appended_frames(environment_.get_network());
     record_frame_times(environment_.get_network(), history_);
-    environment_.get_network().add_observer(
-        [this](const Host&, const Host& destination, const Message& message) {
-          if (const std::optional<SiteRecord> record = find_site_record(message))
-            record_seed(destination.site, *record);
-          has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
-        });
+    environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
+      has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
+    });
     environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
                                    scheduler_.draw_element({1ms, 20ms}));
   }
@@ -95,7 +86,8 @@ class Simulation {
     std::ranges::copy(operator_.list_reported_losses(), std::back_inserter(history_.losses));
     for (const std::string& site : cluster_.list_sites()) {
       for (const SimulatedDisk::Restoration& restoration : cluster_.get_disk(site).get_restorations())
-        history_.removed_tails.push_back({site, restoration.restore_time, {}, restoration.copy_time});
+        history_.removed_tails.push_back(
+            {.site = site, .time = restoration.restore_time, .copy_time = restoration.copy_time});
     }
     check_damage_reports();
     compare_pages();
@@ -118,12 +110,6 @@ class Simulation {
   }
 
  private:
-  void record_seed(const std::string& site, const SiteRecord& record) {
-    if (const auto copy = decode_control_state(record).value().copy; copy && !copy->is_rewind)
-      history_.seeds.push_back(
-          {site, scheduler_.get_time(), cluster_.get_epoch_tracker().get_epochs().size()});
-  }
-
   // `condition` may run the simulation.
   void wait_for(std::string_view goal, const std::function<bool()>& condition) {
     const Duration deadline = scheduler_.get_time() + kProgressTimeout;
@@ -169,14 +155,8 @@ class Simulation {
 
   // Commits on every instance of the primary, then reads those commits on every instance of every site.
   std::optional<QueryResult> read_final_state() {
-    const auto is_pending = [&](const CommitAttempt& attempt) {
-      // A running instance must answer; what a stopped one forwarded may still commit for a moment.
-      return attempt.end_time == Duration::zero() &&
-             (cluster_.get_node(attempt.host).process == attempt.process ||
-              scheduler_.get_time() < attempt.start_time + 1s);
-    };
-    if (std::ranges::any_of(history_.attempts, is_pending) ||
-        std::ranges::any_of(index_workload_.get_attempts(), is_pending))
+    if (workload_.has_pending_attempt(history_.attempts) ||
+        workload_.has_pending_attempt(index_workload_.get_attempts()))
       return std::nullopt;
     for (const Host& host : cluster_.list_instances(operator_.get_configuration().primary_site)) {
       const std::optional<Scn> scn = try_program(host, workload_.draw_payment(0));

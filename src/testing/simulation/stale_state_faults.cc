@@ -14,14 +14,11 @@ void FaultInjector::lose_city() {
   if (!restore_cluster()) return;
   std::string survivor = get_asynchronous_site();
   spdlog::info("fault lost city: survivor={}", survivor);
-  // An isolated site receives no redo, so its seed could not finish and no copy would be left to promote.
-  operator_.set_unseeded_site(survivor);
   if (scheduler_.draw_percent(60)) miss_epochs(survivor);
   if (scheduler_.draw_percent(15)) attempt_false_statement(survivor);
   if (!force_promotion(survivor, list_other_sites(survivor))) {
     throw Violation("no progress: failover with --sites-off: {}", operator_.describe_status());
   }
-  operator_.set_unseeded_site(std::nullopt);
   return_other_sites(survivor);
   for (int count = scheduler_.draw_element({0, 0, 1, 2}); count > 0; --count) {
     survivor = scheduler_.draw_element(cluster_.list_sites());

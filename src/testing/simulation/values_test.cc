@@ -173,8 +173,7 @@ TEST(ValuesTest, RelocationPausesDuringASeed) {
         scenario.wait_until("a seed", [&] { return *is_copying; });
         scenario.cluster_operator.set_repair_percent(0);
         scenario.cluster_operator.interrupt_commands();
-        // A status request that site c lost in its crash delays the next one.
-        scenario.run_for(failure_timing::kSiteRequestTimeout + 500ms);
+        scenario.run_for(1s);
         const uint64_t paused_row_count = get_row_count();
         scenario.run_for(1s);
         EXPECT_EQ(get_row_count(), paused_row_count);
@@ -262,8 +261,10 @@ void run_delayed_update(ValueScenario& scenario) {
   hold_reservation(800ms);
   EXPECT_FALSE(result->has_value());
   scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
-  // The writer does not resume a sliced program; its session repeats it.
-  if ((*result)->outcome == CommitOutcome::kRolledBack && decode_sql_output((*result)->output).is_queued) {
+  // The writer must resume an unsliced program. It returns a sliced one, which its session then repeats.
+  if (scenario.cluster.get_settings().instance.writer.max_unsliced_work_count == 0) {
+    ASSERT_EQ((*result)->outcome, CommitOutcome::kRolledBack);
+    ASSERT_TRUE(decode_sql_output((*result)->output).is_queued);
     result = scenario.start_transaction(update);
     scenario.wait_until("the repeated UPDATE", [&] { return result->has_value(); });
   }

@@ -85,13 +85,13 @@ void Workload::submit_program(const Host& host, Program program,
     const bool is_short_read = program.kind == Program::Kind::kAudit && program.attempt_index % 2 == 0;
     const auto send_request = [instance = node.instance.get(), loop = node.session_loop, is_short_read](
                                   CommitRequest request, CommitCallback handle_result) {
-      request.placement.is_short_read = is_short_read;
+      request.placement.is_short_read |= is_short_read;
       loop->post_task([instance, request = std::move(request), handle_result = std::move(handle_result)] {
         instance->submit_commit(request,
                                 [instance, request = request, handle_result](CommitResult result) mutable {
                                   if (result.output != kShortReadLimitReason)
                                     return handle_result(std::move(result));
-                                  // Every audit is checked, also with a small max_unsliced_work_count.
+                                  // Every read is checked, also with a small max_unsliced_work_count.
                                   request.placement.is_short_read = false;
                                   instance->submit_commit(request, handle_result);
                                 });
@@ -105,36 +105,36 @@ void Workload::submit_program(const Host& host, Program program,
 void Workload::submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback,
                             Duration idle_time) {
   SimulatedCluster::Node& node = cluster_.get_node(host);
-  node.session_loop->post_task(
-      [this, &node, idle_time, query = std::move(query), callback = std::move(callback)] {
-        Scn& floor = snapshot_floors_[{node.process, node.instance->get_access().generation}];
-        const auto record_result = [this, &node, &floor, callback, initial_floor = floor,
-                                    start_time = scheduler_.get_time()](Result<CompletedRead> read) {
-          if (!read) {
-            spdlog::debug("read failed: {}", read.error().message);
-            return callback(nullptr);
-          }
-          spdlog::debug("read answered: epoch={} scn={}", read->snapshot.epoch, read->snapshot.scn);
-          if (read->snapshot.scn < initial_floor) {
-            throw Violation("snapshot went backwards: host={} scn={} earlier_scn={}", node.host.get_name(),
-                            read->snapshot.scn, initial_floor);
-          }
-          for (const Scn scn : read->dependencies.scns)
-            protection_checker_.check_revealed_scn(node.host, scn);
-          floor = std::max(floor, read->snapshot.scn);
-          read->host = node.host;
-          read->epoch_index = cluster_.get_epoch_tracker().find_epoch_index(node.host.site, read->snapshot);
-          read->start_time = start_time;
-          read->end_time = scheduler_.get_time();
-          callback(&history_.reads.emplace_back(std::move(*read)));
-        };
-        const QueryHooks hooks{
-            [this, idle_time](std::function<void()> step) {
-              scheduler_.schedule_after(idle_time, std::move(step));
-            },
-            [this, &node](Scn scn) { retention_checker_.check_deleted_pages(node.host, scn); }};
-        start_snapshot_query(*node.instance, *node.session_loop, node.reader, query, hooks, record_result);
-      });
+  node.session_loop->post_task([this, &node, idle_time, query = std::move(query),
+                                callback = std::move(callback)] {
+    Scn& floor = snapshot_floors_[{node.process, node.instance->get_access().generation}];
+    const auto record_result = [this, &node, &floor, callback, initial_floor = floor,
+                                start_time = scheduler_.get_time()](Result<CompletedRead> read) {
+      if (!read) {
+        spdlog::debug("read failed: {}", read.error().message);
+        return callback(nullptr);
+      }
+      spdlog::debug("read answered: epoch={} scn={}", read->snapshot.epoch, read->snapshot.scn);
+      if (read->snapshot.scn < initial_floor) {
+        throw Violation("snapshot went backwards: host={} scn={} earlier_scn={}", node.host.get_name(),
+                        read->snapshot.scn, initial_floor);
+      }
+      for (const Scn scn : read->dependencies.scns) protection_checker_.check_revealed_scn(node.host, scn);
+      floor = std::max(floor, read->snapshot.scn);
+      read->host = node.host;
+      read->epoch_index = cluster_.get_epoch_tracker().find_epoch_index(node.host.site, read->snapshot);
+      read->last_kept_scn = cluster_.get_epoch_tracker().find_last_kept_scn(node.host.site, read->snapshot);
+      read->start_time = start_time;
+      read->end_time = scheduler_.get_time();
+      callback(&history_.reads.emplace_back(std::move(*read)));
+    };
+    const QueryHooks hooks{
+        [this, idle_time](std::function<void()> step) {
+          scheduler_.schedule_after(idle_time, std::move(step));
+        },
+        [this, &node](Scn scn) { retention_checker_.check_deleted_pages(node.host, scn); }};
+    start_snapshot_query(*node.instance, *node.session_loop, node.reader, query, hooks, record_result);
+  });
 }
 
 bool Workload::wait_for_commit(Duration timeout, size_t pair_count) {
@@ -166,6 +166,15 @@ bool Workload::wait_for_commit(Duration timeout, size_t pair_count) {
                          std::min<Duration>(40ms, deadline - scheduler_.get_time()));
   }
   return *is_committed;
+}
+
+bool Workload::has_pending_attempt(const std::deque<CommitAttempt>& attempts) const {
+  return std::ranges::any_of(attempts, [&](const CommitAttempt& attempt) {
+    // A running instance must answer; what a stopped one forwarded may still commit for a moment.
+    return attempt.end_time == Duration::zero() &&
+           (cluster_.get_node(attempt.host).process == attempt.process ||
+            scheduler_.get_time() < attempt.start_time + 1s);
+  });
 }
 
 Program Workload::draw_payment(uint64_t client_index) {
@@ -266,11 +275,14 @@ void Workload::start_read(Client& client) {
   if (!host) return;
   if (!payments_.empty() && get_access_mode(*host) == AccessMode::kReadWrite && scheduler_.draw_percent(30))
     return submit_write(client, client.step, *host, {Program::Kind::kLookUp, draw_recent_payment()});
-  const Duration idle_time =
-      scheduler_.draw_percent(long_read_percent_) ? scheduler_.draw_duration(0s, 3s) : 0s;
-  submit_query(
-      *host, draw_query(),
-      [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); }, idle_time);
+  // No client waits for a long read, which would lower the load.
+  if (scheduler_.draw_percent(long_read_percent_)) {
+    const Duration idle_time = scheduler_.draw_duration(0s, 3s);
+    submit_query(
+        *host, draw_query(), [](const CompletedRead*) {}, idle_time);
+  }
+  submit_query(*host, draw_query(),
+               [this, &client, step = client.step](const CompletedRead*) { finish_step(client, step); });
 }
 
 // Writers mostly keep to one instance, so that some of their transactions depend on no other stream.

@@ -28,6 +28,8 @@ class Workload {
   // Runs the simulation, and repeats payments between two accounts on every writable instance. Returns
   // whether one was acknowledged within `timeout`. `pair_count` pairs of accounts are tried concurrently.
   bool wait_for_commit(Duration timeout, size_t pair_count = 1);
+  // Whether one of `attempts` is unanswered and may still commit.
+  [[nodiscard]] bool has_pending_attempt(const std::deque<CommitAttempt>& attempts) const;
   [[nodiscard]] Program draw_payment(uint64_t client_index);
   [[nodiscard]] AccessMode get_access_mode(const Host& host);
 
