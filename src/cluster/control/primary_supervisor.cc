@@ -107,7 +107,7 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_standby_change(const RoleIn
     return next;
   }
   const SiteStatus* standby = find_site_status(inputs.statuses, configuration.synchronous_site);
-  if (standby != nullptr &&
+  if (standby != nullptr && !return_monitor_.is_apply_check_pending() &&
       standby->storage.view.verification.protection_term == configuration.protection_term) {
     return confirm_synchronous_standby(record);
   }

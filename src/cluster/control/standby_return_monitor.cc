@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/control/messages.h"
 #include "cluster/control/standby_selection.h"
 #include "common/protocol/probe_messages.h"
 #include "common/protocol/status_messages.h"
@@ -16,6 +17,8 @@ constexpr Duration kMaxTransportLag = 100ms;
 constexpr Duration kMaxApplyBacklogTime = 200ms;
 constexpr Duration kMaxSampleAge = 500ms;
 constexpr Duration kBarrierTimeout = 1s;
+constexpr Duration kStallDetectionTime =
+    failure_timing::kLoopStallTimeout + 2 * failure_timing::kLoopCheckInterval;
 // The required stable period doubles after each return in which the site did not pass its barrier.
 constexpr int kMaxDoublingCount = 7;
 
@@ -41,8 +44,20 @@ void StandbyReturnMonitor::observe_step(const RoleInputs& inputs) {
   } else if (was_return_pending && record.configuration.synchronous_site == record.preferred_standby) {
     spdlog::info("the old primary is the synchronous standby: site={}", record.preferred_standby);
     barrier_deadline_ = context_.loop.get_time() + kBarrierTimeout;
+    apply_check_ =
+        ApplyCheck{record.configuration.protection_term, context_.loop.get_time() + kStallDetectionTime};
     ++return_count_;
   }
+  if (apply_check_ && apply_check_->protection_term != record.configuration.protection_term)
+    apply_check_.reset();
+  const SiteStatus* standby = find_site_status(inputs.statuses, record.configuration.synchronous_site);
+  if (!apply_check_ || standby == nullptr ||
+      standby->storage.view.verification.protection_term != apply_check_->protection_term) {
+    return;
+  }
+  if (!apply_check_->required_scn) apply_check_->required_scn = inputs.get_own_status().get_watermark();
+  if (!std::exchange(is_sampling_, true))
+    tasks_.start_task(sample_apply_progress(record.configuration.synchronous_site, standby->storage.view));
 }
 
 std::optional<ClusterRecord> StandbyReturnMonitor::plan_return(const RoleInputs& inputs) const {
@@ -76,6 +91,37 @@ Task<> StandbyReturnMonitor::sample_standby(RoleInputs inputs) {
   }
 }
 
+Task<> StandbyReturnMonitor::sample_apply_progress(std::string site, SiteView view) {
+  const TimePoint start_time = context_.loop.get_time();
+  const std::optional<ApplierStatus> applier = co_await fetch_applier_if_healthy(site, view);
+  is_sampling_ = false;
+  if (!apply_check_ || apply_check_->protection_term != view.verification.protection_term) co_return;
+  if (!applier) {
+    barrier_deadline_ = {};
+    co_return;
+  }
+  const Scn published_scn = applier->progress.published_scn;
+  const bool is_current = published_scn >= apply_check_->required_scn;
+  const bool has_advanced =
+      published_scn > std::exchange(apply_check_->published_scn, published_scn).value_or(kMaxScn);
+  if (is_current || has_advanced) barrier_deadline_ = context_.loop.get_time() + kBarrierTimeout;
+  if (is_current && start_time >= apply_check_->min_end_time) apply_check_.reset();
+}
+
+Task<std::optional<ApplierStatus>> StandbyReturnMonitor::fetch_applier_if_healthy(const std::string& site,
+                                                                                  const SiteView& view) {
+  const auto probe = context_.clients.send_storage_request(site, ProbeDataFiles{}, kMaxSampleAge);
+  const auto agent_response = context_.clients.send_request(site, view.applier.instance, Service::kAgent,
+                                                            GetAgentStatus{}, kMaxSampleAge);
+  const Result<ApplierStatus> applier = co_await context_.clients.send_request(
+      site, view.applier.instance, Service::kApplier, GetApplierStatus{}, kMaxSampleAge);
+  const Result<AgentStatus> agent = co_await agent_response;
+  const Result<EmptyResponse> page_read = co_await probe;
+  if (!applier || !applier->failure.empty() || !agent || !agent->instance_fault.empty() || !page_read)
+    co_return std::nullopt;
+  co_return *applier;
+}
+
 Task<bool> StandbyReturnMonitor::is_primary_healthy() {
   const InstanceIdentity& identity = context_.identity;
   const auto probe = context_.clients.send_storage_request(identity.site, ProbeDataFiles{}, kMaxSampleAge);
@@ -101,10 +147,9 @@ Task<std::optional<SiteView>> StandbyReturnMonitor::fetch_view_if_current(RoleIn
       !inputs.get_own_status().get_durable_vector().is_covered_by(status->get_durable_vector())) {
     co_return std::nullopt;
   }
-  const Result<ApplierStatus> applier = co_await context_.clients.send_request(
-      site, view.applier.instance, Service::kApplier, GetApplierStatus{}, kMaxSampleAge);
-  if (!applier || !applier->failure.empty() || applier->progress.published_scn == Scn{} ||
-      applier->progress.credit.is_backlog_full() || applier->backlog_time > kMaxApplyBacklogTime) {
+  const std::optional<ApplierStatus> applier = co_await fetch_applier_if_healthy(site, view);
+  if (!applier || applier->progress.published_scn == Scn{} || applier->progress.credit.is_backlog_full() ||
+      applier->backlog_time > kMaxApplyBacklogTime) {
     co_return std::nullopt;
   }
   co_return view;

@@ -14,8 +14,12 @@ class StandbyReturnMonitor {
   void observe_step(const RoleInputs& inputs);
   // Returns the changed record for as long as the preferred standby is stable.
   [[nodiscard]] std::optional<ClusterRecord> plan_return(const RoleInputs& inputs) const;
-  // The preferred standby has just become synchronous, and may need more time to pass its barrier.
+  // The preferred standby has just become synchronous, and may need more time to pass its barrier and its
+  // apply check.
   [[nodiscard]] bool is_barrier_expected() const { return context_.loop.get_time() < barrier_deadline_; }
+  // The preferred standby has not shown that it applies redo since it became synchronous. A stall that began
+  // just before the change would stop all commits, so the site must stay replaceable.
+  [[nodiscard]] bool is_apply_check_pending() const { return apply_check_.has_value(); }
 
  private:
   // Consecutive samples in which the site was current, with the same storage process and the same members.
@@ -26,7 +30,17 @@ class StandbyReturnMonitor {
     TimePoint end_time;
   };
 
+  struct ApplyCheck {
+    uint64_t protection_term = 0;
+    TimePoint min_end_time;           // A loop that stalled before the change has been reported by then.
+    std::optional<Scn> required_scn;  // The primary's watermark when the site had passed its barrier.
+    std::optional<Scn> published_scn;
+  };
+
   Task<> sample_standby(RoleInputs inputs);
+  Task<> sample_apply_progress(std::string site, SiteView view);
+  // Returns nothing if apply has failed, a loop of its instance has stalled, or the data files do not answer.
+  Task<std::optional<ApplierStatus>> fetch_applier_if_healthy(const std::string& site, const SiteView& view);
   // Returns nothing unless the preferred standby stores and applies redo with little lag.
   Task<std::optional<SiteView>> fetch_view_if_current(RoleInputs& inputs);
   // No site can take over between the change and the barrier, which a failing primary would never complete.
@@ -37,6 +51,7 @@ class StandbyReturnMonitor {
   uint64_t epoch_id_ = 0;
   int return_count_ = 0;  // In that epoch.
   std::optional<StablePeriod> period_;
+  std::optional<ApplyCheck> apply_check_;
   TimePoint barrier_deadline_;
   bool is_return_pending_ = false;
   bool is_sampling_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/log/messages.h"
+#include "cluster/operator/rejoin_messages.h"
 #include "common/base/check.h"
 #include "common/protocol/failure_timing.h"
 #include "query/tree/page_allocator.h"
@@ -93,6 +94,8 @@ class Simulation {
     compare_pages();
     for (const std::string& site : cluster_.list_sites())
       wait_for("the values of site " + site, [&] { return try_value_check(site); });
+    for (const std::string& site : cluster_.list_sites())
+      wait_for("the void export of site " + site, [&] { return has_exported_void_redo(site); });
     check_history(history_, *final_state);
     cluster_.get_epoch_tracker().check_scn_ranges();
     operator_.check_rewinds();
@@ -215,6 +218,14 @@ class Simulation {
   } catch (const TreeError& error) {
     spdlog::info("the value check is repeated: {}", error.what());
     return false;
+  }
+
+  // A site that was promoted with data loss repeats a failed export in the background.
+  bool has_exported_void_redo(const std::string& site) {
+    const Result<SiteStatus> status = decode_site_status(send_request({site}, GetStorageStatus{}));
+    const auto void_export = send_request({site, {}, Service::kProcess}, GetVoidExportStatus{});
+    return status && void_export && !status->is_empty() &&
+           void_export->epoch_id == status->control.epoch_ids.back();
   }
 
   // The branch counts include only what is logged.

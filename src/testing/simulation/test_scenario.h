@@ -1,7 +1,8 @@
 #pragma once
 
 // Fixture of scripted simulations. Each script runs with several seeds, and is followed by the checks of
-// every simulation. Set REDOGUARD_TRACE to print its events, and REDOGUARD_SEED_COUNT to run more seeds.
+// every simulation. Set REDOGUARD_TRACE to print its events, and REDOGUARD_FIRST_SEED and
+// REDOGUARD_SEED_COUNT to run other seeds.
 
 #include <gtest/gtest.h>
 
@@ -212,6 +213,7 @@ inline void run_scenario_seeds(const ScenarioScript& script, SimulationOptions o
   };
   const bool is_traced = std::getenv("REDOGUARD_TRACE") != nullptr;
   options.trace_level = is_traced ? TraceLevel::kEvents : TraceLevel::kNone;
+  if (const char* first_seed = std::getenv("REDOGUARD_FIRST_SEED")) options.seed = std::stoull(first_seed);
   const char* seed_count = std::getenv("REDOGUARD_SEED_COUNT");
   run_seeds(options, seed_count ? std::stoull(seed_count) : kScenarioSeedCount, is_traced ? 1 : 2, on_result);
 }
