@@ -51,21 +51,31 @@ void Shipper::send_chunks() {
   if (is_send_blocked_) saturation_end_time_ = loop_.get_time() + kSaturationLifetime;
 }
 
+bool Shipper::is_window_full(const Cursor& cursor) const {
+  constexpr size_t kMinWindowCount = 4;
+  const uint64_t window_size =
+      settings_.window_size * kMinWindowCount / std::min(acknowledgement_.streams.size(), kMinWindowCount);
+  const auto get_used_size = [](const Cursor& other) -> uint64_t {
+    if (!other.acknowledged) return 0;
+    // An incomplete frame does not count, because it may be larger than the window.
+    const AcknowledgedStream& acknowledged = *other.acknowledged;
+    const uint64_t incomplete_size = acknowledged.received_offset.value - acknowledged.appended_offset.value;
+    return other.sent_offset.value - acknowledged.durable_offset.value - incomplete_size;
+  };
+  if (get_used_size(cursor) < window_size) return false;
+  // An adopted stream is nearly idle, and the instance's own stream carries its load.
+  uint64_t total_size = 0;
+  for (const auto& [stream, other] : cursors_) total_size += get_used_size(other);
+  return total_size >= window_size * cursors_.size();
+}
+
 bool Shipper::send_chunk(StreamIndex stream, Cursor& cursor) {
   const uint64_t chunk_size = window_.get_chunk_size();
   if (chunk_size == 0 || !cursor.acknowledged || cursor.sent_offset >= get_shipping_limit(cursor))
     return false;
-  if (acknowledgement_time_ < cursor.retry_time) return false;
-  constexpr size_t kMinWindowCount = 4;
-  const uint64_t window_size =
-      settings_.window_size * kMinWindowCount / std::min(acknowledgement_.streams.size(), kMinWindowCount);
-  // An incomplete frame does not count, because it may be larger than the window.
-  const AcknowledgedStream& acknowledged = *cursor.acknowledged;
-  const uint64_t incomplete_size = acknowledged.received_offset.value - acknowledged.appended_offset.value;
-  if (cursor.sent_offset.value - acknowledged.durable_offset.value - incomplete_size >= window_size)
-    return false;
+  if (acknowledgement_time_ < cursor.retry_time || is_window_full(cursor)) return false;
 
-  SharedBytes bytes = cursor.reader->find_bytes(cursor.sent_offset, acknowledged.appended_offset);
+  SharedBytes bytes = cursor.reader->find_bytes(cursor.sent_offset, cursor.acknowledged->appended_offset);
   if (bytes.empty()) return false;
   const bool is_interrupted =
       is_mutation_enabled(Mutation::kShipPartialRecord) && loop_.generate_random() % 4 == 0;

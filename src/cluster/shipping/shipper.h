@@ -64,6 +64,7 @@ class Shipper {
   void rewind_cursors();
   void send_chunks();
   // Returns whether it has sent a chunk.
+  [[nodiscard]] bool is_window_full(const Cursor& cursor) const;
   bool send_chunk(StreamIndex stream, Cursor& cursor);
   [[nodiscard]] uint64_t get_in_flight_size() const;
 

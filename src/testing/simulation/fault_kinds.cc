@@ -225,8 +225,8 @@ void FaultInjector::damage_disk() {
     const auto [file_name, file] = scheduler_.draw_element(image);
     const std::vector<uint64_t> block_offsets = file.list_nonzero_blocks();
     if (block_offsets.empty()) continue;
-    const uint64_t offset =
-        scheduler_.draw_element(block_offsets) + scheduler_.draw_below(scheduler_.draw_element({64, 4096}));
+    const uint64_t block_offset = scheduler_.draw_element(block_offsets);
+    const uint64_t offset = block_offset + scheduler_.draw_below(scheduler_.draw_element({64, 4096}));
     spdlog::info("fault flipped bit: site={} file={} offset={}", *damaged_site_, file_name, offset);
     cluster_.get_disk(*damaged_site_).flip_bit(file_name, offset);
   }
@@ -258,7 +258,8 @@ void FaultInjector::shift_wall_clock() {
   const Host host = draw_process(draw_site());
   SimulatedProcess* process = cluster_.get_node(host).process;
   if (process == nullptr) return;
-  const Duration offset = scheduler_.draw_duration(-1h, 1h) / scheduler_.draw_element({1, 1000});
+  Duration offset = scheduler_.draw_duration(-1h, 1h);
+  offset /= scheduler_.draw_element({1, 1000});
   spdlog::info("fault wall clock jump: host={} offset_ms={}", host.get_name(), offset / 1ms);
   history_.wall_clock_start.reset();
   process->shift_wall_clock(offset);

@@ -53,8 +53,8 @@ class Simulation {
     environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
       has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
     });
-    environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}),
-                                   scheduler_.draw_element({1ms, 20ms}));
+    const Duration max_stall_duration = scheduler_.draw_element({1ms, 20ms});
+    environment_.set_thread_stalls(scheduler_.draw_element({0, 100, 3000}), max_stall_duration);
   }
 
   void run_phases(const SimulationOptions& options) {
