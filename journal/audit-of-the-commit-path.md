@@ -32,7 +32,7 @@ between sites, old and empty disks, and switchovers. The machine was overloaded 
 
 In the third run the clients saw no violation, but a final read on a.1 failed an assertion that did not distinguish a refusal from different rows. At that
 time the whole machine stopped for four minutes and a.1 lost its membership, so a refusal is likely. The data was already deleted. The fourth run repeats
-its seed.
+its seed, and a [later attempt](bug-5.7-inconclusive-final-read.md) the pause.
 
 ## The scripts of the previous review
 

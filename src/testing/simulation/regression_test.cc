@@ -447,12 +447,15 @@ TEST(RegressionTest, OutdatedStoreReadsDoNotProlongTheWaitForLeases) {
 }
 
 // With one window per round trip of 30 ms, two returning sites needed 45 s for the redo of 25 s.
-TEST(RegressionTest, SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip) {
+// Only instance 1 runs, so its stream carries all redo.
+void check_catch_up_rate(uint32_t stream_count) {
   static constexpr uint64_t kWindowSize = 256 * kKibibyte;
   static constexpr int kWindowCount = 16;
   check_scenario(
-      [](Scenario& scenario) {
+      [=](Scenario& scenario) {
         Scheduler& scheduler = scenario.environment.get_scheduler();
+        for (uint32_t instance = 2; instance <= stream_count; ++instance)
+          scenario.cluster.stop_host({"a", {instance}});
         scenario.stop_site("c");
         const auto appended_sizes = std::make_shared<std::map<std::string, uint64_t>>();
         scenario.environment.get_network().add_observer(
@@ -467,13 +470,19 @@ TEST(RegressionTest, SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip) {
         if ((*appended_sizes)["c"] < kWindowCount * kWindowSize) {
           throw Violation("site c has not caught up: appended_size={}", (*appended_sizes)["c"]);
         }
+        for (uint32_t instance = 2; instance <= stream_count; ++instance)
+          scenario.cluster.start_host({"a", {instance}});
       },
-      {.adjust_settings = [](ClusterSettings& settings) {
-        for (SiteTopology& site : settings.sites) site.instance_count = 1;
+      {.adjust_settings = [=](ClusterSettings& settings) {
+        settings.sites = {{"a", stream_count}, {"b", 1}, {"c", 1}};
         settings.storage.max_retained_redo_size = 256 * kMebibyte;
         settings.instance.shipping.window_size = kWindowSize;
       }});
 }
+
+TEST(RegressionTest, SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip) { check_catch_up_rate(1); }
+
+TEST(RegressionTest, StreamUsesTheWindowsOfAdoptedStreams) { check_catch_up_rate(4); }
 
 void use_small_retention(ClusterSettings& settings) {
   // The parts of a transaction that rolls back would hold back all recycling.
