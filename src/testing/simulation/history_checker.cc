@@ -150,8 +150,6 @@ class HistoryChecker {
   }
 
   void check_exports(const CommitAttempt& attempt) const {
-    if (!history_.records.contains(attempt.scn))
-      throw Violation("acknowledged commit was never flushed: {}", describe_attempt(attempt));
     const RedoRecord& record = history_.records.at(attempt.scn);
     bool has_removed_copy = false;
     for (const RecordCopy& copy : list_copies(attempt)) {

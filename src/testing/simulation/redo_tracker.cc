@@ -3,18 +3,39 @@
 #include "common/redo/record_compression.h"
 
 namespace redoguard {
+namespace {
+
+// `append` is an AppendFrames request.
+std::vector<std::pair<Scn, RedoRecord>> list_records(const Message& append) {
+  std::vector<std::pair<Scn, RedoRecord>> result;
+  for (ByteSpan frames = append.payload.get_span(); !frames.empty();) {
+    const Frame frame = take_frame(frames);
+    const SharedBytes frame_records = extract_records(frame, append.payload).value();
+    for (ByteSpan records = frame_records.get_span(); !records.empty();) {
+      const RecordHeader header = take_record(records).header;
+      result.emplace_back(header.scn, RedoRecord{frame.header.epoch, header.dependencies});
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 RedoTracker::RedoTracker(Scheduler& scheduler, Network& network, const EpochTracker& epoch_tracker,
                          History& history)
     : scheduler_(scheduler), epoch_tracker_(epoch_tracker), history_(history) {
   network.add_exchange_observer(AppendFrames::kType, std::bind_front(&RedoTracker::record_append, this));
-  for (const uint16_t type : {GetStorageStatus::kType, UpdateSiteRecord::kType})
+  for (const uint16_t type : {GetStorageStatus::kType, UpdateSiteRecord::kType, BeginCopy::kType})
     network.add_exchange_observer(type, std::bind_front(&RedoTracker::record_status, this));
   network.add_exchange_observer(JoinSite::kType, [this](const Network::Exchange& exchange) {
     member_cuts_[exchange.client] =
         decode_value<MembershipResponse>(exchange.response.header).value().view.record.configuration.cuts;
   });
-  network.add_observer([this](const Host&, const Host& destination, const Message& message) {
+  network.add_observer([this](const Host& source, const Host& destination, const Message& message) {
+    // A DurableVector lets another instance acknowledge a commit whose writer never gets the response.
+    if (message.type == AppendFrames::kType && source.instance != InstanceId{}) {
+      for (auto& entry : list_records(message)) history_.records.insert(std::move(entry));
+    }
     if (message.type != ViewChanged::kType) return;
     member_cuts_[destination] =
         decode_value<ViewChanged>(message.header).value().view.record.configuration.cuts;
@@ -33,19 +54,12 @@ void RedoTracker::record_export(const std::string& site, const ExportRequest& re
 }
 
 void RedoTracker::record_append(const Network::Exchange& exchange) {
-  const SharedBytes& payload = exchange.request.payload;
-  for (ByteSpan frames = payload.get_span(); !frames.empty();) {
-    const Frame frame = take_frame(frames);
-    const SharedBytes frame_records = extract_records(frame, payload).value();
-    for (ByteSpan records = frame_records.get_span(); !records.empty();) {
-      const RecordHeader header = take_record(records).header;
-      RedoRecord& record = history_.records[header.scn];
-      record.epoch = frame.header.epoch;
-      record.dependencies = header.dependencies;
-      // A site that has followed a cut gets the void records from the promoted site, which exports them.
-      if (!is_record_void(exchange.server.site, record))
-        record.copies.push_back({exchange.server.site, exchange.request_time, scheduler_.get_time()});
-    }
+  for (auto& [scn, record] : list_records(exchange.request)) {
+    record.copies = std::move(history_.records[scn].copies);
+    // A site that has followed a cut gets the void records from the promoted site, which exports them.
+    if (!is_record_void(exchange.server.site, record))
+      record.copies.push_back({exchange.server.site, exchange.request_time, scheduler_.get_time()});
+    history_.records[scn] = std::move(record);
   }
 }
 
