@@ -515,6 +515,8 @@ TEST(RegressionTest, RetentionLimitLeavesAStandbyThatKeepsUpWithoutAGap) {
 TEST(RegressionTest, SeedFailsBeforeTheEndOfItsCopyOnceItsRedoIsRecycled) {
   check_scenario(
       [](Scenario& scenario) {
+        // A deletion of pages would restart the seed, possibly after the load has ended.
+        scenario.cluster.stop_collectors();
         scenario.cluster.get_store().disable_anomalies();
         scenario.cluster_operator.set_repair_percent(0);
         scenario.stop_site("c");
