@@ -87,7 +87,7 @@ The last three runs were stopped at a deadline, and only their finished groups o
 | `ee80247`* | 31300000 | 52,000 | 4 |
 | `524b246`*, whose `src/` equals that of `dda517d` | 41300000 | 92,150 | 7 |
 
-These causes were fixed. Not every seed with the same message was traced.
+These causes were fixed. Not every seed with the same message was traced; [some were later](bug-5.4-untraced-seeds.md).
 
 | Failure | Cause |
 |---|---|

@@ -18,8 +18,7 @@ struct ShippingSettings {
   // A connection that answers no probe for this long is opened again.
   Duration link_timeout = failure_timing::kStandbyReconnectTimeout;
   // The most bytes per stream that are on the link or wait for the standby's disk. Fewer than four streams
-  // share four windows, so that a distant standby catches up as fast as with four. A stream may also
-  // use what the other streams of its shipper leave.
+  // share four windows, and a stream may also use what the other streams of its shipper leave.
   uint64_t window_size = 64 * kMebibyte;
   uint64_t recent_frames_size = 96 * kMebibyte;  // Per stream; older frames are read from storage.
   uint64_t read_size = 2 * kMebibyte;
