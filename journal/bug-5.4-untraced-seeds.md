@@ -5,12 +5,12 @@ history. The seeds of `dda517d` [were traced](simulation-runs.md#failures-that-r
 
 ## The run at `728adeb`
 
-It had 11 failures in 24,000 seeds with unknown gaps. That commit was built again and ran 10,900 seeds from 21130000, of which six failed. The rest was not repeated, for lack of CPU time.
+It had 11 failures in 24,000 seeds with unknown gaps. That commit was built again and ran 12,300 seeds, with gaps, from 21130000, of which seven failed. The rest was not repeated, for lack of CPU time.
 Each later fix was then applied alone to that commit.
 
 | Seeds | Cause | With the fix alone | Test today |
 |---|---|---|---|
-| 21130664, 21130915 | An instance left its site after a broken connection, and still reported a leased time. The others committed 10 to 20 ms later, so site c understated its lag | `4633baf`: the same run until the instance leaves, and it passes | `InstanceThatHasLeftReportsNoLeasedTime` |
+| 21130664, 21130915, 21142679 | An instance left its site after a broken connection, and still reported a leased time. The others committed 10 to 30 ms later, so site c understated its lag | `4633baf`: the same run until the instance leaves, and it passes | `InstanceThatHasLeftReportsNoLeasedTime` |
 | 21134597, 21136717 | The primary's disk hung under maximum availability. It degraded, which ruled out the failover | `9ff8eb9`: the same run until the degradation, which no longer happens, and it passes | `MaximumAvailabilityFailsOverFromAHangingDisk` |
 | 21138885 | Seeds kept failing for 17 s after the load had stopped, because a relocation of 430 segments exceeded the retention limit | `513af49`: it passes, but differs before the first seed, so that proves nothing | `RelocationPausesDuringASeed` |
 | 21140678 | Site b deleted the pages of a dropped table during a read, which got XX001 instead of 72000 | `9d2341d` was not tried | `ALongReadKeepsADroppedTableUnlessTheDiskIsNearlyFull` |

@@ -20,7 +20,7 @@ A second review by a model compared the simulator with `d2a738d`.
 | Had become | Now | What the strict check found |
 |---|---|---|
 | No commit was required if the standby returned during a timed check | No exemption. The roles are read from the store at the instant of the fault, because the status is up to 0.2 s old | [A stalled site became the synchronous standby](bug-return-of-a-stalled-standby.md) |
-| 20 s more if a lagging site became the standby | No exemption. The check starts once each standby is at most 1 s behind, which must happen within the 40 s of a recovery | Nothing |
+| 20 s more if a lagging site became the standby | No exemption. The progress check, unlike that of the status, starts once each standby is at most 1 s behind, which must happen within the 40 s of a recovery | Nothing |
 | No export from a site that only stored a commit, or that was seeded before the promotion | `RedoTracker` records each flush of each record. Every such copy needs a later export whose cut selects that record. A seed is excused only if its source's history keeps the commit, and one copy must always be exported or destroyed by a fault | Nothing. In seed 110001313 the run ended while a site was still repeating a failed export, so it now waits for that |
 | The load stopped after three failed seeds | It runs for 20 s | Nothing |
 | The survivor of `lose-city` was never seeded | It is, if the status advises it | Nothing. The guess that recycled redo causes that advice for an isolated site was wrong |
@@ -29,11 +29,11 @@ A second review by a model compared the simulator with `d2a738d`.
 | A long read occupied a client, which lowered the load | Long reads are additional | With the new draws, [two distant standbys caught up too slowly](bug-adopted-stream-window.md) |
 | Only audits were short reads, because the workload overwrote the flag of lookups | Lookups are short reads too | Nothing |
 | A read at a void SCN went unjudged once its epoch was dropped | After an exact cut it must equal the snapshot at that cut | Nothing |
-| A limited bandwidth lasted until its queue was empty | The queue is delivered when the fault ends | Nothing |
+| A limited bandwidth lasted until its queue was empty | It ends on time again. Only a timed check has the queue delivered first | Nothing |
 | "Accepting commits" at any instant within 3 s of a hanging disk | At the end of the 3 s, and after a commit | Nothing in 60 seeds |
 | Relocation paused within 1.5 s of a seed | Within 1 s | Nothing in 60 seeds |
 | Any queued `UPDATE` was repeated | Only where every program is sliced, and it must then be returned as queued. Otherwise the writer must resume it | Nothing in 40 seeds |
-| 15 s for a distant old primary to count as stable | 5 s. The test sends only small payments. Bursts made `SendWindow` drain the link, so the lag really exceeded the limit in 4 of 60 seeds | Nothing |
+| 15 s for a distant old primary to count as stable | 5 s. The test sends only small payments. Bursts made `SendWindow` drain the link, so the lag really exceeded the limit in 4 of 60 seeds. A second test keeps the bursts and the 15 s | Nothing |
 
 The first table was checked against the code again, and holds. The two weakened process tests are restored too: `test_etcd_lost_responses.py` and
 `test_seed_replaces_a_frame_that_the_other_sites_have_recycled`.

@@ -18,7 +18,7 @@ constexpr Duration kMaxStalledSiteTakeoverTime = 6500ms;
 }  // namespace
 
 void FaultInjector::check_progress_during_fault() {
-  if (!prepare_timed_check()) return;
+  if (!prepare_timed_check(RecoveryGoal::kNoBacklog)) return;
   run_load();
   const std::optional<Duration> max_gap = inject_lasting_fault();
   spdlog::info("fault with required progress: max_gap_ms={}", max_gap.value_or(0s) / 1ms);
@@ -31,7 +31,7 @@ void FaultInjector::check_progress_during_fault() {
 }
 
 void FaultInjector::check_reported_readiness() {
-  if (!prepare_timed_check()) return;
+  if (!prepare_timed_check(RecoveryGoal::kNoOverload)) return;
   for (int count = scheduler_.draw_element({0, 1, 1, 1, 2}); count > 0; --count) {
     inject_lasting_fault();
     run_load();
@@ -54,13 +54,15 @@ void FaultInjector::check_reported_readiness() {
 }
 
 // A lost response of the store costs a whole timeout here, because no request is hedged.
-bool FaultInjector::prepare_timed_check() {
+bool FaultInjector::prepare_timed_check(RecoveryGoal goal) {
   if (damaged_site_) return false;
   index_workload_.set_overload_allowed(false);
-  restore_cluster(RecoveryGoal::kNoBacklog);
+  restore_cluster(goal);
+  // Queued messages keep their arrival times when a bandwidth limit ends, and would be a second fault.
+  for (Link* link : std::exchange(limited_links_, {})) network_.remove_bottleneck(*link);
   cluster_.get_store().disable_anomalies();
   scheduler_.run_for(1s);
-  restore_cluster(RecoveryGoal::kNoBacklog);
+  restore_cluster(goal);
   operator_.set_repair_percent(0);
   return true;
 }

@@ -162,7 +162,8 @@ void FaultInjector::end_all_faults() {
 
 bool FaultInjector::has_recovered_since(Duration time, RecoveryGoal goal) const {
   if (goal == RecoveryGoal::kFinalRoles) return operator_.is_complete_since(time);
-  return operator_.are_all_sites_following_since(time) && operator_.have_standbys_caught_up() &&
+  return operator_.are_all_sites_following_since(time) &&
+         (goal == RecoveryGoal::kNoOverload || operator_.have_standbys_caught_up()) &&
          !index_workload_.is_draining();
 }
 

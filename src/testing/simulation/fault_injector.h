@@ -12,7 +12,8 @@ class FaultInjector {
   // What must hold besides that all sites follow one primary.
   enum class RecoveryGoal : uint8_t {
     kFinalRoles,  // No return of an old primary as the synchronous standby is pending.
-    kNoBacklog,   // Such a return may be pending, but no standby lags and no paused workload has requests.
+    kNoOverload,  // Such a return may be pending, but the paused index clients have no requests left.
+    kNoBacklog,   // As kNoOverload, and no standby lags.
   };
 
   FaultInjector(Environment& environment, SimulatedCluster& cluster, SimulatedOperator& cluster_operator,
@@ -130,7 +131,7 @@ class FaultInjector {
   // availability_faults.cc
   void check_progress_during_fault();
   void check_reported_readiness();
-  bool prepare_timed_check();
+  bool prepare_timed_check(RecoveryGoal goal);
   void finish_timed_check();
   void require_commit(Duration timeout, const std::string& failure, size_t pair_count = 1);
   // These return the longest permitted commit gap, or nothing if commits may stop.
@@ -156,6 +157,7 @@ class FaultInjector {
   Duration fault_duration_{};     // Of the fault that is being injected.
   uint64_t role_step_count_ = 0;  // Changes of any site's record or verification.
   Duration expiry_time_{};
+  std::vector<Link*> limited_links_;  // Those that had a bottleneck since the last timed check.
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;
   bool has_lost_disk_ = false;
   std::optional<std::string> damaged_site_;  // Its disk is replaced when the faults end.

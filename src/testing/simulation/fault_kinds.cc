@@ -164,7 +164,8 @@ void FaultInjector::limit_bandwidth() {
     for (const Host& destination : cluster_.list_processes(site)) {
       Link& link = network_.get_link(source, destination);
       link.bottleneck = bottleneck;
-      schedule_recovery([this, &link] { network_.remove_bottleneck(link); });
+      limited_links_.push_back(&link);
+      schedule_recovery([&link] { link.bottleneck.reset(); });
     }
   }
   workload_.start_burst(scheduler_.draw_duration(10ms, 200ms));

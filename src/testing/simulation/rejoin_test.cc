@@ -373,9 +373,9 @@ TEST(RejoinTest, DistantOldPrimaryStaysAsynchronous) {
 }
 
 // One stream takes 130 ms to site c, whose round trip is 30 ms. That is within five round trips.
-TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) {
+void check_distant_stability(bool has_bursts, Duration timeout) {
   check_scenario(
-      [](Scenario& scenario) {
+      [=](Scenario& scenario) {
         scenario.cluster.get_store().disable_anomalies();
         scenario.run_for(2s);
         scenario.cluster_operator.start_switchover("c");
@@ -389,14 +389,15 @@ TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) {
         };
         set_delay(115ms);
         scenario.start_site("c");
-        // After a burst of redo, SendWindow would drain the longer path, and the lag would exceed 150 ms.
-        scenario.workload.stop_clients();
-        scenario.cluster.stop_collectors();
-        for (int count = 0; count < 500; ++count) {
+        if (!has_bursts) {
+          scenario.workload.stop_clients();
+          scenario.cluster.stop_collectors();
+        }
+        for (int count = 0; count < timeout / 10ms; ++count) {
           const auto record = scenario.cluster_operator.get_status().state.record;
           if (record && record->preferred_standby.empty()) break;
           Program payment = scenario.workload.draw_payment(0);
-          payment.message_size = 100;
+          if (!has_bursts) payment.message_size = 100;
           scenario.workload.submit_program({"a", {2}}, payment, [](const CommitAttempt&) {});
           scenario.run_for(10ms);
         }
@@ -412,6 +413,12 @@ TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) {
         settings.storage.max_retained_redo_size = 256 * kMebibyte;
       }});
 }
+
+TEST(RejoinTest, DistantOldPrimaryCountsAsStableDespiteItsLag) { check_distant_stability(false, 5s); }
+
+// After a burst, SendWindow drains the longer path. The lag then exceeds 150 ms, which restarts the stable
+// period.
+TEST(RejoinTest, DistantOldPrimaryCountsAsStableBetweenBursts) { check_distant_stability(true, 15s); }
 
 }  // namespace
 }  // namespace redoguard
