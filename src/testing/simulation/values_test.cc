@@ -126,6 +126,19 @@ TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
   });
 }
 
+TEST(ValuesTest, RelocationEndsAlthoughItsCopiesAreSparse) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        scenario.fill_table("padded", 1);
+        scenario.run_for(10s);
+        const uint64_t relocated_size = scenario.get_statistics("a").relocated_size;
+        EXPECT_GT(relocated_size, 0);
+        scenario.run_for(5s);
+        EXPECT_EQ(scenario.get_statistics("a").relocated_size, relocated_size);
+      },
+      Mutation::kNone, "", [](ClusterSettings& settings) { settings.collector.max_batch_row_count = 1; });
+}
+
 TEST(ValuesTest, ALongReadKeepsADroppedTableUnlessTheDiskIsNearlyFull) {
   for (const bool is_space_low : {false, true}) {
     check_scenario(
