@@ -214,3 +214,21 @@ Both reproduce at `57ad9da`. They are a lack of progress, so their runs ended be
 |---|---|---|
 | 90150578 | No commit within 2.5 s of a hanging primary disk | Site c was still catching up, seconds behind, when the timed check began. The new primary chose the hung site as its standby, because that one was not lagging. By reading, c replaces it once it has caught up, and the check should wait for c first |
 | 91300395 | No site opens after a fork | Site b was rewinding to follow c when c lost power. An interrupted forced promotion of a then superseded c's branch, so the record names b, which has no complete copy. `status` advises only `rejoin`, which needs an open primary, and not the forced promotion that is necessary |
+
+## Runs for release 0.6.0
+
+These have the [restored checks](bug-6-simulator-checks.md). They ran on a shared, overloaded machine, on successive working copies between `75a1e98` and the commit that added this section, so no
+seed can be repeated. A seed with all faults took about 1 s of CPU time there. Only finished groups of 100 seeds are counted.
+
+| Faults | Seeds, with gaps, from | Count | Failed seeds |
+|---|---|---|---|
+| All | 110000600 | 4,800 | 1 |
+| Timed checks, lost primaries and limited bandwidth | 120000900 | 1,600 | 0 |
+| Forced promotions, forks and old disks | 130000400 | 1,900 | 1 |
+
+Both failures were errors of the new export check.
+
+| Seed | Cause and resolution |
+|---|---|
+| 110001313 | The run ended while a promoted site waited to repeat a failed export. It now waits for that export |
+| 130001652 | The check knew a record only from the response to its append. The executor stalled before that response, and the origin acknowledged the commit by the durable vector. The check now also reads the requests |
