@@ -222,9 +222,9 @@ seed can be repeated. A seed with all faults took about 1 s of CPU time there. O
 
 | Faults | Seeds, with gaps, from | Count | Failed seeds |
 |---|---|---|---|
-| All | 110000600 | 4,800 | 1 |
+| All | 110000600 | 5,700 | 1 |
 | Timed checks, lost primaries and limited bandwidth | 120000900 | 1,600 | 0 |
-| Forced promotions, forks and old disks | 130000400 | 1,900 | 1 |
+| Forced promotions, forks and old disks | 130000400 | 2,000 | 1 |
 
 Both failures were errors of the new export check.
 

@@ -35,7 +35,7 @@ struct CompletedRead {
   size_t epoch_index = 0;  // See EpochTracker::find_epoch_index.
   Query query;
   QueryResult result;
-  ScnVector dependencies;  // Of the pages that it read.
+  ScnVector dependencies;       // Of the pages that it read.
   Scn last_kept_scn = kMaxScn;  // See EpochTracker::find_last_kept_scn.
 };
 
