@@ -52,7 +52,7 @@ def test_a_slow_member_stops_commits_for_less_than_two_seconds(start_cluster):
     wait_for_leader(cluster, "b")
     with cluster.connect("a.1") as connection:
         connection.execute("CREATE TABLE payments (payment_id bigint)")
-    # The primary places the leader once it has recorded its opening.
+    # Until the opening is recorded, a transfer can wait behind the coordinator's own write to etcd.
     wait_until(lambda: '"opened":null' not in cluster.run_command("history", "--json").stdout, "the opening")
 
     def commit_row():
