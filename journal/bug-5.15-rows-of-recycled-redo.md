@@ -12,5 +12,5 @@ If it cannot, the command fails and removes nothing.
 
 **Cost.** In that case the command reads and decodes all rows of the site, reads changed large values one at a time, and holds the page changes after the checkpoint in memory. Only small databases were run.
 
-**What remains.** The file has final rows, not transactions, and includes unchanged neighbours. A seed that cannot tell where the histories differ writes no such file, because it would hold the whole database.
+**What remains.** The file has final rows, not transactions, and includes unchanged neighbours. A seed without a cut [exports all rows](bug-seed-without-cut-exports-no-rows.md).
 An export still fails while an unreachable site may hold a damaged value: continuing would erase the only row that references it.

@@ -8,7 +8,7 @@ A model judged the limits of 0.4.0 that concern role commands, exports, `seed`, 
 | L19: the runbook for a lost page write replaces the intact standbys | Storage now [detects the loss](bug-5.14-lost-page-and-page-scn.md), and `verify` [records what it finds](bug-verify-forgets-outdated-page.md). The old runbook remains for a primary that has already committed on such a page: both commits were acknowledged, and only the application can merge them |
 | L20: damaged pages are not repaired in place | No row is lost or wrong. A read fails, a seed repairs the site, and no seed erases the last intact copy. A frame that is damaged on every site has no copy |
 | L28: one branch of a fork is only exported | No fix exists. The branches can spend the same balance, so they have no common serial order |
-| L32: an export omits unreadable redo | [Fixed](bug-5.15-rows-of-recycled-redo.md) for recycled redo, except where a seed cannot tell where the histories differ. Damaged redo fails the command, which then removes nothing |
+| L32: an export omits unreadable redo | [Fixed](bug-5.15-rows-of-recycled-redo.md) for recycled redo. Damaged redo fails the command, which then removes nothing |
 | L32: `omitted_columns` | Either no site has the value, or the transaction did not change it, so that the kept history or an earlier line of the export has it |
 | L32: rows without `values`, or in hexadecimal | See the [leads about exports](bug-export-leads.md) |
 | L33: a lagging site needs a seed after 2 GiB free or 700 epochs | The primary keeps every commit. Without the first bound, an absent site would fill the disk and stop commits. The second bounds the size of the configuration record; that seed exports all retained redo |

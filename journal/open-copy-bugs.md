@@ -1,32 +1,6 @@
 # Open: damaged and outdated pages in repairs and copies
 
-Each test is an expected failure in `tests/faults/test_page_damage.py`. No fix has been built. The last three bugs need an outdated page that storage cannot detect, which the tests create with `discard-page-scns`.
-
-## A seed erases a row that its export lacks
-
-**Trigger.** The primary commits on an outdated page, the standby has recycled the redo of the lost commit, and the operator runs `seed SITE --discard-data`.
-The seed writes `FILE.missing` but no `FILE.rows`, and erases the site's copy of the row. The runbook's first step, a copy of the data directory, prevents the loss.
-
-**Found by** a model, while it [added `FILE.rows`](bug-5.15-rows-of-recycled-redo.md).
-
-**Cause.** `export_before_seed` has no cut if it cannot tell where the histories differ, and `redo_export.cc` writes rows only for a cut.
-
-**Next step.** Without a cut, export the rows of each leaf whose page differs from the primary's. Exporting every leaf is simpler, but needs the space of the whole database.
-
-**Test.** `test_seed_exports_the_recycled_row_that_the_primary_lost`.
-
-## A seed copies from a primary with a page SCN mismatch
-
-**Trigger.** The primary's applier has stopped at an outdated index page, and the operator runs `seed c --discard-data`. The seed replaces the intact page of `c`, whose applier then stops at the same record.
-The command can exit with 0 before that happens. With an outdated page of a table, the seed is refused, because its check of values reads the table through the applier.
-
-**Found by** a tester, a model, by reading.
-
-**Cause.** `check_source` ignores the damage in the source's status, and storage serves the page as valid.
-
-**Next step.** Let `refresh_source`, which runs before the target is reset, fail on `kPageMismatchDamage`. The source check of `rejoin` should share that.
-
-**Test.** `test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch`.
+Each test is an expected failure in `tests/faults/test_page_damage.py`. No fix has been built. The first needs an outdated page that storage cannot detect, which its test creates with `discard-page-scns`.
 
 ## A backup copies an outdated page from a site without an applier
 

@@ -78,7 +78,6 @@ def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_clu
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn, "--timeout", "5s") == [(3,)]
 
 
-@pytest.mark.xfail(strict=False, reason="seed ignores a recorded page SCN mismatch of its source")
 def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster):
     environment = {"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
     cluster = start_cluster(instance_count=1, settings=SETTINGS, environment=environment)
@@ -109,7 +108,6 @@ def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster)
     assert result.returncode == 1 and "site c keeps its data" in result.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="an export without a known cut writes no FILE.rows")
 def test_seed_exports_the_recycled_row_that_the_primary_lost(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
     lose_inserted_row(cluster, "a")

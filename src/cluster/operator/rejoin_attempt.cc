@@ -104,6 +104,7 @@ Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
   SkippedPages& skipped = copy.source_check.skipped_pages;
   outcome = co_await check_stored_pages(copy.context, configuration.primary_site, configuration.database_id,
                                         plan.page_ids, copy.options.table_checks, skipped);
+  if (outcome) outcome = check_source_mismatch(copy);
   if (!outcome) co_return tl::unexpected(explain_source_damage(copy, outcome).error());
   outcome = co_await check_skipped_pages(copy.context, configuration.primary_site, checkpoint, skipped);
   if (!outcome && outcome.error().code == ErrorCode::kCorruption)

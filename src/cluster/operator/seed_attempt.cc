@@ -91,6 +91,7 @@ Task<Result<>> check_source(SiteCopy& copy) {
   }
   check.are_values_checked = true;
   Result<> outcome = co_await refresh_source(copy);
+  if (outcome) outcome = check_source_mismatch(copy);
   const Checkpoint& checkpoint = copy.source.storage.checkpoint;
   const std::vector<StreamPosition> tails = copy.source.get_tails();
   if (outcome) outcome = co_await check_stored_frames(copy.context, site, checkpoint.starts, tails);

@@ -5,6 +5,7 @@
 #include "cluster/control/record_order.h"
 #include "cluster/operator/page_transfer.h"
 #include "cluster/operator/pending_writes.h"
+#include "common/protocol/damage_prefixes.h"
 
 namespace redoguard {
 namespace {
@@ -153,6 +154,12 @@ Task<Result<>> check_void_export(const SiteCopy& copy) {
       "site {0} has not exported the transactions that its promotion dropped; see `redoguard status`, "
       "or give them up with `redoguard seed {0} --discard-data --no-export`",
       copy.site);
+}
+
+Result<> check_source_mismatch(const SiteCopy& copy) {
+  const std::string& damage = copy.source.storage.damage;
+  if (damage.starts_with(kPageMismatchDamage)) return make_error(ErrorCode::kCorruption, "{}", damage);
+  return {};
 }
 
 Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome) {

@@ -91,5 +91,7 @@ Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_
 Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy, const CopyProgress& progress);
 Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress);
 Task<Result<>> open_standby(SiteCopy& copy);
+// kCorruption if the applier of the source has met an outdated page, which its storage serves as valid.
+[[nodiscard]] Result<> check_source_mismatch(const SiteCopy& copy);
 
 }  // namespace redoguard

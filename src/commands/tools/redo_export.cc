@@ -226,9 +226,8 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
   // An empty site has pages of two histories, and an earlier command has exported its rows. A dry run does
   // not close a site that still commits.
   const SiteRole role = status.view.record.role;
-  tail.has_rows_file = result && limit && !is_limit_adopted && !tail.missing_redo.empty() &&
-                       rows_scn > kept.scn && role != SiteRole::kEmpty &&
-                       (!is_dry_run || role == SiteRole::kClosed);
+  tail.has_rows_file = result && !is_limit_adopted && !tail.missing_redo.empty() && rows_scn > kept.scn &&
+                       role != SiteRole::kEmpty && (!is_dry_run || role == SiteRole::kClosed);
   ExportFile rows_file(file.string() + ".rows", is_dry_run);
   Result<uint64_t> lost_row_value_count = 0;
   if (tail.has_rows_file) {
