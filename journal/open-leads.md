@@ -1,10 +1,19 @@
 # Leads that nobody has confirmed
 
-Seven testers, all models, left these. Each comes from reading unless it says otherwise.
+The testers, all models, left these. Each comes from reading unless it says otherwise.
 
 | Area | Lead |
 |---|---|
 | Copies | A restarted seed keeps its set of skipped pages, a seed may skip a damaged page of a running large transaction, and a deleted automatic export may be written again after a restart |
+| Page SCNs | `discard-page-scns` also erases recorded skipped changes. A crash between the two copies of a log record leaves one, and one flipped bit could then damage every page. Nobody independent has tested the table, its manifest or their migration |
+| Exports | `FILE.rows` has no ranges for tables that renames in recycled redo have swapped |
+| Loss reports | Seen twice, after two false `--sites-off`: the reported time was later than commits of a dropped branch, which were exported. A forced cut that shortens an earlier one may name a missing file of kept commits |
+| Names | A host whose lookup fails at the start is not resolved again until its first use, so a failover may still need the name server |
+| etcd | Seen twice: a coordinator that alone has 500 ms to etcd moves the leader every 1 to 3 s. Commits continued |
+| Placement | Seen once: rows of a.1 moved to the instance with a late link, so that link delayed its commits. `test_02_failover_with_unassisted_late_link_loses_nothing` could fail on that |
+| Sessions | Seen: a few 40001 in a last round with `ROLLBACK TO` or COPY, or under a short timeout. ADD COLUMN with 15 defaults of 16 MB took 3 GB. DROP CONSTRAINT is refused on a full disk. pgJDBC's `updateRow` gets 42601 |
+| Sessions | A user who is removed and added again between two reloads keeps its sessions. A committed large result that ends in 08007 rolls back its `SET`. Repeated TRUNCATE may restart an online build without end |
+| Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once, and `test_01_late_link_is_routed_around` saw its assistant change once |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
 Still unexplained from earlier records: the [final read of an audit](audit-of-the-commit-path.md), a [handoff of 27 s](apply-without-values.md), the [stalls on two cores](two-cores.md), and the
@@ -12,5 +21,4 @@ Still unexplained from earlier records: the [final read of an audit](audit-of-th
 
 ## Fixes without an independent test under their own fault
 
-The testers only read these, or ran them without the fault: 1.1, 1.3, 1.9, 1.11, 1.14 to 1.16, 1.18 to 1.21; 2.1 to 2.4, 2.6, 2.8 to 2.11, 2.14, 2.15; 3.1, 3.3, 3.6, 3.7, 3.9, 3.10, 3.14, 3.15,
-3.19 to 3.21, 3.25; most of section 4; and the fixes for the testers' own finds.
+The testers only read these, or ran them without a new variant of the fault: 1.5, 1.14, 1.15, 1.18; 2.8, 2.14; 3.15, 3.19, 3.21, 3.22; 4.4, 4.7, 4.10 to 4.12; and the later fixes for the testers' own finds.
