@@ -66,6 +66,16 @@ TEST_F(SessionMemoryTest, VariablesOfSavepointsAreCharged) {
       EndsWith("E(53200) Z(E)"));
 }
 
+TEST_F(SessionMemoryTest, LoggedVariablesAreCharged) {
+  settings_.large_transaction_memory_limit = kMebibyte;
+  restart_server();
+  WireClient client = connect_client();
+  client.run_query("CREATE TABLE samples (id int); INSERT INTO samples VALUES (1)");
+  client.run_query(fmt::format("BEGIN; SET search_path = '{:<100000}'", "public"));
+  const std::vector statements(20, "SELECT current_setting('search_path') IS NULL FROM samples");
+  EXPECT_THAT(client.run_query(fmt::format("{}", fmt::join(statements, ";"))), EndsWith("E(53200) Z(E)"));
+}
+
 TEST_F(SessionMemoryTest, DistinctPreparedStatementsAreChargedUntilTheyAreClosed) {
   WireClient client = connect_client();
   const auto prepare_statement = [&](int index) {

@@ -6,7 +6,7 @@
 namespace redoguard {
 namespace {
 
-// The fixed fields, the digest and the session's answers.
+// The fixed fields and the digest.
 constexpr size_t kStatementOverhead = 768;
 constexpr size_t kColumnOverhead = 80;
 constexpr size_t kMaxRetainedBufferSize = 8 * kKibibyte;
@@ -14,6 +14,7 @@ constexpr size_t kCopyStepSize = 256 * kKibibyte;
 
 size_t estimate_size(const LoggedStatement& statement) {
   return kStatementOverhead + statement.statement->text.size() + 2 * statement.parameter_types.size() +
+         statement.session_answers.size() +
          (statement.plan ? statement.plan->columns.size() * kColumnOverhead : 0);
 }
 
@@ -88,7 +89,9 @@ bool ProgramBuilder::add_time_zone(std::string_view name) {
     if (logged.action < StatementAction::kVerify) continue;
     SessionAnswers answers = decode_value<SessionAnswers>(logged.session_answers).value_or(SessionAnswers());
     answers.time_zones.push_back(resolved.time_zones.front());
+    statement_size_ -= logged.session_answers.size();
     logged.session_answers = encode_value(answers);
+    statement_size_ += logged.session_answers.size();
   }
   return true;
 }
