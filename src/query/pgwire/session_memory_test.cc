@@ -72,7 +72,8 @@ TEST_F(SessionMemoryTest, LoggedVariablesAreCharged) {
   WireClient client = connect_client();
   client.run_query("CREATE TABLE samples (id int); INSERT INTO samples VALUES (1)");
   client.run_query(fmt::format("BEGIN; SET search_path = '{:<100000}'", "public"));
-  const std::vector statements(20, "SELECT current_setting('search_path') IS NULL FROM samples");
+  const std::vector<std::string_view> statements(
+      20, "SELECT current_setting('search_path') IS NULL FROM samples");
   EXPECT_THAT(client.run_query(fmt::format("{}", fmt::join(statements, ";"))), EndsWith("E(53200) Z(E)"));
 }
 

@@ -125,6 +125,8 @@ uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& 
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
     check_for_interrupt();
+  } else {
+    transaction_.charge_memory();
   }
   return row_count;
 } catch (const sql::SqlError& error) {
