@@ -13,12 +13,13 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Placement | Seen once: rows of a.1 moved to the instance with a late link, so that link delayed its commits. `test_02_failover_with_unassisted_late_link_loses_nothing` could fail on that |
 | Sessions | Seen: a few 40001 in a last round with `ROLLBACK TO` or COPY, or under a short timeout. ADD COLUMN with 15 defaults of 16 MB took 3 GB. DROP CONSTRAINT is refused on a full disk. pgJDBC's `updateRow` gets 42601 |
 | Sessions | A user who is removed and added again between two reloads keeps its sessions. A committed large result that ends in 08007 rolls back its `SET`. Repeated TRUNCATE may restart an online build without end |
+| Sessions | Seen: after `ROLLBACK TO`, each connection that does not read can hold 69 MiB, and the tester saw no limit across connections. A suspended portal keeps its old `current_setting` after a `SET` |
 | Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once, and `test_01_late_link_is_routed_around` saw its assistant change once |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
-Still unexplained from earlier records: the [final read of an audit](audit-of-the-commit-path.md), a [handoff of 27 s](apply-without-values.md), the [stalls on two cores](two-cores.md), and the
-[untraced seeds of earlier runs](simulation-runs.md).
+Still unexplained from earlier records: the [stalls on two cores](two-cores.md), which nobody has tried to reproduce. [Different rows in a final read](bug-5.7-inconclusive-final-read.md) and a
+[handoff of 27 s](bug-5.11-slow-handoff.md) did not reproduce, and the code of [five earlier runs of seeds](bug-5.4-untraced-seeds.md) is not in the history.
 
 ## Fixes without an independent test under their own fault
 
-The testers only read these, or ran them without a new variant of the fault: 1.5, 1.14, 1.15, 1.18; 2.8, 2.14; 3.15, 3.19, 3.21, 3.22; 4.4, 4.7, 4.10 to 4.12; and the later fixes for the testers' own finds.
+The testers only read these, or ran them without a new variant of the fault: 1.5, 1.14, 1.15, 1.18; 2.14; 3.15, 3.19, 3.21; 4.4, 4.7, 4.10, 4.11; the stall of a returning standby; and the later fixes for the testers' own finds.

@@ -28,6 +28,8 @@ Blaming only the test was a wrong guess. A reviewer, a model, showed from the co
 Such a commit crosses the slow link once, because the standby acknowledges to a.1 directly. The test now requires 300 ms of a.4's own clients, and 150 ms of the others.
 Two more failures came from a load average of 240 to 300, which no run of `.ci/run` reaches: that test's setup timed out, and a spinning writer needed 4 s to use its 0.6 s of CPU time.
 
+Two mutation tests failed because the new check for answers with one copy reports their mutations before their own scripts do. They now expect its message.
+
 ## Review of changed tests
 
 The second SQL tester, a model, read the 14 changes that the fixes made to existing tests and checkers. It judged these weaker, and the others as strict or stricter.

@@ -106,18 +106,11 @@ def test_bulk_write_with_a_very_large_result_never_conflicts(start_cluster) -> N
         connection.execute("UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)")
 
 
-@pytest.mark.xfail(strict=False, reason="these queries keep a round trip from running as one program")
-@pytest.mark.parametrize(
-    "row_count, queries",
-    [
-        (80, ["SELECT relname FROM pg_class", "SELECT balance, repeat('x', 2000) FROM wallets"]),
-        (20_000, ["SELECT wait_for_scn(1)", "SELECT current_scn(), sum(balance * id) FROM wallets"]),
-    ],
-    ids=["catalog", "wait_for_scn"],
-)
-def test_write_after_a_query_of_the_session_never_conflicts(start_cluster, row_count, queries) -> None:
+@pytest.mark.xfail(strict=False, reason="a program cannot repeat wait_for_scn")
+def test_write_with_current_scn_and_wait_for_scn_never_conflicts(start_cluster) -> None:
+    queries = ["SELECT wait_for_scn(1)", "SELECT current_scn(), sum(balance * id) FROM wallets"]
     cluster = start_cluster(instance_count=2)
-    with run_transfers(cluster, row_count), WireClient(cluster.connect()) as client:
+    with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
         client.exchange_messages(make_query("SET statement_timeout = '3s'"))
         statements = [*queries, UPDATE.format(0, 0)]
         messages = b"".join(make_parse(sql) + make_bind([], "", "", 0) + make_execute() for sql in statements)

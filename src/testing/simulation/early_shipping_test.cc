@@ -134,7 +134,7 @@ TEST(EarlyShippingMutationTest, ReplyWaitsForTheFlushOfThePrimary) {
           throw Violation("a commit with one copy was acknowledged");
         scenario.cluster.get_disk("a").set_hanging(false);
       },
-      make_options(Mutation::kReplyWithoutPrimaryFlush), "one copy was acknowledged");
+      make_options(Mutation::kReplyWithoutPrimaryFlush), "revealed a commit with one copy");
 }
 
 TEST(EarlyShippingMutationTest, StandbyAppliesOnlyWhatThePrimaryHasFlushed) {

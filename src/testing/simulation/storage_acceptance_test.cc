@@ -21,7 +21,7 @@ void run_load_on_hanging_standby_disk(Scenario& scenario) {
 TEST(StorageAcceptanceMutationTest, StandbyAcknowledgesOnlyDurableFrames) {
   check_scenario_with_mutation(run_load_on_hanging_standby_disk,
                                {.mutation = Mutation::kStandbyAcknowledgesAccepted},
-                               "before the standby's flush");
+                               "revealed a commit with one copy");
 }
 
 }  // namespace
