@@ -14,7 +14,6 @@ constexpr size_t kCopyStepSize = 256 * kKibibyte;
 
 size_t estimate_size(const LoggedStatement& statement) {
   return kStatementOverhead + statement.statement->text.size() + 2 * statement.parameter_types.size() +
-         statement.session_answers.size() +
          (statement.plan ? statement.plan->columns.size() * kColumnOverhead : 0);
 }
 
@@ -78,6 +77,11 @@ void ProgramBuilder::mark_rolled_back(size_t first_index) {
   savepoint_index_ = statements_.size();
 }
 
+void ProgramBuilder::set_session_answers(LoggedStatement& statement, Bytes answers) {
+  statement_size_ += answers.size() - std::min(answers.size(), statement.session_answers.size());
+  statement.session_answers = std::move(answers);
+}
+
 void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {
   if (statement.random_seed == sql::RandomBlock{}) statement.random_seed = seed_source_.generate_block();
 }
@@ -89,9 +93,7 @@ bool ProgramBuilder::add_time_zone(std::string_view name) {
     if (logged.action < StatementAction::kVerify) continue;
     SessionAnswers answers = decode_value<SessionAnswers>(logged.session_answers).value_or(SessionAnswers());
     answers.time_zones.push_back(resolved.time_zones.front());
-    statement_size_ -= logged.session_answers.size();
     logged.session_answers = encode_value(answers);
-    statement_size_ += logged.session_answers.size();
   }
   return true;
 }

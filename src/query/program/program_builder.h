@@ -76,6 +76,7 @@ class ProgramBuilder {
   void mark_rolled_back(size_t first_index);
   // Keeps a seed that `statement` already has, so that all its executions get the same random values.
   void assign_random_seed(LoggedStatement& statement);
+  void set_session_answers(LoggedStatement& statement, Bytes answers);
   // Adds the zone `name` to the SessionAnswers of all verified statements. Returns false if it is unknown.
   [[nodiscard]] bool add_time_zone(std::string_view name);
   [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }

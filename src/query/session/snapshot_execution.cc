@@ -187,7 +187,8 @@ LoggedStatement& SnapshotExecution::get_logged_statement() {
     log_index_ = transaction_.program.add_statement(request_);
   }
   LoggedStatement& logged = transaction_.program.get_statement(*log_index_);
-  if (plan_.uses_session_functions || answers_) logged.session_answers = encode_value(get_answers());
+  if (plan_.uses_session_functions || answers_)
+    transaction_.program.set_session_answers(logged, encode_value(get_answers()));
   return logged;
 }
 
