@@ -30,6 +30,9 @@ Two more failures came from a load average of 240 to 300, which no run of `.ci/r
 
 Two mutation tests failed because the new check for answers with one copy reports their mutations before their own scripts do. They now expect its message.
 
+In one run, `test_19_long_scans…` and `test_absent_standby_does_not_fill_primary_disk` failed in the same second. Both clusters had lost their write leases after 4 s of slow commits and slow etcd requests.
+A stall of the disk that they share with the builds is the likely cause, but was not measured. The tests are not isolated from that.
+
 ## Review of changed tests
 
 The second SQL tester, a model, read the 14 changes that the fixes made to existing tests and checkers. It judged these weaker, and the others as strict or stricter.
