@@ -12,7 +12,7 @@ get_job_count() {
   echo $((job_count > 1 ? job_count : 1))
 }
 
-# Runs a CPU-bound command that has no deadline. .ci/run sets the niceness for stages beside the process tests.
+# Runs a CPU-bound command that has no deadline. .ci/run sets the niceness, so that the linters use the cores that the other stages leave.
 run_batch_job() { nice -n "${REDOGUARD_BATCH_NICENESS:-0}" "$@"; }
 
 # configure_build DIRECTORY [CMAKE_OPTION...]. It and build_targets lock DIRECTORY, which concurrent stages share.
@@ -39,9 +39,8 @@ build_targets() {
 run_unit_tests() {
   local directory=$1
   shift
-  # Some tests have deadlines, so they take precedence over batch jobs.
-  nice -n $((${REDOGUARD_BATCH_NICENESS:-0} / 2)) ctest --test-dir "$directory" \
-    --parallel "$(get_job_count 2 2000)" --timeout 1800 --no-tests=error --no-label-summary --output-on-failure "$@"
+  ctest --test-dir "$directory" --parallel "$(get_job_count 2 2000)" \
+    --timeout 1800 --no-tests=error --no-label-summary --output-on-failure "$@"
 }
 
 # run_process_tests MAX_JOB_COUNT [PYTEST_ARGUMENT...]. Each job runs a three-site cluster, and all share one disk.
@@ -49,8 +48,6 @@ run_process_tests() {
   local max_job_count=$1
   shift
   # loadgroup distributes single tests in order; the default gives each job a long list in advance.
-  # The lock keeps the clusters of the sanitizer stages, which niceness does not restrain, away from tests with latency limits.
-  flock --close build/process-tests.lock \
-    /usr/bin/python3 -m pytest -n "$(get_job_count 4 4000)" --maxprocesses "$max_job_count" --dist loadgroup \
+  /usr/bin/python3 -m pytest -n "$(get_job_count 4 4000)" --maxprocesses "$max_job_count" --dist loadgroup \
     --durations 15 "$@"
 }
