@@ -1,18 +1,6 @@
 # Open: damaged and outdated pages in repairs and copies
 
-Each test is an expected failure in `tests/faults/test_page_damage.py`. No fix has been built. The first needs an outdated page that storage cannot detect, which its test creates with `discard-page-scns`.
-
-## A backup copies an outdated page from a site without an applier
-
-**Trigger.** A site has an outdated page and no applier, and each other site ranks lower as a source, for example because of unrelated damage. `backup` exits with 0, and `restore` fails with a page SCN mismatch.
-
-**Found by** the copy tester, a model. The case with intact page SCNs is [fixed](bug-copy-of-page-above-checkpoint.md).
-
-**Cause.** A backup relies on the source's applier to compare pages with the redo. `select_source` prefers a site with an applier, but does not require one.
-
-**Next step.** Before a base backup becomes restorable, compare each page's SCN with the previous SCN in its next archived change, and read a page that differs from another site. `backup --verify` should make the same comparison.
-
-**Test.** `test_backup_copies_no_outdated_page_from_a_site_without_an_applier`.
+Each test is an expected failure in `tests/faults/test_page_damage.py`. No fix has been built.
 
 ## DROP TABLE fails on a damaged allocation page
 

@@ -21,7 +21,7 @@ from faults.site_damage import (
 )
 from faults.test_copy_sources import pause_command
 from harness import get_binary_path, wait_until
-from operations.backups import Backup
+from operations.backups import Backup, commit_statement
 
 PAGE_SIZE = 8192
 
@@ -58,7 +58,6 @@ def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damag
         run_statement(cluster, "a", "SELECT * FROM notes")
 
 
-@pytest.mark.xfail(strict=False, reason="only the source's applier compares page SCNs with the redo")
 def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
@@ -76,6 +75,27 @@ def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_clu
     cluster.run_dev("down")
     scn = backup.get_listing()["series"][-1]["last_scn"]
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn, "--timeout", "5s") == [(3,)]
+
+
+@pytest.mark.parametrize("follows", [False, True], ids=["repeated", "followed"])
+def test_backup_replaces_an_outdated_page_at_its_next_change(start_cluster, follows):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "c")
+    wait_for_checkpoints(cluster, "a", "c")
+    backup.run_command("--site", "c")
+    with backup.follow_redo() if follows else contextlib.nullcontext():
+        scn = commit_statement(cluster, "INSERT INTO notes VALUES (3, 'later row')")
+        if follows:
+            backup.wait_for_scn(scn)
+            wait_until(lambda: backup.run_command("--verify", check=False).returncode == 0, "the repair")
+            backup.wait_for_scn(scn)
+        else:
+            backup.run_command()
+    cluster.run_dev("down")
+    backup.run_command("--verify")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(3,)]
 
 
 def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster):

@@ -4,6 +4,7 @@
 
 #include "commands/backup/base_copier.h"
 #include "commands/backup/base_plan.h"
+#include "commands/backup/base_repair.h"
 #include "commands/backup/maintenance.h"
 #include "commands/backup/redo_copier.h"
 #include "commands/backup/source_selection.h"
@@ -13,7 +14,8 @@
 namespace redoguard::backup {
 namespace {
 
-constexpr Duration kCopyDuration = 1s;  // Of the redo and of the base backup, between two commits.
+constexpr Duration kCopyDuration = 1s;          // Of the redo and of the base backup, between two commits.
+constexpr Duration kPageCheckDuration = 250ms;  // Per step with --follow.
 constexpr Duration kFollowInterval = 500ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kClaimTimeout = 5s;
@@ -37,7 +39,8 @@ class Archiver {
         cluster_(config, make_settings(throttle_)),
         directory_(options.directory, Access::kCreate),
         catalog_(directory_.get_catalog()),
-        redo_copier_(cluster_, directory_, throttle_) {}
+        redo_copier_(cluster_, directory_, throttle_),
+        page_checker_(directory_, catalog_.find_open_series() == nullptr ? Scn{} : get_series().last_scn) {}
 
   std::string run_steps() {
     if (options_.is_full) remove_damaged_unfinished_base();
@@ -49,7 +52,11 @@ class Archiver {
     while (true) {
       try {
         const bool is_busy = execute_step();
-        if (!options_.follows && is_finished()) return finish_run();
+        if (options_.follows) {
+          check_pages(Clock::now() + kPageCheckDuration);
+        } else if (is_finished() && check_pages(TimePoint::max())) {
+          return finish_run();
+        }
         if (is_busy) continue;
       } catch (const SiteError& error) {
         record_failure(error);
@@ -96,15 +103,8 @@ class Archiver {
     const ApplierStatuses appliers = fetch_standby_appliers();
     const ClusterRecord record = *state_.record;
     state_ = cluster_.fetch_state();
-    // Otherwise the bytes may be those of another history, or of an old disk.
-    const SiteStatus* after = find_site_status(state_.statuses, source_site_);
-    if (after == nullptr || !is_possible_source(*after, record) ||
-        after->storage.checkpoint.scn < source.storage.checkpoint.scn ||
-        after->storage.view.storage_start_id != source.storage.view.storage_start_id) {
-      throw SiteError(ErrorCode::kUnavailable,
-                      "site {} is unreachable, has restarted or has changed its epoch", source_site_);
-    }
-    if (has_copied_base) record_base_limits(*after, had_pages_to_copy);
+    const SiteStatus& after = get_unchanged_source(state_, source_site_, source, record);
+    if (has_copied_base) record_base_limits(after, had_pages_to_copy);
     const Scn previous_scn = get_series().last_scn;
     advance_last_scn(record, appliers);
     directory_.commit_changes();
@@ -136,7 +136,10 @@ class Archiver {
           "directory={} holds the backup of another database: database_id={} expected_database_id={}",
           directory_.get_path().string(), catalog_.database_id, database_id);
     }
-    if (adopt_record(catalog_, *state_.record)) commit_structure();
+    if (adopt_record(catalog_, *state_.record)) {
+      commit_structure();
+      page_checker_.restart_check(catalog_.series.empty() ? Scn{} : get_series().last_scn);
+    }
     if (target_epoch_id_ == state_.record->get_epoch_id() || !shows_all_acknowledged_commits(state_)) return;
     for (const auto& [site, status] : state_.statuses) {
       if (!is_possible_source(status, *state_.record)) continue;
@@ -228,12 +231,16 @@ class Archiver {
     catalog_.is_followed = catalog_.is_followed || options_.follows;
     if (!decide_on_new_base(source.checkpoint)) return;
     if (!options_.follows && ++base_attempt_count_ > kMaxBaseAttemptCount) {
+      if (!unrepaired_mismatch_.empty())
+        throw BackupError(ErrorCode::kCorruption, "{}", unrepaired_mismatch_);
       throw BackupError(ErrorCode::kLimitExceeded,
                         "the sites keep deleting what the backup needs; free disk space on them, raise "
                         "redo_retention or repeat the command under less load");
     }
     if (needs_base_ && options_.is_full) close_damaged_series(source.checkpoint);
-    begin_base(catalog_, *state_.record, source, needs_base_ && options_.is_full);
+    begin_base(catalog_, *state_.record, source,
+               (needs_base_ && options_.is_full) || !unrepaired_mismatch_.empty());
+    unrepaired_mismatch_.clear();
     commit_structure();
     needs_base_ = false;
     store_claims();
@@ -294,6 +301,59 @@ class Archiver {
     base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), source.storage.checkpoint.page_scn_limit);
     base.deletion_scn = std::max(base.deletion_scn, source.storage.deletion_scn);
     base.end_time = get_newest_time(source.get_tails());
+  }
+
+  // Returns false if the check must be repeated. A site's applier may meet an outdated page only after it has
+  // been copied, or never.
+  bool check_pages(TimePoint deadline) {
+    std::optional<BaseMismatch> mismatch;
+    try {
+      mismatch = page_checker_.find_mismatch(get_series(), deadline);
+    } catch (const BackupError& error) {
+      if (!options_.follows && page_checker_.is_current_base(get_base()))
+        throw BackupError(error.get_code(), "{}; repeat the command with --full", error.what());
+      spdlog::error("a base backup cannot be checked: {}", error.what());
+      return false;
+    }
+    if (mismatch) replace_base(*mismatch);
+    return !mismatch;
+  }
+
+  void replace_base(const BaseMismatch& mismatch) {
+    const std::string description = describe_mismatch(get_series(), mismatch) + "; run `redoguard verify`";
+    spdlog::error("{}", description);
+    progress_time_ = Clock::now();
+    const bool is_newest = mismatch.base_index + 1 == get_series().bases.size();
+    std::optional<BaseBackup> repaired_base;
+    if (is_newest) repaired_base = repair_base(cluster_, state_, directory_, mismatch);
+    remove_mismatching_base(mismatch);
+    if (repaired_base) {
+      get_series().bases.push_back(std::move(*repaired_base));
+    } else if (is_newest) {
+      if (get_series().bases.empty()) close_series(catalog_);
+      needs_base_ = true;
+      unrepaired_mismatch_ = description;
+      failure_times_[source_site_] = Clock::now();
+    }
+    commit_structure();
+  }
+
+  // An outdated base backup stays, up to the mismatch, only if it is the only one for SCNs that have counted
+  // as restorable. If the primary has changed an outdated page, no earlier base backup passes that record.
+  void remove_mismatching_base(const BaseMismatch& mismatch) {
+    std::vector<BaseBackup>& bases = get_series().bases;
+    const auto base = bases.begin() + static_cast<ptrdiff_t>(mismatch.base_index);
+    const PageMismatch& page = mismatch.get_first_page();
+    const bool is_needed = base == bases.begin() && base->get_first_scn() <= page_checker_.get_checked_scn();
+    page_checker_.restart_check(base == bases.begin() ? Scn{} : std::prev(base)->get_first_scn());
+    if (page.page_scn < page.expected_page_scn && !is_needed) {
+      bases.erase(base);
+      return;
+    }
+    const Scn last_scn{page.record_scn.value - 1};
+    split_series(catalog_, mismatch.base_index + 1, last_scn,
+                 mismatch.first_record_time - WallTime::duration(1));
+    if (catalog_.is_followed) catalog_.last_gap = BackupGap{last_scn, get_wall_time()};
   }
 
   ApplierStatuses fetch_standby_appliers() {
@@ -423,6 +483,8 @@ class Archiver {
   BackupDirectory directory_;
   Catalog& catalog_;
   RedoCopier redo_copier_;
+  PageScnChecker page_checker_;
+  std::string unrepaired_mismatch_;  // Unless it is empty, the next base backup shares nothing.
   std::optional<BaseCopier> base_copier_;
   ClusterState state_;  // Without a record, the next step fetches it.
   std::string source_site_;

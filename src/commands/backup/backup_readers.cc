@@ -50,6 +50,13 @@ SharedBytes RangeReader::read_bytes(const ValuePosition& position) {
                                              extent->range.end.value - position.offset.value);
 }
 
+SharedBytes RangeReader::read_frames(const ValuePosition& position) {
+  SharedBytes frames = read_bytes(position);
+  if (!frames.empty()) return frames;
+  throw BackupError(ErrorCode::kCorruption, "the backup lacks redo: thread={} offset={}", position.stream + 1,
+                    position.offset);
+}
+
 ByteSpan PageReader::read_page(PageId page_id) {
   for (size_t layer = layers_.size(); layer-- > 0;) {
     const auto entry = std::ranges::upper_bound(layers_[layer], page_id, {}, &PageFile::end);

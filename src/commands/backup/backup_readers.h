@@ -16,6 +16,8 @@ class RangeReader {
   // The bytes from `position` to the end of its block or range; empty if no range has it. Redo from a frame
   // boundary consists of whole frames.
   [[nodiscard]] SharedBytes read_bytes(const ValuePosition& position);
+  // Like read_bytes, but throws BackupError if no range has `position`.
+  [[nodiscard]] SharedBytes read_frames(const ValuePosition& position);
 
  private:
   struct Extent {

@@ -2,10 +2,12 @@
 
 #include <fstream>
 
+#include "cluster/apply/test_redo.h"
 #include "cluster/operator/segment_checker.h"
 #include "commands/backup/backup_readers.h"
 #include "commands/backup/base_plan.h"
 #include "commands/backup/maintenance.h"
+#include "commands/backup/page_scn_checker.h"
 #include "commands/backup/restore_plan.h"
 #include "common/base/checksum.h"
 #include "platform/config/files.h"
@@ -257,6 +259,71 @@ TEST(SegmentCheckerTest, FindsDamageInFramesThatSpanRanges) {
   EXPECT_FALSE(check_with_damage(4 * kBlockSize + 100));
   EXPECT_FALSE(check_with_damage(5 * kBlockSize + 100));
   EXPECT_FALSE(check_with_damage(8 * kBlockSize + offsetof(FrameHeader, offset)));
+}
+
+// The base backup has the checkpoint SCN 10, and page 1 with SCN 5.
+class PageScnCheckerTest : public BackupTest {
+ protected:
+  PageScnCheckerTest() {
+    record.configuration.database_id = kTestDatabaseId;
+    add_base(1);
+    add_page({5});
+  }
+
+  void add_page(Scn scn) {
+    const Page page{.header = {.scn = scn}};
+    directory.append_block(get_base().page_layers.back(), {{}, {{1}}}, get_object_bytes(page)).end = {2};
+  }
+  // Adds a change of page 1 whose SCN is 10 above the last one.
+  void add_change(std::optional<Scn> previous_scn) {
+    auto& [files, tail] = get_series().streams[0];
+    const StreamPosition start = tail;
+    const Scn scn{tail.scn.value + 10};
+    RecordBuilder builder(scn, ScnVector::make_uniform(scn, 1));
+    const SharedBytes frame = make_test_frame(0, tail, builder.add_change({1}, previous_scn, {}).get_bytes(),
+                                              scn, Epoch{1}, start.time + 1s);
+    RedoFile& file = directory.append_block(files, {{0, start.offset, tail.offset}}, frame.get_span());
+    file.start = start;
+    file.end = tail;
+    get_series().last_scn = scn;
+    commit_and_delete();
+  }
+  void expect_mismatch(const std::string& text) {
+    EXPECT_THAT([&] { verify_page_scns(directory); }, ThrowsMessage<BackupError>(HasSubstr(text)));
+  }
+
+  PageScnChecker checker{directory, {}};
+};
+
+TEST_F(PageScnCheckerTest, FindsAnOutdatedPageThatALaterBaseHasReplaced) {
+  add_change(Scn{7});
+  add_change(Scn{20});
+  add_base(3);
+  add_page({30});
+  expect_mismatch("page_id=1 page_scn=5 expected_page_scn=7 record_scn=20");
+  split_series(catalog, 1, {19}, {});
+  EXPECT_NO_THROW(verify_page_scns(directory));
+  EXPECT_THAT(describe_coverage(catalog), HasSubstr("after a gap, SCN 30"));
+}
+
+TEST_F(PageScnCheckerTest, FindsACommitOnAnOutdatedPageInLaterRedo) {
+  add_change(Scn{5});
+  EXPECT_FALSE(checker.find_mismatch(get_series()));
+  add_change(Scn{5});
+  EXPECT_FALSE(checker.find_mismatch(get_series(), TimePoint::min()));
+  EXPECT_EQ(checker.get_checked_scn(), Scn{20});
+  EXPECT_TRUE(checker.find_mismatch(get_series()));
+  expect_mismatch("page_scn=20 expected_page_scn=5 record_scn=30");
+}
+
+TEST_F(PageScnCheckerTest, AcceptsAFormatAndAPageThatIsNewerThanTheCheckpoint) {
+  add_change(std::nullopt);
+  add_base(2);
+  add_page({40});
+  get_base().checkpoint = {{20}, get_series().get_tails(), {40}};
+  for (const uint64_t previous_scn : {20, 30, 40}) add_change(Scn{previous_scn});
+  EXPECT_FALSE(checker.find_mismatch(get_series()));
+  EXPECT_EQ(checker.get_checked_scn(), Scn{50});
 }
 
 }  // namespace

@@ -163,6 +163,18 @@ void close_series(Catalog& catalog) {
   remove_unrestorable_series(catalog);
 }
 
+void split_series(Catalog& catalog, size_t base_count, Scn last_scn, WallTime last_time) {
+  Series later = catalog.series.back();
+  later.number = ++catalog.last_series_number;
+  later.bases.erase(later.bases.begin(), later.bases.begin() + static_cast<ptrdiff_t>(base_count));
+  Series& earlier = catalog.series.back();
+  earlier.bases.resize(base_count);
+  earlier.last_scn = last_scn;
+  earlier.last_time = std::min(earlier.last_time, last_time);
+  close_series(catalog);
+  catalog.series.push_back(std::move(later));
+}
+
 bool adopt_record(Catalog& catalog, const ClusterRecord& record) {
   bool has_changed = false;
   for (size_t index = 0; index < catalog.series.size(); ++index) {

@@ -114,6 +114,9 @@ struct Catalog {
 
 // Closes the open series, and removes whatever can then never be restored.
 void close_series(Catalog& catalog);
+// Moves the first `base_count` base backups of the open series to a closed one that ends at `last_scn` and
+// `last_time`. The caller closes the open series, or adds a base backup, if none remains.
+void split_series(Catalog& catalog, size_t base_count, Scn last_scn, WallTime last_time);
 // Applies the cuts of `record` to each series, and returns whether one has changed. A series that loses
 // restorable commits leaves an abandoned copy. Throws SiteError if `record` is of an earlier epoch.
 bool adopt_record(Catalog& catalog, const ClusterRecord& record);

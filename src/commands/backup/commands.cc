@@ -30,7 +30,12 @@ Result<> print_summary(const std::string& summary) {
 std::string run_backup_command(const ConfigLoader& load_file, const BackupArguments& arguments) {
   BackupOptions options = arguments.options;
   if (*arguments.expiry_option) options.expiry_age = arguments.expiry_age;
-  if (arguments.verifies) return verify_directory({options.directory, Access::kRead}, make_progress_bar());
+  if (arguments.verifies) {
+    const BackupDirectory directory(options.directory, Access::kRead);
+    std::string summary = verify_directory(directory, make_progress_bar());
+    verify_page_scns(directory);
+    return summary;
+  }
   if (arguments.lists) {
     const BackupDirectory directory(options.directory, Access::kRead);
     return (arguments.is_json ? format_listing_json : format_listing_text)(directory.get_catalog());

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "commands/backup/cluster_connection.h"
+#include "commands/backup/page_scn_checker.h"
 
 namespace redoguard::backup {
 namespace {
@@ -87,6 +88,16 @@ std::string verify_directory(const BackupDirectory& directory, const ProgressCal
     problems.push_back(describe_coverage(catalog));
   if (!problems.empty()) throw BackupError(ErrorCode::kCorruption, "{}", fmt::join(problems, "\n"));
   return fmt::format("{} MiB are intact; {}", total_size / kMebibyte, describe_coverage(catalog));
+}
+
+void verify_page_scns(const BackupDirectory& directory) {
+  std::vector<std::string> problems;
+  for (const Series& series : directory.get_catalog().series) {
+    PageScnChecker checker(directory, {});
+    while (const std::optional<BaseMismatch> mismatch = checker.find_mismatch(series))
+      problems.push_back(describe_mismatch(series, *mismatch));
+  }
+  if (!problems.empty()) throw BackupError(ErrorCode::kCorruption, "{}", fmt::join(problems, "\n"));
 }
 
 std::string expire_directory(BackupDirectory& directory, Duration age) {

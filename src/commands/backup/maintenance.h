@@ -16,6 +16,8 @@ namespace redoguard::backup {
 // Reads every referenced byte. The error names each damaged or missing file.
 [[nodiscard]] std::string verify_directory(const BackupDirectory& directory,
                                            const ProgressCallback& on_progress = {});
+// Compares the redo with the pages. The error names each base backup from which a restore would stop.
+void verify_page_scns(const BackupDirectory& directory);
 // Keeps what a restore to any time within the last `age` needs.
 [[nodiscard]] std::string expire_directory(BackupDirectory& directory, Duration age);
 // Removes the claim of the directory `path`, which need not exist any more, from all sites. A

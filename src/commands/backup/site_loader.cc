@@ -187,10 +187,7 @@ Bytes SiteLoader::read_frames(StreamIndex stream, StreamPosition& tail) {
   frames.reserve(2 * kWriteSize);
   while (frames.size() < kWriteSize && tail.scn < plan_.scn &&
          tail.offset < plan_.series.streams[stream].tail.offset) {
-    const SharedBytes bytes = redo_.read_bytes({stream, tail.offset});
-    if (bytes.empty())
-      throw BackupError(ErrorCode::kCorruption, "the backup lacks redo: thread={} offset={}", stream + 1,
-                        tail.offset);
+    const SharedBytes bytes = redo_.read_frames({stream, tail.offset});
     auto header = load_unaligned<FrameHeader>(bytes.data());
     const size_t start = frames.size();
     frames += bytes.get_span().substr(0, header.get_frame_size());

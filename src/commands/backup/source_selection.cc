@@ -2,6 +2,7 @@
 
 #include "cluster/control/role_rules.h"
 #include "cluster/operator/backup_status.h"
+#include "commands/backup/backup_error.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard::backup {
@@ -13,6 +14,18 @@ constexpr Duration kMaxSourceLag = 5s;
 
 bool is_possible_source(const SiteStatus& status, const ClusterRecord& record) {
   return !status.is_empty() && status.get_role() != SiteRole::kEmpty && status.is_in_epoch_of(record);
+}
+
+const SiteStatus& get_unchanged_source(const ClusterState& state, const std::string& site,
+                                       const SiteStatus& initial_status, const ClusterRecord& record) {
+  const SiteStatus* status = find_site_status(state.statuses, site);
+  if (status == nullptr || !is_possible_source(*status, record) ||
+      status->storage.checkpoint.scn < initial_status.storage.checkpoint.scn ||
+      status->storage.view.storage_start_id != initial_status.storage.view.storage_start_id) {
+    throw SiteError(ErrorCode::kUnavailable, "site {} is unreachable, has restarted or has changed its epoch",
+                    site);
+  }
+  return *status;
 }
 
 bool shows_all_acknowledged_commits(const ClusterState& state) {
