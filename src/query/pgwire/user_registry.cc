@@ -10,7 +10,7 @@ Result<std::optional<UserRegistry::Login>> UserRegistry::find_login(std::string_
   if (!users) return tl::unexpected(users.error());
   const auto user = std::ranges::find(*users, name, &User::name);
   if (user == users->end()) return std::nullopt;
-  std::shared_ptr<std::atomic<bool>>& is_revoked = revocation_flags_[{user->name, user->role}];
+  std::shared_ptr<std::atomic<bool>>& is_revoked = revocation_flags_[*user];
   if (!is_revoked) is_revoked = std::make_shared<std::atomic<bool>>(false);
   return Login{*user, is_revoked};
 }
@@ -28,8 +28,7 @@ Result<std::vector<User>> UserRegistry::reload_users() {
   if (users && !users->empty()) last_nonempty_time_ = start_time;
   if (users && (!users->empty() || start_time >= last_nonempty_time_ + kEmptyUsersFileDelay)) {
     revocation_count_ += std::erase_if(revocation_flags_, [&](const auto& entry) {
-      const auto& [name, role] = entry.first;
-      if (has_role(*users, name, role)) return false;
+      if (is_login_valid(*users, entry.first)) return false;
       *entry.second = true;
       return true;
     });

@@ -36,7 +36,7 @@ class UserRegistry {
   std::atomic<uint64_t> revocation_count_ = 0;
   std::mutex mutex_;
   TimePoint last_nonempty_time_{};
-  std::map<std::pair<std::string, UserRole>, std::shared_ptr<std::atomic<bool>>> revocation_flags_;
+  std::map<User, std::shared_ptr<std::atomic<bool>>> revocation_flags_;
 };
 
 }  // namespace redoguard

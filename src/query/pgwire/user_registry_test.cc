@@ -52,6 +52,20 @@ TEST_F(UserRegistryTest, NewPasswordAndPromotionKeepSessions) {
   EXPECT_THAT(client.run_query("SELECT 1"), EndsWith("C(SELECT 1) Z(I)"));
 }
 
+// As on a machine that receives the file only after both commands.
+TEST_F(UserRegistryTest, RevokesLoginAlthoughItsRightsReturnBeforeTheNextReload) {
+  UserRegistry registry(settings_.users_file);
+  const UserRegistry::Login removed_login = registry.find_login("reader").value().value();
+  const UserRegistry::Login demoted_login = registry.find_login("writer").value().value();
+  ASSERT_TRUE(remove_user(settings_.users_file, "reader"));
+  ASSERT_TRUE(store_user(settings_.users_file, "reader", UserRole::kReadOnly, "changed"));
+  ASSERT_TRUE(store_user(settings_.users_file, "writer", UserRole::kRowsOnly, "changed"));
+  ASSERT_TRUE(store_user(settings_.users_file, "writer", UserRole::kReadWrite, "changed"));
+  EXPECT_FALSE(*registry.find_login("reader").value().value().is_revoked);
+  EXPECT_TRUE(*removed_login.is_revoked);
+  EXPECT_TRUE(*demoted_login.is_revoked);
+}
+
 TEST_F(UserRegistryTest, PartlyCopiedFileRevokesNothing) {
   UserRegistry registry(settings_.users_file);
   const UserRegistry::Login login = registry.find_login("writer").value().value();

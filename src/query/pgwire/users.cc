@@ -22,6 +22,13 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxUserNameSize = 63;
 constexpr size_t kMaxPasswordSize = 1024;
+constexpr size_t kSaltSize = 16;
+
+// The first half of the salt, which only a removal or a demotion replaces. So a server detects those even if
+// it has never read that version of the file.
+Bytes get_grant_id(const User& user) {
+  return ScramVerifier::parse_verifier(user.verifier).value().salt.substr(0, kSaltSize / 2);
+}
 
 tl::unexpected<Error> make_file_error(const fs::path& users_file) {
   return make_error(ErrorCode::kIoError, "cannot access users_file={}: {}", users_file.string(),
@@ -58,8 +65,7 @@ Result<> change_users(const fs::path& users_file, Change change) {
     unlink(temporary_path.c_str());
     return error;
   }
-  if (!std::ranges::all_of(previous_users,
-                           [&](const User& user) { return has_role(*users, user.name, user.role); }))
+  if (!std::ranges::all_of(previous_users, [&](const User& user) { return is_login_valid(*users, user); }))
     std::this_thread::sleep_for(kUsersReloadInterval + (users->empty() ? kEmptyUsersFileDelay : 0s));
   return {};
 }
@@ -79,9 +85,9 @@ Result<UserRole> parse_user_role(std::string_view text) {
                     "invalid role={}: expected read-only, rows-only or read-write", text);
 }
 
-bool has_role(const std::vector<User>& users, std::string_view name, UserRole role) {
-  const auto user = std::ranges::find(users, name, &User::name);
-  return user != users.end() && user->role >= role;
+bool is_login_valid(const std::vector<User>& users, const User& login) {
+  const auto user = std::ranges::find(users, login.name, &User::name);
+  return user != users.end() && user->role >= login.role && get_grant_id(*user) == get_grant_id(login);
 }
 
 std::string generate_password() { return absl::BytesToHexString(generate_random_bytes(16)); }
@@ -129,9 +135,11 @@ Result<> store_user(const fs::path& users_file, const std::string& name, UserRol
                       "invalid password: expected 1 to {} printable ASCII characters", kMaxPasswordSize);
   }
   return change_users(users_file, [&](std::vector<User>& users) -> Result<> {
+    const auto previous = std::ranges::find(users, name, &User::name);
+    Bytes salt = previous != users.end() && previous->role <= role ? get_grant_id(*previous) : Bytes();
+    salt += generate_random_bytes(kSaltSize - salt.size());
     std::erase_if(users, [&](const User& user) { return user.name == name; });
-    users.push_back(
-        {name, role, ScramVerifier::derive_verifier(password, generate_random_bytes(16)).format_verifier()});
+    users.push_back({name, role, ScramVerifier::derive_verifier(password, salt).format_verifier()});
     return {};
   });
 }

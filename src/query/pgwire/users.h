@@ -25,13 +25,16 @@ struct User {
   std::string name;
   UserRole role = UserRole::kReadOnly;
   std::string verifier;
+
+  friend auto operator<=>(const User&, const User&) = default;
 };
 
 // "read-only", "rows-only" or "read-write".
 [[nodiscard]] std::string_view format_user_role(UserRole role);
 [[nodiscard]] Result<UserRole> parse_user_role(std::string_view text);
-// Whether the user `name` exists and has at least the rights of `role`.
-[[nodiscard]] bool has_role(const std::vector<User>& users, std::string_view name, UserRole role);
+// Whether `users` still has the rights of `login`, an entry of an earlier version of the file, without a
+// removal or demotion in between.
+[[nodiscard]] bool is_login_valid(const std::vector<User>& users, const User& login);
 
 // 32 random hexadecimal digits.
 [[nodiscard]] std::string generate_password();
