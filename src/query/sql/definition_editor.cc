@@ -12,6 +12,9 @@
 namespace redoguard::sql {
 namespace {
 
+// Of all columns of a table. They are part of its definition, which each schema change copies several times.
+constexpr size_t kMaxInitialValuesSize = 32 * kMebibyte;
+
 // As in PostgreSQL, the commands of one ALTER TABLE run in this order.
 enum class CommandPhase : uint8_t { kDrop, kChangeType, kAddColumn, kAddKey, kAddOther, kValidate };
 
@@ -220,6 +223,13 @@ void DefinitionEditor::add_column(const PgQuery__ColumnDef& node, bool is_condit
   append_encoded_value(column.get_type().id,
                        Evaluator{environment_.context, arena}.evaluate_expression(initial_value),
                        column.initial_value);
+  size_t total_size = 0;
+  for (const ColumnDefinition& added : definition_.columns) total_size += added.initial_value.size();
+  if (!column.default_value.text.empty() && total_size > kMaxInitialValuesSize) {
+    throw_error(sqlstate::kProgramLimitExceeded,
+                R"(the default values of the columns added to table "{}" exceed {} MiB)", definition_.name,
+                kMaxInitialValuesSize / kMebibyte);
+  }
 }
 
 void DefinitionEditor::change_type(ColumnDefinition& column, const PgQuery__ColumnDef& node) {

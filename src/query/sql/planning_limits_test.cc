@@ -64,6 +64,14 @@ TEST_F(PlanningLimitsTest, AllChecksOfATableShareOneMemoryLimit) {
   EXPECT_EQ(get_error_code(fmt::format("CREATE TABLE notes (memo text, {0}, {0}, {0})", check)), "54000");
 }
 
+TEST_F(PlanningLimitsTest, ValuesOfAddedColumnsAreLimitedBeforeTheNextIsComputed) {
+  const std::string_view column = "text DEFAULT repeat('x', 12000000)";
+  EXPECT_EQ(get_error_code(fmt::format(
+                "ALTER TABLE t ADD first {0}, ADD second {0}, ADD third {0}, ADD fourth int DEFAULT 1 / 0",
+                column)),
+            "54000");
+}
+
 TEST_F(PlanningLimitsTest, UnrelatedSchemaChangeDoesNotRebuildATable) {
   const auto get_table = [this] {
     std::shared_ptr<const Table> table;
