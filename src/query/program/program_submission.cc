@@ -24,7 +24,7 @@ bool changes_schema(const LoggedStatement& logged) {
 bool frees_space(const LoggedStatement& logged) {
   return logged.statement->kind == sql::StatementKind::kDropTable ||
          logged.statement->kind == sql::StatementKind::kDropIndex ||
-         logged.statement->kind == sql::StatementKind::kTruncate;
+         logged.statement->kind == sql::StatementKind::kTruncate || logged.statement->drops_only_constraints;
 }
 
 bool needs_space(const LoggedStatement& logged) { return logged.statement->is_write && !frees_space(logged); }

@@ -92,6 +92,14 @@ TEST_F(ProgramSubmissionTest, OnlyAnotherWriteKeepsATruncationFromAFullDisk) {
   EXPECT_FALSE(requests.back().placement.frees_space);
 }
 
+TEST_F(ProgramSubmissionTest, DropConstraintIsAdmittedOnAFullDiskOnlyWithoutOtherCommands) {
+  ASSERT_EQ(commit_query("ALTER TABLE t ADD CONSTRAINT first UNIQUE (c)"), "");
+  ASSERT_EQ(commit_query("ALTER TABLE t DROP CONSTRAINT first, ADD CONSTRAINT second UNIQUE (c)"), "");
+  EXPECT_FALSE(requests.back().placement.frees_space);
+  ASSERT_EQ(commit_query("ALTER TABLE t DROP CONSTRAINT second"), "");
+  EXPECT_TRUE(requests.back().placement.frees_space);
+}
+
 TEST_F(ProgramSubmissionTest, ReportsTheFirstErrorInStatementAndRowOrder) {
   commit_query("INSERT INTO t VALUES (1)");
   EXPECT_EQ(commit_query("INSERT INTO t (a, c) VALUES (1, 0), (2, -1)"), "23505");

@@ -20,6 +20,15 @@ Statement make_write_statement(StatementKind kind, const char* command_tag, bool
   return {.kind = kind, .command_tag = command_tag, .is_write = true, .is_concurrent = is_concurrent};
 }
 
+Statement classify_alter_table_statement(const PgQuery__AlterTableStmt& node) {
+  Statement statement = make_write_statement(kAlterTable, "ALTER TABLE");
+  statement.drops_only_constraints =
+      std::ranges::all_of(NodeList(node.cmds, node.n_cmds), [](const Node* command) {
+        return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint;
+      });
+  return statement;
+}
+
 Statement read_transaction_modes(Statement statement, NodeList options) {
   for (const Node* option : options) {
     const std::string_view name = option->def_elem->defname;
@@ -152,7 +161,7 @@ Statement classify_statement(const Node& node) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return make_write_statement(kCreateTable, "CREATE TABLE");
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
-      return make_write_statement(kAlterTable, "ALTER TABLE");
+      return classify_alter_table_statement(*node.alter_table_stmt);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
       return make_write_statement(
           kAlterTable, node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ? "ALTER INDEX"

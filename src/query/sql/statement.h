@@ -59,7 +59,8 @@ struct Statement {
   std::vector<TypeId> literal_types;
   bool is_write = false;    // It changes rows or tables.
   bool locks_rows = false;  // SELECT FOR UPDATE or FOR SHARE: it writes nothing, but is 25006 if read-only.
-  bool is_concurrent = false;  // CONCURRENTLY, which a transaction block refuses.
+  bool is_concurrent = false;           // CONCURRENTLY, which a transaction block refuses.
+  bool drops_only_constraints = false;  // kAlterTable.
   // kSet, kShow: the variable in lower case. kDeallocate: the prepared statement. Empty for ALL.
   // The savepoint kinds: the savepoint. VACUUM and ANALYZE: an unknown option, if any.
   std::string name;
