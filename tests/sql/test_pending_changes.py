@@ -85,6 +85,22 @@ def test_a_schema_change_runs_again_after_truncate_or_drop(slow_cluster):
         assert isinstance(interrupt_change("DROP TABLE orders"), psycopg.errors.UndefinedTable)
 
 
+def test_a_schema_change_completes_although_its_table_is_reloaded_repeatedly(slow_cluster):
+    with (
+        slow_cluster.connect() as migration,
+        slow_cluster.connect() as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        rows = ",".join(f"({number}, 'done')" for number in range(ROW_COUNT))
+        change = executor.submit(migration.execute, "ALTER TABLE orders ALTER status SET NOT NULL")
+        for _ in range(4):
+            wait_until(lambda: is_default_refused(writer), "the constraint")
+            writer.execute(f"TRUNCATE orders; INSERT INTO orders VALUES {rows}")
+        query = "SELECT is_nullable FROM information_schema.columns WHERE column_name = 'status'"
+        assert writer.execute(query).fetchall() == [("NO",)]
+        change.result()
+
+
 def test_a_schema_change_outlasts_a_long_transaction(start_cluster):
     cluster = start_slow_cluster(start_cluster, instance_count=2)
     with (

@@ -13,6 +13,8 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRefusalDuration = 60s;
 // Far below CollectorSettings::pending_change_timeout.
 constexpr Duration kKeepaliveInterval = 2s;
+// The next attempt is one large transaction, for which a TRUNCATE must wait.
+constexpr uint32_t kMaxOnlineAttemptCount = 3;
 
 bool is_blocked_by_other_change(const CommitResult& result) {
   return has_status(result, ProgramStatus::kStatementFailed) &&
@@ -139,9 +141,9 @@ bool can_change_online(const ProgramBuilder& builder) {
 CommitResult run_online_schema_change(SessionContext& context, ProgramSubmitter& submitter,
                                       ProgramBuilder& builder, WallTime transaction_time) {
   LoggedStatement& logged = builder.get_statement(builder.get_statement_count() - 1);
-  logged.allows_pending_change = true;
   // DROP TABLE and TRUNCATE abort a change. It leaves no trace, so the statement can run again after them.
-  while (true) {
+  for (uint32_t attempt_count = 0;; ++attempt_count) {
+    logged.allows_pending_change = attempt_count < kMaxOnlineAttemptCount;
     OnlineSchemaChange change(context, submitter);
     CommitResult start_result = change.start_change(builder, transaction_time);
     const uint64_t change_id = get_change_id(start_result);
