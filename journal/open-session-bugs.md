@@ -6,6 +6,4 @@ None of these loses data or gives a wrong result. They come from reading. `test_
 |---|---|---|
 | Over 64 MiB of results, and a portal that is fetched in parts or after a later write | The session streams results only in the order of their statements | Repeat the round's steps at the read SCN, instead of its program |
 | Over 64 MiB of results from a write of over 256 pages; see `test_bulk_write_with_a_very_large_result_never_conflicts` | Applying its record would overwrite the versions at its read SCN, so it streams before the commit | Let the writer register that SCN before it commits |
-| Reads of over 256 busy leaves, with `current_scn()` beside `set_config`, `wait_for_scn` or a view of sessions or sites | A program cannot repeat those calls, and 1,000 attempts cannot reserve all leaves | The same |
-
-`test_write_with_current_scn_and_wait_for_scn_never_conflicts` shows the last.
+| Reads of over 256 busy leaves, with `current_scn()` in an argument of `set_config`; see `test_write_that_stores_current_scn_in_a_variable_never_conflicts` | At its read SCN a program computes another value than the session has set, and 1,000 attempts cannot reserve all leaves | Unknown. The value can decide how the session parses the later statements |

@@ -4,7 +4,7 @@ import contextlib
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from typing import Iterator
+from typing import Any, Iterator
 
 import pytest
 
@@ -106,14 +106,28 @@ def test_bulk_write_with_a_very_large_result_never_conflicts(start_cluster) -> N
         connection.execute("UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)")
 
 
-@pytest.mark.xfail(strict=False, reason="a program cannot repeat wait_for_scn")
-def test_write_with_current_scn_and_wait_for_scn_never_conflicts(start_cluster) -> None:
-    queries = ["SELECT wait_for_scn(1)", "SELECT current_scn(), sum(balance * id) FROM wallets"]
+def commit_write_after_query(client: WireClient, query: str) -> list[tuple[bytes, Any]]:
+    statements = [query, "SELECT current_scn(), sum(balance * id) FROM wallets", UPDATE.format(0, 0)]
+    messages = b"".join(make_parse(sql) + make_bind([], "", "", 0) + make_execute() for sql in statements)
+    responses = client.exchange_messages(messages + make_message(b"S"))
+    assert responses[-2] == (b"C", b"UPDATE 1\0")
+    return responses
+
+
+def test_write_with_current_scn_and_other_session_functions_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
+        for _ in range(5):
+            commit_write_after_query(client, "SELECT wait_for_scn(1)")
+        commit_write_after_query(client, "SELECT current_scn(), pid, state FROM pg_stat_activity")
+        commit_write_after_query(client, "SELECT current_scn() - published_scn FROM redoguard_replication")
+        responses = commit_write_after_query(client, "SELECT current_scn(), pg_cancel_backend(0)")
+        assert responses.count((b"N", b"01000")) == 1
+
+
+@pytest.mark.xfail(strict=False, reason="a program cannot give a variable another value than the session has")
+def test_write_that_stores_current_scn_in_a_variable_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
         client.exchange_messages(make_query("SET statement_timeout = '3s'"))
-        statements = [*queries, UPDATE.format(0, 0)]
-        messages = b"".join(make_parse(sql) + make_bind([], "", "", 0) + make_execute() for sql in statements)
-        for _ in range(5):
-            last_response = client.exchange_messages(messages + make_message(b"S"))[-2]
-            assert last_response == (b"C", b"UPDATE 1\0")
+        commit_write_after_query(client, "SELECT set_config('application_name', current_scn()::text, true)")

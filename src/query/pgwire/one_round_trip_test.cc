@@ -61,6 +61,30 @@ TEST_F(OneRoundTripTest, CurrentScnIsThatOfTheRowsWhichTheCommitReads) {
   EXPECT_EQ(read_current_balances(), "D(103) D(103) D(103)");
 }
 
+TEST_F(OneRoundTripTest, OtherSessionFunctionsKeepCurrentScnReplaceable) {
+  for (const char* queries :
+       {"SELECT wait_for_scn(1); SELECT current_scn()", "SELECT wait_for_scn(1), current_scn()",
+        "SELECT wait_for_scn(1) FROM accounts WHERE id = 1", "SELECT current_scn(); SELECT wait_for_scn(1)",
+        "SELECT set_config('application_name', 'a', true); SELECT current_scn()",
+        "SELECT set_config('lock_timeout', '1', true), set_config('lock_timeout', '2', true), current_scn()",
+        "SELECT count(*), current_scn() FROM redoguard_replication"}) {
+    WireClient client = connect_client();
+    client.run_query(kIncrement);
+    const std::string responses = client.run_query("SELECT last_commit_scn()");
+    const int scn = std::stoi(responses.substr(responses.find("D(") + 2));
+    EXPECT_THAT(run_query(fmt::format("{}; SELECT sum(balance) FROM accounts; {}", queries, kIncrement)),
+                testing::ContainsRegex(fmt::format(R"([(,]{}\) C.SELECT 1. T.sum.* C.UPDATE 3. Z.I.$)", scn)))
+        << queries;
+  }
+}
+
+TEST_F(OneRoundTripTest, ReplacedResultKeepsEachValueOfAVariable) {
+  EXPECT_THAT(run_query("SELECT current_setting('lock_timeout'), set_config('lock_timeout', '1000', true), "
+                        "current_setting('lock_timeout'), current_scn();" +
+                        kIncrement + " RETURNING balance"),
+              testing::AllOf(testing::HasSubstr("D(0,1s,1s,"), EndsWith("D(102) C(UPDATE 3) Z(I)")));
+}
+
 TEST_F(OneRoundTripTest, LargeResultsAreThoseOfTheCommit) {
   EXPECT_EQ(exchange_messages(make_statement("SELECT sum(balance) FROM accounts") +
                               make_statement(kIncrement + " RETURNING balance," + kLargeColumns) +

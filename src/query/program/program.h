@@ -128,6 +128,20 @@ struct ProgramStatement {
   StatementOptions options;
 };
 
+// The methods of sql::SessionFunctions that have an effect, or whose answer can change within one statement.
+enum class SessionCallKind : uint8_t {
+  kFetchReplicationRows,
+  kFetchSiteSessions,
+  kSignalSession,
+  kChangeSetting,
+  kGetSetting,  // Only after a kChangeSetting.
+};
+
+template <typename... Arguments>
+[[nodiscard]] Bytes encode_session_call(SessionCallKind kind, const Arguments&... arguments) {
+  return (encode_value(kind) + ... + encode_value(arguments));
+}
+
 // What sql::SessionFunctions returned when the statement ran on the snapshot.
 struct SessionAnswers {
   struct Setting {
@@ -138,6 +152,11 @@ struct SessionAnswers {
     std::string requested_name;
     std::string name;  // Empty if the zone is unknown.
     uint32_t checksum = 0;
+  };
+  struct Call {
+    Bytes request;   // From encode_session_call.
+    Bytes result;    // Encoded.
+    Bytes warnings;  // Backend messages.
   };
 
   // Resolves `name` with the installed rules, and records the answer.
@@ -150,6 +169,7 @@ struct SessionAnswers {
   uint32_t process_id = 0;
   std::vector<Setting> settings;
   std::vector<TimeZoneVersion> time_zones;
+  std::vector<Call> calls;  // In their order.
 };
 
 enum class ProgramStatus : uint8_t {

@@ -29,7 +29,7 @@ struct LoggedStatement {
   sql::RandomBlock random_seed{};
   bool allows_pending_change = false;
   std::shared_ptr<const sql::NamedTimeZone> literal_time_zone;
-  bool awaits_fetch = false;  // Logged as kDescribe by a portal that keeps the index for its result.
+  bool awaits_fetch = false;  // Logged as kDescribe, and keeps the index for its result.
 };
 
 // An encoded StatementDefinition.

@@ -116,29 +116,36 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   bool is_in_recovery() override { return false; }
   Scn get_current_scn() override { return std::max(get_answers().current_scn, options_.min_current_scn); }
   std::optional<Scn> get_last_commit_scn() override { return get_answers().last_commit_scn; }
-  Scn wait_for_scn(Scn /*scn*/) override { return get_answers().current_scn; }
+  Scn wait_for_scn(Scn scn) override {
+    if (scn > get_current_scn()) throw StatementStopped{ProgramStatus::kNeedsSession};
+    return get_current_scn();
+  }
   std::vector<sql::ReplicationRow> fetch_replication_rows() override {
-    throw StatementStopped{ProgramStatus::kNeedsSession};
+    return replay_call<std::vector<sql::ReplicationRow>>(
+        encode_session_call(SessionCallKind::kFetchReplicationRows));
   }
   uint32_t get_process_id() override { return get_answers().process_id; }
   std::vector<sql::InstanceSessions> fetch_site_sessions() override {
-    throw StatementStopped{ProgramStatus::kNeedsSession};
+    return replay_call<std::vector<sql::InstanceSessions>>(
+        encode_session_call(SessionCallKind::kFetchSiteSessions));
   }
-  bool signal_session(int32_t /*process_id*/, sql::SessionSignal /*signal*/) override {
-    throw StatementStopped{ProgramStatus::kNeedsSession};
+  bool signal_session(int32_t process_id, sql::SessionSignal signal) override {
+    return replay_call<bool>(encode_session_call(SessionCallKind::kSignalSession, process_id, signal));
   }
   std::string get_user_name() override { return get_answers().user_name; }
   std::string get_database_name() override { return get_answers().database_name; }
   std::string get_setting(std::string_view name) override {
+    if (has_changed_setting_)
+      return replay_call<std::string>(encode_session_call(SessionCallKind::kGetSetting, name));
     for (const SessionAnswers::Setting& setting : get_answers().settings) {
       sql::add_current_cost(sql::WorkMeter::kOperandCost);
       if (setting.name == name) return setting.value;
     }
     throw StatementStopped{ProgramStatus::kNeedsSession};
   }
-  void change_setting(std::string_view /*name*/, std::optional<std::string_view> /*value*/,
-                      bool /*is_local*/) override {
-    throw StatementStopped{ProgramStatus::kNeedsSession};
+  void change_setting(std::string_view name, std::optional<std::string_view> value, bool is_local) override {
+    has_changed_setting_ =
+        replay_call<bool>(encode_session_call(SessionCallKind::kChangeSetting, name, value, is_local));
   }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
     if (statement_.options.session_answers.empty())
@@ -178,6 +185,19 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
     return *answers_;
   }
 
+  template <typename T>
+  T replay_call(const Bytes& request) {
+    const std::vector<SessionAnswers::Call>& calls = get_answers().calls;
+    if (call_count_ == calls.size() || calls[call_count_].request != request)
+      throw StatementStopped{ProgramStatus::kNeedsSession};
+    const SessionAnswers::Call& call = calls[call_count_++];
+    sql::add_current_cost(call.result.size());
+    Result<T> result = decode_value<T>(call.result);
+    if (!result) throw StatementStopped{ProgramStatus::kNeedsSession};
+    messages_.append(call.warnings);
+    return std::move(*result);
+  }
+
   const ProgramStatement& statement_;
   const sql::Plan& plan_;
   sql::TimeZone time_zone_;
@@ -188,6 +208,8 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   uint64_t row_count_ = 0;
   ResultDigest digest_;
   std::unique_ptr<SessionAnswers> answers_;
+  size_t call_count_ = 0;
+  bool has_changed_setting_ = false;
 };
 
 }  // namespace

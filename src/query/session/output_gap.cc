@@ -83,8 +83,9 @@ Bytes divide_results(std::span<const OutputGap> gaps, ByteSpan program_output) {
     StatementResult part = remaining;
     if (gap.row_limit != 0 && gap.row_limit < remaining.row_count) {
       size_t size = 0;
-      for (uint64_t count = 0; count < gap.row_limit; ++count)
-        size += get_message_size(remaining.messages.substr(size));
+      for (uint64_t count = 0; count < gap.row_limit;
+           size += get_message_size(remaining.messages.substr(size)))
+        count += remaining.messages[size] == static_cast<char>(BackendMessage::kDataRow) ? 1 : 0;
       part = {gap.row_limit, remaining.messages.substr(0, size)};
     }
     append_statement_result(part, output);

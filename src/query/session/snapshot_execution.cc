@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxIdleExecutorCount = 16;
 constexpr size_t kCopyBatchSize = 256 * kKibibyte;
+// Of one statement. A program that needs a later call ends with kNeedsSession.
+constexpr size_t kMaxRecordedCallsSize = 16 * kMebibyte;
 
 }  // namespace
 
@@ -172,7 +174,7 @@ void SnapshotExecution::finish_row(size_t row_offset) {
   if (context_.output.size() < context_.flush_threshold) return;
   if (context_.has_discarded_rows || (context_.may_discard_rows && transaction_.may_commit_writes())) {
     context_.has_discarded_rows = true;
-    transaction_.state.has_unrepeatable_call |= !plan_.reads_table;
+    may_need_replacement_ = true;
     return context_.output.resize(result_offset_);
   }
   transaction_.snapshot.confirm_reads();
@@ -193,12 +195,15 @@ LoggedStatement& SnapshotExecution::get_logged_statement() {
 }
 
 void SnapshotExecution::log_result(StatementAction action, uint64_t row_limit) {
-  const bool depends_on_snapshot =
-      plan_.reads_table || (has_read_scn_ && !transaction_.state.has_unrepeatable_call);
-  if (!depends_on_snapshot || !transaction_.may_commit_writes()) return;
+  if (!(plan_.reads_table || may_need_replacement_) || !transaction_.may_commit_writes()) return;
   LoggedStatement& logged = get_logged_statement();
   // A buffered statement has run to its end, and its writes may precede the savepoint.
   logged.action = is_buffering_ ? StatementAction::kVerify : action;
+  if (!plan_.reads_table) {
+    // No commit changes the result, so a program runs the statement only to replace it.
+    logged.action = StatementAction::kDescribe;
+    logged.awaits_fetch = true;
+  }
   logged.row_limit = row_limit;
   logged.digest = digest_.compute_digest(row_limit != 0 ? row_limit : result_row_count_);
 }
@@ -295,29 +300,41 @@ SessionAnswers& SnapshotExecution::get_answers() {
 bool SnapshotExecution::is_in_recovery() { return transaction_.state.is_on_standby; }
 
 Scn SnapshotExecution::get_current_scn() {
-  has_read_scn_ = true;
+  may_need_replacement_ = true;
   return get_answers().current_scn = transaction_.snapshot.reveal_scn();
 }
 
 std::optional<Scn> SnapshotExecution::get_last_commit_scn() { return context_.last_commit_scn; }
 
 Scn SnapshotExecution::wait_for_scn(Scn scn) {
-  transaction_.state.has_unrepeatable_call = true;
-  return transaction_.snapshot.wait_for_scn(scn);
+  may_need_replacement_ |= transaction_.snapshot.is_pinned();
+  return get_answers().current_scn = transaction_.snapshot.wait_for_scn(scn);
+}
+
+template <typename Function>
+auto SnapshotExecution::record_call(Bytes request, Function&& function) {
+  const size_t output_size = context_.output.size();
+  auto result = function();
+  if (transaction_.may_commit_writes() && recorded_calls_size_ < kMaxRecordedCallsSize) {
+    SessionAnswers::Call call{std::move(request), encode_value(result), context_.output.substr(output_size)};
+    recorded_calls_size_ += sizeof(call) + call.request.size() + call.result.size() + call.warnings.size();
+    get_answers().calls.push_back(std::move(call));
+  }
+  return result;
 }
 
 std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
-  transaction_.state.has_unrepeatable_call = true;
-  const auto& fetch_rows = context_.environment.settings.fetch_replication_rows;
-  if (!fetch_rows) return {};
-  return context_.await_cancellable<std::vector<sql::ReplicationRow>>(
-      [&](auto callback) { fetch_rows(std::move(callback)); });
+  using Rows = std::vector<sql::ReplicationRow>;
+  return record_call(encode_session_call(SessionCallKind::kFetchReplicationRows), [this] {
+    const auto& fetch_rows = context_.environment.settings.fetch_replication_rows;
+    if (!fetch_rows) return Rows();
+    return context_.await_cancellable<Rows>([&](auto callback) { fetch_rows(std::move(callback)); });
+  });
 }
 
 uint32_t SnapshotExecution::get_process_id() { return context_.process_id; }
 
 void SnapshotExecution::check_session_access() {
-  transaction_.state.has_unrepeatable_call = true;
   if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
   is_accessing_setting_ = true;
   sql::throw_unsupported("a query on both sessions and the schema in a transaction that may write");
@@ -325,12 +342,14 @@ void SnapshotExecution::check_session_access() {
 
 std::vector<sql::InstanceSessions> SnapshotExecution::fetch_site_sessions() {
   check_session_access();
-  return list_visible_sessions(context_);
+  return record_call(encode_session_call(SessionCallKind::kFetchSiteSessions),
+                     [this] { return list_visible_sessions(context_); });
 }
 
 bool SnapshotExecution::signal_session(int32_t process_id, sql::SessionSignal signal) {
   check_session_access();
-  return send_session_signal(context_, process_id, signal);
+  return record_call(encode_session_call(SessionCallKind::kSignalSession, process_id, signal),
+                     [&] { return send_session_signal(context_, process_id, signal); });
 }
 
 std::string SnapshotExecution::get_user_name() { return context_.identity.user_name; }
@@ -338,6 +357,10 @@ std::string SnapshotExecution::get_user_name() { return context_.identity.user_n
 std::string SnapshotExecution::get_database_name() { return context_.identity.database_name; }
 
 std::string SnapshotExecution::get_setting(std::string_view name) {
+  if (has_changed_setting_) {
+    return record_call(encode_session_call(SessionCallKind::kGetSetting, name),
+                       [&] { return transaction_.get_setting(name); });
+  }
   std::vector<SessionAnswers::Setting>& settings = get_answers().settings;
   const auto found = std::ranges::find(settings, name, &SessionAnswers::Setting::name);
   if (found != settings.end()) return found->value;
@@ -349,13 +372,15 @@ std::string SnapshotExecution::get_setting(std::string_view name) {
 
 void SnapshotExecution::change_setting(std::string_view name, std::optional<std::string_view> value,
                                        bool is_local) {
-  transaction_.state.has_unrepeatable_call = true;
   is_accessing_setting_ = true;
-  // SessionAnswers has one value per variable.
+  // The commit could read other rows, and so compute another value.
   if (plan_.reads_table) sql::throw_unsupported("set_config in a statement that reads a table");
-  context_.variables.set_variable(name, value, is_local);
+  has_changed_setting_ =
+      record_call(encode_session_call(SessionCallKind::kChangeSetting, name, value, is_local), [&] {
+        context_.variables.set_variable(name, value, is_local);
+        return true;
+      });
   is_accessing_setting_ = false;
-  get_answers().settings.clear();
 }
 
 std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_view name) {

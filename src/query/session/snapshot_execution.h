@@ -50,6 +50,9 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   void log_error(const sql::SqlError& error);
   LoggedStatement& get_logged_statement();
   SessionAnswers& get_answers();
+  // Returns the result of `function`, and adds it to SessionAnswers::calls.
+  template <typename Function>
+  auto record_call(Bytes request, Function&& function);
   // Throws 0A000 if a commit may run the statement again, because a writer has no access to sessions.
   void check_session_access();
 
@@ -84,7 +87,9 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::optional<SessionAnswers> answers_;
   std::optional<sql::SqlError> start_error_;  // Of start_without_fetch; the first fetch reports it.
   bool is_started_ = false;
-  bool has_read_scn_ = false;
+  bool may_need_replacement_ = false;  // The result depends on the snapshot's SCN, or lacks discarded rows.
+  bool has_changed_setting_ = false;
+  size_t recorded_calls_size_ = 0;
   bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable or sessions.
   uint64_t row_limit_ = 0;             // Of the current fetch.
   uint64_t fetched_row_count_ = 0;     // Of the current fetch.

@@ -19,8 +19,7 @@ struct TransactionState {
   bool has_statement = false;
   bool has_write = false;
   bool has_schema_change = false;
-  bool has_unrepeatable_call = false;  // A result is not in the log, or a program cannot compute it.
-  bool is_ending = false;              // The current statement is the last one of an implicit transaction.
+  bool is_ending = false;     // The current statement is the last one of an implicit transaction.
   bool is_previewed = false;  // The statements last ran in a preview, so the snapshot lacks their changes.
   std::string_view isolation_level;  // Empty for the default. Every level runs as serializable.
   WallTime start_time{};

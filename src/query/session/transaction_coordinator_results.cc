@@ -60,11 +60,10 @@ bool TransactionCoordinator::can_replace_all_results() const {
   for (const ReplaceableResult& result : unsent_results_)
     statement_indexes.insert(result.gap.statement_index);
   const auto has_result = [](const LoggedStatement& logged) {
-    return logged.action != StatementAction::kDescribe;
+    return logged.action != StatementAction::kDescribe || !logged.digest.empty();
   };
-  return is_whole_transaction() && !transaction.state.has_unrepeatable_call &&
-         std::ranges::count_if(transaction.program.get_statements(), has_result) ==
-             std::ssize(statement_indexes);
+  return is_whole_transaction() && std::ranges::count_if(transaction.program.get_statements(), has_result) ==
+                                       std::ssize(statement_indexes);
 }
 
 bool TransactionCoordinator::replace_unsent_results(ResultMode result_mode) {
