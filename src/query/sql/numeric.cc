@@ -16,6 +16,7 @@
 
 #include "query/sql/byte_order.h"
 #include "query/sql/text.h"
+#include "query/sql/work_meter.h"
 
 namespace redoguard::sql {
 namespace {
@@ -42,10 +43,19 @@ struct Decimal {
 
 [[noreturn]] void throw_not_finite() { throw_unsupported("numeric NaN or Infinity"); }
 
-BigInteger compute_power_of_ten(int exponent) { return pow(BigInteger(10), static_cast<unsigned>(exponent)); }
+// Callers charge the sizes of operands and results, but a few bytes can stand for thousands of digits.
+void add_digit_cost(size_t cost) {
+  if (WorkMeter* meter = WorkMeter::find_current()) meter->add_deferred_cost(cost);
+}
+
+BigInteger compute_power_of_ten(int exponent) {
+  add_digit_cost(4 * static_cast<size_t>(exponent));
+  return pow(BigInteger(10), static_cast<unsigned>(exponent));
+}
 
 Decimal decode_decimal(ByteSpan numeric) {
   if (numeric.size() <= kHeaderSize) throw_error(sqlstate::kDataCorrupted, "truncated numeric value");
+  add_digit_cost(8 * numeric.size());
   Decimal decimal{0, load_unaligned<uint16_t>(numeric.data())};
   const auto* bytes = reinterpret_cast<const uint8_t*>(numeric.data());
   import_bits(decimal.unscaled, bytes + kHeaderSize, bytes + numeric.size(), 8, false);
@@ -73,13 +83,18 @@ Decimal make_decimal(std::string_view digits, int64_t scale, bool is_negative) {
   Decimal decimal{0, static_cast<int>(std::max<int64_t>(scale, 0))};
   if (digits.empty()) return decimal;
   if (std::ssize(digits) - scale > kMaxNumericDigitCount) throw_too_many_digits();
+  add_digit_cost(8 * digits.size());
   decimal.unscaled = BigInteger(std::string(digits));
   if (scale < 0) decimal.unscaled *= compute_power_of_ten(static_cast<int>(-scale));
   if (is_negative) decimal.unscaled = -decimal.unscaled;
   return decimal;
 }
 
-std::string get_digits(const Decimal& decimal) { return abs(decimal.unscaled).str(); }
+std::string get_digits(const Decimal& decimal) {
+  std::string digits = abs(decimal.unscaled).str();
+  add_digit_cost(digits.size() * (8 + digits.size() / 64));
+  return digits;
+}
 
 BigInteger divide_integers(const BigInteger& dividend, const BigInteger& divisor, Rounding rounding) {
   BigInteger quotient;

@@ -31,6 +31,8 @@ class WorkMeter {
     if (pending_cost_ >= kReportedUnitCount * kUnitCost)
       report_work(std::exchange(pending_cost_, 0) / kUnitCost);
   }
+  // Neither blocks nor throws; the next add_cost reports `cost`.
+  void add_deferred_cost(size_t cost) { pending_cost_ += cost; }
   // Reports more work than any run may do without an interruption.
   void end_slice() { report_work(kSliceEndUnitCount); }
   // Lets the thread do its other work for a short time. May throw like add_cost.
