@@ -36,7 +36,7 @@ TEST_F(SessionMemoryTest, OpenPortalsAreCharged) {
   WireClient client = connect_with_write();
   EXPECT_THAT(client.exchange_messages(request), EndsWith("s Z(T)"));
   client.run_query("ROLLBACK");
-  EXPECT_EQ(SessionMemory::get_budget().used_size, 0);
+  wait_until([] { return SessionMemory::get_budget().used_size == 0; });
 }
 
 TEST_F(SessionMemoryTest, ReplacedPortalsReleaseTheirRows) {

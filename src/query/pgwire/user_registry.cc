@@ -16,14 +16,14 @@ Result<std::optional<UserRegistry::Login>> UserRegistry::find_login(std::string_
 }
 
 void UserRegistry::reload_if_due() {
-  const TimePoint now = TimePoint::clock::now();
+  const TimePoint now = get_time_();
   if (now < next_reload_time_.load()) return;
   const std::lock_guard lock(mutex_);
   if (now >= next_reload_time_.load()) std::ignore = reload_users();
 }
 
 Result<std::vector<User>> UserRegistry::reload_users() {
-  const TimePoint start_time = TimePoint::clock::now();
+  const TimePoint start_time = get_time_();
   Result<std::vector<User>> users = load_users(users_file_);
   if (users && !users->empty()) last_nonempty_time_ = start_time;
   if (users && (!users->empty() || start_time >= last_nonempty_time_ + kEmptyUsersFileDelay)) {

@@ -19,7 +19,8 @@ class UserRegistry {
     std::shared_ptr<const std::atomic<bool>> is_revoked;
   };
 
-  explicit UserRegistry(std::filesystem::path users_file) : users_file_(std::move(users_file)) {}
+  explicit UserRegistry(std::filesystem::path users_file, TimePoint (*get_time)() = TimePoint::clock::now)
+      : users_file_(std::move(users_file)), get_time_(get_time) {}
 
   // Reads the file. nullopt if it has no user `name`.
   [[nodiscard]] Result<std::optional<Login>> find_login(std::string_view name);
@@ -32,6 +33,7 @@ class UserRegistry {
   Result<std::vector<User>> reload_users();
 
   const std::filesystem::path users_file_;
+  TimePoint (*const get_time_)();
   std::atomic<TimePoint> next_reload_time_{};
   std::atomic<uint64_t> revocation_count_ = 0;
   std::mutex mutex_;

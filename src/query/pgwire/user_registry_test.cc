@@ -67,7 +67,7 @@ TEST_F(UserRegistryTest, RevokesLoginAlthoughItsRightsReturnBeforeTheNextReload)
 }
 
 TEST_F(UserRegistryTest, PartlyCopiedFileRevokesNothing) {
-  UserRegistry registry(settings_.users_file);
+  UserRegistry registry(settings_.users_file, [] { return TimePoint(1h); });
   const UserRegistry::Login login = registry.find_login("writer").value().value();
   for (const char* content : {"", "writer read-wr"}) {
     std::ofstream(settings_.users_file) << content;
