@@ -141,6 +141,27 @@ TEST_F(OneRoundTripTest, LargeResultAfterRollbackToIsCompleteHoweverTheRoundEnds
               EndsWith("repeat) D(102,,) D(102,,) D(102,,) C(UPDATE 3) C(COMMIT) Z(I)"));
 }
 
+TEST_F(OneRoundTripTest, WriteBeforeALargeResultOfALaterRoundRunsOnce) {
+  engine_.set_behavior({});
+  WireClient client = connect_client();
+  client.run_query("BEGIN");
+  // Only the session resolves the zone, so the round is repeated on the snapshot.
+  client.exchange_messages(
+      make_parse(kIncrement + " WHERE date_trunc('day', now(), 'Asia/Shanghai') <= now()", "increment") +
+      make_sync());
+  const std::string large_query = fmt::format("SELECT balance, {} FROM accounts", kLargeColumns);
+  EXPECT_EQ(remove_padding(client.exchange_messages(make_bind({}, "increment") + make_execute() +
+                                                    make_statement(large_query) + make_statement("COMMIT") +
+                                                    make_sync())),
+            "2 C(UPDATE 3) 1 2 D(102,,) D(102,,) D(102,,) C(SELECT 3) 1 2 C(COMMIT) Z(I)");
+  EXPECT_EQ(read_balances(), "D(102) D(102) D(102)");
+
+  client.run_query("BEGIN");
+  EXPECT_THAT(remove_padding(client.run_query(fmt::format(
+                  "INSERT INTO accounts VALUES (4, 0); SELECT current_user; {}; COMMIT", large_query))),
+              EndsWith("D(0,,) C(SELECT 4) C(COMMIT) Z(I)"));
+}
+
 TEST_F(OneRoundTripTest, CurrentRowsAreDividedAmongTheFetchesOfAPortal) {
   const Bytes parse = make_parse("SELECT id, balance FROM accounts WHERE balance > 100");
   // The snapshot has no such row.

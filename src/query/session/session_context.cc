@@ -70,9 +70,9 @@ void SessionContext::yield_to_other_sessions() {
   check_for_cancellation();
 }
 
-void SessionContext::hold_output() {
+void SessionContext::hold_output(bool is_whole_transaction) {
   flush_threshold = kMaxProgramOutputSize;
-  may_discard_rows = true;
+  may_discard_rows = is_whole_transaction;
 }
 
 void SessionContext::stop_holding_output() {

@@ -107,7 +107,7 @@ class SessionContext {
   // Like check_for_cancellation, and lets the other sessions of the thread run now and then.
   void yield_to_other_sessions();
   // Keeps results unsent, until stop_holding_output or flush_output.
-  void hold_output();
+  void hold_output(bool is_whole_transaction);
   // Throws SessionTerminated if `has_discarded_rows`.
   void stop_holding_output();
   // All of `output` must be confirmed.

@@ -124,16 +124,18 @@ bool TransactionCoordinator::stop_deferring() {
     rewind_round(Mode::kDeferring);
     return false;
   }
+  if (has_deferred_statement_) {
+    rewind_round(Mode::kOnSnapshot);
+    return false;
+  }
   mode_ = Mode::kOnSnapshot;
-  if (!has_deferred_statement_) return true;
-  rewind_round(Mode::kOnSnapshot);
-  return false;
+  return true;
 }
 
 bool TransactionCoordinator::stop_deferring_and_hold_output() {
   if (!is_deferring()) return true;
   if (is_whole_transaction() && !has_postponed_commits() && transaction.may_commit_writes())
-    context_.hold_output();
+    context_.hold_output(true);
   return stop_deferring();
 }
 
@@ -153,6 +155,10 @@ void TransactionCoordinator::reset_deferral() {
 
 void TransactionCoordinator::rewind_round(Mode next_mode) {
   REDOGUARD_CHECK(can_rewind() && !has_postponed_commits());
+  // A step on the snapshot changes the pages, log entries and portals of earlier rounds, which nothing
+  // restores.
+  if (is_committed_ || (!is_deferring() && !is_whole_transaction()))
+    terminate_session(sqlstate::kInternalError, "a rewind would repeat statements that have run");
   prepared_statements.undo_changes(0);
   portals.undo_changes(0);
   if (rewind_point_->state.block == TransactionBlock::kIdle) {
@@ -176,7 +182,7 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
 
 void TransactionCoordinator::repeat_on_snapshot() {
   rewind_round(Mode::kOnSnapshot);
-  context_.hold_output();
+  context_.hold_output(is_whole_transaction());
 }
 
 bool TransactionCoordinator::should_postpone_commit() {
@@ -263,6 +269,7 @@ bool TransactionCoordinator::commit_transaction() {
   CommitCounters& counters = context_.environment.counters;
   context_.activity.begin_commit();
   const CommitResult result = submit_commit();
+  is_committed_ = has_status(result, ProgramStatus::kCompleted);
   context_.activity.end_commit(result, group_.get_postponed_count() + 1, counters.latencies);
   if (transaction.state.has_schema_change) log_schema_changes(context_, transaction.program, result);
   if (split_group(result)) return false;
@@ -503,7 +510,7 @@ void TransactionCoordinator::end_round() {
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
   reset_deferral();
   forget_unsent_results();
-  should_advance_snapshot_ = false;
+  should_advance_snapshot_ = is_committed_ = false;
   pending_failure_.reset();
   retry_count_ = added_time_zone_count_ = 0;
   context_.reset_retry_deadline();

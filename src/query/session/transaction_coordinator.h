@@ -176,6 +176,7 @@ class TransactionCoordinator {
   Duration deferral_duration_{};  // Of the completed such steps.
   std::optional<PendingFailure> pending_failure_;
   bool is_rewind_pending_ = false;
+  bool is_committed_ = false;  // From the reply to the commit until the round ends.
   bool has_deferred_statement_ = false;
   bool has_deferred_schema_change_ = false;
   uint64_t short_read_deferral_id_ = 0;
