@@ -44,6 +44,7 @@ SCRIPTS = {
     ],
     "settings": [
         "SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE; SHOW TimeZone",
+        *(f"SET TIME ZONE INTERVAL '{minutes} min'; SHOW TimeZone" for minutes in range(-720, 840, 5)),
         *(f"SET lock_timeout = '{text}'; SHOW lock_timeout" for text in ("1e3", "0x10", "010", "1.5 s", "s")),
         "SET default_transaction_read_only = 'fal'",
         "SET transaction_read_only TO DEFAULT",
@@ -112,4 +113,15 @@ def test_constraint_violation_in_copy_names_its_line(connection, first_statement
             with connection.cursor().copy("COPY sample FROM STDIN (FORMAT csv, HEADER)") as copy:
                 copy.write(f"id,t\n{valid_lines}{invalid_line}\n-2,x\n")
         assert raised.value.diag.context == "COPY sample, line 4002"
+        connection.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("terminator", ["\n", "\r\n", "\r"])
+def test_copy_error_counts_quoted_line_breaks(shared_cluster, terminator):
+    with shared_cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE multiline_notes (id int, note text)")
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation) as raised:
+            with connection.cursor().copy("COPY multiline_notes FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write(terminator.join(["id,note", '1,"a', "b", 'c"', "x,d", ""]))
+        assert raised.value.diag.context == "COPY multiline_notes, line 5, column id"
         connection.execute("ROLLBACK")

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import psycopg
@@ -82,3 +83,31 @@ def test_expensive_queries_end_with_an_error(shared_cluster):
         with pytest.raises(psycopg.errors.QueryCanceled):
             relations = ", ".join(f"pg_type t{index}" for index in range(10))
             connection.execute(f"SELECT 1 FROM {relations} WHERE t0.oid + t9.oid < 0")
+
+
+def test_timeout_ends_an_aggregate_of_large_values(shared_cluster):
+    with shared_cluster.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute("SET statement_timeout = 1000")
+        start_time = time.monotonic()
+        connection.execute(
+            "SELECT max(body) IS NULL FROM pg_database, repeat('x', 16000000) body, generate_series(1, 30000)"
+        )
+    # All comparisons together take about a minute.
+    assert time.monotonic() - start_time < 15
+
+
+def test_array_concatenation_keeps_the_element_limit(shared_cluster):
+    query = "SELECT {} FROM (SELECT array_agg(n) a FROM pg_database, generate_series(1, {}) n) t"
+    with shared_cluster.connect() as connection:
+        assert connection.execute(query.format("a || a", 2)).fetchone() == ([1, 2, 1, 2],)
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="at most 250000 elements"):
+            connection.execute(query.format(f"({' || '.join('a' * 13)}) IS NULL", 20000))
+
+
+def test_subquery_reads_only_grouped_columns(shared_cluster):
+    query = "SELECT count(*), (SELECT typname) FROM pg_type WHERE oid = 23"
+    with shared_cluster.connect() as connection:
+        for column in "typname", "oid":
+            assert connection.execute(f"{query} GROUP BY {column}").fetchall() == [(1, "int4")]
+        with pytest.raises(psycopg.errors.GroupingError):
+            connection.execute(query)

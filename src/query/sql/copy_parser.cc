@@ -256,8 +256,12 @@ class CopyParser::Implementation {
     try {
       for (; const std::optional<std::string_view> line = lines_.read_line(); ++line_number_) {
         add_current_cost(WorkMeter::kRowCost + line->size());
+        const bool is_first_line = line_number_ == 1;
+        // As in PostgreSQL, a row with quoted line breaks has the number of its last line.
+        if (options_.is_csv)
+          line_number_ += std::max(std::ranges::count(*line, '\n'), std::ranges::count(*line, '\r'));
         validate_utf8(*line);
-        if (line_number_ > 1 || options_.header == CopyHeader::kNone) {
+        if (!is_first_line || options_.header == CopyHeader::kNone) {
           parse_row(*line, batch);
         } else if (options_.header == CopyHeader::kMatch) {
           check_header(split_line(*line));

@@ -11,7 +11,10 @@ namespace {
 
 // `values` is not empty, and has no NULL.
 Value reduce_values(SystemAggregateKind kind, TypeId type, const std::vector<Value>& values) {
-  const auto is_less = [type](Value left, Value right) { return compare_values(type, left, right) < 0; };
+  const auto is_less = [type](Value left, Value right) {
+    add_current_cost(2 * WorkMeter::kOperandCost + left.get_size() + right.get_size());
+    return compare_values(type, left, right) < 0;
+  };
   if (kind == SystemAggregateKind::kMinimum) return *std::ranges::min_element(values, is_less);
   if (kind == SystemAggregateKind::kMaximum) return *std::ranges::max_element(values, is_less);
   int64_t sum = 0;

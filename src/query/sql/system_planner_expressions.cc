@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <set>
 
 #include "query/sql/array.h"
 #include "query/sql/operators.h"
@@ -248,9 +249,12 @@ Expression SystemPlanner::bind_system_operator(const Node& node) {
 
 Expression SystemPlanner::concatenate_arrays(Expression left, Expression right) {
   const TypeId type = left.type.id;
-  const auto concatenate_values = [](SystemExecution& execution, Arguments arrays) {
-    return arrays[0].is_null() ? arrays[1]
-                               : execution.arena.copy_bytes(arrays[0].get_bytes(), arrays[1].get_bytes());
+  const auto concatenate_values = [element_type = get_element_type(get_base_type(type))](
+                                      SystemExecution& execution, Arguments arrays) {
+    if (arrays[0].is_null()) return arrays[1];
+    std::vector<Value> elements = list_elements(element_type, arrays[0]);
+    std::ranges::copy(list_elements(element_type, arrays[1]), std::back_inserter(elements));
+    return make_array(element_type, elements, execution.arena);
   };
   return make_external(
       concatenate_values, type,
@@ -259,6 +263,7 @@ Expression SystemPlanner::concatenate_arrays(Expression left, Expression right) 
 
 Expression SystemPlanner::bind_subquery(const PgQuery__SubLink& node) {
   const PgQuery__SubLinkType kind = node.sub_link_type;
+  const Position start = get_position();
   const auto query = std::make_shared<SystemQuery>(plan_query(*node.subselect->select_stmt, scope_));
   for (Expression& target : query->targets) resolve_untyped(target);
   TypeId type = kBoolean;
@@ -271,7 +276,14 @@ Expression SystemPlanner::bind_subquery(const PgQuery__SubLink& node) {
   const auto run_subquery = [query, kind](SystemExecution& execution, Arguments /*arguments*/) {
     return evaluate_subquery(execution, *query, kind);
   };
-  Expression result = make_external(run_subquery, type, {});
+  // The outer columns that the subquery reads are its arguments, so that the check of GROUP BY sees them.
+  const std::span references = std::span(references_).subspan(start.reference_count);
+  std::vector<Expression> outer_columns;
+  for (const size_t register_index : std::set(references.begin(), references.end())) {
+    if (register_index < start.register_count)
+      outer_columns.push_back(make_reference(ExpressionKind::kColumn, {}, register_index));
+  }
+  Expression result = make_external(run_subquery, type, std::move(outer_columns));
   result.is_invariant = result.is_immutable = false;
   if (node.testexpr == nullptr) return result;
   return make_array_comparison(

@@ -128,8 +128,8 @@ std::optional<NamedTimeZone> find_database_zone(const std::string& name) {
 }
 
 std::optional<NamedTimeZone> make_zone_from_hours(double hours) {
-  const double minutes = hours * 60;
-  if (!(std::abs(minutes) <= kMaxOffsetMinutes) || minutes != std::trunc(minutes)) return std::nullopt;
+  const double minutes = std::round(hours * 60);
+  if (!(std::abs(minutes) <= kMaxOffsetMinutes) || minutes / 60 != hours) return std::nullopt;
   const int magnitude = std::abs(static_cast<int>(minutes));
   std::string offset = fmt::format("{:02}", magnitude / 60);
   if (magnitude % 60 != 0) offset += fmt::format(":{:02}", magnitude % 60);
