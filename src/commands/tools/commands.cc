@@ -43,13 +43,26 @@ Result<> run_verify(const Config& config, const VerifyOptions& options) {
   });
 }
 
+Result<> dump_current_redo(RedoSource source, RedoSelection selection) {
+  const Result<Scn> end_scn = wait_for_late_threads(source);
+  if (!end_scn) return tl::unexpected(end_scn.error());
+  selection.last_scn = std::min(selection.last_scn, *end_scn);
+  for (StreamIndex stream = 0; stream < source.status.streams.size(); ++stream) {
+    if (const Scn tail_scn = source.status.streams[stream].tail.scn;
+        !selection.stream && tail_scn < selection.last_scn)
+      std::cerr << fmt::format("note: {} holds thread {} only up to SCN {}\n", source.name, stream + 1,
+                               tail_scn);
+  }
+  return dump_redo(source, selection, std::cout);
+}
+
 Result<> dump_site(const Config& config, const DumpOptions& options) {
   return BlockingClient::create_client(config).and_then([&](const std::unique_ptr<BlockingClient>& client) {
     const Result<std::string> site =
         options.site.empty() ? find_primary_site(*client, config)
                              : config.find_site(options.site).map([](auto* found) { return found->name; });
     return site.and_then([&](const std::string& name) { return open_site_redo(*client, name); })
-        .and_then([&](const RedoSource& source) { return dump_redo(source, options.selection, std::cout); });
+        .and_then([&](RedoSource source) { return dump_current_redo(std::move(source), options.selection); });
   });
 }
 

@@ -1,11 +1,15 @@
 #include "commands/tools/redo_reader.h"
 
+#include <thread>
+
 #include "common/redo/record_compression.h"
 
 namespace redoguard {
 namespace {
 
 constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kLateThreadTimeout = 1s;
+constexpr Duration kStatusPollInterval = 10ms;
 constexpr uint64_t kReadSize = 4 * kMebibyte;
 
 // The position before the first intact frame after the damaged one at `offset`, or `tail`.
@@ -79,6 +83,21 @@ Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& sit
     return client.send_request({site, {}, Service::kPageStorage}, ReadSegment{range}, kToolRequestTimeout);
   };
   return source;
+}
+
+Result<Scn> wait_for_late_threads(RedoSource& source) {
+  const auto get_tail_scn = [](const StreamExtent& extent) { return extent.tail.scn; };
+  const Scn end_scn = std::ranges::max(source.status.streams, {}, get_tail_scn).tail.scn;
+  const TimePoint deadline = TimePoint::clock::now() + kLateThreadTimeout;
+  while (std::ranges::any_of(source.status.streams,
+                             [&](const StreamExtent& extent) { return extent.tail.scn < end_scn; }) &&
+         TimePoint::clock::now() < deadline) {
+    std::this_thread::sleep_for(kStatusPollInterval);
+    Result<StorageStatus> status = source.fetch_status();
+    if (!status) return tl::unexpected(status.error());
+    source.status = std::move(*status);
+  }
+  return end_scn;
 }
 
 bool is_void_on_site(const MergedRecord& record, const StorageStatus& status) {

@@ -33,6 +33,10 @@ struct RedoSource {
 // `client` must outlive the result.
 [[nodiscard]] Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site);
 
+// The threads of a running site end at different SCNs. Updates `source.status` until all have reached the
+// highest of those, or for a short time, and returns that SCN.
+[[nodiscard]] Result<Scn> wait_for_late_threads(RedoSource& source);
+
 // A record without its dependencies, such as the frame of its values, could not be applied on this site.
 [[nodiscard]] bool is_void_on_site(const MergedRecord& record, const StorageStatus& status);
 
