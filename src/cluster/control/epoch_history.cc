@@ -301,9 +301,7 @@ std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record, cons
     if (promotion.target != site) continue;
     bool has_void_redo = false;
     for (StreamIndex stream = 0; stream < cut->ends.size(); ++stream) {
-      const StreamPosition& end = cut->ends[stream];
-      has_void_redo |=
-          end.scn > get_kept_scn(*cut) && status.storage.streams[stream].start.offset < end.offset;
+      has_void_redo |= may_have_void_records(*cut, stream, status.storage.streams[stream].start.offset);
     }
     if (has_void_redo && !promotion.is_lossless) cuts.push_back(*cut);
   }

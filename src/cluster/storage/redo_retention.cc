@@ -1,5 +1,7 @@
 #include "cluster/storage/redo_retention.h"
 
+#include "common/protocol/stream_positions.h"
+
 namespace redoguard::storage {
 namespace {
 
@@ -39,13 +41,10 @@ Scn RedoRetention::get_retention_scn(const ControlRecord& control, uint64_t miss
 }
 
 bool RedoRetention::has_unreleased_void_redo(const ClusterConfiguration& configuration) const {
+  if (has_release_in_epoch_ && !received_offsets_.empty()) return false;
   for (const EpochCut& cut : configuration.cuts) {
     for (StreamIndex stream = 0; stream < std::min(cut.ends.size(), streams_.size()); ++stream) {
-      const StreamPosition& end = cut.ends[stream];
-      const bool is_released = has_release_in_epoch_ && stream < received_offsets_.size() &&
-                               received_offsets_[stream] >= end.offset;
-      if (end.scn > cut.kept[stream] && streams_[stream].get_start().offset < end.offset && !is_released)
-        return true;
+      if (may_have_void_records(cut, stream, streams_[stream].get_start().offset)) return true;
     }
   }
   return false;

@@ -318,6 +318,28 @@ TEST_F(RedoTest, ClosedSiteRecyclesNothing) {
   EXPECT_EQ(site.get_status().streams[0].start, StreamPosition{});
 }
 
+// The cut keeps the durable vector, which voids the records of stream 0 that depend on stream 1.
+TEST_F(RedoTest, RedoAboveTheLowestKeptScnOfACutIsRetainedUntilItsRelease) {
+  const StreamPosition end = append_frames(80);
+  SiteRecord record = site.get_status().view.record;
+  record.configuration.epoch = {2};
+  EpochCut& cut = record.configuration.cuts.emplace_back(EpochCut{{1}, {end, {}}});
+  cut.kept[0] = end.scn;
+  ASSERT_TRUE(site.send_request(UpdateSiteRecord{record}));
+  restart_and_open();
+  ASSERT_TRUE(write_checkpoint(end));
+  site.scheduler.run_for(200ms);
+  ASSERT_TRUE(site.send_request(ReleaseRedo{{end.offset, {}}}));
+  site.disk.set_capacity(site.disk.get_used_size());
+  site.scheduler.run_for(200ms);
+  ASSERT_EQ(site.get_status().streams[0].start, StreamPosition{});
+
+  // After the export, a site that has not received that redo must not keep this disk full.
+  ASSERT_TRUE(site.send_request(ReleaseRedo{.offsets = {{}, {}}, .received_offsets = {{}, {}}}));
+  site.scheduler.run_for(200ms);
+  EXPECT_GT(site.get_status().streams[0].start.offset, RedoOffset{});
+}
+
 TEST_F(RedoTest, RecyclesGraduallyAfterRestartWithMoreSegmentsThanControlRecordLists) {
   site.settings.max_retained_redo_size = UINT64_MAX;
   restart_and_open();

@@ -30,4 +30,10 @@ namespace redoguard {
 // The SCN up to which `cut` keeps every record.
 [[nodiscard]] inline Scn get_kept_scn(const EpochCut& cut) { return cut.kept.get_minimum(cut.ends.size()); }
 
+// Whether `stream` may have records after `start` that `cut` voids. A record within its own stream's kept SCN
+// is void too if it depends on a record that another stream lacks.
+[[nodiscard]] inline bool may_have_void_records(const EpochCut& cut, StreamIndex stream, RedoOffset start) {
+  return cut.ends[stream].scn > get_kept_scn(cut) && start < cut.ends[stream].offset;
+}
+
 }  // namespace redoguard
