@@ -111,15 +111,24 @@ std::string WireClient::get_login_error() const {
 }
 
 void WireClient::send_bytes(ByteSpan bytes) const {
-  send(socket_.get_number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  while (!bytes.empty()) {
+    const ssize_t sent_size = send(socket_.get_number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (sent_size <= 0) return;
+    bytes.remove_prefix(sent_size);
+  }
 }
 
 bool WireClient::read_bytes(size_t size, Bytes& bytes) const {
   bytes.resize(size);
-  if (size == 0) return true;
-  const ssize_t received_size = recv(socket_.get_number(), bytes.data(), size, MSG_WAITALL);
-  REDOGUARD_CHECK(received_size >= 0 || errno != EAGAIN, "no response within {} s", kReceiveTimeout.tv_sec);
-  return received_size == std::ssize(bytes);
+  for (size_t offset = 0; offset < size;) {
+    // A stopped process gets EINTR from a socket with a timeout.
+    const ssize_t received_size =
+        TEMP_FAILURE_RETRY(recv(socket_.get_number(), &bytes[offset], size - offset, MSG_WAITALL));
+    REDOGUARD_CHECK(received_size >= 0 || errno != EAGAIN, "no response within {} s", kReceiveTimeout.tv_sec);
+    if (received_size <= 0) return false;
+    offset += received_size;
+  }
+  return true;
 }
 
 std::string WireClient::read_responses(std::string_view last_types) {
