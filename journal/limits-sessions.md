@@ -11,7 +11,7 @@ These admit lost data, a wrong answer, a hang, a crash or open access. The verdi
 | L36: psycopg stays with a silent host | The example is [fixed](bug-3.25-example-clients.md). A paused server cannot influence the driver |
 | L37: excess clients wait in the listen queue | No hang. Each of the 256 slots frees within the login timeout; `ConnectionsFarPastTheLimitGet53300` shows it |
 | L37: `wait_for_scn` waits, and `lock_timeout` has no effect | Both are promised in these words. An instance cannot know that an SCN will never be reached. The wait can be cancelled, and reservations expire within 2 s |
-| L38: memory per statement has no total | Partly fixed: [results and plans](bug-3.8-memory-outside-budgets.md), [catalog queries](bug-3.8-catalog-query-memory.md). A computed row and held output are still bounded only per session |
+| L38: memory per statement has no total | Partly fixed: [results and plans](bug-3.8-memory-outside-budgets.md), [catalog queries](bug-3.8-catalog-query-memory.md). A computed row and the output of a program are still bounded only per session |
 | L40: literals in tables before 0.4.0 follow the installed zone rules | No fix. Neither the value nor the rules at creation were stored. Any ALTER TABLE stores the current value |
 | L40: `a / 0` can fail where PostgreSQL removes it | Not changed. It gives an error and no wrong row, and SQL does not define which operands are evaluated |
 | L40: a reservation can be missed | It gives 40001 and no wrong result. A reservation dies with its instance. The case without a fault on one instance is [fixed](bug-range-and-key-reservations.md) |

@@ -51,6 +51,27 @@ TEST_F(SessionMemoryTest, WideRowIsCharged) {
   EXPECT_THAT(connect_client().run_query(query), EndsWith("E(53200) Z(I)"));
 }
 
+TEST_F(SessionMemoryTest, HeldOutputIsChargedAndNeedsNoBudget) {
+  const Bytes query = make_query(
+      "BEGIN; SAVEPOINT s; ROLLBACK TO s; UPDATE accounts SET balance = balance + 1 "
+      "RETURNING repeat('x', 16000000), balance; COMMIT");
+  WireClient client = connect_client();
+  client.run_query("UPDATE accounts SET balance = 0");
+  engine_.set_behavior({.snapshot_scn_lag = 1});
+  EXPECT_TRUE(client.exchange_messages(query).ends_with("x,1) C(UPDATE 3) C(COMMIT) Z(I)"));
+
+  engine_.set_behavior({.holds_commits = true});
+  other_sessions_charge_.release_memory();
+  const uint64_t submission_count = engine_.get_counters().submission_count;
+  client.send_bytes(query);
+  wait_until([&] { return engine_.get_counters().submission_count > submission_count; });
+  EXPECT_GE(SessionMemory::get_budget().used_size, 48'000'000);
+  engine_.set_behavior({});
+  EXPECT_TRUE(client.read_responses().ends_with("x,2) C(UPDATE 3) C(COMMIT) Z(I)"));
+  client.run_query("SELECT 1");
+  EXPECT_EQ(SessionMemory::get_budget().used_size, 0);
+}
+
 TEST_F(SessionMemoryTest, VariablesOfSavepointsAreCharged) {
   settings_.large_transaction_memory_limit = kMebibyte;
   restart_server();

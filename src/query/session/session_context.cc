@@ -85,6 +85,7 @@ void SessionContext::flush_output() {
   stop_holding_output();
   client.send_bytes(output);
   clear_buffer(output, 4 * kFlushThreshold);
+  held_output_charge_.release_memory();
   completed_output_size = 0;
   ++flush_count;
 }

@@ -108,6 +108,12 @@ class SessionContext {
   void yield_to_other_sessions();
   // Keeps results unsent, until stop_holding_output or flush_output.
   void hold_output(bool is_whole_transaction);
+  // Whether `output` is at `flush_threshold`, or is held and exceeds what the budget of all sessions has
+  // left.
+  [[nodiscard]] bool is_output_full() {
+    return output.size() >= flush_threshold ||
+           (flush_threshold > kFlushThreshold && !held_output_charge_.set_size(output.capacity()));
+  }
   // Throws SessionTerminated if `has_discarded_rows`.
   void stop_holding_output();
   // All of `output` must be confirmed.
@@ -145,6 +151,7 @@ class SessionContext {
   TimePoint statement_deadline_ = kNoDeadline;
   TimePoint retry_deadline_ = kNoDeadline;
   TimePoint disconnection_deadline_ = kNoDeadline;
+  MemoryCharge held_output_charge_{SessionMemory::get_budget()};
 };
 
 // For the work of a step outside the execution of a statement. Such work must follow start_statement_timer.

@@ -171,7 +171,7 @@ void SnapshotExecution::finish_row(size_t row_offset) {
   if (transaction_.may_commit_writes()) digest_.add_metered_row(ByteSpan(context_.output).substr(row_offset));
   ++fetched_row_count_;
   ++sent_row_count_;
-  if (context_.output.size() < context_.flush_threshold) return;
+  if (!context_.is_output_full()) return;
   if (context_.has_discarded_rows || (context_.may_discard_rows && transaction_.may_commit_writes())) {
     context_.has_discarded_rows = true;
     may_need_replacement_ = true;
