@@ -9,4 +9,4 @@
 | Test | `CancellationTest.PlanningCountsTowardsTheTimeoutOfOneRoundTrip` |
 | Cost | Two clock readings per message while a timeout is set |
 
-After BEGIN the error still comes only at COMMIT. Until that message the round may be an interactive one, whose statements each have their own timeout.
+A block with BEGIN needed [a further fix](bug-pipelined-block-exceeds-timeout.md).

@@ -114,6 +114,7 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
   bool has_pipelined_request(bool is_expected) override {
     return protocol_->has_pipelined_request(is_expected);
   }
+  bool has_pipelined_commit() override { return protocol_->has_pipelined_commit(); }
 
   void receive_signal(sql::SessionSignal signal) override {
     if (signal == sql::SessionSignal::kTerminate) {

@@ -4,6 +4,7 @@
 
 #include "common/base/bytes.h"
 #include "query/sql/sql_error.h"
+#include "query/sql/value_codec.h"
 
 namespace redoguard {
 
@@ -30,6 +31,13 @@ class FieldReader {
       sql::throw_error(sql::sqlstate::kProtocolViolation, "message has a string without a terminator");
     }
     return read_bytes(size + 1).substr(0, size);
+  }
+  // Of a prepared statement or a portal.
+  std::string_view read_name() {
+    constexpr size_t kMaxNameSize = 63;  // PostgreSQL ignores the rest.
+    const std::string_view name = read_c_string();
+    if (!name.empty()) sql::validate_utf8(name);
+    return name.substr(0, kMaxNameSize);
   }
   void check_end() const {
     if (remaining_.empty()) return;

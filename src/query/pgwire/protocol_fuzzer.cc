@@ -54,6 +54,7 @@ class ScriptedClient final : InputSource, SessionClient {
   [[nodiscard]] bool has_cancel_request() const override { return false; }
   void clear_cancel_request() override {}
   bool has_pipelined_request(bool /*is_expected*/) override { return protocol_.has_pipelined_request(false); }
+  bool has_pipelined_commit() override { return protocol_.has_pipelined_commit(); }
   size_t receive_available_bytes(char* /*buffer*/, size_t /*capacity*/) override { return 0; }
 
   ByteSpan input_;

@@ -3,19 +3,12 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/base/reused_buffer.h"
+#include "query/pgwire/commit_search.h"
 
 namespace redoguard {
 namespace {
 
 constexpr uint32_t kNullLength = 0xffffffff;
-// PostgreSQL ignores the rest of a name.
-constexpr size_t kMaxNameSize = 63;
-
-std::string_view read_name(FieldReader& fields) {
-  const std::string_view name = fields.read_c_string();
-  if (!name.empty()) sql::validate_utf8(name);
-  return name.substr(0, kMaxNameSize);
-}
 
 void read_format_codes(FieldReader& fields, Bytes& formats) {
   formats.clear();
@@ -37,7 +30,7 @@ ObjectReference read_object_reference(FieldReader& fields) {
   if (kind != 'S' && kind != 'P') {
     sql::throw_error(sqlstate::kProtocolViolation, "invalid DESCRIBE or CLOSE message subtype {}", int{kind});
   }
-  const std::string_view name = read_name(fields);
+  const std::string_view name = fields.read_name();
   fields.check_end();
   return {kind == 'S', name};
 }
@@ -60,13 +53,8 @@ void QueryProtocol::serve_requests() {
       process_message(message);
       message_ = nullptr;
     }
-    const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
-    const uint64_t retained_size = retained_position ? reader_.get_position() - *retained_position : 0;
-    // The buffer is copied when it grows.
-    if ((retained_size > kMaxRetainedInputSize || !retention_charge_.set_size(2 * retained_size)) &&
-        !coordinator_.is_rewind_pending()) {
+    if (!charge_retained_input() && !coordinator_.is_rewind_pending())
       std::ignore = coordinator_.release_input();
-    }
     if (const std::optional<uint64_t> position = coordinator_.take_rewind_position()) {
       reader_.rewind_input(*position);
     } else if (is_skipping_until_sync_ && !reader_.has_buffered_input()) {
@@ -74,6 +62,13 @@ void QueryProtocol::serve_requests() {
       session_.send_output();
     }
   }
+}
+
+bool QueryProtocol::charge_retained_input() {
+  const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
+  const uint64_t retained_size = retained_position ? reader_.get_position() - *retained_position : 0;
+  // The buffer is copied when it grows.
+  return retained_size <= kMaxRetainedInputSize && retention_charge_.set_size(2 * retained_size);
 }
 
 bool QueryProtocol::is_idle() const {
@@ -132,7 +127,7 @@ void QueryProtocol::run_extended_step(const FrontendMessage& message) {
     run_bind(fields);
   } else if (message.type == 'E') {
     // A copy, because COPY FROM reads further messages.
-    const std::string name(read_name(fields));
+    const std::string name(fields.read_name());
     const auto row_limit = static_cast<int32_t>(fields.read_uint32());
     fields.check_end();
     session_.execute_portal(name, std::max(row_limit, 0), reader_.has_buffered_message('S'));
@@ -144,7 +139,7 @@ void QueryProtocol::run_extended_step(const FrontendMessage& message) {
 }
 
 void QueryProtocol::run_parse(FieldReader& fields) {
-  const std::string_view name = read_name(fields);
+  const std::string_view name = fields.read_name();
   const std::string_view query = fields.read_c_string();
   absl::InlinedVector<uint32_t, 16> type_oids(fields.read_uint16());
   for (uint32_t& type_oid : type_oids) type_oid = fields.read_uint32();
@@ -154,8 +149,8 @@ void QueryProtocol::run_parse(FieldReader& fields) {
 
 void QueryProtocol::run_bind(FieldReader& fields) {
   BindRequest& request = bind_request_;
-  request.portal_name = read_name(fields);
-  request.statement_name = read_name(fields);
+  request.portal_name = fields.read_name();
+  request.statement_name = fields.read_name();
   Bytes formats;
   read_format_codes(fields, formats);
   request.parameters.resize(fields.read_uint16());
@@ -215,6 +210,23 @@ bool QueryProtocol::has_pipelined_request(bool is_expected) {
   // Repeating a round that began inside a Query message would also repeat the statements before it.
   return !has_later_statement_ && coordinator_.get_retained_position() <= message_->position &&
          lookahead_.has_next_request(message_->type == 'E', is_expected);
+}
+
+bool QueryProtocol::has_pipelined_commit() {
+  // The statements of a Query message are planned by their commit.
+  if (message_->type == 'Q' || message_->type == 'S' || message_->type == 'H') return false;
+  const uint64_t position = reader_.get_position();
+  CommitSearch search(coordinator_);
+  std::optional<bool> has_commit;
+  // The step of a malformed message reports the error.
+  std::ignore = capture_statement_error([&] {
+    while (!has_commit && charge_retained_input()) {
+      has_commit = search.inspect_message(reader_.read_message(coordinator_.get_retained_position()));
+      Fiber::get_current().yield_after_time_slice();
+    }
+  });
+  reader_.rewind_input(position);
+  return has_commit.value_or(false);
 }
 
 std::optional<ByteSpan> QueryProtocol::read_copy_data() {

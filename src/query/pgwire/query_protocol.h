@@ -22,10 +22,13 @@ class QueryProtocol {
   // These implement the methods of SessionClient.
   std::optional<ByteSpan> read_copy_data();
   bool has_pipelined_request(bool is_expected);
+  bool has_pipelined_commit();
   // Whether the last message was answered with ReadyForQuery outside a transaction.
   [[nodiscard]] bool is_idle() const;
 
  private:
+  // Returns false if the input that a rewind needs is too large to be kept.
+  bool charge_retained_input();
   void process_message(const FrontendMessage& message);
   // Returns false after an error or a rewind.
   bool complete_responses(const FrontendMessage& message);

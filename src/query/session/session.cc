@@ -31,7 +31,11 @@ Session::Session(SessionEnvironment& environment, SessionClient& client, Session
 
 bool Session::report_error(sql::SqlError error) {
   // A termination or a revocation cancels the statement, and must not be reported as a cancellation.
-  if (error.code == sqlstate::kQueryCanceled) context_.check_user();
+  if (error.code == sqlstate::kQueryCanceled) {
+    context_.check_user();
+    // A rewind would give each statement its own timeout.
+    std::ignore = capture_statement_error([&] { coordinator_.check_shared_timeout(); });
+  }
   // A deferred statement may fail first, and a cached plan may be the cause.
   if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring_and_hold_output()) return false;
   if (context_.has_discarded_rows && !coordinator_.stop_deferring()) return false;

@@ -59,6 +59,9 @@ class SessionClient {
   // Whether the round trip ends with the current commit, the round can be repeated from a later message, and
   // the whole next round trip has arrived. With `is_expected`, it may wait briefly for that.
   virtual bool has_pipelined_request(bool is_expected) = 0;
+  // Whether later messages of this round trip commit the block under the same statement_timeout. Waits for
+  // them.
+  virtual bool has_pipelined_commit() = 0;
 };
 
 struct SessionIdentity {

@@ -80,6 +80,19 @@ void TransactionCoordinator::end_step() {
   }
 }
 
+void TransactionCoordinator::check_shared_timeout() {
+  if (!step_start_time_ || !transaction.state.has_write || has_separate_timeouts_) return;
+  const Duration timeout = context_.variables.get_values().statement_timeout;
+  if (!is_deferring() || gaps_.empty() || timeout != gaps_.front().statement_timeout ||
+      deferral_duration_ + (TimePoint::clock::now() - *step_start_time_) < timeout)
+    return;
+  const bool is_explicit = transaction.state.block == TransactionBlock::kExplicit;
+  has_separate_timeouts_ = is_explicit && !context_.client.has_pipelined_commit();
+  if (has_separate_timeouts_) return;
+  fail_round({sqlstate::kQueryCanceled, SessionContext::kTimeoutReason},
+             is_explicit ? TransactionBlock::kFailed : TransactionBlock::kIdle);
+}
+
 void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   ProgramBuilder& program = transaction.program;
   const bool has_result = statement.action == StatementAction::kReport;
@@ -146,7 +159,8 @@ bool TransactionCoordinator::release_input() {
 }
 
 void TransactionCoordinator::reset_deferral() {
-  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = false;
+  has_deferred_statement_ = has_deferred_schema_change_ = has_mixed_timeouts_ = has_separate_timeouts_ =
+      false;
   result_mode_ = ResultMode::kMessages;
   has_divided_results_ = false;
   step_start_time_.reset();

@@ -78,6 +78,9 @@ class TransactionCoordinator {
   // Called before a statement runs or is deferred; only the first one of a retry can wait. BEGIN must not,
   // because the statements that are pipelined behind a failed BEGIN would commit one by one.
   void begin_statement();
+  // Ends a transaction of one round trip whose deferred steps have used up their statement_timeout.
+  // Invalidates the current message.
+  void check_shared_timeout();
   // Returns false if the round was rewound.
   [[nodiscard]] bool commit_transaction();
   // The client must not see the output yet.
@@ -180,7 +183,8 @@ class TransactionCoordinator {
   bool has_deferred_statement_ = false;
   bool has_deferred_schema_change_ = false;
   uint64_t short_read_deferral_id_ = 0;
-  bool has_mixed_timeouts_ = false;  // `gaps_` differ in statement_timeout.
+  bool has_mixed_timeouts_ = false;     // `gaps_` differ in statement_timeout.
+  bool has_separate_timeouts_ = false;  // SessionClient::has_pipelined_commit has returned false.
   bool should_advance_snapshot_ = false;
   ResultMode result_mode_ = ResultMode::kMessages;  // Of the next commit.
   std::vector<OutputGap> gaps_;

@@ -194,12 +194,7 @@ void TransactionCoordinator::begin_statement() {
     throw sql::SqlError(pending_failure_->error);
   const TransactionState& state = transaction.state;
   const bool is_explicit = state.block == TransactionBlock::kExplicit;
-  // The statements of a block have their own timeouts, unless its COMMIT turns out to follow.
-  if (step_start_time_ && !is_explicit && state.has_write &&
-      context_.variables.get_values().statement_timeout == gaps_.front().statement_timeout &&
-      deferral_duration_ > gaps_.front().statement_timeout) {
-    fail_round({sqlstate::kQueryCanceled, SessionContext::kTimeoutReason}, TransactionBlock::kIdle);
-  }
+  check_shared_timeout();
   if (!(is_explicit || retry_count_ > 0) || state.is_read_only || state.has_statement ||
       has_postponed_commits()) {
     return;
