@@ -11,9 +11,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Names | A host whose lookup fails at the start is not resolved again until its first use, so a failover may still need the name server |
 | etcd | Seen twice: a coordinator that alone has 500 ms to etcd moves the leader every 1 to 3 s. Commits continued |
 | Placement | Seen once: rows of a.1 moved to the instance with a late link, so that link delayed its commits. `test_02_failover_with_unassisted_late_link_loses_nothing` could fail on that |
-| Sessions | Seen: a few 40001 in a last round with `ROLLBACK TO` or COPY, or under a short timeout. ADD COLUMN with 15 defaults of 16 MB took 3 GB. DROP CONSTRAINT is refused on a full disk. pgJDBC's `updateRow` gets 42601 |
-| Sessions | A user who is removed and added again between two reloads keeps its sessions. A committed large result that ends in 08007 rolls back its `SET`. Repeated TRUNCATE may restart an online build without end |
-| Sessions | Seen: after `ROLLBACK TO`, each connection that does not read can hold 69 MiB, and the tester saw no limit across connections. A suspended portal keeps its old `current_setting` after a `SET` |
 | Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once, and `test_01_late_link_is_routed_around` saw its assistant change once |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
