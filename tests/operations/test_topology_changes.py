@@ -4,6 +4,7 @@ import contextlib
 import random
 import re
 import shlex
+import signal
 
 import pytest
 
@@ -72,6 +73,14 @@ class Procedure:
     def restart_instances(self, sites):
         self.restart_processes(*self.deployment.list_instances(*sites))
 
+    def add_fourth_site(self):
+        deployment = self.deployment
+        deployment.instance_counts["d"] = 1
+        self.configure_new_host(*deployment.list_processes("d"))
+        deployment.start_processes(*deployment.list_processes("d"))
+        self.restart_instances("abc")
+        self.run_commands("seed")
+
     def check_repair_from(self, site):
         """The primary repairs a value that only `site` has intact."""
         deployment = self.deployment
@@ -117,10 +126,10 @@ class Procedure:
 def start_procedure(request, output_directory):
     with contextlib.ExitStack() as stack:
 
-        def start_deployment(**instance_counts):
+        def start_deployment(test_name=request.node.originalname, **instance_counts):
             deployment = Deployment(stack, output_directory, {"a": 2, "b": 2, "c": 1} | instance_counts)
             (output_directory / "ca.key").rename(output_directory / "credentials" / "ca.key")
-            return Procedure(deployment, read_procedures()[request.node.originalname])
+            return Procedure(deployment, read_procedures()[test_name])
 
         yield start_deployment
 
@@ -188,13 +197,36 @@ def test_removing_an_instance(start_procedure):
 
 def test_adding_a_site(start_procedure):
     procedure = start_procedure()
-    with procedure.run_load() as deployment:
-        deployment.instance_counts["d"] = 1
-        procedure.configure_new_host(*deployment.list_processes("d"))
-        deployment.start_processes(*deployment.list_processes("d"))
-        procedure.restart_instances("abc")
-        procedure.run_commands("seed")
+    with procedure.run_load():
+        procedure.add_fourth_site()
     procedure.check_takeover("c.1", "d.1")
+
+
+def test_old_primary_rejoins_after_a_failover_to_an_added_site(start_procedure):
+    procedure = start_procedure("test_adding_a_site")
+    deployment = procedure.deployment
+    procedure.check_commit("b.1", "c.1")
+    procedure.add_fourth_site()
+    deployment.run_command("set-protection", "maximum-protection", "--sync-standby", "d")
+    procedure.wait_for_etcd_members()
+    wait_until(lambda: deployment.get_status()["sites"]["d"]["failover_ready"], "failover_ready")
+    deployment.execute_statement("a.1", "CREATE TABLE IF NOT EXISTS messages (content text)")
+    statement = "INSERT INTO messages VALUES ('message')"
+    deployment.execute_statement("a.1", statement)
+
+    # The paused storage stores a transaction after the failover, so the site needs the automatic export.
+    storage = deployment.processes["a.storage"]
+    endpoint = deployment.get_endpoint("a.1")
+    with contextlib.closing(open_connection(endpoint, deployment.credentials)) as connection:
+        storage.send_signal(signal.SIGSTOP)
+        try:
+            connection.pgconn.send_query(statement.encode())
+            wait_until(lambda: deployment.get_status()["primary"] == "d", "the failover to site d")
+            procedure.primary = "d"
+            procedure.check_commit()
+        finally:
+            storage.send_signal(signal.SIGCONT)
+    procedure.check_commit("a.1")
 
 
 def test_moving_a_site(start_procedure):

@@ -35,6 +35,10 @@ AutomaticRejoiner::AutomaticRejoiner(Runtime& runtime, std::vector<SiteTopology>
   tasks_.start_task(run_monitor_loop());
 }
 
+void AutomaticRejoiner::set_sites(std::vector<SiteTopology> sites) {
+  loop_.post_task([this, sites = std::move(sites)] { sites_ = sites; });
+}
+
 Task<> AutomaticRejoiner::run_monitor_loop() {
   while (true) {
     co_await timer_.wait_for(kPollInterval);

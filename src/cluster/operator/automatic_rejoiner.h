@@ -18,6 +18,9 @@ class AutomaticRejoiner {
                     ConfigurationStoreFactory create_store, TransactionExporter export_transactions,
                     RpcServer& server);
 
+  // Takes effect with the next rejoin attempt. Callable from any thread.
+  void set_sites(std::vector<SiteTopology> sites);
+
  private:
   Task<> run_monitor_loop();
   Task<Result<std::string>> rejoin_site();
@@ -25,7 +28,7 @@ class AutomaticRejoiner {
   void report_failure(const std::string& failure);
 
   EventLoop& loop_;
-  const std::vector<SiteTopology> sites_;
+  std::vector<SiteTopology> sites_;
   const std::string site_;
   ConfigurationStoreFactory create_store_;
   TransactionExporter export_transactions_;

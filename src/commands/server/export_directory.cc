@@ -33,8 +33,8 @@ Result<ExportChunk> read_chunk(const std::filesystem::path& directory, const Rea
 
 }  // namespace
 
-ExportDirectory::ExportDirectory(const Config& config, const SiteConfig& site, RpcServer& server)
-    : config_(config), site_(site.name), directory_(site.storage.data_directory / "exports") {
+ExportDirectory::ExportDirectory(const SiteConfig& site, RpcServer& server)
+    : site_(site.name), directory_(site.storage.data_directory / "exports") {
   server.handle_request<ReadExportFile>([this, &server](const ReadExportFile& request, auto responder) {
     server.send_response(responder, read_chunk(directory_, request));
   });
@@ -52,13 +52,13 @@ Result<> ExportDirectory::prepare_directory() const {
   return sync_path(directory_.parent_path());
 }
 
-Result<> ExportDirectory::write_kept_file(const ExportRequest& request) const {
+Result<> ExportDirectory::write_kept_file(const Config& config, const ExportRequest& request) const {
   const std::filesystem::path file = directory_ / make_kept_file_name(site_, request.new_epoch);
   std::error_code error;
   if (!request.is_limit_adopted || !has_partly_kept_range(*request.limit) ||
       std::filesystem::exists(file, error))
     return {};
-  Result<> result = BlockingClient::create_client(config_).and_then([&](const auto& client) {
+  Result<> result = BlockingClient::create_client(config).and_then([&](const auto& client) {
     return export_kept_transactions(*client, site_, request.record_revision, *request.limit, file);
   });
   if (result || result.error().code != ErrorCode::kNotFound) return result;
@@ -67,7 +67,7 @@ Result<> ExportDirectory::write_kept_file(const ExportRequest& request) const {
   return {};
 }
 
-Result<ExportReport> ExportDirectory::write_export(const ExportRequest& request) {
+Result<ExportReport> ExportDirectory::write_export(const Config& config, const ExportRequest& request) {
   const std::lock_guard lock(export_mutex_);
   if (is_stopped_) return make_error(ErrorCode::kUnavailable, "the storage of site {} is stopping", site_);
   const ExportOptions options{site_, directory_ / make_export_file_name(site_, request.new_epoch)};
@@ -78,9 +78,10 @@ Result<ExportReport> ExportDirectory::write_export(const ExportRequest& request)
   if (std::error_code error; request.is_limit_adopted && std::filesystem::exists(options.file, error) &&
                              (preparation || std::filesystem::is_empty(options.file, error)))
     return ExportReport{.file = options.file};
-  Result<ExportReport> report = preparation.and_then([&] { return write_kept_file(request); }).and_then([&] {
-    return export_transactions(config_, options, request);
-  });
+  Result<ExportReport> report =
+      preparation.and_then([&] { return write_kept_file(config, request); }).and_then([&] {
+        return export_transactions(config, options, request);
+      });
   if (report) spdlog::warn("automatic export: {}", report->summary);
   return report;
 }

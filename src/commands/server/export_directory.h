@@ -11,10 +11,10 @@ namespace redoguard {
 class ExportDirectory {
  public:
   // Answers ReadExportFile on `server`.
-  ExportDirectory(const Config& config, const SiteConfig& site, RpcServer& server);
+  ExportDirectory(const SiteConfig& site, RpcServer& server);
 
-  // A TransactionExporter.
-  [[nodiscard]] Result<ExportReport> write_export(const ExportRequest& request);
+  // With `config` bound, a TransactionExporter.
+  [[nodiscard]] Result<ExportReport> write_export(const Config& config, const ExportRequest& request);
   // Waits for a running export, which needs the storage service, and refuses later ones.
   void stop_exports();
 
@@ -22,9 +22,8 @@ class ExportDirectory {
   [[nodiscard]] Result<> prepare_directory() const;
   // After a forced promotion whose loss is not a tail, lists the commits that it has kept among the lost
   // ones.
-  [[nodiscard]] Result<> write_kept_file(const ExportRequest& request) const;
+  [[nodiscard]] Result<> write_kept_file(const Config& config, const ExportRequest& request) const;
 
-  const Config& config_;
   const std::string site_;
   const std::filesystem::path directory_;
   std::mutex export_mutex_;

@@ -82,17 +82,23 @@ Result<> run_storage_process(const Config& config, const SiteConfig& site) {
   RedoIngest ingest(service.get_loop(), site.name);
   ProcessDescriber describer(**runtime, config);
   serve_command_log(describer.get_server());
-  ExportDirectory export_directory(config, site, describer.get_server());
-  AutomaticRejoiner rejoiner(
-      **runtime, config.get_topology(), site.name, make_etcd_store_factory(config, {site.name}),
-      std::bind_front(&ExportDirectory::write_export, &export_directory), describer.get_server());
+  ExportDirectory export_directory(site, describer.get_server());
+  const auto create_store = [&](EventLoop& loop) {
+    return make_etcd_store_factory((*runtime)->get_config(), {site.name})(loop);
+  };
+  const auto write_export = [&](const ExportRequest& request) {
+    return export_directory.write_export((*runtime)->get_config(), request);
+  };
+  AutomaticRejoiner rejoiner(**runtime, config.get_topology(), site.name, create_store, write_export,
+                             describer.get_server());
   (*runtime)->start_threads();
   spdlog::info("storage started: site={} port={} data_directory={}", site.name, site.storage.port,
                site.storage.data_directory.string());
-  // Sites are added and moved without a restart of storage, which repairs damage from them.
+  // Sites are added and moved without a restart of storage, which repairs damage from them and rejoins them.
   const auto adopt_sites = [&](const Config& new_config) {
     (*runtime)->update_endpoints(new_config);
     service.set_sites(list_site_names(new_config));
+    rejoiner.set_sites(new_config.get_topology());
   };
   spdlog::info("storage stops: signal={}",
                poll_files_until_signal(volume, config.file, signals, adopt_sites));

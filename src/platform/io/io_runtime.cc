@@ -43,6 +43,11 @@ class ThreadRuntime final : public IoRuntime {
     config_ = config;
   }
 
+  [[nodiscard]] Config get_config() override {
+    const std::lock_guard lock(config_mutex_);
+    return config_;
+  }
+
   void start_threads() override {
     const std::lock_guard lock(mutex_);
     is_running_ = true;

@@ -17,6 +17,8 @@ class IoRuntime : public Runtime {
 
   // Thread-safe. Later connections go to the addresses in `config`.
   virtual void update_endpoints(const Config& config) = 0;
+  // The argument of the last update_endpoints call, or else the initial configuration.
+  [[nodiscard]] virtual Config get_config() = 0;
   virtual void start_threads() = 0;
   // Joins all threads. Tasks posted afterwards never run.
   virtual void stop_threads() = 0;
