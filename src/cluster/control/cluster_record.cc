@@ -119,6 +119,7 @@ std::string EpochRecord::describe_loss() const {
 }
 
 void EpochRecord::extend_loss(const LossStart& start) {
+  if (start.scn == kMaxScn && start.time >= complete_time) return;
   complete_scn = std::min(complete_scn, start.scn);
   complete_time = std::min(complete_time, start.time);
   promotion.is_lossless = false;

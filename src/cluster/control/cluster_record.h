@@ -36,7 +36,7 @@ struct Promotion {
 
 // Commits after these may be lost.
 struct LossStart {
-  Scn scn;
+  Scn scn;  // kMaxScn if every report covers the SCNs of these commits.
   WallTime time{};
 };
 

@@ -71,12 +71,26 @@ std::vector<LossStart> list_inherited_losses(const ClusterRecord& record, const 
     if (entry.promotion.is_lossless || epoch < record.get_first_epoch()) continue;
     const bool is_inherited =
         index < shared_count
-            ? entry.complete_scn < record.get_epoch(epoch).complete_scn
+            ? entry.complete_scn < record.get_epoch(epoch).complete_scn ||
+                  entry.complete_time < record.get_epoch(epoch).complete_time
             : shared_count >= 2 &&
                   entry.complete_scn <= fork.configuration.cuts[shared_count - 2].get_last_scn();
     if (is_inherited) starts.push_back({entry.complete_scn, entry.complete_time});
   }
   return starts;
+}
+
+// No commit of an epoch that only `fork` has, or of a branch whose loss such an epoch reports, was
+// acknowledged before this time.
+WallTime find_branch_start_time(const ClusterRecord& fork, const ClusterRecord& record) {
+  WallTime time = WallTime::max();
+  for (const EpochRecord& entry : std::span(fork.history).subspan(find_branch_start(fork, record))) {
+    const bool may_cover_other_branch = !entry.promotion.is_lossless && entry.promotion.keeps_durable_vector;
+    // An epoch of which only the cut is known has no cut_time.
+    time = std::min(
+        time, may_cover_other_branch ? entry.complete_time : std::max(entry.cut_time, entry.complete_time));
+  }
+  return time;
 }
 
 // The epochs of `fork` may have lower SCNs and earlier times than those of `record`, so the report of a
@@ -89,6 +103,8 @@ void report_fork_loss(ClusterRecord& record, const ClusterRecord& fork) {
   if (!report_index) return;
   if (const size_t index = find_branch_start(record, fork); index < *report_index)
     starts.push_back({record.history[index].complete_scn, record.history[index].complete_time});
+  // After a false --sites-off, the target may have followed the old primary while the fork was committing.
+  starts.push_back({kMaxScn, find_branch_start_time(fork, record)});
   for (const LossStart& start : starts)
     is_pending ? record.unreported_losses.push_back(start) : record.history[*report_index].extend_loss(start);
 }

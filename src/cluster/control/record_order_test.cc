@@ -105,6 +105,38 @@ TEST_F(RecordOrderTest, LossReportCoversASupersededForkWithLowerScns) {
   EXPECT_EQ(serving.history.back().complete_scn, Scn{10});
 }
 
+TEST_F(RecordOrderTest, ReportedLossTimePrecedesTheCommitsOfASupersededFork) {
+  ClusterRecord fork = promote_detached("c");
+  fork.history.back().cut_time = WallTime(15ms);
+  set_tails("b", 30, 30);
+  restart_storage("b");
+  ClusterRecord pending = plan_failover(initial_record_, "b", {{"b", statuses_["b"]}}, {true}, true).value();
+  supersede_fork(pending, fork);
+  EXPECT_EQ(begin_epoch(pending, sites_, statuses_).history.back().complete_time, WallTime(15ms));
+
+  ClusterRecord second = promote_detached("b");
+  second.history.back().cut_time = WallTime(35ms);
+  supersede_fork(second, fork);
+  EXPECT_EQ(second.history.back().complete_time, WallTime(15ms));
+  EXPECT_EQ(second.history.back().complete_scn, Scn{30});
+
+  // Site a learns of the first fork only from the report of the second.
+  set_tails("a", 32, 32);
+  ClusterRecord third = promote_detached("a");
+  supersede_fork(third, second);
+  EXPECT_EQ(third.history.back().complete_time, WallTime(15ms));
+}
+
+TEST_F(RecordOrderTest, ForkThatBeganAfterTheReportedLossTimeLeavesTheReportUnchanged) {
+  ClusterRecord fork = promote_detached("c");
+  fork.history.back().cut_time = WallTime(40ms);
+  set_tails("b", 30, 30);
+  ClusterRecord record = promote_detached("b");
+  const std::string expected_report = record.history.back().describe_loss();
+  supersede_fork(record, fork);
+  EXPECT_EQ(record.history.back().describe_loss(), expected_report);
+}
+
 TEST_F(RecordOrderTest, ExactlyOneOfTwoServingForksContinues) {
   const ClusterRecord earlier = promote_detached("c");
   const ClusterRecord later = promote_detached("b");

@@ -1,5 +1,6 @@
 // Forced promotions of a site for which commits waited earlier.
 
+#include "cluster/control/kept_file.h"
 #include "cluster/control/test_roles.h"
 
 namespace redoguard {
@@ -52,6 +53,20 @@ TEST_F(ReplacedStandbyTest, AbandonedEpochNamesNoKeptFile) {
   promote_site("a", {true});
   EXPECT_EQ(describe_epoch_loss(record_, {2}).find("kept-"), std::string::npos);
   EXPECT_NE(describe_epoch_loss(record_, {3}).find("kept-a-epoch-3.jsonl"), std::string::npos);
+}
+
+TEST_F(ReplacedStandbyTest, ShortenedCutNamesNoKeptFile) {
+  set_tails("c", 20, 20);
+  statuses_.erase("a");
+  promote_site("c", {true});
+  ASSERT_EQ(find_kept_file_name(record_, {2}), std::nullopt);
+  adopt_record("b");
+  set_tails("b", 15, record_.configuration.get_start_scn().value + 1);
+  statuses_.erase("c");
+  restart_storage("b");
+  promote_site("b", {true});
+  EXPECT_EQ(find_kept_file_name(record_, {2}), std::nullopt);
+  EXPECT_EQ(find_kept_file_name(record_, {3}), "kept-b-epoch-3.jsonl");
 }
 
 TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInAnEarlierEpoch) {
