@@ -12,5 +12,4 @@
 
 **Test.** `ApplierThatReachesOnlyStorageIsEvictedInsteadOfItsPeer` fails without it. **Cost.** None.
 
-**Still open.** The next tester, a model, left that applier its etcd member but no standby, with the same effect. The ranking should also use the silence of each member's link to the synchronous standby.
-`test_applier_without_a_standby_link_is_evicted_instead_of_its_peer` is expected to fail.
+An applier that [keeps etcd but loses the standbys](bug-partition-evicts-the-standby-link.md) had the same effect.

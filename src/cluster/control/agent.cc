@@ -57,7 +57,7 @@ class Agent::Implementation {
 
   [[nodiscard]] MemberHealth get_health() const {
     return {has_stalled_loop(), instance_prober_.list_unreachable_instances(), get_receiver_health_(),
-            observer_.get_store_downtime()};
+            observer_.get_store_downtime(), instance_prober_.list_reachable_sites()};
   }
 
   [[nodiscard]] std::string describe_instance_fault() const {

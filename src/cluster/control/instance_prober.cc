@@ -2,6 +2,7 @@
 
 #include "cluster/control/messages.h"
 #include "common/protocol/failure_timing.h"
+#include "common/protocol/status_messages.h"
 
 namespace redoguard {
 
@@ -12,27 +13,46 @@ InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity
     : loop_(loop), instance_(identity.instance), timer_(loop.create_timer([this] { send_probes(); })) {
   server.handle_request<ProbeInstance>(
       [&server](ProbeInstance, auto responder) { server.send_response(responder, EmptyResponse{}); });
-  const SiteTopology& site = *std::ranges::find(identity.sites, identity.site, &SiteTopology::name);
-  for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
-    if (instance == instance_) continue;
-    Link link{std::make_unique<RpcClient>(loop, Address{site.name, instance, Service::kAgent}),
+  const auto create_link = [&](const Address& address) {
+    Link link{std::make_unique<RpcClient>(loop, address),
               {link_timeout, 2 * kInstanceProbeInterval, loop.get_time()}};
     link.detector.record_failure();
-    links_.emplace(instance, std::move(link));
+    return link;
+  };
+  const SiteTopology& site = *std::ranges::find(identity.sites, identity.site, &SiteTopology::name);
+  for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
+    if (instance != instance_) links_.emplace(instance, create_link({site.name, instance, Service::kAgent}));
   }
-  if (!links_.empty()) timer_->start_after(Duration::zero());
+  if (links_.empty()) return;
+  for (const SiteTopology& other : identity.sites) {
+    if (other.name != site.name)
+      site_links_.emplace(other.name, create_link({other.name, {}, Service::kIngest}));
+  }
+  timer_->start_after(Duration::zero());
 }
 
 // A probe does not wait for the answer to the previous one, so a link with a long delay still shows progress.
+template <typename Request>
+void InstanceProber::send_probe(Link& link) {
+  link.detector.count_silence(loop_.get_time());
+  link.client->send_request(Request{}, failure_timing::kInstanceReconnectTimeout,
+                            [this, &detector = link.detector](const Result<EmptyResponse>& response) {
+                              if (response) detector.record_progress(loop_.get_time());
+                            });
+}
+
 void InstanceProber::send_probes() {
   timer_->start_after(kInstanceProbeInterval);
-  for (auto& [instance, link] : links_) {
-    link.detector.count_silence(loop_.get_time());
-    link.client->send_request(ProbeInstance{}, failure_timing::kInstanceReconnectTimeout,
-                              [this, &detector = link.detector](const Result<EmptyResponse>& response) {
-                                if (response) detector.record_progress(loop_.get_time());
-                              });
+  for (auto& [instance, link] : links_) send_probe<ProbeInstance>(link);
+  for (auto& [site, link] : site_links_) send_probe<ProbeIngest>(link);
+}
+
+std::vector<std::string> InstanceProber::list_reachable_sites() const {
+  std::vector<std::string> sites;
+  for (const auto& [site, link] : site_links_) {
+    if (!link.detector.has_failed()) sites.push_back(site);
   }
+  return sites;
 }
 
 std::vector<InstanceId> InstanceProber::list_unreachable_instances() const {

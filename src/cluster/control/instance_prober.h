@@ -8,9 +8,9 @@
 
 namespace redoguard {
 
-// Finds the instances of the own site that this one cannot reach. It also probes and answers while either is
-// not a member, so that storage admits no instance with a failed link. Its connections carry nothing else, so
-// a probe never waits behind redo or pages.
+// Tests the links to the other instances of the own site, and to the other sites. It also probes and answers
+// while it is not a member, so that storage admits no instance with a failed link. Its connections carry
+// nothing else, so a probe never waits behind redo or pages.
 class InstanceProber {
  public:
   // `server` serves Service::kAgent.
@@ -18,6 +18,7 @@ class InstanceProber {
 
   // Includes the instances that have never answered, and those that the configuration lacks.
   [[nodiscard]] std::vector<InstanceId> list_unreachable_instances() const;
+  [[nodiscard]] std::vector<std::string> list_reachable_sites() const;
 
  private:
   struct Link {
@@ -26,10 +27,13 @@ class InstanceProber {
   };
 
   void send_probes();
+  template <typename Request>
+  void send_probe(Link& link);
 
   EventLoop& loop_;
   InstanceId instance_;
   std::map<InstanceId, Link> links_;
+  std::map<std::string, Link> site_links_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -3,6 +3,7 @@
 #include "cluster/shipping/send_window.h"
 #include "common/base/mutation.h"
 #include "common/protocol/early_shipping_messages.h"
+#include "common/protocol/status_messages.h"
 
 namespace redoguard {
 namespace {
@@ -33,6 +34,8 @@ RedoIngest::RedoIngest(EventLoop& loop, std::string site, const ShippingSettings
   server_.handle_request<GetPrimaryVector>([this](GetPrimaryVector request, auto responder) {
     server_.send_response(responder, request.epoch_id == reported_epoch_id_ ? primary_durable_ : ScnVector{});
   });
+  server_.handle_request<ProbeIngest>(
+      [this](ProbeIngest, auto responder) { server_.send_response(responder, EmptyResponse{}); });
   server_.handle_close([this](PeerId peer) {
     subscribers_.erase(peer);
     data_connections_.erase(peer);

@@ -14,7 +14,7 @@ Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
   std::optional<TimePoint>& fault_time = reports_.at(instance).fault_time;
   const bool has_other_member = std::ranges::any_of(
       view_.members, [&](const Assignment& member) { return member.instance != instance; });
-  if (has_other_member || blocks_role_changes(instance, now)) {
+  if (has_other_member || blocks_role_changes(instance, now) || blocks_commits(instance, now)) {
     if (Result<> health = check_health(instance, now); !health) {
       if (fault_time) fault_time = now;
       return health;
@@ -32,6 +32,10 @@ Result<> HealthArbiter::check_health(InstanceId instance, TimePoint now) const {
   if (get_health(instance).has_stalled_loop) return make_error(ErrorCode::kConflict, "it has a stalled loop");
   if (blocks_role_changes(instance, now)) return make_error(ErrorCode::kConflict, "it cannot reach etcd");
   if (view_.record.role != SiteRole::kPrimary) return {};
+  if (blocks_commits(instance, now)) {
+    return make_error(ErrorCode::kConflict,
+                      "it lacks etcd or the synchronous standby, and cannot reach an instance that has both");
+  }
   for (const Assignment& member : view_.members) {
     // A stalled member is evicted as soon as another has joined.
     if (!get_health(member.instance).has_stalled_loop && has_link_failed(instance, member.instance)) {
@@ -48,6 +52,13 @@ std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint 
   } else {
     coordinator_detector_.record_progress(now);
   }
+  const auto blocking_member = std::ranges::find_if(
+      view_.members, [&](const Assignment& member) { return blocks_commits(member.instance, now); });
+  if (blocking_member != view_.members.end()) {
+    commit_detector_.count_silence(now);
+  } else {
+    commit_detector_.record_progress(now);
+  }
   std::optional<Eviction> eviction;
   if (const std::optional<InstanceId> stalled = find_stalled_member()) {
     eviction = {*stalled, "one of its loops has stalled"};
@@ -61,6 +72,8 @@ std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint 
     eviction = {*disconnected, "its link to another member has failed"};
   } else if (coordinator_detector_.has_failed()) {
     eviction = {view_.members.front().instance, "it coordinates the site, but cannot reach etcd"};
+  } else if (commit_detector_.has_failed()) {
+    eviction = {blocking_member->instance, "it cannot commit, and cannot reach an instance that can"};
   } else {
     link_detector_.record_progress(now);
     return std::nullopt;
@@ -92,11 +105,12 @@ std::optional<InstanceId> HealthArbiter::find_stalled_member() const {
   return member == view_.members.end() ? std::nullopt : std::optional(member->instance);
 }
 
-// Prefers the member with the most failed links, so that the majority stays. Among equals it keeps one that
-// can renew its write lease, then the applier, and then the lowest identifier, which is the coordinator.
+// Prefers the member with the most failed links, so that the majority stays, but never the last one that can
+// commit. Among equals it keeps one that can renew its write lease, then one that reaches the synchronous
+// standby, then the applier, and then the lowest identifier, which is the coordinator.
 std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now) const {
   if (view_.record.role != SiteRole::kPrimary) return std::nullopt;
-  std::optional<std::tuple<int64_t, bool, bool, InstanceId>> worst;
+  std::optional<std::tuple<int64_t, bool, bool, bool, InstanceId>> worst;
   for (const Assignment& member : view_.members) {
     // Nobody reaches a paused or dead instance. That is no fault of the others, and its silence evicts it.
     const auto is_disconnected_from = [&](InstanceId other) {
@@ -104,12 +118,13 @@ std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now)
              has_link_failed(member.instance, other);
     };
     if (std::ranges::none_of(view_.members, is_disconnected_from, &Assignment::instance)) continue;
+    if (can_commit(member.instance) && count_committing_members() == 1) continue;
     const int64_t failed_link_count =
         std::ranges::count_if(reports_, [&](const auto& entry) { return is_disconnected_from(entry.first); });
     const bool has_lost_store =
         get_health(member.instance).store_downtime > failure_timing::kWriteLeaseDuration / 2;
-    const std::tuple rank(failed_link_count, has_lost_store, member.instance != view_.applier.instance,
-                          member.instance);
+    const std::tuple rank(failed_link_count, has_lost_store, !reaches_standby(member.instance),
+                          member.instance != view_.applier.instance, member.instance);
     worst = std::max(worst.value_or(rank), rank);
   }
   return worst ? std::optional(std::get<InstanceId>(*worst)) : std::nullopt;
@@ -141,13 +156,41 @@ std::optional<InstanceId> HealthArbiter::choose_new_receiver(TimePoint now) cons
 
 bool HealthArbiter::blocks_role_changes(InstanceId instance, TimePoint now) const {
   const auto can_coordinate = [&](const auto& entry) {
-    const MemberHealth& health = entry.second.health;
-    return has_current_report(entry.first, now) && !health.has_stalled_loop &&
-           health.store_downtime < failure_timing::kWriteLeaseDuration + failure_timing::kStoreRequestTimeout;
+    return has_current_report(entry.first, now) && can_hold_write_lease(entry.first);
   };
   return get_health(instance).store_downtime > failure_timing::kStoreOutageTimeout &&
          (view_.members.empty() || instance <= view_.members.front().instance) &&
          std::ranges::any_of(reports_, can_coordinate);
+}
+
+bool HealthArbiter::can_hold_write_lease(InstanceId instance) const {
+  const MemberHealth& health = get_health(instance);
+  return !health.has_stalled_loop &&
+         health.store_downtime < failure_timing::kWriteLeaseDuration + failure_timing::kStoreRequestTimeout;
+}
+
+bool HealthArbiter::reaches_standby(InstanceId instance) const {
+  const std::string& standby = view_.record.configuration.synchronous_site;
+  return std::ranges::count(get_health(instance).reachable_sites, standby) != 0;
+}
+
+bool HealthArbiter::can_commit(InstanceId instance) const {
+  return can_hold_write_lease(instance) &&
+         (reaches_standby(instance) || !view_.record.configuration.requires_standby());
+}
+
+int64_t HealthArbiter::count_committing_members() const {
+  return std::ranges::count_if(view_.members,
+                               [this](const Assignment& member) { return can_commit(member.instance); });
+}
+
+bool HealthArbiter::blocks_commits(InstanceId instance, TimePoint now) const {
+  if (view_.record.role != SiteRole::kPrimary || can_commit(instance) || count_committing_members() != 0)
+    return false;
+  const auto successor = std::ranges::find_if(reports_, [&](const auto& entry) {
+    return has_current_report(entry.first, now) && can_commit(entry.first);
+  });
+  return successor != reports_.end() && has_link_failed(instance, successor->first);
 }
 
 bool HealthArbiter::has_link_failed(InstanceId first, InstanceId second) const {

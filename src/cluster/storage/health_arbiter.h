@@ -45,6 +45,13 @@ class HealthArbiter {
   // Whether `instance` is or would be the coordinator, and unlike another instance gets no answer from the
   // store.
   [[nodiscard]] bool blocks_role_changes(InstanceId instance, TimePoint now) const;
+  [[nodiscard]] bool can_hold_write_lease(InstanceId instance) const;
+  [[nodiscard]] bool reaches_standby(InstanceId instance) const;
+  // Whether `instance` could commit as the only member of the primary.
+  [[nodiscard]] bool can_commit(InstanceId instance) const;
+  [[nodiscard]] int64_t count_committing_members() const;
+  // Whether no member can commit, and `instance` has a failed link to the first other instance that can.
+  [[nodiscard]] bool blocks_commits(InstanceId instance, TimePoint now) const;
   [[nodiscard]] bool has_link_failed(InstanceId first, InstanceId second) const;
   [[nodiscard]] bool has_current_report(InstanceId instance, TimePoint now) const;
   [[nodiscard]] const MemberHealth& get_health(InstanceId instance) const {
@@ -62,6 +69,9 @@ class HealthArbiter {
   // Makes progress while the coordinator blocks no role changes.
   FailureDetector coordinator_detector_{
       failure_timing::kCoordinatorOutageTimeout, 2 * failure_timing::kMembershipCheckInterval, {}};
+  // Makes progress while no member blocks commits.
+  FailureDetector commit_detector_{
+      failure_timing::kMemberReplacementDelay, 2 * failure_timing::kMembershipCheckInterval, {}};
   TimePoint applier_stall_time_;    // When an applier last had one.
   int applier_eviction_count_ = 0;  // Since the last kApplierStallWindow without one.
 };

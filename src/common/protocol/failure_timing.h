@@ -71,6 +71,9 @@ inline constexpr Duration kHealthReportLifetime = 150ms;
 inline constexpr Duration kLinkReportDelay = 200ms;
 // An instance that was evicted for a loop or a link joins again after this long without the fault.
 inline constexpr Duration kRejoinDelay = 1s;
+// Members that cannot commit are evicted for an instance that has been able to for this long. After an outage
+// of the standby or the store, one instance may reconnect kInstanceReconnectTimeout later than another.
+inline constexpr Duration kMemberReplacementDelay = kInstanceReconnectTimeout + 500ms;
 inline constexpr Duration kWriterGossipInterval = 50ms;
 inline constexpr Duration kWriterSilenceLimit = 300ms;
 inline constexpr Duration kBrokenConnectionTimeout = 1s;

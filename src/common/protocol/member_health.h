@@ -2,6 +2,7 @@
 
 // What an instance reports to its site's storage with every request to join or to renew its lease.
 
+#include <string>
 #include <vector>
 
 #include "common/base/identifiers.h"
@@ -21,7 +22,8 @@ struct MemberHealth {
   bool has_stalled_loop = false;
   std::vector<InstanceId> unreachable_instances;  // Of the own site, whether members or not.
   ReceiverHealth receiver;
-  Duration store_downtime{};  // Since the configuration store last answered this instance.
+  Duration store_downtime{};                 // Since the configuration store last answered this instance.
+  std::vector<std::string> reachable_sites;  // Their ingests answer. Empty on a site with one instance.
 };
 
 }  // namespace redoguard

@@ -65,4 +65,10 @@ struct GetReceiverStatus {
   using Response = ReceiverStatus;
 };
 
+// To Service::kIngest of another site, to test the link. It is answered in every role.
+struct ProbeIngest {
+  static constexpr uint16_t kType = 415;
+  using Response = EmptyResponse;
+};
+
 }  // namespace redoguard

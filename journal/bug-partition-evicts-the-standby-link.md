@@ -1,0 +1,19 @@
+# A partition evicted the instances that reached the standby
+
+**Found by** a takeover tester, a model. A model that read the arbiter added the two other cases.
+
+**Symptom.** A partition cut the applier off from its peer and from the standbys. Storage evicted the peer, which kept its write lease, so there was no commit and no failover.
+The same happened when the larger part of the site lost the standbys, and when the remaining member lost them after the eviction.
+
+**Cause.** Storage did not know which instances reach the synchronous standby, and never revised an eviction.
+
+**Fix.** Every instance, member or not, probes the ingests of the other sites and reports those that answer. Storage never evicts the last member that reaches etcd and the required standby.
+If no member does, and a waiting instance has for 2.5 s, it evicts the members that keep that instance out.
+
+**Rejected.** The silence of the shipper needs no probe, but an evicted instance has no shipper. Ranking the standby link above the count of links would evict an instance whose peers ship for it.
+
+**Tests.** Three cases of `PartitionedPrimaryTest` and `test_applier_without_a_standby_link_is_evicted_instead_of_its_peer` fail without it. `EndOfAStandbyOutageReplacesNoMember` checks the delay.
+
+**Cost.** One connection and 10 empty requests per second from each instance to each other site. Links that fail in sequence stop commits for 3 to 5 s.
+
+**Not covered.** With `assisted_shipping` off, a member that reaches all its peers but no standby stays a member, and its stream is not shipped.
