@@ -15,6 +15,7 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr Duration kRefreshTimeout = 100ms;
+constexpr Duration kRetryInterval = 1s;
 
 struct HostEntry {
   std::optional<Result<HostAddresses>> result;
@@ -48,11 +49,8 @@ Result<HostAddresses> resolve_host(const std::string& host) {
   return addresses;
 }
 
-void refresh_entry(const std::string& host) {
-  // The thread can start before the process has set up its signals.
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+// Returns whether the entry has addresses.
+bool refresh_entry(const std::string& host) {
   Result<HostAddresses> result = resolve_host(host);
   HostCache& cache = get_host_cache();
   const std::lock_guard lock(cache.mutex);
@@ -60,6 +58,18 @@ void refresh_entry(const std::string& host) {
   if (result || !entry.result || !*entry.result) entry.result = std::move(result);
   entry.is_lookup_running = false;
   entry.change_time = SteadyClock::now();
+  return entry.result->has_value();
+}
+
+void run_lookup(const std::string& host) {
+  // The thread can start before the process has set up its signals.
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  if (refresh_entry(host)) return;
+  // The first use of `host` may be in a failover, when the name server is gone again.
+  std::this_thread::sleep_for(kRetryInterval);
+  std::ignore = poll_host_addresses(host, kRetryInterval);
 }
 
 }  // namespace
@@ -71,7 +81,7 @@ std::optional<Result<HostAddresses>> poll_host_addresses(const std::string& host
   HostEntry& entry = cache.entries[host];
   const SteadyClock::time_point now = SteadyClock::now();
   if (!entry.is_lookup_running && (!entry.result || now - entry.change_time >= max_age)) {
-    std::thread(refresh_entry, host).detach();
+    std::thread(run_lookup, host).detach();
     entry.is_lookup_running = true;
     entry.change_time = now;
   }
