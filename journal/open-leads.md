@@ -8,8 +8,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Page SCNs | `discard-page-scns` also erases recorded skipped changes. A crash between the two copies of a log record leaves one, and one flipped bit could then damage every page. Nobody independent has tested the table, its manifest or their migration |
 | Exports | `FILE.rows` has no ranges for tables that renames in recycled redo have swapped |
 | etcd | Seen twice: a coordinator that alone has 500 ms to etcd moves the leader every 1 to 3 s. Commits continued |
-| Placement | Seen once: rows of a.1 moved to the instance with a late link, so that link delayed its commits. `test_02_failover_with_unassisted_late_link_loses_nothing` could fail on that |
-| Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once, and `test_01_late_link_is_routed_around` saw its assistant change once |
+| Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
 Still unexplained from earlier records: the [stalls on two cores](two-cores.md), which nobody has tried to reproduce. [Different rows in a final read](bug-5.7-inconclusive-final-read.md) and a

@@ -62,12 +62,13 @@ def test_01_late_link_is_routed_around(scenario):
     initial_sizes = get_resident_sizes(scenario)
     for round_trip, duration in (("300ms", 2), ("30s", 35)):
         scenario.run_dev("link", "a.4", "b", "--rtt", round_trip)
-        shipper = wait_until(lambda: {scenario.get_shipper("b", 4)} - {None, 4}, "an assisting shipper").pop()
+        wait_until(lambda: scenario.get_shipper("b", 4) in {1, 2, 3}, "an assisting shipper")
         assert_not_delayed(scenario, scenario.get_instances("a"), is_shared=True)
         since = time.monotonic()
         scenario.keep_fault(duration)
         assert scenario.get_write_sqlstates("a", since=since) <= {"40001"}
-        assert scenario.get_shipper("b", 4) == shipper
+        # An assistant whose thread waits for a core is replaced. LateLinkTest checks that it otherwise stays.
+        assert scenario.get_shipper("b", 4) in {1, 2, 3}
         scenario.wait_for_current_reads("b")
     for name, size in get_resident_sizes(scenario).items():
         assert size - initial_sizes[name] < MAX_MEMORY_GROWTH, name

@@ -83,8 +83,9 @@ void Dispatcher::dispatch_programs(const LogStream& own_stream) {
   const bool is_late =
       find_covered(State::kAwaitingAcceptance, accepted_scn) != nullptr && own_stream.is_late();
   while (ClientTransaction* transaction = find_covered(State::kAwaitingAcceptance, accepted_scn)) {
-    const bool needs_protection = is_late && select_executor(routes_, get_routing_key(*transaction),
-                                                             own_instance, instances) != own_instance;
+    const bool needs_protection =
+        is_late && select_executor(routes_, get_routing_key(*transaction), own_instance, instances,
+                                   context_.peers.get_late_instances()) != own_instance;
     transactions_.set_state(*transaction,
                             needs_protection ? State::kAwaitingProtection : State::kAwaitingDispatch);
   }
@@ -137,8 +138,9 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
   const bool has_route = find_route(routes_, header.routing_key.position) != nullptr;
   // The header's key stays unchanged, so that the planner sees what the missing route would cost.
   RoutingKey key = header.routing_key;
-  key.needs_coordinator |= !has_route && contention_.is_contended() && request.program.size() < kMinBatchSize;
-  const InstanceId executor = select_executor(routes_, key, header.id.origin, available_instances);
+  key.is_contended = contention_.is_contended() && request.program.size() < kMinBatchSize;
+  const InstanceId executor = select_executor(routes_, key, header.id.origin, available_instances,
+                                              context_.peers.get_late_instances());
   if (executor != header.id.origin && transaction.values && transaction.values->scn > accepted_scn) {
     transaction.needs_acceptance = true;
     return transactions_.set_state(transaction, State::kAwaitingAcceptance);

@@ -17,6 +17,7 @@ struct PeerState {
   uint64_t answered_probe_number = 0;   // The last probe_number that the sender has from the addressee.
   std::optional<WallTime> leased_time;  // Of the sender's last round, if it held the write lease then.
   std::array<RedoOffset, kMaxStreamCount> durable_offsets{};  // Of the streams that the sender writes.
+  Duration standby_delay{};  // The sender's shortest recent round trip to the synchronous standby.
 };
 
 // To the coordinator.

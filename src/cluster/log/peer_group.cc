@@ -50,6 +50,26 @@ WallTime PeerGroup::update_leased_time(TimePoint write_lease_deadline) {
   return leased_time;
 }
 
+void PeerGroup::update_late_instances(Duration standby_delay, TimePoint now) {
+  // The minimum of a period ignores jitter, and a stall that delays single probes.
+  constexpr Duration kDelayPeriod = 250ms;
+  constexpr Duration kLateMargin = 100ms;
+  min_standby_delay_ = std::min(min_standby_delay_, standby_delay);
+  own_state_.standby_delay = std::min(own_state_.standby_delay, standby_delay);
+  if (now >= delay_period_end_) {
+    delay_period_end_ = now + kDelayPeriod;
+    own_state_.standby_delay = std::exchange(min_standby_delay_, standby_delay);
+  }
+  const InstanceList instances = list_available_instances();
+  Duration min_delay = Duration::max();
+  for (const InstanceId instance : instances)
+    min_delay = std::min(min_delay, get_state(instance).standby_delay);
+  late_instances_.clear();
+  for (const InstanceId instance : instances) {
+    if (get_state(instance).standby_delay > 2 * min_delay + kLateMargin) late_instances_.push_back(instance);
+  }
+}
+
 const PeerState& PeerGroup::get_state(InstanceId instance) const {
   return instance == links_.get_instance() ? own_state_ : peers_[get_own_stream(instance)].state;
 }

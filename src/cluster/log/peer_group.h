@@ -30,6 +30,8 @@ class PeerGroup {
   [[nodiscard]] PeerState& get_own_state() { return own_state_; }
   // Returns the latest time at which a member is known to have held the write lease; 0 if none holds it.
   WallTime update_leased_time(TimePoint write_lease_deadline);
+  // Call it every tick with the round trip to the synchronous standby, or 0 if commits wait for none.
+  void update_late_instances(Duration standby_delay, TimePoint now);
 
   [[nodiscard]] bool are_all_ready() const;
   // Every member's clock has reached this SCN.
@@ -39,6 +41,8 @@ class PeerGroup {
   // The members that can run the programs of others, in ascending order. The first is the coordinator,
   // because the applier starts on the last.
   [[nodiscard]] InstanceList list_available_instances() const;
+  // The available instances whose link to the synchronous standby is much slower than that of another one.
+  [[nodiscard]] const InstanceList& get_late_instances() const { return late_instances_; }
   // A frame boundary after all frames of earlier writers of `stream`, and before all that are not sealed yet.
   // Requires are_all_ready.
   [[nodiscard]] RedoOffset get_durable_offset(StreamIndex stream) const;
@@ -60,6 +64,9 @@ class PeerGroup {
   const ScnClock& clock_;
   std::array<Peer, kMaxStreamCount> peers_;
   PeerState own_state_;
+  Duration min_standby_delay_{};  // In the period that ends at delay_period_end_.
+  TimePoint delay_period_end_;
+  InstanceList late_instances_;
 };
 
 }  // namespace redoguard

@@ -41,10 +41,19 @@ class InstanceLoads {
 struct SampledWorkload {
   const std::deque<AccessSample>& samples;
   std::span<const InstanceId> instances;
+  std::span<const InstanceId> late_instances;
   std::vector<LeafAccess> accesses;  // Ascending.
 
   [[nodiscard]] InstanceId get_executor(const RouteTable& routes, size_t sample_index) const {
-    return select_executor(routes, samples[sample_index].key, samples[sample_index].origin, instances);
+    return select_executor(routes, samples[sample_index].key, samples[sample_index].origin, instances,
+                           late_instances);
+  }
+  [[nodiscard]] bool is_late(InstanceId instance) const {
+    return std::ranges::count(late_instances, instance) != 0;
+  }
+  [[nodiscard]] bool has_late_route(const RouteTable& routes, size_t sample_index) const {
+    const KeyRoute* route = find_route(routes, samples[sample_index].key.position);
+    return route != nullptr && is_late(route->instance);
   }
   // Whether the run would execute on the instance that has the route of this leaf.
   [[nodiscard]] bool is_local(const RouteTable& routes, const LeafAccess& access) const {
@@ -84,6 +93,10 @@ bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate
   double total_load = 0;
   double moved_load = 0;
   for (size_t index = first_index; index < workload.samples.size(); ++index) {
+    // The clients of a late instance have few runs, but each one delays the others that use the same pages.
+    if (!workload.is_late(workload.samples[index].origin) && workload.has_late_route(current_routes, index) &&
+        !workload.has_late_route(candidate, index))
+      return true;
     total_load += workload.samples[index].page_count;
     if (workload.get_executor(candidate, index) != workload.get_executor(current_routes, index))
       moved_load += workload.samples[index].page_count;
@@ -118,15 +131,18 @@ std::vector<InstanceId> assign_groups(const SampledWorkload& workload, const Row
   std::ranges::stable_sort(loads, std::greater(),
                            [](const GroupLoad& load) { return load.executed.get_total(); });
 
-  const double tolerated_imbalance = total_load / workload.instances.size() / 2;
+  std::vector<InstanceId> executors;
+  std::ranges::copy_if(workload.instances, std::back_inserter(executors),
+                       [&](InstanceId instance) { return !workload.is_late(instance); });
+  if (executors.empty()) executors.push_back(workload.instances.front());
+  const double tolerated_imbalance = total_load / executors.size() / 2;
   InstanceLoads assigned;
   const auto select_instance = [&](const GroupLoad& load) {
     if (load.needs_coordinator) return workload.instances.front();
     if (const auto origin = load.originated.find_dominant_instance(workload.instances)) return *origin;
-    const InstanceId least_loaded = std::ranges::min(
-        workload.instances, {}, [&](InstanceId instance) { return assigned.get_load(instance); });
-    const InstanceId current =
-        load.executed.find_dominant_instance(workload.instances).value_or(least_loaded);
+    const InstanceId least_loaded =
+        std::ranges::min(executors, {}, [&](InstanceId instance) { return assigned.get_load(instance); });
+    const InstanceId current = load.executed.find_dominant_instance(executors).value_or(least_loaded);
     return assigned.get_load(current) <= assigned.get_load(least_loaded) + tolerated_imbalance ? current
                                                                                                : least_loaded;
   };
@@ -168,8 +184,9 @@ void RoutePlanner::add_samples(std::vector<AccessSample> samples, TimePoint now)
 }
 
 std::optional<RouteTable> RoutePlanner::plan_routes(const RouteTable& current_routes,
-                                                    std::span<const InstanceId> available_instances) {
-  SampledWorkload workload{samples_, available_instances};
+                                                    std::span<const InstanceId> available_instances,
+                                                    std::span<const InstanceId> late_instances) {
+  SampledWorkload workload{samples_, available_instances, late_instances};
   size_t new_access_count = 0;
   for (size_t index = 0; index < samples_.size(); ++index) {
     for (const KeyPosition& leaf : samples_[index].leaves) workload.accesses.push_back({leaf, index});

@@ -15,9 +15,10 @@ class RoutePlanner {
 
   void add_samples(std::vector<AccessSample> samples, TimePoint now);
   // Returns the routes that should replace `current_routes`. `available_instances` is ascending and not
-  // empty.
+  // empty. See select_executor for `late_instances`.
   [[nodiscard]] std::optional<RouteTable> plan_routes(const RouteTable& current_routes,
-                                                      std::span<const InstanceId> available_instances);
+                                                      std::span<const InstanceId> available_instances,
+                                                      std::span<const InstanceId> late_instances);
 
  private:
   size_t min_access_count_;

@@ -41,7 +41,7 @@ class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
       std::vector<AccessSample> samples(128);
       std::ranges::generate(samples, draw_sample);
       planner_.add_samples(std::move(samples), now_);
-      if (auto routes = planner_.plan_routes(routes_, instances_)) {
+      if (auto routes = planner_.plan_routes(routes_, instances_, late_instances_)) {
         routes_ = std::move(*routes);
         ++change_count;
       }
@@ -53,7 +53,7 @@ class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
     std::map<InstanceId, int> counts;
     for (int index = 0; index < 1000; ++index) {
       const AccessSample sample = draw_sample();
-      ++counts[select_executor(routes_, sample.key, sample.origin, instances_)];
+      ++counts[select_executor(routes_, sample.key, sample.origin, instances_, late_instances_)];
     }
     return counts;
   }
@@ -69,6 +69,7 @@ class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
 
   std::mt19937_64 random_{GetParam()};
   std::vector<InstanceId> instances_{{1}, {2}, {3}, {4}};
+  std::vector<InstanceId> late_instances_;
   RoutePlanner planner_{128};
   RouteTable routes_;
   TimePoint now_;
@@ -82,6 +83,17 @@ TEST_P(RoutePlannerTest, SharedAccountsMoveToOneInstanceOnce) {
   expect_single_executor({1}, draw_sample);
   expect_single_executor({1}, [this] { return make_sample(draw_origin(), {draw_account(0)}); });
   instances_.erase(instances_.begin());
+  expect_single_executor({2}, draw_sample);
+}
+
+TEST_P(RoutePlannerTest, SharedAccountsLeaveALateInstanceOnce) {
+  run_workload(1s, [this] { return draw_payment(draw_origin(), 0, 0); });
+  late_instances_ = {{1}};
+  const auto draw_sample = [this] {
+    return draw_payment(random_() % 100 == 0 ? instances_[0] : instances_[1 + random_() % 3], 0, 0);
+  };
+  expect_single_executor({2}, [this] { return draw_payment({3}, 0, 0); });
+  EXPECT_EQ(run_workload(5s, draw_sample), 1);
   expect_single_executor({2}, draw_sample);
 }
 

@@ -26,6 +26,7 @@ struct RoutingKey {
   KeyPosition position;
   bool needs_coordinator = false;  // It has row reservations, or needs pages that were reserved.
   bool is_batch = false;           // See is_batch_size.
+  bool is_contended = false;       // See ContentionDetector.
 };
 
 inline constexpr uint64_t kMinBatchSize = 8 * kKibibyte;
@@ -45,19 +46,30 @@ inline constexpr uint64_t kMinBatchSize = 8 * kKibibyte;
   return instances.front();
 }
 
-// `available_instances` is ascending. The first one is the coordinator, which also replaces an absent one.
+// `available_instances` is ascending, and its first one is the coordinator. `late_instances` are those of
+// them with a late link to the synchronous standby, and run only their own programs. The first other one
+// replaces a late or absent instance.
 [[nodiscard]] inline InstanceId select_executor(const RouteTable& routes, const RoutingKey& key,
                                                 InstanceId origin,
-                                                std::span<const InstanceId> available_instances) {
+                                                std::span<const InstanceId> available_instances,
+                                                std::span<const InstanceId> late_instances = {}) {
   if (available_instances.empty()) return origin;
   if (key.needs_coordinator) return available_instances.front();
-  const KeyRoute* route = find_route(routes, key.position);
-  if (route == nullptr) {
-    const bool is_routable_batch = key.is_batch && key.position.tree_stamp != 0;
-    return is_routable_batch ? select_default_batch_executor(routes, available_instances) : origin;
+  InstanceId executor;
+  if (const KeyRoute* route = find_route(routes, key.position)) {
+    executor = route->instance;
+  } else if (key.is_batch && key.position.tree_stamp != 0) {
+    executor = select_default_batch_executor(routes, available_instances);
+  } else if (!key.is_contended) {
+    return origin;
   }
-  return std::ranges::count(available_instances, route->instance) > 0 ? route->instance
-                                                                      : available_instances.front();
+  const auto is_on_time = [&](InstanceId instance) {
+    return std::ranges::count(late_instances, instance) == 0;
+  };
+  if (std::ranges::count(available_instances, executor) > 0 && (executor == origin || is_on_time(executor)))
+    return executor;
+  const auto replacement = std::ranges::find_if(available_instances, is_on_time);
+  return replacement != available_instances.end() ? *replacement : available_instances.front();
 }
 
 // One finished run, which represents all runs of its instance since the previous sample.
