@@ -425,7 +425,8 @@ ApplierStatus ApplySession::get_status() const {
           .backlog_time = credit_controller_.get_backlog_time(),
           .failure = std::move(failure),
           .has_newer_page = has_newer_page_,
-          .partial_progress_count = *partial_progress_count_};
+          .partial_progress_count = *partial_progress_count_,
+          .is_reading_redo = is_open() && feed_->is_reading()};
 }
 
 }  // namespace redoguard

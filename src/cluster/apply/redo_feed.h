@@ -27,6 +27,7 @@ class RedoFeed {
   [[nodiscard]] uint64_t find_largest_frame_size(Scn applied_scn);
   // Why a stream cannot be read; empty if all can.
   [[nodiscard]] std::string get_failure() const;
+  [[nodiscard]] bool is_reading() const { return std::ranges::any_of(sources_, &Source::is_reading); }
 
  private:
   struct Source {

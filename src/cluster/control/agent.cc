@@ -91,7 +91,8 @@ class Agent::Implementation {
                         observer_.get_left_fork_count(),
                         observer_.get_stored_barrier_term(),
                         observer_.get_storage_epoch_id(),
-                        loop_monitor_.get_stall_time("log")};
+                        loop_monitor_.get_stall_time("log"),
+                        loop_monitor_.get_stall_time("apply")};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();

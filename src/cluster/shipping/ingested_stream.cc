@@ -17,7 +17,8 @@ IngestedStream::IngestedStream(EventLoop& loop, const std::string& site, Databas
                        assembler_ = FrameAssembler(appender_.get_durable_tail().offset);
                        on_open();
                      },
-                 .on_durable = std::move(on_durable)}) {}
+                 .on_durable = std::move(on_durable),
+                 .on_progress = [this](const AppendProgress&) { ++write_progress_count_; }}) {}
 
 void IngestedStream::receive_chunk(RedoChunk chunk) {
   assembler_.add_chunk(chunk.offset, std::move(chunk.bytes));
@@ -46,7 +47,8 @@ AcknowledgedStream IngestedStream::get_acknowledgement() const {
           appender_.get_appended_tail().offset,
           assembler_.get_received_offset(),
           !refusal_.empty(),
-          refusal_count_};
+          refusal_count_,
+          write_progress_count_};
 }
 
 }  // namespace redoguard

@@ -32,6 +32,7 @@ class IngestedStream {
   InstanceId shipper_;
   std::string refusal_;  // Why the last frames did not continue the stream.
   uint32_t refusal_count_ = 0;
+  uint32_t write_progress_count_ = 0;
 };
 
 }  // namespace redoguard

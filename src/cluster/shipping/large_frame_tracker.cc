@@ -24,6 +24,9 @@ uint64_t get_incomplete_size(const AcknowledgedStream& stream) {
 void LargeFrameTracker::process_acknowledgement(const std::vector<AcknowledgedStream>& streams,
                                                 TimePoint now) {
   streams_.resize(streams.size(), {.frame_start_time = now});
+  const bool has_disk_progress = !std::ranges::equal(
+      streams, streams_, {}, &AcknowledgedStream::write_progress_count,
+      [](const StreamProgress& stream) { return stream.acknowledged.write_progress_count; });
   for (size_t index = 0; index < streams.size(); ++index) {
     const AcknowledgedStream& current = streams[index];
     StreamProgress& progress = streams_[index];
@@ -41,7 +44,8 @@ void LargeFrameTracker::process_acknowledgement(const std::vector<AcknowledgedSt
         incomplete_size >= kMinTransferSize && current.received_offset > previous.received_offset &&
         transfer_time >= kMinTransferTime &&
         transfer_time < kBaseTransferTime + count_mebibytes(incomplete_size) * kTransferTimePerMebibyte;
-    const bool is_flushing = current.durable_offset < current.appended_offset && now < flush_deadline_;
+    const bool is_flushing =
+        has_disk_progress && current.durable_offset < current.appended_offset && now < flush_deadline_;
     if ((is_receiving || is_flushing) && !current.is_refusing) progress.progress_time = now;
   }
 }

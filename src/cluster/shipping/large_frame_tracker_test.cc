@@ -11,6 +11,7 @@ class LargeFrameTrackerTest : public testing::Test {
   void receive_bytes(uint64_t size, Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       streams_[0].received_offset.value += size;
+      streams_[0].write_progress_count += is_disk_writing_ ? 1 : 0;
       tracker_.process_acknowledgement(streams_, now_ += 100ms);
     }
   }
@@ -21,6 +22,7 @@ class LargeFrameTrackerTest : public testing::Test {
   LargeFrameTracker tracker_;
   std::vector<AcknowledgedStream> streams_{2};
   TimePoint now_;
+  bool is_disk_writing_ = true;
 };
 
 TEST_F(LargeFrameTrackerTest, OnlyArrivingBytesOfTheSameStreamAreProgress) {
@@ -47,6 +49,14 @@ TEST_F(LargeFrameTrackerTest, ConsecutiveSlowFramesShareOneTimeLimit) {
       EXPECT_EQ(get_idle_time(0), 0s);
     }
   }
+}
+
+TEST_F(LargeFrameTrackerTest, FlushWithoutCompletedWritesIsNoProgress) {
+  receive_bytes(20 * kMebibyte, 1s);
+  streams_[0].appended_offset = streams_[0].received_offset;
+  is_disk_writing_ = false;
+  receive_bytes(0, 1s);
+  EXPECT_EQ(get_idle_time(0), 1s);
 }
 
 TEST_F(LargeFrameTrackerTest, FlushCountsForALimitedTime) {

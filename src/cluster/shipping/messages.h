@@ -90,10 +90,11 @@ struct RedoChunk {
 struct AcknowledgedStream {
   RedoOffset durable_offset;
   Scn durable_scn;
-  RedoOffset appended_offset;  // The end of the complete frames.
-  RedoOffset received_offset;  // The end of the bytes without a gap.
-  bool is_refusing = false;    // The last frames did not continue the stream.
-  uint32_t refusal_count = 0;  // Each refusal discards the bytes after appended_offset.
+  RedoOffset appended_offset;         // The end of the complete frames.
+  RedoOffset received_offset;         // The end of the bytes without a gap.
+  bool is_refusing = false;           // The last frames did not continue the stream.
+  uint32_t refusal_count = 0;         // Each refusal discards the bytes after appended_offset.
+  uint32_t write_progress_count = 0;  // Changes with each AppendProgress.
 };
 
 struct Acknowledgement {

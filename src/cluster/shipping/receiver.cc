@@ -142,6 +142,7 @@ void Receiver::check_applier() {
         role_->next_applier_check_time = loop_.get_time() + kApplierCheckInterval;
         if (!status) return;
         role_->apply_failure = status->failure;
+        role_->idle_deadline = loop_.get_time() + (status->is_reading_redo ? 0s : 2 * kApplierCheckInterval);
         if (std::exchange(role_->partial_progress_count, status->partial_progress_count) !=
             status->partial_progress_count)
           role_->apply_detector.record_progress(loop_.get_time());
@@ -153,7 +154,7 @@ void Receiver::check_apply_progress() {
   const Scn published_scn = role_->feed->get_progress().published_scn;
   if (std::exchange(role_->published_scn, published_scn) != published_scn || published_scn == Scn{} ||
       published_scn >= std::min(get_watermark(), role_->apply_limit) ||
-      loop_.get_time() < role_->read_deadline) {
+      (role_->idle_deadline <= loop_.get_time() && loop_.get_time() < role_->read_deadline)) {
     return role_->apply_detector.record_progress(loop_.get_time());
   }
   role_->apply_detector.count_silence(loop_.get_time());
@@ -183,7 +184,7 @@ Acknowledgement Receiver::make_acknowledgement() const {
           .protecting_term = can_protect ? view.verification.protection_term : 0,
           .early_shipping_term = get_early_shipping_term(),
           .credit = progress.credit,
-          .apply_stall_time = role_->apply_detector.get_silence(),
+          .apply_stall_time = std::max(role_->apply_detector.get_silence(), state_.apply_stall_time),
           .is_synchronous = view.record.configuration.synchronous_site == identity_.site,
           .receiver_probe_count = probe_count_,
           .is_disk_full = view.is_disk_full,

@@ -51,6 +51,8 @@ class Receiver {
     Scn published_scn;  // At the last renewal.
     uint64_t partial_progress_count = 0;
     TimePoint read_deadline;  // Until then the applier may be reading and validating a large frame.
+    // The applier has reported that it reads nothing. After this time its loop may be busy with a frame.
+    TimePoint idle_deadline;
     FailureDetector apply_detector{
         failure_timing::kDowngradeTimeout, failure_timing::kStandbySilenceLimit, {}};
   };

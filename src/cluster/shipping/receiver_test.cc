@@ -62,7 +62,15 @@ TEST_F(ReceiverTest, ProgressInsideARecordIsNoStall) {
   EXPECT_GE(stall_time_, 1s);
 }
 
+TEST_F(ReceiverTest, LargeFrameHidesNoStallOfAnApplierThatReadsNothing) {
+  scheduler_.run_for(100ms);
+  ingest_.send_notification(receiver_peer_, FramesStored{.end = {{500 * kMebibyte}, kRecordScn}});
+  scheduler_.run_for(1100ms);
+  EXPECT_GE(stall_time_, 1s);
+}
+
 TEST_F(ReceiverTest, StallBeginsAfterTheTimeToReadALargeFrame) {
+  status_.is_reading_redo = true;
   scheduler_.run_for(100ms);
   ingest_.send_notification(receiver_peer_, FramesStored{.end = {{500 * kMebibyte}, kRecordScn}});
   scheduler_.run_for(1900ms);

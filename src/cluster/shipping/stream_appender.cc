@@ -42,6 +42,7 @@ void StreamAppender::open_stream() {
     callbacks_.on_accepted(accepted);
   });
   storage_->handle_notification<DurableVector>(callbacks_.on_durable_vector);
+  storage_->handle_notification<AppendProgress>(callbacks_.on_progress);
   const OpenStream request{stream_, token_, callbacks_.on_durable_vector != nullptr};
   storage_->send_request(request, kStorageTimeout, [this](Result<StreamPosition> tail) {
     if (!tail) return schedule_reopen(tail.error());
@@ -69,7 +70,8 @@ void StreamAppender::open_stream() {
 
 void StreamAppender::send_append(const FrameBatch& batch) {
   if (!is_connected_) return;
-  const AppendFrames request{stream_, token_, batch.frames, callbacks_.on_accepted != nullptr};
+  const AppendFrames request{stream_, token_, batch.frames, callbacks_.on_accepted != nullptr,
+                             callbacks_.on_progress != nullptr};
   storage_->send_request(request, kStorageTimeout + get_pending_size() / kMinAppendRate * 1s,
                          [this](Result<StreamPosition> end) {
                            if (!end) return schedule_reopen(end.error());

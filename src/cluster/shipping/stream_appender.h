@@ -19,9 +19,10 @@ class StreamAppender {
   struct Callbacks {
     std::function<void()> on_open;  // Once, when the tail is known.
     std::function<void(const FrameBatch&)> on_durable;
-    // These two are optional.
+    // These three are optional.
     std::function<void(const FramesAccepted&)> on_accepted;
     std::function<void(const DurableVector&)> on_durable_vector;
+    std::function<void(const AppendProgress&)> on_progress;
   };
 
   StreamAppender(EventLoop& loop, const std::string& site, StreamIndex stream, FencingToken token,

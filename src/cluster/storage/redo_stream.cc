@@ -142,7 +142,10 @@ Task<> RedoStream::run_append(AppendFrames request, std::optional<PeerId> peer, 
       if (!may_fit) may_fit = co_await context_.segments.has_space_for(stream_, prepared_end_, end->offset);
       if (may_fit) required_end_.value = end->offset.value + map_.get_segment_size() / 2;
       if (prepared_end_ < required_end_ && !is_preparing_) tasks_.start_task(prepare_segments());
-      while (prepared_end_ < end->offset && is_preparing_) co_await progress_.wait_for_notification();
+      while (prepared_end_ < end->offset && is_preparing_) {
+        co_await progress_.wait_for_notification();
+        if (callbacks.on_progress) callbacks.on_progress();
+      }
       if (prepared_end_ < end->offset) {
         end = make_error(ErrorCode::kDiskFull, "no space for redo: thread={} size={}", stream_ + 1,
                          request.frames.size());
@@ -161,7 +164,8 @@ Task<> RedoStream::run_append(AppendFrames request, std::optional<PeerId> peer, 
   } else {
     writer_peer_ = 0;
   }
-  appends_.push_back({std::move(request.frames), std::move(end), std::move(callbacks.on_completion)});
+  appends_.push_back({std::move(request.frames), std::move(end), std::move(callbacks.on_completion),
+                      std::move(callbacks.on_progress)});
   finish_appends();
   if (get_unscheduled_size() != 0) context_.on_acceptance();
 }
@@ -227,6 +231,9 @@ Task<> RedoStream::complete_writes() {
     co_await write.completion;
     writes_.pop_front();
     written_end_ = write.end;
+    if (const PendingAppend& append = appends_.front();
+        append.on_progress && append.end && written_end_ < append.end->offset)
+      append.on_progress();
     start_writes();
     finish_appends();
   }

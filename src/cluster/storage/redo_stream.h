@@ -8,6 +8,7 @@ namespace redoguard::storage {
 struct AppendCallbacks {
   std::function<void(const StreamPosition&)> on_acceptance;  // May be empty.
   ResultCallback<StreamPosition> on_completion;              // The frames are durable or refused.
+  std::function<void()> on_progress;                         // See AppendProgress. May be empty.
 };
 
 // One redo stream: its writer, its append pipeline and its readable extent.
@@ -54,6 +55,7 @@ class RedoStream {
     SharedBytes frames;
     Result<StreamPosition> end;  // A refused append waits in the queue too, so that responses stay in order.
     ResultCallback<StreamPosition> callback;
+    std::function<void()> on_progress;
   };
   struct PendingWrite {
     RedoOffset end;

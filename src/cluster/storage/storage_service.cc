@@ -129,6 +129,8 @@ class StorageServer {
                   peer, FramesAccepted{index, end, early_shipping_.release_frames(index, end.offset)});
             };
           }
+          if (request.reports_progress)
+            callbacks.on_progress = [this, peer] { server_->send_notification(peer, AppendProgress{}); };
           stream.append_frames(std::move(request), peer, std::move(callbacks));
         });
     server_->handle_request<DrainEarlyShipping>([this](DrainEarlyShipping request, auto responder) {

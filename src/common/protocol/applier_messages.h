@@ -83,6 +83,7 @@ struct ApplierStatus {
   Scn oldest_snapshot_scn = kMaxScn;
   // Increases while the workers advance inside a batch, which publishes nothing before its end.
   uint64_t partial_progress_count = 0;
+  bool is_reading_redo = false;  // A read from storage is pending.
 };
 
 struct GetApplierStatus {

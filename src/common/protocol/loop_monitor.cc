@@ -19,9 +19,10 @@ LoopMonitor::LoopMonitor(EventLoop& loop, const std::vector<MonitoredLoop>& moni
   timer_->start_after(kLoopCheckInterval);
 }
 
-Duration LoopMonitor::get_stall_time(std::string_view name) const {
+Duration LoopMonitor::get_stall_time(std::string_view name_prefix) const {
   for (const Subject& subject : subjects_) {
-    if (subject.has_stalled && subject.monitored.name == name) return subject.detector.get_silence();
+    if (subject.has_stalled && subject.monitored.name.starts_with(name_prefix))
+      return subject.detector.get_silence();
   }
   return {};
 }

@@ -18,8 +18,8 @@ class LoopMonitor {
 
   // Empty if all loops advance.
   [[nodiscard]] const std::string& get_stalled_loop_name() const { return stalled_loop_name_; }
-  // How long the loop with `name` has not advanced; 0 unless it has stalled.
-  [[nodiscard]] Duration get_stall_time(std::string_view name) const;
+  // How long a loop whose name starts with `name_prefix` has not advanced; 0 unless one has stalled.
+  [[nodiscard]] Duration get_stall_time(std::string_view name_prefix) const;
 
  private:
   struct Subject {

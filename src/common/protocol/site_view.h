@@ -75,7 +75,8 @@ struct InstanceState {
       0;  // The last protection term whose barrier the site's disk records as passed.
   // The random identifier of the view's epoch. Two forks may use the same epoch number.
   uint64_t epoch_id = 0;
-  Duration log_stall_time{};  // How long the log's loop has not advanced; 0 unless that counts as a stall.
+  Duration log_stall_time{};    // How long the log's loop has not advanced; 0 unless that counts as a stall.
+  Duration apply_stall_time{};  // The same for the loops of the applier.
 };
 
 }  // namespace redoguard

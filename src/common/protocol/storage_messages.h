@@ -129,6 +129,12 @@ struct AppendFrames {
   FencingToken token;
   SharedBytes frames;
   bool reports_acceptance = false;  // Requests FramesAccepted.
+  bool reports_progress = false;    // Requests AppendProgress.
+};
+
+// Sent on the appending connection when the disk has completed a part of the work for an unfinished append.
+struct AppendProgress {
+  static constexpr uint16_t kType = 118;
 };
 
 // Sent on the appending connection before the response to an AppendFrames with reports_acceptance. All frames
