@@ -17,7 +17,9 @@ constexpr size_t kMinSlowProbeCount = 2;
 bool StoreMemberHealth::add_probe(const std::vector<StoreMemberStatus>& statuses) {
   bool has_slow_read = false;
   const bool is_outdated = std::exchange(is_probe_outdated_, false);
+  Duration min_round_trip = Duration::max();
   for (const StoreMemberStatus& status : statuses) {
+    if (status.is_current_voter) min_round_trip = std::min(min_round_trip, status.round_trip);
     Member& member = members_[status.name];
     member.is_current_voter = status.is_current_voter;
     member.has_led_during_timeout &= status.is_current_voter && status.read_latency > kMaxLatency;
@@ -26,6 +28,7 @@ bool StoreMemberHealth::add_probe(const std::vector<StoreMemberStatus>& statuses
     (member.slow_votes <<= 1)[0] = status.read_latency - status.round_trip > kMaxLatency;
     has_slow_read |= member.slow_reads[0];
   }
+  if (min_round_trip != Duration::max()) (slow_round_trips_ <<= 1)[0] = min_round_trip > kMaxLatency / 2;
   return has_slow_read;
 }
 
@@ -56,6 +59,8 @@ std::vector<std::string> StoreMemberHealth::list_slow_voters() const {
 std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other_sites,
                                                   const std::string& own_site) {
   const auto is_slow = [&](const std::string& site) {
+    // No transfer shortens the prober's own link.
+    if (slow_round_trips_.count() >= kMinSlowProbeCount) return false;
     const auto member = members_.find(site);
     return member != members_.end() &&
            (member->second.has_led_during_timeout || member->second.slow_reads.count() >= kMinSlowProbeCount);

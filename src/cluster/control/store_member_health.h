@@ -38,7 +38,8 @@ class StoreMemberHealth {
   };
 
   std::map<std::string, Member> members_;
-  std::string leader_site_;  // The last selected one.
+  SlowProbes slow_round_trips_;  // Even the nearest member was distant.
+  std::string leader_site_;      // The last selected one.
   bool is_store_unavailable_ = false;
   bool is_probe_outdated_ = false;  // The running probe measures the leader that is being replaced.
 };

@@ -71,6 +71,17 @@ TEST_F(StoreMemberHealthTest, AbsentMemberCausesATransferOnlyWhileReadsAreSlow) 
   EXPECT_EQ(select_leader(), "c");
 }
 
+TEST_F(StoreMemberHealthTest, SlowLinkOfTheProberMovesNoLeader) {
+  add_probes(4, "");
+  for (int index = 0; index < 8; ++index) {
+    EXPECT_EQ(select_leader(), "b");
+    health_.observe_downtime(100ms);
+    health_.add_probe(
+        {{"a", true, true, 500ms, 505ms}, {"b", true, true, 502ms, 505ms}, {"c", true, true, 530ms, 565ms}});
+    if (index > 0) health_.observe_downtime(700ms);
+  }
+}
+
 TEST_F(StoreMemberHealthTest, RoundTripFromTheProberDelaysNoVote) {
   for (int index = 0; index < 4; ++index) health_.add_probe({{"c", true, true, 250ms, 500ms}});
   EXPECT_THAT(health_.list_slow_voters(), ElementsAre());
