@@ -11,3 +11,6 @@ Both were left open by [the first fix](bug-5.16-stalled-last-writer.md), whose f
 | Cost | Two more mutex acquisitions and a hash table entry per commit; not measured. A last instance whose log stalls for 1.5 s leaves and joins again, which closes its sessions | A stall of about 2 s on every instance now causes a failover, as a pause of 1.2 s always did |
 
 Releasing the lease as soon as the stall is detected was rejected. Sessions pass the read gate without the log thread, and a stall of 0.7 s would cause a failover.
+
+The simulator's progress check allowed 6.5 s for this takeover, and now allows the usual 2 s. That found nothing in 600 seeds. In 150 seeds of
+`CommitsResumeInTimeAfterAStallOfTheLastInstance`, the first commit came after 1.61 to 1.87 s.

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kSettlingTime = 3s;
 // For the longer intervals of a run without production timing.
 constexpr Duration kSlowTimingMargin = 500ms;
-// A standby gives a primary whose instances are still members 5 s to renew a lease.
-constexpr Duration kMaxStalledSiteTakeoverTime = 6500ms;
 
 }  // namespace
 
@@ -119,10 +117,6 @@ std::optional<Duration> FaultInjector::inject_lasting_fault() {
     }
     default:
       stall_host_thread(host);
-      if (site == operator_.get_configuration().primary_site && host.instance != InstanceId{} &&
-          disables_site && get_max_gap_without(site)) {
-        return kMaxStalledSiteTakeoverTime;
-      }
   }
   return disables_site ? get_max_gap_without(site) : failure_timing::kMaxRecoveryTime;
 }
