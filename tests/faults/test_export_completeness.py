@@ -10,6 +10,7 @@ from faults.pause_points import PausePoint
 from faults.site_damage import (
     LARGE_VALUE,
     SETTINGS,
+    create_marker_table,
     damage_page,
     get_data_directory,
     lose_inserted_row,
@@ -79,6 +80,41 @@ def test_seed_keeps_a_site_whose_changed_rows_are_unreadable(start_cluster):
     damage_page(cluster, "a", "marker-of-dropped")
     assert_refusal(cluster, ["seed", "a", "--discard-data"], "cannot export all rows")
     assert get_site_status(cluster, "a")["role"] == "deposed"
+
+
+def test_incomplete_rows_file_has_the_rows_after_a_damaged_page(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
+    marker = create_marker_table(cluster, "archive")
+    commit_dropped_tail(cluster)
+    recycle_redo(cluster)
+    promote_c_and_restart_a(cluster)
+    damage_page(cluster, "a", marker)
+    export_file = cluster.directory / "lost.jsonl"
+    assert_refusal(cluster, ["seed", "a", "--discard-data", "--export", export_file], "damaged page")
+    lines = parse_lines(export_file.with_suffix(".jsonl.rows.incomplete").read_text())
+    line_types = [line["type"] for line in lines if line["table"] == "archive"]
+    assert line_types == ["table", "range_start", "unreadable", "range_end"]
+    dropped_lines = [line for line in lines if line["table"] == "dropped"]
+    assert apply_ranges({}, dropped_lines) == {1: "marker-of-dropped"}
+
+
+def test_rows_file_has_the_tables_that_recycled_redo_has_swapped(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
+    for name in ("live", "staged", "indexed"):
+        create_marker_table(cluster, name)
+    run_statement(cluster, "a", "CREATE INDEX ON indexed (note)")
+    wait_for_checkpoints(cluster, "a", "abc")
+    cluster.run_dev("kill", "c.1")
+    for old_name, new_name in (("live", "spare"), ("staged", "live"), ("spare", "staged")):
+        run_statement(cluster, "a", f"ALTER TABLE {old_name} RENAME TO {new_name}")
+    recycle_redo(cluster)
+    promote_c_and_restart_a(cluster)
+    export_file = cluster.directory / "lost.jsonl"
+    cluster.run_command("seed", "a", "--discard-data", "--export", export_file)
+    lines = parse_lines(export_file.with_suffix(".jsonl.rows").read_text())
+    expected_rows = {"live": {1: "marker-of-staged"}, "staged": {1: "marker-of-live"}, "indexed": {}}
+    for name, rows in expected_rows.items():
+        assert apply_ranges({}, [line for line in lines if line["table"] == name]) == rows
 
 
 def test_dry_run_refuses_the_export_files_that_the_command_refuses(start_cluster):

@@ -40,26 +40,29 @@ std::vector<SnapshotPagePointer> RecoveredPages::fetch_pages(std::span<const Pag
   std::vector<SnapshotPagePointer> pages;
   for (const PageId page_id : page_ids) {
     const ByteSpan image = images.pages.get_span().substr(pages.size() * kPageSize, kPageSize);
-    pages.push_back(std::make_shared<SnapshotPage>(SnapshotPage{recover_page(page_id, image)}));
+    pages.push_back(recover_page(page_id, image));
   }
   return pages;
 }
 
-Page RecoveredPages::recover_page(PageId page_id, ByteSpan image) const {
+SnapshotPagePointer RecoveredPages::recover_page(PageId page_id, ByteSpan image) const {
   auto page = load_unaligned<Page>(image.data());
   bool is_valid = validate_page(image, database_id_, page_id).has_value();
   for (auto [entry, end] = changes_.equal_range(page_id); entry != end; ++entry) {
     const auto& [scn, header, ranges] = entry->second;
+    // Only this version has the commit that the primary lost.
+    if (is_valid && header.is_format == 0 && header.previous_scn < page.header.scn && page.header.scn < scn)
+      break;
     is_valid = (is_valid || header.is_format != 0) &&
                apply_page_change(page, {header, ranges}, scn) != ChangeOutcome::kScnMismatch;
   }
-  if (!is_valid) throw TreeError(ErrorCode::kCorruption, fmt::format("damaged page: page_id={}", page_id));
+  if (!is_valid) return nullptr;
   if (page.header.scn > scn_) {
     throw TreeError(ErrorCode::kUnavailable,
                     fmt::format("the site still writes pages: page_id={} page_scn={} scn={}", page_id,
                                 page.header.scn, scn_));
   }
-  return page;
+  return std::make_shared<SnapshotPage>(SnapshotPage{page});
 }
 
 }  // namespace redoguard

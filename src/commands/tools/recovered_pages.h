@@ -14,7 +14,8 @@ class RecoveredPages {
   // `scn` is at least the page_scn_limit of `source`, which is the redo of `site`.
   RecoveredPages(BlockingClient& client, std::string site, const RedoSource& source, Scn scn);
 
-  // A PageFetcher that returns no nullptr.
+  // A PageFetcher that returns nullptr for a damaged page. If the primary has changed an outdated version of
+  // a page, it returns the version before that change.
   [[nodiscard]] std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids) const;
 
  private:
@@ -24,7 +25,7 @@ class RecoveredPages {
     Bytes ranges;
   };
 
-  [[nodiscard]] Page recover_page(PageId page_id, ByteSpan image) const;
+  [[nodiscard]] SnapshotPagePointer recover_page(PageId page_id, ByteSpan image) const;
 
   BlockingClient& client_;
   std::string site_;

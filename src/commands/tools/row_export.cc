@@ -2,8 +2,10 @@
 
 #include <absl/strings/escaping.h>
 
+#include "cluster/control/site_status.h"
 #include "commands/tools/json_descriptions.h"
 #include "commands/tools/recovered_pages.h"
+#include "commands/tools/table_definitions.h"
 #include "query/collector/reference_scan.h"
 #include "query/tree/node.h"
 #include "query/tree/stored_value.h"
@@ -13,32 +15,67 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+struct ExportLosses {
+  uint64_t value_count = 0;  // Of the unreadable large values.
+  std::string first_damage;  // Of a page.
+};
+
+std::string describe_damaged_page(PageId page_id) { return fmt::format("damaged page: page_id={}", page_id); }
+
+// By table name. It omits those that cannot be read.
+std::map<std::string, TreeId> fetch_primary_trees(BlockingClient& client, const RedoSource& source) {
+  const std::optional<ClusterRecord> record =
+      decode_site_status(source.status).value_or(SiteStatus{}).control.newest_record;
+  if (!record) return {};
+  const Result<RedoSource> primary = open_site_redo(client, record->configuration.primary_site);
+  if (!primary || primary->name == source.name) return {};
+  std::map<std::string, TreeId> trees;
+  for (const Bytes& value : read_stored_definitions(*primary)) {
+    const sql::TableRecord table = sql::decode_table_record(value);
+    trees[table.definition.name] = table.tree;
+  }
+  return trees;
+}
+
 // Prints each run of changed leaves between the unchanged rows around it, which shows the deleted keys too.
 class TableExporter {
  public:
   TableExporter(SnapshotPageAccess& pages, const RedoSource& source, Scn kept_scn, ByteSpan catalog_value,
-                std::ostream& output)
+                std::ostream& output, ExportLosses& losses)
       : pages_(pages),
         source_(source),
         kept_scn_(kept_scn),
         record_(sql::decode_table_record(catalog_value)),
-        output_(output) {
+        output_(output),
+        losses_(losses) {
     if (const Result<> result = decoder_.add_catalog_row(catalog_value); !result)
       throw TreeError(result.error().code, result.error().message);
   }
 
-  // Returns the number of unreadable values.
-  uint64_t export_table(Scn scn) {
+  void export_table(Scn scn) {
     write_line("table", {{"scn", scn.value}, {"definition", describe_definition(record_.definition)}});
     visit_node(record_.tree.root, std::nullopt);
     if (is_in_range_) write_line("range_end", Json::object());
-    return lost_value_count_;
   }
 
  private:
-  void visit_node(PageId page_id, std::optional<int> expected_level) {
+  const Page& read_intact_page(PageId page_id) {
+    const Page* page = pages_.read_page(page_id);
+    if (page == nullptr) throw TreeError(ErrorCode::kCorruption, describe_damaged_page(page_id));
+    return *page;
+  }
+
+  // Rethrows the current exception, which is `error`, unless it reports damage.
+  void record_damage(const TreeError& error) {
+    if (error.get_code() != ErrorCode::kCorruption) throw;
+    if (losses_.first_damage.empty()) losses_.first_damage = error.what();
+    begin_range();
+    write_line("unreadable", {{"reason", error.what()}});
+  }
+
+  void visit_node(PageId page_id, std::optional<int> expected_level) try {
     pages_.release_memory();
-    const Page page = *pages_.read_page(page_id);
+    const Page page = read_intact_page(page_id);
     const Node node(page);
     if (load_field<PageType>(page, 0) != PageType::kNode ||
         load_field<uint64_t>(page, kTreeStampOffset) != record_.tree.stamp ||
@@ -55,23 +92,28 @@ class TableExporter {
       pages_.prefetch_pages(children);
       for (const PageId child : children) visit_node(child, node.get_level() - 1);
     }
+  } catch (const TreeError& error) {
+    record_damage(error);
   }
 
   void visit_leaf(const Node& leaf) {
-    for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
-      const Entry entry = leaf.get_entry(index);
-      // An update can overwrite overflow pages without changing the leaf.
-      Scn scn = leaf.get_page().header.scn;
-      Json key = describe_key(entry, decode_entry(entry, {}, scn));
-      if (scn > kept_scn_) {
-        begin_range();
-        write_row(entry, std::move(key));
-      } else {
-        if (std::exchange(is_in_range_, false)) write_line("range_end", key);
-        unchanged_key_ = std::move(key);
-      }
+    const Scn scn = leaf.get_page().header.scn;
+    for (size_t index = 0; index < leaf.get_entry_count(); ++index) visit_entry(leaf.get_entry(index), scn);
+    if (scn > kept_scn_) begin_range();
+  }
+
+  // `scn` is that of the leaf, which an update of overflow pages need not change.
+  void visit_entry(const Entry& entry, Scn scn) try {
+    Json key = describe_key(entry, decode_entry(entry, {}, scn));
+    if (scn > kept_scn_) {
+      begin_range();
+      write_row(entry, std::move(key));
+    } else {
+      if (std::exchange(is_in_range_, false)) write_line("range_end", key);
+      unchanged_key_ = std::move(key);
     }
-    if (leaf.get_page().header.scn > kept_scn_) begin_range();
+  } catch (const TreeError& error) {
+    record_damage(error);
   }
 
   void begin_range() {
@@ -83,7 +125,7 @@ class TableExporter {
     const sql::DecodedRow row = decode_entry(entry, std::bind_front(&TableExporter::read_value, this), scn);
     fields["values"] = describe_columns(row.values);
     if (!row.omitted_columns.empty()) fields["omitted_columns"] = row.omitted_columns;
-    lost_value_count_ += row.omitted_columns.size();
+    losses_.value_count += row.omitted_columns.size();
     write_line("row", fields);
   }
 
@@ -95,7 +137,7 @@ class TableExporter {
   // Raises `scn` to that of each overflow page of the row.
   sql::DecodedRow decode_entry(const Entry& entry, const sql::ValueReader& value_reader, Scn& scn) {
     const auto read_page = [&](PageId page_id) {
-      const Page* page = pages_.read_page(page_id);
+      const Page* page = &read_intact_page(page_id);
       scn = std::max(scn, page->header.scn);
       return page;
     };
@@ -128,10 +170,10 @@ class TableExporter {
   const Scn kept_scn_;
   const sql::TableRecord record_;
   std::ostream& output_;
+  ExportLosses& losses_;
   sql::RowDecoder decoder_;
   Json unchanged_key_ = Json::object();  // Of the last row that was not printed.
   bool is_in_range_ = false;
-  uint64_t lost_value_count_ = 0;
 };
 
 }  // namespace
@@ -145,10 +187,19 @@ Result<uint64_t> export_changed_rows(BlockingClient& client, const std::string& 
   std::vector<Bytes> catalog_values;
   TreeStore store(pages.get_context());
   sql::visit_table_records(store, [&](ByteSpan value) { catalog_values.emplace_back(value); });
-  uint64_t lost_value_count = 0;
-  for (const Bytes& value : catalog_values)
-    lost_value_count += TableExporter(pages, source, kept_scn, value, output).export_table(scn);
-  return lost_value_count;
+  ExportLosses losses;
+  if (pages.is_incomplete()) losses.first_damage = describe_damaged_page(pages.get_missing_pages().front());
+  const std::map<std::string, TreeId> primary_trees = fetch_primary_trees(client, source);
+  for (const Bytes& value : catalog_values) {
+    const sql::TableRecord record = sql::decode_table_record(value);
+    const auto primary_tree = primary_trees.find(record.definition.name);
+    // A rename changes no leaf, so the unchanged rows may not be those that the primary has under this name.
+    const bool may_be_renamed = record.definition_stamp != 0 &&
+                                (primary_tree == primary_trees.end() || primary_tree->second != record.tree);
+    TableExporter(pages, source, may_be_renamed ? Scn{} : kept_scn, value, output, losses).export_table(scn);
+  }
+  if (!losses.first_damage.empty()) return make_error(ErrorCode::kCorruption, "{}", losses.first_damage);
+  return losses.value_count;
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "{}", error.what());
 } catch (const sql::SqlError& error) {
