@@ -12,4 +12,4 @@ sites were open in one epoch, each with the same applier, before and after the c
 
 **Test.** `RecordsAnOutdatedPageAsDamageOfItsSite` and `RecordsNoDamageIfASiteIsDeposedDuringTheComparison`.
 
-**Cost.** `verify` is no longer read-only. Instances that have cached the page serve it until the seed. Pages with equal SCNs and different content are still only printed, because nothing shows which is right.
+**Cost.** `verify` is no longer read-only. The site [discards its caches](bug-verify-leaves-outdated-page-cached.md). Pages with equal SCNs and different content are still only printed, because nothing shows which is right.

@@ -4,9 +4,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 
 | Area | Lead |
 |---|---|
-| Copies | A restarted seed keeps its set of skipped pages, a seed may skip a damaged page of a running large transaction, and a deleted automatic export may be written again after a restart |
-| Page SCNs | `discard-page-scns` also erases recorded skipped changes. A crash between the two copies of a log record leaves one, and one flipped bit could then damage every page. Nobody independent has tested the table, its manifest or their migration |
-| Exports | `FILE.rows` has no ranges for tables that renames in recycled redo have swapped |
+| Page SCNs | Nobody independent has tested the table, its manifest or their migration |
 | Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 

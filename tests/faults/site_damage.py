@@ -44,11 +44,11 @@ def damage_value(cluster: Cluster, site: str) -> None:
     assert flip_bit(get_data_directory(cluster, site), "redo-0*", VALUE_MARKER)
 
 
-def create_marker_table(cluster: Cluster, name: str) -> str:
+def create_marker_table(cluster: Cluster, name: str, primary: str = "a") -> str:
     """Returns the text of the table's only row."""
     marker = f"marker-of-{name}"
-    run_statement(cluster, "a", f"CREATE TABLE {name} (row_id int PRIMARY KEY, note text)")
-    run_statement(cluster, "a", f"INSERT INTO {name} VALUES (1, %s)", marker)
+    run_statement(cluster, primary, f"CREATE TABLE {name} (row_id int PRIMARY KEY, note text)")
+    run_statement(cluster, primary, f"INSERT INTO {name} VALUES (1, %s)", marker)
     return marker
 
 

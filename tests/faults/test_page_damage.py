@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import signal
 
 import psycopg
 import pytest
@@ -19,7 +20,8 @@ from faults.site_damage import (
     wait_for_checkpoints,
     wait_for_stored_mismatch,
 )
-from faults.test_copy_sources import pause_command
+from faults.test_copy_sources import commit_dropped_tail, get_site_status, pause_command
+from faults.test_exports import promote_c_and_restart_a
 from harness import get_binary_path, wait_until
 from operations.backups import Backup, commit_statement
 
@@ -98,9 +100,121 @@ def test_backup_replaces_an_outdated_page_at_its_next_change(start_cluster, foll
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(3,)]
 
 
-def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster):
+def start_faulty_cluster(start_cluster):
     environment = {"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
-    cluster = start_cluster(instance_count=1, settings=SETTINGS, environment=environment)
+    return start_cluster(instance_count=1, settings=SETTINGS, environment=environment)
+
+
+def stop_apply_at_outdated_page(cluster, site, byte_range, old_page):
+    """The checkpoint of the primary `site` stays before an insert, which recovery applies to `old_page`."""
+    faults_file = cluster.directory / f"{site}.storage.faults"
+    faults_file.write_text("hang-data\n")
+    wait_until(lambda: "disk faults: hang-data" in cluster.read_log(f"{site}.storage"), "the disk fault")
+    run_statement(cluster, site, "INSERT INTO notes VALUES (3, 'later row')")
+    cluster.run_dev("kill", f"{site}.storage")
+    faults_file.unlink()
+    pages = bytearray(read_pages(cluster, site))
+    pages[byte_range] = old_page
+    start_storage_with_old_pages(cluster, site, pages)
+    wait_for_stored_mismatch(cluster, site)
+
+
+def create_notes_table(cluster):
+    """Returns the range of its only leaf in the data file."""
+    (page_id,) = find_page_ids(cluster, create_marker_table(cluster, "notes"))
+    return slice(page_id * PAGE_SIZE, (page_id + 1) * PAGE_SIZE)
+
+
+def wait_for_damage_error(cluster, site, query):
+    def has_damage_error():
+        try:
+            run_statement(cluster, site, query)
+        except psycopg.errors.DataCorrupted:
+            return True
+
+    wait_until(has_damage_error, f"XX001 on {site}", ignored=(psycopg.OperationalError,))
+
+
+def test_rejoin_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster):
+    cluster = start_faulty_cluster(start_cluster)
+    leaf_range = create_notes_table(cluster)
+    old_page = read_pages(cluster, "c")[leaf_range]
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
+    wait_for_checkpoints(cluster, "a", "abc")
+    cluster.run_dev("kill", "c.1")
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (4, 'dropped row')")
+    wait_for_checkpoints(cluster, "a", "a")
+    promote_c_and_restart_a(cluster)
+    cluster.run_dev("start", "b")
+    cluster.wait_for_primary("c")
+    # This caches the pages of the next insert.
+    run_statement(cluster, "c", "INSERT INTO notes VALUES (5, 'kept row')")
+    stop_apply_at_outdated_page(cluster, "c", leaf_range, old_page)
+    result = cluster.run_command("rejoin", "a", check=False)
+    assert b"lost row" in read_pages(cluster, "a")[leaf_range], result
+    assert result.returncode == 1 and "site a keeps its data: page SCN mismatch" in result.stderr
+
+
+def test_lost_page_write_of_a_rejoin_is_detected_after_a_restart(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    leaf_range = create_notes_table(cluster)
+    cluster.run_dev("kill", "c.1")
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'dropped row')")
+    wait_for_checkpoints(cluster, "a", "a")
+    dropped_page = read_pages(cluster, "a")[leaf_range]
+    promote_c_and_restart_a(cluster)
+    cluster.run_command("rejoin", "a")
+    cluster.run_dev("kill", "a")
+    pages = bytearray(read_pages(cluster, "a"))
+    pages[leaf_range] = dropped_page
+    (get_data_directory(cluster, "a") / "data-000000").write_bytes(pages)
+    (get_data_directory(cluster, "a") / "double-write").unlink()
+    cluster.run_dev("start", "a")
+    wait_for_damage_error(cluster, "a", "SELECT * FROM notes")
+
+
+@pytest.mark.parametrize("site", "ab")
+def test_no_cache_serves_an_outdated_page_that_verify_has_found(start_cluster, site):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    lose_inserted_row(cluster, site)
+    cluster.wait_for_primary("a")
+    wait_for_checkpoints(cluster, "a", "abc")
+    queries = ["SELECT row_id FROM notes", "SELECT row_id FROM notes WHERE row_id = 1"]
+    for query in queries:
+        assert run_statement(cluster, site, query) == [(1,)]
+    assert "1 pages differ" in cluster.run_command("verify", check=False).stderr
+    for query in queries:
+        wait_for_damage_error(cluster, site, query)
+    if site == "a":
+        wait_for_damage_error(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
+    cluster.wait_for_primary("a")
+    create_marker_table(cluster, "other_notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+
+
+def test_seed_copies_no_hole_for_a_damaged_page_that_is_reused_after_its_check(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    leaf_range = create_notes_table(cluster)
+    commit_dropped_tail(cluster)
+    promote_c_and_restart_a(cluster)
+    cluster.wait_for_primary("c")
+    # The absent site b keeps c from deleting unused pages.
+    run_statement(cluster, "c", "DROP TABLE notes")
+    wait_for_checkpoints(cluster, "c", "c")
+    damage_page(cluster, "c", "marker-of-notes")
+    arguments = ["seed", "a", "--discard-data"]
+    with pause_command(cluster, "a", PausePoint("before", "ReadFrames"), *arguments) as process:
+        marker = create_marker_table(cluster, "later_notes", "c")
+        wait_for_checkpoints(cluster, "c", "c")
+        assert marker.encode() in read_pages(cluster, "c")[leaf_range]
+        damage_page(cluster, "c", marker)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 1
+    assert get_site_status(cluster, "a")["role"] == "deposed"
+
+
+def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster):
+    cluster = start_faulty_cluster(start_cluster)
     marker = create_marker_table(cluster, "notes")
     table_page_ids = find_page_ids(cluster, marker)
     # The check of values reads the pages of tables through the applier, which refuses an outdated one.
@@ -110,17 +224,7 @@ def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster)
     old_page = read_pages(cluster, "a")[index_range]
     run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
     wait_for_checkpoints(cluster, "a", "abc")
-    # The checkpoint of a stays before the next insert, so its recovery applies that to the outdated page.
-    faults_file = cluster.directory / "a.storage.faults"
-    faults_file.write_text("hang-data\n")
-    wait_until(lambda: "disk faults: hang-data" in cluster.read_log("a.storage"), "the disk fault")
-    run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
-    cluster.run_dev("kill", "a.storage")
-    faults_file.unlink()
-    pages = bytearray(read_pages(cluster, "a"))
-    pages[index_range] = old_page
-    start_storage_with_old_pages(cluster, "a", pages)
-    wait_for_stored_mismatch(cluster, "a")
+    stop_apply_at_outdated_page(cluster, "a", index_range, old_page)
     assert read_pages(cluster, "c")[index_range].count(b"lost row") > 0
     result = cluster.run_command("seed", "c", "--discard-data", "--timeout", "3s", check=False)
     remaining_row_count = read_pages(cluster, "c")[index_range].count(b"lost row")

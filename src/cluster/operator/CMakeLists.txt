@@ -1,1 +1,2 @@
-redoguard_add_component(operator DEPENDS redoguard_control)
+redoguard_add_component(operator DEPENDS redoguard_control
+  TEST_DEPENDS redoguard_simulated_environment redoguard_storage)

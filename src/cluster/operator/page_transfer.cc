@@ -36,19 +36,20 @@ PageImages skip_damaged_pages(const PageImages& images, const PageTransfer& tran
 
 }  // namespace
 
-WritePages make_page_write(PageImages images, FencingToken token) {
+WritePages make_page_write(PageImages images, FencingToken token, bool is_rewind) {
   // A torn page of the target is copied again, because the progress is stored later.
   return {.token = token,
           .may_tear = true,
           .page_ids = std::move(images.page_ids),
           .pages = std::move(images.pages),
-          .is_urgent = true};
+          .is_urgent = true,
+          .is_rewind = is_rewind};
 }
 
-PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token) {
-  return [&context, site = std::move(site), token](PageImages images) {
+PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token, bool is_rewind) {
+  return [&context, site = std::move(site), token, is_rewind](PageImages images) {
     return context.clients.send_request(site, {}, Service::kPageStorage,
-                                        make_page_write(std::move(images), token),
+                                        make_page_write(std::move(images), token, is_rewind),
                                         context.settings.request_timeout);
   };
 }

@@ -16,9 +16,10 @@ struct PageTransfer {
 // Stores valid pages.
 using PageSink = std::function<Future<Result<EmptyResponse>>(PageImages)>;
 
-[[nodiscard]] WritePages make_page_write(PageImages images, FencingToken token);
+[[nodiscard]] WritePages make_page_write(PageImages images, FencingToken token, bool is_rewind);
 // Writes to the storage of `site`, whose role is kEmpty.
-[[nodiscard]] PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token);
+[[nodiscard]] PageSink make_site_page_sink(OperatorContext& context, std::string site, FencingToken token,
+                                           bool is_rewind);
 
 // Returns the next pages of `site` before `limit` that are not holes, at most copy_progress_page_count, and
 // advances `next_page_id` past them.

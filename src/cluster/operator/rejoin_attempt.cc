@@ -27,7 +27,7 @@ Result<> check_rewind(const std::string& site, const SiteStatus& status, Scn com
   if (status.has_page_that_primary_lost())
     return make_seed_refusal(site, "site {} holds a commit that the disk of its primary lost", site);
   // Storage would not return the copied pages either.
-  if (status.storage.damage.starts_with(kLostPageScnDamage))
+  if (status.storage.has_lost_page_scns || status.storage.damage.starts_with(kLostPageScnDamage))
     return make_seed_refusal(site, "site {} is damaged: {}", site, status.storage.damage);
   // A dropped transaction may have removed the last reference to a segment.
   if (status.storage.deletion_scn > common_scn && !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
@@ -102,6 +102,7 @@ Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
   if (!outcome) co_return tl::unexpected(outcome.error());
   const ClusterConfiguration& configuration = copy.record.configuration;
   SkippedPages& skipped = copy.source_check.skipped_pages;
+  skipped = {};
   outcome = co_await check_stored_pages(copy.context, configuration.primary_site, configuration.database_id,
                                         plan.page_ids, copy.options.table_checks, skipped);
   if (outcome) outcome = check_source_mismatch(copy);

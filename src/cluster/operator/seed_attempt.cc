@@ -69,6 +69,28 @@ Task<Result<bool>> check_replacement(SiteCopy& copy) {
   co_return has_gap || !target.storage.damage.empty();
 }
 
+// The next attempt starts from a newer checkpoint.
+Result<> make_recycling_retryable(Result<> outcome) {
+  if (!outcome && outcome.error().code == ErrorCode::kNotFound)
+    outcome.error().code = ErrorCode::kUnavailable;
+  return outcome;
+}
+
+// A transaction may have reused a skipped page between its check and the source's present checkpoint.
+Task<Result<>> confirm_skipped_pages(SiteCopy& copy) {
+  const ClusterConfiguration& configuration = copy.record.configuration;
+  const std::string& site = configuration.primary_site;
+  SkippedPages& skipped = copy.source_check.skipped_pages;
+  const std::vector<PageId> page_ids(skipped.page_ids.begin(), skipped.page_ids.end());
+  SkippedPages confirmed;
+  Result<> outcome = co_await check_stored_pages(copy.context, site, configuration.database_id, page_ids,
+                                                 copy.options.table_checks, confirmed);
+  if (outcome)
+    outcome = co_await check_skipped_pages(copy.context, site, copy.source.storage.checkpoint, confirmed);
+  if (outcome) skipped = std::move(confirmed);
+  co_return outcome;
+}
+
 // The target may have the last intact copy of anything. A passed step is not repeated, because its progress
 // would restart the timeout in each attempt.
 Task<Result<>> check_source(SiteCopy& copy) {
@@ -95,12 +117,9 @@ Task<Result<>> check_source(SiteCopy& copy) {
   const Checkpoint& checkpoint = copy.source.storage.checkpoint;
   const std::vector<StreamPosition> tails = copy.source.get_tails();
   if (outcome) outcome = co_await check_stored_frames(copy.context, site, checkpoint.starts, tails);
-  if (outcome) outcome = co_await check_skipped_pages(copy.context, site, checkpoint, check.skipped_pages);
-  // The next attempt starts from a newer checkpoint.
-  if (!outcome && outcome.error().code == ErrorCode::kNotFound)
-    outcome.error().code = ErrorCode::kUnavailable;
+  if (outcome) outcome = co_await confirm_skipped_pages(copy);
   check.is_redo_checked = outcome.has_value();
-  co_return outcome;
+  co_return make_recycling_retryable(outcome);
 }
 
 Result<> export_before_seed(SiteCopy& copy) {
@@ -140,7 +159,9 @@ Task<Result<>> describe_seed(SiteCopy& copy, CopyProgress progress) {
 Task<Result<>> begin_seed(SiteCopy& copy) {
   // During the export, the primary may have failed, or recycled the redo after its earlier checkpoint.
   Result<> outcome = co_await refresh_source(copy);
-  if (!outcome) co_return outcome;
+  if (outcome) outcome = check_source_mismatch(copy);
+  if (outcome) outcome = co_await confirm_skipped_pages(copy);
+  if (!outcome) co_return explain_source_damage(copy, make_recycling_retryable(outcome));
   spdlog::info("starting a seed: site={}", copy.site);
   SiteControlState control{copy.record, copy.record.get_epoch_ids()};
   control.copy.emplace();

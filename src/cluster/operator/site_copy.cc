@@ -116,7 +116,7 @@ Task<Result<>> copy_first_page(SiteCopy& copy, const SiteControlState& control, 
   const PageTransfer transfer = make_page_transfer(copy, true);
   const std::vector<PageId> page_ids(1, page_id);
   const PageSink sink = [&](PageImages images) {
-    request.write = make_page_write(std::move(images), {});
+    request.write = make_page_write(std::move(images), {}, true);
     return make_finished_write();
   };
   const Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
@@ -201,9 +201,9 @@ Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_
   const bool is_rewind = copy.target.control.copy->is_rewind;
   const PageTransfer transfer = make_page_transfer(copy, is_rewind);
   const PageSink sink =
-      make_site_page_sink(copy.context, copy.site, {copy.target.storage.view.record.revision});
+      make_site_page_sink(copy.context, copy.site, {copy.target.storage.view.record.revision}, is_rewind);
   Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
-  // A lost write of a rewind leaves a newer page, which storage detects only until it restarts.
+  // The next attempt repeats a lost write, whose page would otherwise need a seed.
   if (outcome && is_rewind)
     outcome = co_await check_transferred_pages(copy.context, copy.site, transfer.database_id, page_ids);
   co_return make_retryable(outcome);

@@ -41,8 +41,8 @@ Task<Result<>> check_skipped_pages(OperatorContext& context, const std::string& 
   const Result<SiteStatus> status =
       co_await context.clients.fetch_site_status(site, context.settings.request_timeout);
   if (!status) co_return get_outcome(status);
-  const EpochCut limit{
-      {}, checkpoint.starts, ScnVector::make_uniform(checkpoint.scn, checkpoint.starts.size())};
+  // Keeps no record, because the parts of a transaction that commits later may be below the checkpoint's SCN.
+  const EpochCut limit{{}, checkpoint.starts, {}};
   const Result<DroppedRedo> redo =
       co_await scan_dropped_redo(context, site, status->storage, limit, checkpoint.starts);
   if (!redo) co_return get_outcome(redo);

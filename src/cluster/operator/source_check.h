@@ -28,7 +28,7 @@ struct SkippedPages {
 Task<Result<>> check_stored_pages(OperatorContext& context, const std::string& site, DatabaseId database_id,
                                   const std::vector<PageId>& page_ids, const TableChecks& checks,
                                   SkippedPages& skipped);
-// Fails with kCorruption if the redo of `site` after `checkpoint` changes a page of `skipped`.
+// Fails with kCorruption if the redo of `site` from the starts of `checkpoint` changes a page of `skipped`.
 Task<Result<>> check_skipped_pages(OperatorContext& context, const std::string& site,
                                    const Checkpoint& checkpoint, const SkippedPages& skipped);
 // Has `site` verify and repair its frames from `starts` up to `ends` or its tails. Fails like ReadFrames.

@@ -278,6 +278,8 @@ class SnapshotReader::Implementation {
       subscription = {view->applier, view->record.configuration.epoch};
     }
     if (std::exchange(subscription_, subscription) != subscription) open_subscription();
+    if (view && std::exchange(cache_discard_count_, view->cache_discard_count) != view->cache_discard_count)
+      cache_.remove_all_versions();
     // Without a view the instance is cut off, and keeps its commit point, whose age grows.
     if (view)
       minimum_scn_ = is_verified && view->record.role != SiteRole::kEmpty ? view->verification.scn : kMaxScn;
@@ -442,6 +444,7 @@ class SnapshotReader::Implementation {
 
   PageFetcher fetcher_;
   ValueFetcher value_fetcher_;
+  uint64_t cache_discard_count_ = 0;
   std::optional<Assignment> membership_;
   DatabaseId database_id_;
   std::vector<EpochCut> cuts_;

@@ -144,6 +144,16 @@ Result<> Membership::set_verification(FencingToken token, const SiteVerification
   return {};
 }
 
+// A new applier token empties the applier's cache, and a new membership those of the writers.
+void Membership::discard_cached_pages() {
+  spdlog::warn("the instances discard their cached pages, because one is outdated");
+  ++view_.cache_discard_count;
+  view_.membership_id = generate_token().value;
+  if (view_.applier.instance != InstanceId{}) view_.applier.token = generate_token();
+  if (view_.record.role == SiteRole::kStandby) view_.stream_writers.clear();
+  publish_view();
+}
+
 void Membership::set_disk_full(bool is_disk_full) {
   if (view_.is_disk_full == is_disk_full) return;
   spdlog::warn("free disk space is {} reserved_disk_size={}", is_disk_full ? "below" : "again above",

@@ -30,6 +30,7 @@ class Membership {
 
   void set_record(SiteRecord record);
   Result<> set_verification(FencingToken token, const SiteVerification& verification);
+  void discard_cached_pages();
   void set_disk_full(bool is_disk_full);
   void set_free_disk_size(uint64_t free_size);
 

@@ -40,7 +40,7 @@ void MismatchRecord::remove_outdated_mismatch() {
 void MismatchRecord::add_status(StorageStatus& status) const {
   if (!mismatch_) return;
   status.has_newer_page = mismatch_->has_newer_page;
-  if (status.damage.empty() || status.has_newer_page) status.damage = mismatch_->message;
+  status.damage = mismatch_->message;
 }
 
 }  // namespace redoguard::storage

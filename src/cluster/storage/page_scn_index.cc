@@ -22,7 +22,7 @@ Task<> PageScnIndex::recover_index(PageScnLogPosition required_position) {
     spdlog::warn("discarding the page SCNs, so earlier lost page writes stay undetected: file={}",
                  file->name);
     co_await discard_index();
-    co_await disk_.remove_file(file->name);
+    needs_rebuild_ = true;
     co_return;
   }
   for (const PageVersion& version : content.previous_file)
@@ -39,6 +39,13 @@ Task<> PageScnIndex::recover_index(PageScnLogPosition required_position) {
   if (is_complete_ && !is_previous_file_merged()) tasks_.start_task(run_merge());
 }
 
+Task<> PageScnIndex::finish_rebuild(DatabaseId database_id) {
+  co_await flush_log(database_id);
+  const std::string name = kDiscardRequestFileName;
+  co_await disk_.remove_file(name);
+  needs_rebuild_ = false;
+}
+
 PageScnLogPosition PageScnIndex::get_required_position() const {
   // A table of a release up to 0.5.0 has no merged generation until its first merge ends.
   const bool is_migrated = get_previous_generation() <= table_.get_merged_generation() + 1;
@@ -52,6 +59,7 @@ Task<> PageScnIndex::discard_index() {
   previous_entries_.clear();
   while (is_merging_ || is_flushing_) co_await task_finished_.wait_for_notification();
   recovered_max_scn_ = {};
+  has_recorded_rewind_ = false;
   recovered_page_limit_ = {};
   co_await table_.remove_file(log_.get_position().generation);
   co_await log_.replace_files();
@@ -147,6 +155,10 @@ std::optional<PageScnIndex::Entry> PageScnIndex::find_entry(PageId page_id) cons
 
 ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
   if (entry.scn.value >= kSkippedChangeFlag) return {{entry.scn.value - kSkippedChangeFlag}, {}};
+  if (entry.scn.value >= kRewoundPageFlag) {
+    const Scn scn{entry.scn.value - kRewoundPageFlag};
+    return {.minimum = scn, .maximum = scn, .is_rewound = true};
+  }
   if (entry.is_exact && entry.scn != Scn{}) return {entry.scn, entry.scn};
   // An applier that repeats a format writes an older version, and a crash can hide that write. The redo after
   // the checkpoint changes such a page, so the applier itself repairs or detects a lost write.

@@ -12,6 +12,7 @@ struct ScnRange {
   Scn maximum = kMaxScn;
   // Only an applier may get an older version, because it repairs or detects that by the redo.
   Scn copy_minimum;
+  bool is_rewound = false;  // See PageScnIndex::record_rewind.
 
   [[nodiscard]] bool is_empty() const { return maximum < minimum; }
   [[nodiscard]] bool is_scn_lost() const { return minimum.value == kLostPageScn.value - kSkippedChangeFlag; }
@@ -32,6 +33,10 @@ class PageScnIndex {
 
   // `required_position` is the control record's.
   Task<> recover_index(PageScnLogPosition required_position);
+  // The operator has had the entries discarded. The caller records the stored pages, and calls
+  // finish_rebuild.
+  [[nodiscard]] bool needs_rebuild() const { return needs_rebuild_; }
+  Task<> finish_rebuild(DatabaseId database_id);
   // False if the disk has lost entries of unknown pages. Then no page can be verified, and none may be
   // written before discard_index.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
@@ -54,6 +59,15 @@ class PageScnIndex {
   // Counts as a record_write. No stored version matches until the next one.
   void record_skipped_change(PageId page_id, Scn scn) {
     record_write({page_id, {scn.value | kSkippedChangeFlag}});
+  }
+  // Counts as a record_write. Only this SCN matches, also after a crash. So another record_write must be
+  // durable before the next write of the page begins.
+  void record_rewind(PageVersion version) {
+    has_recorded_rewind_ = true;
+    record_write({version.page_id, {version.scn.value | kRewoundPageFlag}});
+  }
+  [[nodiscard]] bool may_have_rewound_pages() const {
+    return has_recorded_rewind_ || log_.has_rewound_pages();
   }
   // Call this with a valid page that an applier has read. A crash drops the entries of the last writes, and
   // recovery does not repeat a write that it finds stored.
@@ -106,6 +120,8 @@ class PageScnIndex {
   Entries previous_entries_;                // Of the log's previous file.
   PageScnLogPosition recovered_position_;
   bool is_complete_ = true;
+  bool needs_rebuild_ = false;
+  bool has_recorded_rewind_ = false;
   bool is_merging_ = false;
   bool is_flushing_ = false;
   Scn checkpoint_scn_;

@@ -159,6 +159,77 @@ TEST_F(LostWriteTest, RewoundPageIsNoDamageAfterDamageToAnyLogBlock) {
   damage_each_scn_log_block([&] { EXPECT_TRUE(is_valid({1})); });
 }
 
+class LostRewindTest : public LostWriteTest {
+ protected:
+  // Page 1 gets an older version, and page 2 becomes a hole.
+  void SetUp() override {
+    start_standby();
+    write_pages({{1}, {2}}, 9);
+    advance_checkpoint(3);
+    old_image = site.disk.copy_image();
+    ASSERT_TRUE(
+        site.send_request(WritePages{.token = {site.set_role(SiteRole::kEmpty)->view.record.revision},
+                                     .may_tear = true,
+                                     .page_ids = {{1}, {2}},
+                                     .pages = SharedBytes(make_test_page({1}, 2) + Bytes(kPageSize, '\0')),
+                                     .is_rewind = true}));
+    ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+    restart_and_open();
+  }
+
+  SimulatedDisk::Image old_image;
+};
+
+TEST_F(LostRewindTest, IsDetectedFromTheLogAndFromTheTable) {
+  for (int round = 0; round < 2; ++round) {
+    restart_with_old_files(old_image, "data-.*|double-write");
+    expect_lost_write({1});
+    EXPECT_FALSE(is_valid({2}));
+    overwrite_log(10);
+  }
+}
+
+TEST_F(LostRewindTest, LaterWriteWhoseEntryACrashDropsIsNoDamage) {
+  overwrite_log(10);
+  restart_and_open();
+  write_pages({{1}, {2}}, 11);
+  restart_and_open();
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 11));
+  EXPECT_EQ(read_page({2}), make_test_page({2}, 11));
+}
+
+TEST_F(LostWriteTest, RecoveryWritesTheSecondCopyOfTheLastLogRecord) {
+  lose_write({1}, 1);
+  write_pages({{2}}, 1);
+  int log_write_count = 0;
+  site.on_disk_request = [&](const DiskRequest& request) {
+    if (request.file_name.starts_with("page-scn-log") && !request.data.empty() && ++log_write_count == 2)
+      site.stalled_files.insert(request.file_name);
+  };
+  site.start_request(WriteCheckpoint{view.applier.token, {{1}, {{}, {}}, {255}}});
+  site.scheduler.run_for(100ms);
+  ASSERT_EQ(log_write_count, 2);
+  site.on_disk_request = nullptr;
+  site.stalled_files.clear();
+  restart_and_open();
+  advance_checkpoint(1);
+  damage_each_scn_log_block([&] {
+    EXPECT_TRUE(is_valid({2}));
+    expect_lost_write({1});
+  });
+}
+
+TEST_F(LostWriteTest, OtherDamageHidesNeitherAMismatchNorAnIncompleteIndex) {
+  lose_write({1}, 1);
+  advance_checkpoint(1);
+  expect_lost_write({1});
+  ASSERT_TRUE(site.send_request(RecordPageMismatch{view.applier.token, {"mismatch", {2}}}));
+  EXPECT_EQ(site.get_status().damage, "mismatch");
+  restart_with_old_files({}, "page-scn.*");
+  EXPECT_EQ(site.get_status().damage, "mismatch");
+  EXPECT_TRUE(site.get_status().has_lost_page_scns);
+}
+
 TEST_F(LostWriteTest, SeedDiscardsEarlierScns) {
   write_pages({{1}}, 9);
   overwrite_log(9);
@@ -316,6 +387,19 @@ TEST_F(LostWriteTest, IncompleteIndexFreezesThePagesUntilTheOperatorDiscardsIt) 
   advance_checkpoint(4);
   restart_and_open();
   expect_lost_write({1});
+}
+
+TEST_F(LostWriteTest, DiscardRecordsTheStoredPagesAgain) {
+  write_pages({{1}}, 1);
+  overwrite_log(1);
+  write_pages({{100000}}, 1);
+  advance_checkpoint(1);
+  SimulatedDisk::Image request;
+  request["discard-page-scns"];
+  restart_with_old_files(request, "discard-page-scns|page-scn.*");
+  restart_with_old_files({}, "data-.*");
+  expect_lost_write({1});
+  EXPECT_FALSE(is_valid({100000}));
 }
 
 TEST_F(LostWriteTest, SeedRepairsAnIncompleteIndexAndRejectsItsEarlierFiles) {

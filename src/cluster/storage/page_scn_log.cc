@@ -11,7 +11,7 @@ namespace redoguard::storage {
 namespace {
 
 struct LogRecord {
-  Scn max_scn;  // Of this record and all earlier ones.
+  Scn max_scn;  // Of this record and all earlier ones. Has kRewoundPageFlag if one of their SCNs has it.
   std::vector<PageVersion> versions;
 };
 
@@ -39,9 +39,15 @@ uint64_t PageScnLog::get_record_size(size_t version_count) {
   return kCopyCount * get_copy_size(version_count);
 }
 
+void PageScnLog::raise_max_scn(Scn stored_scn) {
+  max_scn_ = std::max(max_scn_, Scn{stored_scn.value & ~kRewoundPageFlag});
+  has_rewound_pages_ |= (stored_scn.value & kRewoundPageFlag) != 0;
+}
+
 Task<PageScnLog::File> PageScnLog::read_file(std::string name) {
   const SharedBytes bytes = co_await read_preallocated_file(disk_, std::move(name), file_size_);
   File file;
+  ByteSpan previous_copy;
   for (uint64_t offset = 0; offset < file_size_;
        offset = std::max(offset + kDiskBlockSize, file.end_offset)) {
     const Result<Envelope> envelope = parse_envelope(bytes.get_span().substr(offset));
@@ -54,7 +60,10 @@ Task<PageScnLog::File> PageScnLog::read_file(std::string name) {
     if (!record->versions.empty())
       file.prefix_checksums.push_back(
           extend_file_checksum(file.prefix_checksums.back(), envelope->header.checksum));
-    max_scn_ = std::max(max_scn_, record->max_scn);
+    raise_max_scn(record->max_scn);
+    const SharedBytes copy = bytes.get_slice(offset, file.end_offset - offset);
+    file.single_copy = copy.get_span() == previous_copy ? SharedBytes() : copy;
+    previous_copy = copy.get_span();
   }
   co_return file;
 }
@@ -62,6 +71,7 @@ Task<PageScnLog::File> PageScnLog::read_file(std::string name) {
 Task<PageScnLog::Content> PageScnLog::open_files(PageScnLogPosition required_position,
                                                  uint64_t merged_generation) {
   max_scn_ = {};
+  has_rewound_pages_ = false;
   std::map<uint64_t, File> files;  // By generation.
   for (uint64_t parity = 0; parity < 2; ++parity) {
     Task<File> read = read_file(get_file_name(parity));
@@ -86,6 +96,13 @@ Task<PageScnLog::Content> PageScnLog::open_files(PageScnLogPosition required_pos
   if (generation - 1 == merged_generation) previous = {};
   position_ = {generation, previous.prefix_checksums.back(), current.prefix_checksums.back()};
   end_offset_ = current.end_offset;
+  // A crash may have prevented the second copy, and the next control record will require this record.
+  if (const uint64_t size = current.single_copy.size(); is_complete && size != 0 && size <= get_free_size()) {
+    const std::string name = get_file_name(generation);
+    const SharedBytes copy = disk_.gather_bytes(Bytes(current.single_copy.get_span()));
+    co_await disk_.write_durably(name, end_offset_, copy);
+    end_offset_ += size;
+  }
   co_return Content{std::move(previous.versions), std::move(current.versions), is_complete};
 }
 
@@ -99,11 +116,12 @@ Task<> PageScnLog::replace_files() {
 
 Task<> PageScnLog::append_record(DatabaseId database_id, std::vector<PageVersion> versions) {
   for (const PageVersion& version : versions) {
-    if (version.scn.value < kSkippedChangeFlag) max_scn_ = std::max(max_scn_, version.scn);
+    if (version.scn.value < kSkippedChangeFlag) raise_max_scn(version.scn);
   }
+  const Scn stored_max_scn{max_scn_.value | (has_rewound_pages_ ? kRewoundPageFlag : 0)};
   const bool has_entries = !versions.empty();
   const SharedBytes record = disk_.gather_bytes(seal_envelope(
-      database_id, position_.generation, encode_value(LogRecord{max_scn_, std::move(versions)})));
+      database_id, position_.generation, encode_value(LogRecord{stored_max_scn, std::move(versions)})));
   REDOGUARD_CHECK(kCopyCount * record.size() <= get_free_size(), "record_size={} free_size={}", record.size(),
                   get_free_size());
   const std::string name = get_file_name(position_.generation);

@@ -41,6 +41,8 @@ class PageScnLog {
   [[nodiscard]] const PageScnLogPosition& get_position() const { return position_; }
   // The highest SCN that was ever appended.
   [[nodiscard]] Scn get_max_scn() const { return max_scn_; }
+  // Whether an SCN with kRewoundPageFlag was ever appended.
+  [[nodiscard]] bool has_rewound_pages() const { return has_rewound_pages_; }
 
  private:
   struct File {
@@ -48,9 +50,11 @@ class PageScnLog {
     uint64_t end_offset = 0;
     std::vector<PageVersion> versions;
     std::vector<uint64_t> prefix_checksums{0};
+    SharedBytes single_copy;  // The last record, unless it has two intact copies.
   };
 
   Task<File> read_file(std::string name);
+  void raise_max_scn(Scn stored_scn);
 
   DiskClient& disk_;
   uint64_t file_size_;
@@ -58,6 +62,7 @@ class PageScnLog {
   PageScnLogPosition position_;
   uint64_t end_offset_ = 0;
   Scn max_scn_;
+  bool has_rewound_pages_ = false;
 };
 
 }  // namespace redoguard::storage

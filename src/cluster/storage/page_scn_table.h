@@ -14,6 +14,8 @@ struct PageVersion {
 
 // Set in a stored SCN if the page lacks the change with that SCN.
 inline constexpr uint64_t kSkippedChangeFlag = uint64_t{1} << 63;
+// Set in a stored SCN if a rewind has written the page, and no later write of it has begun.
+inline constexpr uint64_t kRewoundPageFlag = uint64_t{1} << 62;
 // Replaces an SCN that neither copy of the table holds any more.
 inline constexpr Scn kLostPageScn{UINT64_MAX};
 

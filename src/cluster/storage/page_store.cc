@@ -70,8 +70,43 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id,
   unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
   co_await finish_batch();
+  if (scn_index_.needs_rebuild()) co_await rebuild_scn_index();
   // After that batch, whose pages may still be invalid.
   recovered_invalid_page_ids_ = co_await invalid_pages_.load_pages();
+}
+
+// A page without an entry would match a hole or any old version until its next write.
+Task<> PageStore::rebuild_scn_index() {
+  const PageId limit = files_.get_page_limit();
+  bool has_space = true;
+  for (PageId start; has_space && start < limit; start.value += kMaxListedPageCount) {
+    const PageRange listed_range{start, std::min(limit, PageId{start.value + kMaxListedPageCount})};
+    const std::vector<PageRange> ranges = co_await files_.list_data_ranges(listed_range);
+    for (const PageRange& range : ranges) {
+      if (has_space) has_space = co_await record_stored_scns(range);
+    }
+    if (!has_space) spdlog::warn("the disk is full, so pages have no SCN entry: first_page_id={}", start);
+  }
+  co_await scn_index_.finish_rebuild(database_id_);
+}
+
+Task<bool> PageStore::record_stored_scns(PageRange range) {
+  while (range.start < range.end) {
+    std::vector<PageId> page_ids;
+    for (; range.start < range.end && page_ids.size() < settings_.page_batch_size / kPageSize;
+         ++range.start.value)
+      page_ids.push_back(range.start);
+    const Bytes pages = co_await files_.read_pages(page_ids);
+    const bool has_space = co_await scn_index_.reserve_space(page_ids.size(), database_id_);
+    if (!has_space) co_return false;
+    for (size_t index = 0; index < page_ids.size(); ++index) {
+      const ByteSpan page = ByteSpan(pages).substr(index * kPageSize, kPageSize);
+      // A batch that a full disk has left unfinished will replace the stored version.
+      if (!unfinished_batch_.contains(page_ids[index]) && validate_page(page, database_id_, page_ids[index]))
+        scn_index_.record_write({page_ids[index], get_page_scn(page)});
+    }
+  }
+  co_return true;
 }
 
 Task<PageScnLogPosition> PageStore::flush_page_scns() {
@@ -483,22 +518,35 @@ Task<bool> PageStore::write_batch() {
   co_return co_await finish_batch();
 }
 
-// Otherwise a hole would count as a lost write after a crash.
-Task<bool> PageStore::forget_deleted_scns(const PageBatch& batch) {
-  size_t written_count = batch.size();
+// Otherwise a hole, or a page that is newer than its rewound version, would count as a lost write after a
+// crash.
+Task<bool> PageStore::relax_expected_scns(const PageBatch& batch) {
+  std::vector<PageVersion> versions;
+  std::vector<PageId> page_ids;
   for (const auto& [page_id, page] : batch) {
-    if (!is_zero_page(page.get_span())) continue;
-    scn_index_.record_write({page_id, {}});
-    --written_count;
+    if (is_zero_page(page.get_span())) {
+      versions.push_back({page_id, {}});
+    } else {
+      page_ids.push_back(page_id);
+    }
   }
-  if (written_count == batch.size()) co_return true;
+  if (scn_index_.may_have_rewound_pages()) {
+    const std::vector<ScnRange> ranges = co_await scn_index_.find_expected_scns(page_ids);
+    for (size_t index = 0; index < page_ids.size(); ++index) {
+      if (ranges[index].is_rewound) versions.push_back({page_ids[index], ranges[index].minimum});
+    }
+  }
+  if (versions.empty()) co_return true;
+  for (const PageVersion& version : versions) scn_index_.record_write(version);
   co_await flush_page_scns();
-  co_return co_await scn_index_.reserve_space(written_count, database_id_);
+  const size_t entry_count = rewound_page_ids_.empty() ? page_ids.size() : batch.size();
+  co_return co_await scn_index_.reserve_space(entry_count, database_id_);
 }
 
 Task<bool> PageStore::start_batch() {
   PageBatch batch;
   ChangedLines copies;
+  rewound_page_ids_.clear();
   for (PendingWrite& write : writes_) {
     if (!write.skipped_changes.empty()) break;
     const WritePages& request = write.request;
@@ -506,6 +554,7 @@ Task<bool> PageStore::start_batch() {
            batch.size() < settings_.page_batch_size / kPageSize) {
       const size_t index = write.batched_count++;
       const PageId page_id = request.page_ids[index];
+      if (request.is_rewind) rewound_page_ids_.insert(page_id);
       const bool is_repeated =
           !batch.insert_or_assign(page_id, request.pages.get_slice(index * kPageSize, kPageSize)).second;
       if (is_zero_page(batch[page_id].get_span())) {
@@ -519,7 +568,7 @@ Task<bool> PageStore::start_batch() {
       copies[page_id].add_range(0, sizeof(PageHeader));
     }
   }
-  const bool has_space = co_await forget_deleted_scns(batch);
+  const bool has_space = co_await relax_expected_scns(batch);
   if (!has_space) co_return false;
   if (!copies.empty()) {
     co_await files_.write_copies(batch, copies, database_id_);
@@ -542,7 +591,12 @@ Task<bool> PageStore::finish_batch() {
   if (is_written) {
     for (const auto& [page_id, page] : unfinished_batch_) {
       if (is_batch_restored_) break;
-      if (!is_zero_page(page.get_span())) scn_index_.record_write({page_id, get_page_scn(page.get_span())});
+      const PageVersion version{page_id, get_page_scn(page.get_span())};
+      if (rewound_page_ids_.contains(page_id)) {
+        scn_index_.record_rewind(version);
+      } else if (!is_zero_page(page.get_span())) {
+        scn_index_.record_write(version);
+      }
       invalid_pages_.remove_page(page_id);
     }
     unfinished_batch_.clear();

@@ -93,13 +93,15 @@ class PageStore {
   Task<> run_listing(PageRange range, ResultCallback<PageRanges> callback);
   void enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback);
   Task<Bytes> read_checked_pages(const std::vector<PageId>& page_ids, bool is_for_applier);
+  Task<> rebuild_scn_index();
   Task<> run_overflow_scan();
   Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);
   Task<> run_writes();
   // These return false if the disk is full.
   Task<bool> record_skipped_changes(std::vector<SkippedChange>& changes);
+  Task<bool> record_stored_scns(PageRange range);
   Task<bool> start_batch();
-  Task<bool> forget_deleted_scns(const PageBatch& batch);
+  Task<bool> relax_expected_scns(const PageBatch& batch);
   [[nodiscard]] Duration get_batch_duration() const;
   Task<bool> write_batch();
   Task<bool> finish_batch();
@@ -128,6 +130,7 @@ class PageStore {
   bool is_discarding_ = false;
   // The pages that are being written in place, or that a full disk may have left torn.
   PageBatch unfinished_batch_;
+  absl::btree_set<PageId> rewound_page_ids_;  // Of that batch.
   // That batch is from the double-write file, which is outdated if the disk lost its last write.
   bool is_batch_restored_ = true;
   // The pages in the double-write file. It always holds their newest versions, so recovery can replay it.

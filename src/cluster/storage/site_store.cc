@@ -129,6 +129,7 @@ StorageStatus SiteStore::get_status() const {
                        control_.get_checkpoint(), page_status.page_limit,
                        free_disk_size_,           page_status.damage,
                        control_.deletion_scn};
+  status.has_lost_page_scns = page_status.has_incomplete_index;
   status.has_seeding_peer = retention_.has_seeding_peer();
   status.page_deletion_scn = control_.page_deletion_scn;
   for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {

@@ -104,6 +104,10 @@ class StorageServer {
                                return EmptyResponse{};
                              }));
     });
+    server_->handle_request<DiscardCachedPages>([this](DiscardCachedPages, auto responder) {
+      membership_.discard_cached_pages();
+      server_->send_response(responder, EmptyResponse{});
+    });
     server_->handle_close([this](PeerId peer) {
       std::erase_if(withheld_responses_, [&](const auto& answer) { return answer.first == peer; });
       durable_vector_peers_.erase(peer);

@@ -27,13 +27,21 @@ bool is_absent(const PageDigest& digest) {
   return digest.scn == Scn{} && !digest.is_damaged && !digest.is_replaced;
 }
 
+// Only a lost write of a rewind leaves a page with such an SCN.
+bool is_scn_void(Scn scn, const std::vector<EpochCut>& cuts) {
+  return std::ranges::any_of(cuts, [&](const EpochCut& cut) {
+    return scn > cut.kept.get_maximum() && scn.value < cut.get_last_scn().value + kEpochScnGap;
+  });
+}
+
 // 0 if some site has reused the page or cannot read it, because another may then have deleted it.
-Scn get_newest_page_scn(const std::vector<PageDigests>& chunks, size_t index) {
+Scn get_newest_page_scn(const std::vector<PageDigests>& chunks, size_t index,
+                        const std::vector<EpochCut>& cuts) {
   Scn scn;
   for (const PageDigests& chunk : chunks) {
     const PageDigest& digest = chunk.digests[index];
     if (digest.is_damaged || digest.is_replaced) return {};
-    scn = std::max(scn, digest.scn);
+    if (digest.scn > scn && !is_scn_void(digest.scn, cuts)) scn = digest.scn;
   }
   return scn;
 }
@@ -88,6 +96,7 @@ class PageVerifier {
         reason = "no instance runs";
       } else {
         sites_.push_back({site});
+        cuts_ = status->view.record.configuration.cuts;
         continue;
       }
       skip_site(site, reason);
@@ -245,17 +254,8 @@ class PageVerifier {
     if (!has_hole) return tl::unexpected(has_hole.error());
     const Result<std::vector<bool>> is_deleted = find_deleted_pages(page_ids, cached_chunks, *has_hole);
     if (!is_deleted) return tl::unexpected(is_deleted.error());
-    for (size_t site_index = 0; site_index < sites_.size(); ++site_index) {
-      std::vector<SkippedChange> changes;
-      for (size_t index = 0; index < page_ids.size(); ++index) {
-        const PageDigest& digest = (*chunks)[site_index].digests[index];
-        const Scn newest_scn = get_newest_page_scn(cached_chunks, index);
-        if (!(*is_deleted)[index] && digest.scn < newest_scn)
-          changes.push_back({page_ids[index], newest_scn});
-      }
-      if (Result<> result = record_outdated_pages(sites_[site_index].site, std::move(changes)); !result)
-        return result;
-    }
+    if (Result<> result = record_outdated_pages(page_ids, cached_chunks, *chunks, *is_deleted); !result)
+      return result;
     if (!first_scn_) {
       if (Result<> result = find_page_limit(*chunks); !result) return result;
       first_scn_ = scn_;
@@ -342,13 +342,33 @@ class PageVerifier {
   }
 
   // Storage takes an outdated page for valid, and would otherwise serve it and let the site take over.
-  Result<> record_outdated_pages(const std::string& site, std::vector<SkippedChange> changes) {
-    if (changes.empty()) return {};
-    return check_common_history().and_then([&] {
-      const RecordSkippedChanges request{appliers_.at(site).token, std::move(changes)};
-      return client_.send_request({site, {}, Service::kPageStorage}, request, timeout_)
-          .map([](EmptyResponse) {});
-    });
+  Result<> record_outdated_pages(const std::vector<PageId>& page_ids,
+                                 const std::vector<PageDigests>& cached_chunks,
+                                 const std::vector<PageDigests>& stored_chunks,
+                                 const std::vector<bool>& is_deleted) {
+    std::map<std::string, std::vector<SkippedChange>> changes;  // By site.
+    std::set<std::string> outdated_cache_sites;
+    for (size_t index = 0; index < page_ids.size(); ++index) {
+      const Scn newest_scn = get_newest_page_scn(cached_chunks, index, cuts_);
+      if (is_deleted[index] || newest_scn == Scn{}) continue;
+      for (size_t site_index = 0; site_index < sites_.size(); ++site_index) {
+        const std::string& site = sites_[site_index].site;
+        const bool is_cache_outdated = cached_chunks[site_index].digests[index].scn != newest_scn;
+        if (is_cache_outdated) outdated_cache_sites.insert(site);
+        if (is_cache_outdated || stored_chunks[site_index].digests[index].scn < newest_scn)
+          changes[site].push_back({page_ids[index], newest_scn});
+      }
+    }
+    Result<> result = changes.empty() ? Result<>() : check_common_history();
+    const auto send_request = [&](const Address& address, const auto& request) {
+      if (result) result = client_.send_request(address, request, timeout_).map([](EmptyResponse) {});
+    };
+    for (const auto& [site, site_changes] : changes)
+      send_request({site, {}, Service::kPageStorage},
+                   RecordSkippedChanges{appliers_.at(site).token, site_changes});
+    // Last, because a page that one applier reports as damaged is recorded on no further site.
+    for (const std::string& site : outdated_cache_sites) send_request({site}, DiscardCachedPages{});
+    return result;
   }
 
   // After a promotion, the pages of two intact sites can differ at one SCN.
@@ -426,6 +446,7 @@ class PageVerifier {
   std::ostream& output_;
   std::vector<Address> sites_;  // Of their appliers.
   std::vector<std::string> skipped_sites_;
+  std::vector<EpochCut> cuts_;
   std::map<std::string, ApplierIdentity> appliers_;  // By site, from when scn_ was selected.
   Scn min_scn_{1};  // The highest of the commit points that the sites reported first.
   std::optional<Scn> first_scn_;

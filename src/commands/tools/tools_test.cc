@@ -3,10 +3,12 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cluster/apply/test_redo.h"
 #include "cluster/storage/storage_service.h"
 #include "commands/tools/page_verifier.h"
 #include "commands/tools/redo_export.h"
 #include "commands/tools/redo_reader.h"
+#include "commands/tools/row_export.h"
 #include "common/protocol/applier_messages.h"
 #include "platform/disk/uring_disk.h"
 #include "platform/io/test_cluster.h"
@@ -102,7 +104,9 @@ class ToolsTest : public testing::Test {
     while (!send_request(site, GetStorageStatus{}) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(5ms);
     }
-    const SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kStreamCount, {1}}};
+    SiteRecord record{.role = SiteRole::kStandby, .configuration = {1, kDatabaseId, kStreamCount, {1}}};
+    record.configuration.cuts = cuts;
+    record.configuration.epoch.value += cuts.size();
     EXPECT_TRUE(send_request(site, UpdateSiteRecord{record}));
     return send_request(site, JoinSite{{1}}).value().view;
   }
@@ -113,6 +117,7 @@ class ToolsTest : public testing::Test {
   std::deque<SiteProcesses> sites;
   std::unique_ptr<BlockingClient> client;
   std::stringstream output;
+  std::vector<EpochCut> cuts;
   std::function<void()> on_digest_request;  // Of the sites that start later, on their threads.
 };
 
@@ -168,6 +173,15 @@ TEST_F(ToolsTest, RecordsAnOutdatedPageAsDamageOfItsSite) {
   EXPECT_THAT(send_request("b", GetStorageStatus{}).value().damage, HasSubstr("page_id=3"));
 }
 
+TEST_F(ToolsTest, RecordsAPageWithAVoidScnAsDamageOfItsOwnSite) {
+  cuts.push_back({{1}, {{.scn = {10}}, {.scn = {10}}}, ScnVector::make_uniform({10}, kStreamCount)});
+  start_site("a");
+  start_site("b", {{{3}, {{11}, 8}}});
+  EXPECT_FALSE(run_verification());
+  EXPECT_EQ(send_request("a", GetStorageStatus{}).value().damage, "");
+  EXPECT_THAT(send_request("b", GetStorageStatus{}).value().damage, HasSubstr("page_id=3"));
+}
+
 TEST_F(ToolsTest, RecordsNoDamageIfASiteIsDeposedDuringTheComparison) {
   SiteRecord record = start_site("a").record;
   record.role = SiteRole::kClosed;
@@ -215,7 +229,7 @@ class RedoExportTest : public ToolsTest {
                                            .key_columns = {0},
                                            .key_name = "payments_pkey"}};
     commit_transaction(0, [&](TreeStore& store) {
-      record.tree = store.create_tree();
+      tree = record.tree = store.create_tree();
       sql::replace_table_record(store, nullptr, record);
     });
     const sql::Table table = sql::build_table(record);
@@ -237,6 +251,9 @@ class RedoExportTest : public ToolsTest {
       TreeStore store(pages.get_context());
       program(store);
     });
+    append_record(stream, std::move(record));
+  }
+  void append_record(StreamIndex stream, Bytes record) {
     auto header = load_unaligned<RecordHeader>(record.data());
     dependencies[stream] = header.scn;
     header.dependencies = dependencies;
@@ -269,6 +286,7 @@ class RedoExportTest : public ToolsTest {
   const std::filesystem::path file = config.credentials.directory / "tail.jsonl";
   SiteView view;
   MemoryPages pages{{.stream_count = kStreamCount}};
+  TreeId tree;
   ScnVector dependencies;
   std::map<uint64_t, StreamPosition> ends;  // By SCN.
 };
@@ -307,6 +325,17 @@ TEST_F(RedoExportTest, ExportsVoidAndTruncatedTransactions) {
   EXPECT_EQ(tail.transaction_count, 2);
   std::ifstream input(file);
   EXPECT_THAT(get_scns(parse_lines(input)), ElementsAre(4, 5));
+}
+
+TEST_F(RedoExportTest, ExportsTheRowsOfAPageWhoseOutdatedVersionThePrimaryChanged) {
+  append_record(0, RecordBuilder({6}, {}).add_change(tree.root, Scn{4}, {}).get_bytes());
+  std::stringstream lines;
+  ASSERT_TRUE(export_changed_rows(*client, "a", open_site_redo(*client, "a").value(), {}, {6}, lines));
+  std::vector<std::string> row_ids;
+  for (const json& line : parse_lines(lines)) {
+    if (line["type"] == "row") row_ids.push_back(line["key"]["id"]);
+  }
+  EXPECT_THAT(row_ids, ElementsAre("2", "3", "4", "5"));
 }
 
 TEST_F(RedoExportTest, OmitsTheRedoAfterAnAdoptedCut) {

@@ -38,11 +38,12 @@ struct Assignment {
 
 struct SiteView {
   uint64_t sequence = 0;  // Increases with every change of the view while storage runs.
-  // Random; changes whenever `members` or `stream_writers` changes.
+  // Random; changes whenever `members` or `stream_writers` changes, and with `cache_discard_count`.
   uint64_t membership_id = 0;
   std::vector<Assignment> members;  // Ascending by instance; the token is the incarnation.
   // The instance that applies redo and writes data files; on a standby it is also the receiver. It changes
   // only when that member leaves, the role becomes kEmpty, or the primary cannot reach that receiver.
+  // DiscardCachedPages changes only its token.
   Assignment applier;
   // Empty unless the role is kStandby, or kPrimary and verified. On a standby, all are the applier's
   // instance. On a primary, a member writes its own stream and keeps that token while it is a member; other
@@ -54,6 +55,7 @@ struct SiteView {
   uint64_t storage_start_id = 0;  // Random; changes whenever the storage service starts.
   // The disk space that transactions may still take; unlimited while none could come near it.
   uint64_t usable_disk_size = UINT64_MAX;
+  uint64_t cache_discard_count = 0;  // Of the DiscardCachedPages requests since storage started.
 };
 
 // What the agent tells the other components of its instance, after every change and lease renewal.

@@ -86,7 +86,8 @@ struct StorageStatus {
   bool has_seeding_peer = false;  // From the last ReleaseRedo.
   std::vector<BackupClaim> backup_claims;
   bool is_early_shipping_drained = false;  // See DrainEarlyShipping.
-  bool has_newer_page = false;             // Of the recorded PageMismatch, which `damage` then names.
+  bool has_newer_page = false;      // Of the recorded PageMismatch, which `damage` names before any other.
+  bool has_lost_page_scns = false;  // Of unknown pages, so that every page reads as invalid.
 };
 
 struct GetStorageStatus {
@@ -252,6 +253,7 @@ struct WritePages {
   // Per page, the lines that may differ from the stored version. Empty: all lines of all pages.
   std::vector<LineMask> changed_lines;
   bool is_urgent = false;  // The sender waits for the write, so storage does not pace it.
+  bool is_rewind = false;  // The stored versions may be newer, so a lost write may leave a higher SCN.
 };
 
 struct SkippedChange {
@@ -266,6 +268,12 @@ struct RecordSkippedChanges {
   using Response = EmptyResponse;
   FencingToken token;
   std::vector<SkippedChange> changes;
+};
+
+// Assigns the applier role again, and makes every instance discard its cached pages, because one is outdated.
+struct DiscardCachedPages {
+  static constexpr uint16_t kType = 138;
+  using Response = EmptyResponse;
 };
 
 // A change that does not continue the site's version of its page, and so has stopped apply.
