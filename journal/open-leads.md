@@ -8,7 +8,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
-Still unexplained from earlier records: the [stalls on two cores](two-cores.md), which nobody has tried to reproduce. [Different rows in a final read](bug-5.7-inconclusive-final-read.md) and a
+Still unexplained from earlier records: [different rows in a final read](bug-5.7-inconclusive-final-read.md) and a
 [handoff of 27 s](bug-5.11-slow-handoff.md) did not reproduce, and the code of [five earlier runs of seeds](bug-5.4-untraced-seeds.md) is not in the history.
 
 ## Fixes without an independent test under their own fault

@@ -75,7 +75,7 @@ def measure_rates(cluster, rate, seconds):
     return offered_count / (WARMUP_SECONDS + seconds), report["payments_per_second"]
 
 
-@pytest.mark.xdist_group("overloaded_core")
+@pytest.mark.exclusive
 def test_overload_on_two_cores_causes_no_eviction_or_failover(cluster):
     set_affinity(cluster, "", sorted(os.sched_getaffinity(0))[:2])
     with assert_no_eviction_or_failover(cluster):
@@ -84,7 +84,7 @@ def test_overload_on_two_cores_causes_no_eviction_or_failover(cluster):
         assert measure_rates(cluster, OVERLOAD_FACTOR * capacity, seconds=4)[1] > 0
 
 
-@pytest.mark.xdist_group("overloaded_core")
+@pytest.mark.exclusive
 def test_overload_causes_no_eviction_or_failover(cluster):
     set_affinity(cluster, "", {min(os.sched_getaffinity(0))})
     with assert_no_eviction_or_failover(cluster):
@@ -99,7 +99,7 @@ def test_overload_causes_no_eviction_or_failover(cluster):
             capacity = max(capacity, committed_rate)
 
 
-@pytest.mark.xdist_group("starved_core")
+@pytest.mark.exclusive
 @pytest.mark.parametrize("site", ["a", "b"])
 def test_cpu_starvation_causes_no_eviction_or_failover(scenario, site):
     with assert_no_eviction_or_failover(scenario.cluster):

@@ -3,6 +3,7 @@
 import time
 
 import psycopg
+import pytest
 
 from harness import wait_until
 from harness.etcd import EtcdMember
@@ -47,13 +48,12 @@ def test_failover_is_not_ready_while_it_would_need_a_slow_member(start_cluster):
     wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "failover_ready on b")
 
 
+@pytest.mark.exclusive
 def test_a_slow_member_stops_commits_for_less_than_two_seconds(start_cluster):
     cluster = start_cluster(instance_count=1, settings={"automatic_failover": "false"})
     wait_for_leader(cluster, "b")
     with cluster.connect("a.1") as connection:
         connection.execute("CREATE TABLE payments (payment_id bigint)")
-    # Until the opening is recorded, a transfer can wait behind the coordinator's own write to etcd.
-    wait_until(lambda: '"opened":null' not in cluster.run_command("history", "--json").stdout, "the opening")
 
     def commit_row():
         with cluster.connect("a.1") as connection:

@@ -6,6 +6,7 @@
 #include "cluster/control/messages.h"
 #include "cluster/control/renewal_combiner.h"
 #include "cluster/control/site_coordinator.h"
+#include "cluster/control/store_leader_controller.h"
 #include "common/protocol/loop_monitor.h"
 
 namespace redoguard {
@@ -32,12 +33,13 @@ class Agent::Implementation {
             loop_, identity_, settings_, *store_, [this] { handle_record_change(); },
             [this] { coordinator_.schedule_step(); }),
         link_reporter_(loop_, identity_, settings_, member_, observer_, *store_, server_),
+        leader_controller_(loop_, identity_, member_, observer_, *store_, link_reporter_.get_store_health()),
         renewal_combiner_(loop_, identity_, settings_, member_, *store_, server_),
         lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_,
                       [this] { publish_state(); }),
         drain_controller_(loop_, identity_, settings_, member_, [this] { publish_state(); }),
         context_{loop_, identity_, settings_, member_, observer_, lease_holder_},
-        coordinator_(context_, *store_, link_reporter_.get_store_health(), server_) {
+        coordinator_(context_, server_) {
     server_.handle_notification<RecordChanged>(
         [this](const RecordChanged& change, PeerId) { observer_.offer_record(change.record); });
     server_.handle_notification<LeaseChanged>(
@@ -112,6 +114,7 @@ class Agent::Implementation {
   SiteMember member_;
   ClusterObserver observer_;
   LinkReporter link_reporter_;
+  StoreLeaderController leader_controller_;
   RenewalCombiner renewal_combiner_;
   LeaseHolder lease_holder_;
   DrainController drain_controller_;

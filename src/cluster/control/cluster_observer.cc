@@ -132,13 +132,13 @@ void ClusterObserver::set_newest_record(const ClusterRecord& record) {
 }
 
 Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transaction,
-                                                        ConfigurationStore& store) {
+                                                        ConfigurationStore& store, Duration timeout) {
   transaction.read_keys = {kRecordKey};
   for (uint32_t instance = 1; instance <= snapshot_.leases.size(); ++instance) {
     transaction.read_keys.push_back(get_lease_key({instance}));
   }
   const bool is_read_only = transaction.writes.empty();
-  const auto future = start_store_transaction(store, std::move(transaction), settings_.store_timeout);
+  const auto future = start_store_transaction(store, std::move(transaction), timeout);
   const Result<StoreResponse> response = co_await future;
   if (!response) {
     store_detector_.record_failure();

@@ -46,11 +46,13 @@ class ClusterObserver {
   void offer_record(const ClusterRecord& record);
   // Also refreshes the snapshot. Returns whether the conditions held.
   Task<Result<bool>> execute_transaction(StoreTransaction transaction) {
-    return execute_transaction(std::move(transaction), store_);
+    return execute_transaction(std::move(transaction), store_, settings_.store_timeout);
   }
-  // The same through `store`, another view of the same store.
-  Task<Result<bool>> execute_transaction(StoreTransaction transaction, ConfigurationStore& store);
+  // The same through `store`, which may be another view of the same store.
+  Task<Result<bool>> execute_transaction(StoreTransaction transaction, ConfigurationStore& store,
+                                         Duration timeout);
 
+  [[nodiscard]] ConfigurationStore& get_store() const { return store_; }
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] uint64_t get_storage_epoch_id() const { return storage_epoch_id_; }

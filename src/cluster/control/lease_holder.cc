@@ -6,6 +6,12 @@
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
+namespace {
+
+// An election or a leader transfer causes fewer consecutive timeouts.
+constexpr int kSlowStoreTimeoutCount = 3;
+
+}  // namespace
 
 LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
                          const SiteMember& member, ClusterObserver& observer,
@@ -115,6 +121,14 @@ Duration LeaseHolder::get_renewal_interval() const {
   return interval + margin - phase;
 }
 
+// The short timeout lets a retry replace a lost request before the lease ends. From a slow store, it would
+// discard every answer, although each grants the rest of a lease.
+Duration LeaseHolder::get_renewal_timeout() const {
+  const bool is_store_slow =
+      renewal_latency_ > settings_.store_timeout / 2 || timeout_count_ >= kSlowStoreTimeoutCount;
+  return is_store_slow ? settings_.write_lease_duration : settings_.store_timeout;
+}
+
 Task<> LeaseHolder::run_lease_loop() {
   co_await timer_.wait_for(Duration::zero());
   while (true) {
@@ -144,7 +158,8 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
   const ClusterObserver::StoreSnapshot& snapshot = observer_.get_snapshot();
   const WriteLease lease{snapshot.record->get_epoch_id(), holder_id_, false};
   // The lease counts from before the request, so it ends before any observer of the write thinks so.
-  const TimePoint deadline = loop_.get_time() + settings_.write_lease_duration;
+  const TimePoint start_time = loop_.get_time();
+  const TimePoint deadline = start_time + settings_.write_lease_duration;
   const std::string key = get_lease_key(identity_.instance);
   const uint64_t lease_revision = get_own_lease().revision;
   const bool is_first_attempt = lease_revision > max_condition_revision_;
@@ -155,12 +170,17 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
                            {{key, encode_control_value(lease)}}};
   // Commits wait for an acquisition, so it does not wait for other instances. After a failed renewal,
   // `lease_revision` may be outdated, which would fail their renewals too.
-  auto task = holds_stored_lease() && epoch_id_ == lease.epoch_id && was_last_renewal_applied_
-                  ? observer_.execute_transaction(std::move(renewal), renewal_store_)
-                  : observer_.execute_transaction(std::move(renewal));
+  const bool is_combined = holds_stored_lease() && epoch_id_ == lease.epoch_id && was_last_renewal_applied_;
+  auto task = observer_.execute_transaction(
+      std::move(renewal), is_combined ? renewal_store_ : observer_.get_store(), get_renewal_timeout());
   const Result<bool> is_applied = co_await task;
   was_last_renewal_applied_ = false;
-  if (!is_applied) co_return is_applied;
+  if (!is_applied) {
+    if (is_applied.error().code == ErrorCode::kTimeout) ++timeout_count_;
+    co_return is_applied;
+  }
+  timeout_count_ = 0;
+  renewal_latency_ = loop_.get_time() - start_time;
 
   // The store may run a transaction twice and report the second outcome. All earlier renewals of this holder
   // require a revision below that of a first attempt, so none of them can have written a later one.

@@ -28,6 +28,7 @@ class LeaseHolder {
   [[nodiscard]] const ClusterObserver::ObservedLease& get_own_lease() const;
   [[nodiscard]] Duration get_poll_interval() const;
   [[nodiscard]] Duration get_renewal_interval() const;
+  [[nodiscard]] Duration get_renewal_timeout() const;
   void poll_if_outdated();
   void notify_standby();
   Task<> run_lease_loop();
@@ -48,6 +49,8 @@ class LeaseHolder {
   TimePoint last_deadline_;  // A release does not reset it, because the log may not have seen the release.
   uint64_t max_condition_revision_ = 0;  // The highest revision of the own key that a renewal has required.
   bool was_last_renewal_applied_ = false;
+  Duration renewal_latency_{};             // Of the last renewal that was answered.
+  int timeout_count_ = 0;                  // Of the renewals since then.
   std::tuple<bool, bool, uint64_t> role_;  // What update_role last saw.
   TimePoint request_time_;                 // When the last request to the store started.
   uint64_t expected_revision_ = 0;

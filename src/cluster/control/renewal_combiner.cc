@@ -41,8 +41,9 @@ void RenewalCombiner::execute_transaction(StoreTransaction transaction, Duration
               loop_.create_timer([this] { execute_directly(); })};
   const std::vector<Assignment>& members = member_.get_last_view().members;
   if (!member_.is_member() || members.size() == 1) return execute_directly();
-  renewal_->fallback_timer->start_after(member_.is_coordinator() ? timeout
-                                                                 : settings_.combined_renewal_timeout);
+  // A slow store has a longer `timeout`, and direct copies of all renewals would slow it further.
+  const Duration direct_timeout = settings_.store_timeout - settings_.combined_renewal_timeout;
+  renewal_->fallback_timer->start_after(member_.is_coordinator() ? timeout : timeout - direct_timeout);
   clients_.get_client({identity_.site, members.front().instance, Service::kAgent})
       .send_request(CombineRenewal{renewal_->transaction}, timeout,
                     [this, renewal_index = finished_count_](Result<StoreResponse> response) {
@@ -89,8 +90,9 @@ void RenewalCombiner::add_to_batch(StoreTransaction transaction, Responder<Combi
 
 void RenewalCombiner::execute_batch() {
   batch_timer_->cancel_schedule();
+  // Each requester has its own timeout.
   store_.execute_transaction(
-      std::exchange(batch_, {}), settings_.store_timeout,
+      std::exchange(batch_, {}), settings_.write_lease_duration,
       [this, responders = std::exchange(responders_, {})](const Result<StoreResponse>& response) {
         for (const auto& responder : responders) server_.send_response(responder, response);
       });

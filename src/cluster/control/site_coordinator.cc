@@ -31,21 +31,6 @@ bool has_restarted(const ClusterRecord& record, const SiteStatus& primary) {
   return record.history.back().promotion.storage_start_id != primary.storage.view.storage_start_id;
 }
 
-// The store's leader should survive the primary and be near it. The synchronous standby is preferred unless
-// another site is clearly nearer. Returns the other reachable sites, the best first.
-std::vector<std::string> list_leader_candidates(const ClusterObserver& observer,
-                                                const ClusterConfiguration& configuration) {
-  std::vector<std::string> sites;
-  for (const auto& [site, peer] : observer.get_peers()) {
-    if (peer.is_reachable) sites.push_back(site);
-  }
-  std::ranges::stable_sort(sites, {}, [&](const std::string& site) {
-    const Duration round_trip = observer.get_peers().at(site).round_trip;
-    return site == configuration.synchronous_site ? round_trip : add_distance_margin(round_trip);
-  });
-  return sites;
-}
-
 // The export of an earlier failover says nothing about what a later one has dropped.
 bool is_export_file_current(const ClusterRecord& record, const SiteStatus& status) {
   return status.control.exported_epoch_id == record.get_epoch_id() ||
@@ -68,14 +53,8 @@ Task<> execute_request(RpcServer& server, Request request, Responder<Request> re
 
 }  // namespace
 
-SiteCoordinator::SiteCoordinator(RoleContext& context, ConfigurationStore& store,
-                                 StoreMemberHealth& store_health, RpcServer& server)
-    : context_(context),
-      store_(store),
-      store_health_(store_health),
-      promotion_driver_(context),
-      primary_supervisor_(context),
-      timer_(context.loop) {
+SiteCoordinator::SiteCoordinator(RoleContext& context, RpcServer& server)
+    : context_(context), promotion_driver_(context), primary_supervisor_(context), timer_(context.loop) {
   handle_operator_request<StartFailover>(server, [this](const RoleInputs& inputs, const auto& request) {
     return promotion_driver_.start_manual_failover(inputs, request);
   });
@@ -388,16 +367,6 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   // In another epoch these offsets may name redo that is still to be exported.
   if (inputs.get_own_status().is_in_epoch_of(record)) {
     context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
-  }
-
-  if (!inputs.get_own_status().is_open_primary_of(record)) return;
-  store_health_.observe_downtime(context_.observer.get_store_downtime());
-  const std::string leader_site = store_health_.select_leader_site(
-      list_leader_candidates(context_.observer, record.configuration), inputs.site);
-  // A leader transfer delays writes to the store, so it waits until a role change has settled.
-  if (!record.promotion && record.configuration.switchover_target.empty() &&
-      (record.history.back().opened_time || store_health_.is_store_unavailable())) {
-    store_.prefer_leader_site(leader_site, [] {});
   }
 }
 

@@ -4,7 +4,6 @@
 
 #include "cluster/control/primary_supervisor.h"
 #include "cluster/control/promotion_driver.h"
-#include "cluster/control/store_member_health.h"
 
 namespace redoguard {
 
@@ -12,8 +11,7 @@ namespace redoguard {
 // it, one stored step at a time, and executes operator requests between steps.
 class SiteCoordinator {
  public:
-  SiteCoordinator(RoleContext& context, ConfigurationStore& store, StoreMemberHealth& store_health,
-                  RpcServer& server);
+  SiteCoordinator(RoleContext& context, RpcServer& server);
 
   // Must be called after the view, the newest record or the store's snapshot has changed.
   void schedule_step() { timer_.notify_waiter(); }
@@ -41,8 +39,6 @@ class SiteCoordinator {
   void perform_maintenance(const RoleInputs& inputs);
 
   RoleContext& context_;
-  ConfigurationStore& store_;
-  StoreMemberHealth& store_health_;
   PromotionDriver promotion_driver_;
   PrimarySupervisor primary_supervisor_;
   std::deque<OperatorRequest> requests_;

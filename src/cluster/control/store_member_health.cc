@@ -11,32 +11,55 @@ namespace {
 constexpr Duration kMaxLatency = failure_timing::kStoreRequestTimeout * 2 / 3;
 // A single slow probe can be due to an election or a busy machine.
 constexpr size_t kMinSlowProbeCount = 2;
+// A member reports its status without the leader. If no member does so within kMaxStatusRoundTrip in most
+// recent probes, this process or all members are overloaded, and a transfer would only drop renewals.
+constexpr Duration kMaxStatusRoundTrip = 20ms;
+constexpr size_t kMinDelayedProbeCount = 3;
+// Each probe earns one credit for transfers, so the leader rarely moves while every member is slow. A
+// transfer from a prompt leader leaves the credit for two from a slow one.
+constexpr int kTransferCost = 10;
+constexpr int kMaxTransferDebt = 4 * kTransferCost;
+constexpr int kReservedCredit = 2 * kTransferCost;
+
+Duration get_min_round_trip(const std::vector<StoreMemberStatus>& statuses) {
+  Duration round_trip = Duration::max();
+  for (const StoreMemberStatus& status : statuses) {
+    if (status.is_current_voter) round_trip = std::min(round_trip, status.round_trip);
+  }
+  return round_trip;
+}
 
 }  // namespace
 
 bool StoreMemberHealth::add_probe(const std::vector<StoreMemberStatus>& statuses) {
   bool has_slow_read = false;
   const bool is_outdated = std::exchange(is_probe_outdated_, false);
-  Duration min_round_trip = Duration::max();
+  const Duration min_round_trip = get_min_round_trip(statuses);
+  (delayed_probes_ <<= 1)[0] = min_round_trip > kMaxStatusRoundTrip;
+  if (min_round_trip != Duration::max()) (slow_round_trips_ <<= 1)[0] = min_round_trip > kMaxLatency / 2;
+  transfer_debt_ = std::max(transfer_debt_ - 1, 0);
+  std::erase_if(members_, [&](const auto& entry) {
+    return std::ranges::count(statuses, entry.first, &StoreMemberStatus::name) == 0;
+  });
   for (const StoreMemberStatus& status : statuses) {
-    if (status.is_current_voter) min_round_trip = std::min(min_round_trip, status.round_trip);
     Member& member = members_[status.name];
     member.is_current_voter = status.is_current_voter;
-    member.has_led_during_timeout &= status.is_current_voter && status.read_latency > kMaxLatency;
     if (!status.is_current_voter || is_outdated) continue;
-    (member.slow_reads <<= 1)[0] = status.read_latency > kMaxLatency;
+    member.has_led_during_timeout &= status.read_latency > kMaxLatency;
     (member.slow_votes <<= 1)[0] = status.read_latency - status.round_trip > kMaxLatency;
+    (member.slow_reads <<= 1)[0] = status.read_latency > kMaxLatency;
     has_slow_read |= member.slow_reads[0];
   }
-  if (min_round_trip != Duration::max()) (slow_round_trips_ <<= 1)[0] = min_round_trip > kMaxLatency / 2;
-  return has_slow_read;
+  return has_slow_read && !is_overloaded();
 }
+
+bool StoreMemberHealth::is_overloaded() const { return delayed_probes_.count() >= kMinDelayedProbeCount; }
 
 void StoreMemberHealth::observe_downtime(Duration store_downtime) {
   const bool was_unavailable =
       std::exchange(is_store_unavailable_, store_downtime > failure_timing::kStoreRequestTimeout);
   const auto leader = members_.find(leader_site_);
-  if (is_store_unavailable_ && !was_unavailable && leader != members_.end())
+  if (is_store_unavailable_ && !was_unavailable && !is_overloaded() && leader != members_.end())
     is_probe_outdated_ = leader->second.has_led_during_timeout = leader->second.is_current_voter;
 }
 
@@ -63,7 +86,8 @@ std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other
     if (slow_round_trips_.count() >= kMinSlowProbeCount) return false;
     const auto member = members_.find(site);
     return member != members_.end() &&
-           (member->second.has_led_during_timeout || member->second.slow_reads.count() >= kMinSlowProbeCount);
+           ((member->second.has_led_during_timeout && member->second.is_current_voter) ||
+            member->second.slow_reads.count() >= kMinSlowProbeCount);
   };
   const auto is_absent = [&](const std::string& site) {
     return !members_.contains(site) || !members_.at(site).is_current_voter;
@@ -72,7 +96,11 @@ std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other
   if (other_sites.empty() && !is_slow(own_site)) return {};
   std::vector<std::string> sites = std::move(other_sites);
   sites.push_back(own_site);
-  if (is_slow(own_site)) std::erase_if(sites, is_absent);
+  // A slow leader delays the first probe too.
+  if (members_.empty()) {
+    for (const std::string& site : sites) members_[site].is_current_voter = true;
+  }
+  if (is_slow(own_site) || is_slow(leader_site_)) std::erase_if(sites, is_absent);
   if (sites.empty()) return {};
   auto selected = std::ranges::find_if_not(sites, is_slow);
   if (selected == sites.end()) {
@@ -80,9 +108,15 @@ std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other
     selected = std::ranges::find(sites, leader_site_);
     if (selected != sites.end()) ++selected;
     if (selected == sites.end()) selected = sites.begin();
-    members_.at(*selected).slow_reads.reset();
   }
   if (is_absent(*selected)) return {};
+  if (*selected != leader_site_ && std::ranges::count(sites, leader_site_) != 0 && !is_absent(leader_site_)) {
+    if (is_overloaded() && !members_.at(leader_site_).slow_reads.all()) return {};
+    if (transfer_debt_ + kTransferCost + (is_slow(leader_site_) ? 0 : kReservedCredit) > kMaxTransferDebt)
+      return leader_site_;
+    transfer_debt_ += kTransferCost;
+  }
+  if (is_slow(*selected)) members_.at(*selected).slow_reads.reset();
   return leader_site_ = *selected;
 }
 

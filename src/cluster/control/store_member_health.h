@@ -10,7 +10,7 @@ namespace redoguard {
 // Judges the members of the store by their recent probes, and selects the site of the store's leader.
 class StoreMemberHealth {
  public:
-  // Returns whether a member has answered slowly.
+  // Returns whether a member has answered slowly, and the next probe may confirm a slow leader.
   bool add_probe(const std::vector<StoreMemberStatus>& statuses);
   // The first timeout of an outage makes the leader count as slow until a probe shows otherwise. The leases
   // are about to lapse then, and two slow probes would take seconds.
@@ -37,8 +37,12 @@ class StoreMemberHealth {
     SlowProbes slow_votes;  // The read was slow even without the round trip to the member.
   };
 
+  [[nodiscard]] bool is_overloaded() const;
+
   std::map<std::string, Member> members_;
+  SlowProbes delayed_probes_;    // No member reported its status promptly.
   SlowProbes slow_round_trips_;  // Even the nearest member was distant.
+  int transfer_debt_ = 0;        // The credit that transfers have used and probes have not earned again.
   std::string leader_site_;      // The last selected one.
   bool is_store_unavailable_ = false;
   bool is_probe_outdated_ = false;  // The running probe measures the leader that is being replaced.

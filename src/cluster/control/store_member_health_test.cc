@@ -14,14 +14,15 @@ class StoreMemberHealthTest : public testing::Test {
     std::vector<StoreMemberStatus> statuses;
     for (const char* name : {"a", "b", "c"}) {
       const bool is_voter = absent_members.find(name) == std::string_view::npos;
-      statuses.push_back(
-          {name, is_voter, is_voter, 1ms, slow_members.find(name) == std::string_view::npos ? 5ms : 800ms});
+      statuses.push_back({name, is_voter, is_voter, round_trip_,
+                          slow_members.find(name) == std::string_view::npos ? 5ms : 800ms});
     }
     for (int index = 0; index < count; ++index) health_.add_probe(statuses);
   }
   std::string select_leader() { return health_.select_leader_site({"b", "c"}, "a"); }
 
   StoreMemberHealth health_;
+  Duration round_trip_ = 1ms;
 };
 
 TEST_F(StoreMemberHealthTest, LeaderLeavesASlowMemberUntilItHasRecovered) {
@@ -54,6 +55,63 @@ TEST_F(StoreMemberHealthTest, FirstTimeoutMovesTheLeaderOnce) {
   EXPECT_EQ(select_leader(), "");
   add_probes(1, "");
   EXPECT_EQ(select_leader(), "b");
+}
+
+TEST_F(StoreMemberHealthTest, TimeoutBeforeTheFirstProbeMovesTheLeader) {
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(700ms);
+  EXPECT_EQ(select_leader(), "c");
+}
+
+TEST_F(StoreMemberHealthTest, LeaderReturnsOnlyAfterAPromptReadThatFollowsTheTimeout) {
+  add_probes(4, "");
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(700ms);
+  EXPECT_EQ(select_leader(), "c");
+  add_probes(1, "");
+  EXPECT_EQ(select_leader(), "c");
+  add_probes(1, "", "b");
+  add_probes(1, "b");
+  EXPECT_EQ(select_leader(), "c");
+}
+
+TEST_F(StoreMemberHealthTest, TimeoutMovesTheLeaderPastAnAbsentMember) {
+  add_probes(1, "", "c");
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(700ms);
+  EXPECT_EQ(select_leader(), "a");
+}
+
+TEST_F(StoreMemberHealthTest, DuringOverloadOnlyLastingSlownessMovesTheLeader) {
+  round_trip_ = 60ms;
+  add_probes(4, "");
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(700ms);
+  EXPECT_EQ(select_leader(), "b");
+  add_probes(3, "abc");
+  EXPECT_EQ(select_leader(), "");
+  add_probes(1, "abc");
+  EXPECT_EQ(select_leader(), "c");
+  add_probes(20, "");
+  EXPECT_EQ(select_leader(), "");
+  round_trip_ = 1ms;
+  add_probes(2, "");
+  EXPECT_EQ(select_leader(), "b");
+}
+
+TEST_F(StoreMemberHealthTest, TransfersAreRareWhileEveryMemberIsSlow) {
+  std::string leader_site = "b";
+  int transfer_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    add_probes(1, "abc");
+    const std::string site = select_leader();
+    if (std::exchange(leader_site, site) != site) ++transfer_count;
+  }
+  EXPECT_LE(transfer_count, 14);
+  add_probes(30, "");
+  EXPECT_EQ(select_leader(), "b");
+  add_probes(2, "abc");
+  EXPECT_EQ(select_leader(), "c");
 }
 
 TEST_F(StoreMemberHealthTest, OwnSiteLeadsOnlyIfEveryOtherIsSlow) {

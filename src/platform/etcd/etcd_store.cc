@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "platform/etcd/gateway_format.h"
+#include "platform/etcd/hedge_policy.h"
 #include "platform/etcd/https_client.h"
 
 namespace redoguard {
@@ -16,28 +17,31 @@ constexpr Duration kHedgeDelay = 120ms;
 // A leader drops proposals without an answer while it transfers its role, which can outlast kHedgeDelay.
 // So a write is sent once more after this long, before its timeout has used up a write lease.
 constexpr Duration kResendDelay = 350ms;
-// Both delays grow by twice the mean latency, up to this much, because copies slow an overloaded etcd
-// further.
-constexpr Duration kMaxExtraDelay = 200ms;
 // An HTTP request may outlive its transaction. Aborting it closes the connection, and the TLS handshakes of
 // the replacements would keep a slow member overloaded.
 constexpr Duration kMinHttpTimeout = 3s;
-// Each unanswered request takes a connection. On an overloaded machine, the handshakes of ever new ones would
-// make all of them time out. So a member with this many gets no further request, and with half as many no
-// copy.
+// Each unanswered request takes a connection. A member with this many gets no further request, and with half
+// as many no copy.
 constexpr size_t kMaxPendingCount = 8;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
+// After a transfer request, the target is polled this often until it leads.
+constexpr Duration kTransferPollInterval = 30ms;
+constexpr Duration kTransferTimeout = 2s;
+// A process that probes the members keeps a connection to each open for a transfer, with a request this
+// often.
+constexpr Duration kLeaderKeepaliveInterval = 30s;
 constexpr const char* kProbeKey = "probe";  // Never written.
 
 class EtcdStore final : public ConfigurationStore {
  public:
   EtcdStore(EventLoop& loop, const Config& config, const ProcessName& source)
-      : loop_(loop), client_(config.credentials), leader_client_(config.credentials) {
+      : loop_(loop), leader_client_(config.credentials, kMinHttpTimeout) {
     for (const EtcdMemberConfig& member : config.etcd_members) {
       if (member.name == source.site) nearest_member_ = members_.size();
-      members_.push_back({member.name, config.get_etcd_client_url(member, source)});
+      members_.push_back({member.name, config.get_etcd_client_url(member, source),
+                          std::make_unique<HttpsClient>(config.credentials, kMinHttpTimeout)});
     }
   }
 
@@ -53,9 +57,7 @@ class EtcdStore final : public ConfigurationStore {
                                  preferred_member_,
                                  std::move(callback),
                                  loop_.create_timer([this, request_id] { hedge_request(request_id); })};
-    request.start_time = now;
-    const Duration extra_delay = std::min(2 * mean_latency_, kMaxExtraDelay);
-    request.hedge_timer->start_after(kHedgeDelay + extra_delay);
+    request.hedge_timer->start_after(kHedgeDelay + hedge_policy_.get_extra_delay(now));
     request.resend_timer =
         loop_.create_timer([this, request_id] { send_copy(request_id, preferred_member_); });
     request.deadline_timer = loop_.create_timer([this, request_id, timeout] {
@@ -63,7 +65,8 @@ class EtcdStore final : public ConfigurationStore {
                      make_error(ErrorCode::kTimeout, "no member answered: timeout_ms={}", timeout / 1ms));
     });
     request.deadline_timer->start_after(timeout);
-    if (!transaction.writes.empty()) request.resend_timer->start_after(kResendDelay + extra_delay);
+    if (!transaction.writes.empty())
+      request.resend_timer->start_after(kResendDelay + hedge_policy_.get_limited_delay());
     if (members_[request.first_member].pending_count < kMaxPendingCount)
       send_request(request_id, request.first_member);
   }
@@ -79,8 +82,9 @@ class EtcdStore final : public ConfigurationStore {
     probe.start_time = loop_.get_time();
     for (size_t member = 0; member < members_.size(); ++member) {
       probe.statuses.push_back({members_[member].name});
+      open_leader_connection(member);
       post_request(
-          client_, members_[member].url + "/v3/maintenance/status", "{}", timeout,
+          *members_[member].client, members_[member].url + "/v3/maintenance/status", "{}", timeout,
           [=, this](const Result<std::string>& body) { handle_probe_response(probe_id, member, body); });
     }
   }
@@ -89,14 +93,16 @@ class EtcdStore final : public ConfigurationStore {
     const auto member = std::ranges::find(members_, site, &Member::name);
     if (member == members_.end() || (site == leader_site_ && loop_.get_time() < leader_check_time_))
       return on_finished();
-    leader_site_ = site;
+    // A periodic check would occupy the connection on which a transfer leaves that site.
+    HttpsClient& client = std::exchange(leader_site_, site) == site ? *member->client : leader_client_;
     leader_check_time_ = loop_.get_time() + kLeaderCheckInterval;
-    post_request(leader_client_, member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
-                 [this, site, on_finished](const Result<std::string>& body) {
+    post_request(client, member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
+                 [this, member, site, on_finished](const Result<std::string>& body) {
                    const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
                    if (!status || status->leader_id.empty() || status->leader_id == status->member_id)
                      return on_finished();
                    transfer_leadership(site, status->member_id, on_finished);
+                   poll_transfer(member - members_.begin(), loop_.get_time() + kTransferTimeout);
                  });
   }
 
@@ -104,7 +110,10 @@ class EtcdStore final : public ConfigurationStore {
   struct Member {
     std::string name;
     std::string url;
+    std::unique_ptr<HttpsClient>
+        client;                // Its own, so that its handshakes delay no answer of another member.
     size_t pending_count = 0;  // Includes requests that have outlived their transaction.
+    TimePoint keepalive_time;
   };
   struct Request {
     std::string body;
@@ -116,7 +125,6 @@ class EtcdStore final : public ConfigurationStore {
     std::unique_ptr<Timer> resend_timer;
     std::unique_ptr<Timer> deadline_timer;
     size_t pending_count = 0;
-    TimePoint start_time;
   };
   struct Probe {
     std::vector<StoreMemberStatus> statuses;
@@ -129,7 +137,7 @@ class EtcdStore final : public ConfigurationStore {
   // `callback` runs on the loop, unless the store has been destroyed.
   void post_request(HttpsClient& client, std::string url, std::string body, Duration timeout,
                     HttpsClient::Callback callback) {
-    client.post_json(std::move(url), std::move(body), std::max(timeout, kMinHttpTimeout),
+    client.post_json(std::move(url), std::move(body), timeout,
                      [&loop = loop_, liveness = std::weak_ptr(liveness_),
                       callback = std::move(callback)](Result<std::string> response) {
                        loop.post_task([liveness, callback, response = std::move(response)] {
@@ -142,9 +150,23 @@ class EtcdStore final : public ConfigurationStore {
     Request& request = requests_.at(request_id);
     ++request.pending_count;
     ++members_[member].pending_count;
-    post_request(client_, members_[member].url + "/v3/kv/txn", request.body,
+    post_request(*members_[member].client, members_[member].url + "/v3/kv/txn", request.body,
                  request.deadline - loop_.get_time(),
-                 [=, this](const Result<std::string>& body) { handle_response(request_id, member, body); });
+                 [=, this, send_time = loop_.get_time()](const Result<std::string>& body) {
+                   if (body) record_latency(request_id, member, loop_.get_time() - send_time);
+                   handle_response(request_id, member, body);
+                 });
+  }
+
+  void prefer_member(size_t member) {
+    preferred_member_ = member;
+    preference_deadline_ = loop_.get_time() + kPreferenceDuration;
+  }
+
+  // An answer after the timeout counts too, unless another member has answered earlier.
+  void record_latency(uint64_t request_id, size_t member, Duration latency) {
+    if (member != preferred_member_ && hedge_policy_.is_clearly_faster(latency)) prefer_member(member);
+    if (member == preferred_member_ || requests_.contains(request_id)) hedge_policy_.record_latency(latency);
   }
 
   void send_copy(uint64_t request_id, size_t member) {
@@ -157,6 +179,7 @@ class EtcdStore final : public ConfigurationStore {
       if (member != request.first_member) send_copy(request_id, member);
     }
     request.hedge_timer.reset();
+    hedge_policy_.record_hedge(loop_.get_time());
   }
 
   void handle_response(uint64_t request_id, size_t member, const Result<std::string>& body) {
@@ -169,12 +192,7 @@ class EtcdStore final : public ConfigurationStore {
         [&](const std::string& text) { return parse_transaction_response(text, request.read_keys); });
     if (!response && request.hedge_timer) hedge_request(request_id);
     if (!response && request.pending_count > 0) return;
-    if (response && member == request.first_member)
-      mean_latency_ += (loop_.get_time() - request.start_time - mean_latency_) / 4;
-    if (response && member != preferred_member_) {
-      preferred_member_ = member;
-      preference_deadline_ = loop_.get_time() + kPreferenceDuration;
-    }
+    if (response && member != preferred_member_) prefer_member(member);
     finish_request(request_id, std::move(response));
   }
 
@@ -192,6 +210,7 @@ class EtcdStore final : public ConfigurationStore {
     const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
     StoreMemberStatus& result = probe.statuses[member];
     result.is_reachable = status.has_value();
+    if (!status && status.error().code != ErrorCode::kTimeout) members_[member].keepalive_time = {};
     result.is_current_voter = status && status->is_current_voter;
     if (result.is_current_voter) {
       result.round_trip = loop_.get_time() - probe.start_time;
@@ -204,8 +223,9 @@ class EtcdStore final : public ConfigurationStore {
 
   // Unlike the status, a linearizable read waits for the leader and for the flushes of the member's log.
   void measure_read_latency(uint64_t probe_id, size_t member) {
-    post_request(client_, members_[member].url + "/v3/kv/txn", format_transaction({.read_keys = {kProbeKey}}),
-                 kMinHttpTimeout, [=, this, start_time = loop_.get_time()](const Result<std::string>&) {
+    post_request(*members_[member].client, members_[member].url + "/v3/kv/txn",
+                 format_transaction({.read_keys = {kProbeKey}}), kMinHttpTimeout,
+                 [=, this, start_time = loop_.get_time()](const Result<std::string>&) {
                    const auto entry = probes_.find(probe_id);
                    if (entry == probes_.end()) return;
                    entry->second.statuses[member].read_latency = loop_.get_time() - start_time;
@@ -216,6 +236,33 @@ class EtcdStore final : public ConfigurationStore {
   void finish_probe(uint64_t probe_id) {
     Probe probe = std::move(probes_.extract(probe_id).mapped());
     probe.callback(std::move(probe.statuses));
+  }
+
+  // The old leader has dropped the pending writes, and its slow link delays the response to the transfer.
+  void poll_transfer(size_t member, TimePoint deadline) {
+    const auto handle_status = [=, this](const Result<std::string>& body) {
+      const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+      if (!status || members_[member].name != leader_site_ || loop_.get_time() >= deadline) return;
+      if (status->leader_id != status->member_id) return poll_transfer(member, deadline);
+      prefer_member(member);
+      for (const auto& [request_id, request] : requests_) {
+        if (members_[member].pending_count < kMaxPendingCount) send_request(request_id, member);
+      }
+    };
+    transfer_timer_ = loop_.create_timer([=, this] {
+      post_request(leader_client_, members_[member].url + "/v3/maintenance/status", "{}", kTransferTimeout,
+                   handle_status);
+    });
+    transfer_timer_->start_after(kTransferPollInterval);
+  }
+
+  void open_leader_connection(size_t member) {
+    if (loop_.get_time() < members_[member].keepalive_time) return;
+    members_[member].keepalive_time = loop_.get_time() + kLeaderKeepaliveInterval;
+    post_request(leader_client_, members_[member].url + "/v3/maintenance/status", "{}", kMinHttpTimeout,
+                 [this, member](const Result<std::string>& body) {
+                   if (!body) members_[member].keepalive_time = {};
+                 });
   }
 
   // Only the leader accepts the request.
@@ -240,13 +287,14 @@ class EtcdStore final : public ConfigurationStore {
   TimePoint preference_deadline_;
   std::string leader_site_;
   TimePoint leader_check_time_;
-  Duration mean_latency_{};  // Exponential average over the answers of the member that was asked first.
+  std::unique_ptr<Timer> transfer_timer_;
+  HedgePolicy hedge_policy_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Request> requests_;
   std::map<uint64_t, Probe> probes_;
   std::shared_ptr<bool> liveness_ = std::make_shared<bool>();
-  HttpsClient client_;
-  // A slow leader occupies every connection of `client_`, and a transfer would wait for a TLS handshake.
+  // A slow leader occupies every connection of the members' clients, and a transfer would wait for a TLS
+  // handshake.
   HttpsClient leader_client_;
 };
 

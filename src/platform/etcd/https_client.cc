@@ -10,12 +10,20 @@
 namespace redoguard {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr size_t kMaxResponseSize = 8 * kMebibyte;
 constexpr long kMaxCachedConnectionCount = 32;
 // A handshake costs milliseconds of CPU, and a spare connection is needed just when the machine is
 // overloaded.
 constexpr long kMaxIdleConnectionSeconds = 86400;
-constexpr int kIdlePollMilliseconds = 1000;
+// On a thread that waits for a core, one handshake delays all responses by hundreds of milliseconds, and
+// their retries would need further connections. So after a call into libcurl that exceeds kMaxCallDuration, a
+// server with a connection gets no other for kBackoffFactor times the excess.
+constexpr Duration kMaxCallDuration = 50ms;
+constexpr int kBackoffFactor = 4;
+constexpr Duration kMaxBackoff = 2s;
+constexpr Duration kIdlePollInterval = 1s;
 constexpr Duration kMaxAddressAge = 10s;
 
 size_t append_response(char* data, size_t /*element_size*/, size_t size, void* response_body) {
@@ -23,6 +31,12 @@ size_t append_response(char* data, size_t /*element_size*/, size_t size, void* r
   if (body.size() + size > kMaxResponseSize) return 0;
   body.append(data, size);
   return size;
+}
+
+int record_connection(void* is_connecting, char* /*server_address*/, char* /*local_address*/,
+                      int /*server_port*/, int /*local_port*/) {
+  *static_cast<bool*>(is_connecting) = false;
+  return CURL_PREREQFUNC_OK;
 }
 
 std::string get_url_part(const std::string& url, CURLUPart part) {
@@ -47,7 +61,8 @@ curl_slist* create_resolve_list(const std::string& url) {
 
 }  // namespace
 
-HttpsClient::HttpsClient(CredentialFiles credentials) : credentials_(std::move(credentials)) {
+HttpsClient::HttpsClient(CredentialFiles credentials, Duration min_transfer_timeout)
+    : credentials_(std::move(credentials)), min_transfer_timeout_(min_transfer_timeout) {
   static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_ = curl_multi_init();
   REDOGUARD_CHECK(initialization == CURLE_OK && multi_handle_ != nullptr);
@@ -64,9 +79,11 @@ HttpsClient::~HttpsClient() {
   }
   curl_multi_wakeup(multi_handle_);
   thread_.join();
-  for (const auto& [handle, transfer] : transfers_) {
-    curl_multi_remove_handle(multi_handle_, handle);
-    curl_easy_cleanup(handle);
+  for (const auto& [address, server] : servers_) {
+    for (const auto& [handle, transfer] : server.transfers) {
+      curl_multi_remove_handle(multi_handle_, handle);
+      curl_easy_cleanup(handle);
+    }
   }
   curl_multi_cleanup(multi_handle_);
   curl_slist_free_all(headers_);
@@ -75,7 +92,7 @@ HttpsClient::~HttpsClient() {
 void HttpsClient::post_json(std::string url, std::string body, Duration timeout, Callback callback) {
   {
     const std::lock_guard lock(mutex_);
-    submissions_.push_back({std::move(url), std::move(body), timeout, std::move(callback)});
+    submissions_.push_back({std::move(url), std::move(body), Clock::now() + timeout, std::move(callback)});
   }
   curl_multi_wakeup(multi_handle_);
 }
@@ -87,26 +104,72 @@ void HttpsClient::run_transfers() {
     if (is_stopping_) return;
     std::vector<Transfer> submissions = std::exchange(submissions_, {});
     lock.unlock();
-    for (Transfer& transfer : submissions) start_transfer(std::move(transfer));
+    for (Transfer& transfer : submissions) {
+      const std::string address =
+          get_url_part(transfer.url, CURLUPART_HOST) + ":" + get_url_part(transfer.url, CURLUPART_PORT);
+      servers_[address].waiting_transfers.push_back(std::move(transfer));
+    }
+    TimePoint wakeup_time = Clock::now() + kIdlePollInterval;
+    for (auto& [address, server] : servers_)
+      wakeup_time = std::min(wakeup_time, start_waiting_transfers(server));
+    // A transfer that has just started ends the wait at once.
+    const Duration timeout = std::max(wakeup_time - Clock::now(), Duration::zero());
+    curl_multi_poll(multi_handle_, nullptr, 0, static_cast<int>(timeout / 1ms) + 1, nullptr);
+
+    const TimePoint start_time = Clock::now();
     int running_count = 0;
     curl_multi_perform(multi_handle_, &running_count);
+    const TimePoint now = Clock::now();
+    backoff_end_time_ =
+        std::max(backoff_end_time_,
+                 now + std::min(kBackoffFactor * (now - start_time - kMaxCallDuration), kMaxBackoff));
     finish_transfers();
-    curl_multi_poll(multi_handle_, nullptr, 0, kIdlePollMilliseconds, nullptr);
   }
 }
 
-void HttpsClient::start_transfer(Transfer transfer) {
+bool HttpsClient::can_start_transfer(const Server& server, TimePoint now) const {
+  if (server.idle_connection_count > 0 || server.transfers.empty()) return true;
+  // Concurrent handshakes with an overloaded server would all time out.
+  return now >= backoff_end_time_ &&
+         std::ranges::none_of(server.transfers, [](const auto& entry) { return entry.second.is_connecting; });
+}
+
+TimePoint HttpsClient::start_waiting_transfers(Server& server) {
+  const TimePoint now = Clock::now();
+  std::vector<Transfer>& waiting_transfers = server.waiting_transfers;
+  for (Transfer& transfer : std::exchange(waiting_transfers, {})) {
+    if (now < transfer.deadline) {
+      waiting_transfers.push_back(std::move(transfer));
+    } else {
+      transfer.callback(make_error(ErrorCode::kTimeout, "no connection was available: url={}", transfer.url));
+    }
+  }
+  // The newest request has the most time left for its response.
+  for (; !waiting_transfers.empty() && can_start_transfer(server, now); waiting_transfers.pop_back())
+    start_transfer(server, std::move(waiting_transfers.back()));
+  if (waiting_transfers.empty()) return TimePoint::max();
+  const TimePoint deadline = std::ranges::min_element(waiting_transfers, {}, &Transfer::deadline)->deadline;
+  return now < backoff_end_time_ ? std::min(deadline, backoff_end_time_) : deadline;
+}
+
+void HttpsClient::start_transfer(Server& server, Transfer transfer) {
   CURL* handle = curl_easy_init();
   REDOGUARD_CHECK(handle != nullptr);
-  Transfer& stored = transfers_.emplace(handle, std::move(transfer)).first->second;
+  Transfer& stored = server.transfers.emplace(handle, std::move(transfer)).first->second;
+  stored.is_connecting = server.idle_connection_count == 0;
+  if (!stored.is_connecting) --server.idle_connection_count;
+  curl_easy_setopt(handle, CURLOPT_PRIVATE, &server);
+  curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, record_connection);
+  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &stored.is_connecting);
   curl_easy_setopt(handle, CURLOPT_URL, stored.url.c_str());
   stored.resolve_list.reset(create_resolve_list(stored.url), curl_slist_free_all);
   curl_easy_setopt(handle, CURLOPT_RESOLVE, stored.resolve_list.get());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, stored.request_body.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  const Duration timeout = std::max(stored.deadline - Clock::now(), min_transfer_timeout_);
   // A timeout of 0 would mean none.
-  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(stored.timeout / 1ms, 1));
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(timeout / 1ms, 1));
   curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaxIdleConnectionSeconds);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
@@ -132,9 +195,12 @@ void HttpsClient::finish_transfers() {
     const CURLcode code = message->data.result;
     long status = 0;
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+    Server* server = nullptr;
+    curl_easy_getinfo(handle, CURLINFO_PRIVATE, &server);
     curl_multi_remove_handle(multi_handle_, handle);
     curl_easy_cleanup(handle);
-    Transfer transfer = std::move(transfers_.extract(handle).mapped());
+    Transfer transfer = std::move(server->transfers.extract(handle).mapped());
+    if (code == CURLE_OK) ++server->idle_connection_count;
     if (code != CURLE_OK) {
       transfer.callback(
           make_error(code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,

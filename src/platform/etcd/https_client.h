@@ -17,33 +17,47 @@ class HttpsClient {
  public:
   using Callback = std::function<void(Result<std::string>)>;
 
-  explicit HttpsClient(CredentialFiles credentials);
+  // A request that has started runs for at least `min_transfer_timeout`.
+  explicit HttpsClient(CredentialFiles credentials, Duration min_transfer_timeout = {});
   // Drops the pending callbacks.
   ~HttpsClient();
   HttpsClient(const HttpsClient&) = delete;
   HttpsClient& operator=(const HttpsClient&) = delete;
 
-  // Thread-safe. `callback` runs on the client's thread, with the body of a response with status 200.
+  // Thread-safe. `callback` runs on the client's thread, with the body of a response with status 200. A
+  // request without an idle connection may wait for one, and is not sent once `timeout` has passed.
   void post_json(std::string url, std::string body, Duration timeout, Callback callback);
 
  private:
   struct Transfer {
     std::string url;
     std::string request_body;
-    Duration timeout{};
+    TimePoint deadline;
     Callback callback;
     std::string response_body;
     std::shared_ptr<curl_slist> resolve_list;
+    bool is_connecting = false;
+  };
+  struct Server {
+    std::vector<Transfer> waiting_transfers;  // Oldest first.
+    std::map<CURL*, Transfer> transfers;
+    size_t idle_connection_count = 0;  // Includes those that the server has closed.
   };
 
   void run_transfers();
-  void start_transfer(Transfer transfer);
+  [[nodiscard]] bool can_start_transfer(const Server& server, TimePoint now) const;
+  // Returns the latest time for the next call.
+  TimePoint start_waiting_transfers(Server& server);
+  void start_transfer(Server& server, Transfer transfer);
   void finish_transfers();
 
   const CredentialFiles credentials_;
+  const Duration min_transfer_timeout_;
   CURLM* multi_handle_ = nullptr;
   curl_slist* headers_ = nullptr;
-  std::map<CURL*, Transfer> transfers_;  // Used only by `thread_`.
+  // Only `thread_` uses these two.
+  std::map<std::string, Server> servers_;  // By host and port.
+  TimePoint backoff_end_time_;
 
   std::mutex mutex_;
   std::vector<Transfer> submissions_;

@@ -51,7 +51,13 @@ class MemoryStore::Client final : public ConfigurationStore {
     PendingProbe& probe =
         probes_[id] = {std::bind_front(std::move(callback), std::move(statuses)),
                        loop_.create_timer([this, id] { probes_.extract(id).mapped().callback(); })};
-    probe.timer->start_after(are_all_reachable ? std::min<Duration>(timeout, 30ms) : timeout);
+    probe.timer->start_after(are_all_reachable ? std::min<Duration>(timeout, 30ms + store_.latency_)
+                                               : timeout);
+  }
+
+  void prefer_leader_site(const std::string& site, const std::function<void()>& on_finished) override {
+    if (!site.empty()) store_.leader_site_ = site;
+    on_finished();
   }
 
  private:
@@ -118,8 +124,11 @@ std::vector<StoreMemberStatus> MemoryStore::get_member_statuses(const Host& clie
     const Host host = get_member_host(site);
     const bool is_reachable = down_count == 0 && network_.get_link(client, host).cut_count == 0 &&
                               network_.get_link(host, client).cut_count == 0;
-    statuses.push_back({site, is_reachable,
-                        is_reachable && reaches_majority(site) && scheduler_.get_time() >= outage_end_time_});
+    statuses.push_back({site,
+                        is_reachable,
+                        is_reachable && reaches_majority(site) && scheduler_.get_time() >= outage_end_time_,
+                        {},
+                        latency_});
   }
   return statuses;
 }
@@ -153,7 +162,7 @@ void MemoryStore::process_request(const std::shared_ptr<Request>& request) {
   }
   const Link& link = network_.get_link(*member, client);
   if (link.cut_count != 0) return;
-  const Duration delay = 2 * link.delay + link.extra_delay + scheduler_.draw_duration(1ms, 4ms);
+  const Duration delay = latency_ + 2 * link.delay + link.extra_delay + scheduler_.draw_duration(1ms, 4ms);
   scheduler_.schedule_after(delay, [request, response = std::move(response)] {
     request->loop.deliver_task([request, response] { request->complete_request(response); });
   });

@@ -35,6 +35,10 @@ class MemoryStore {
   void suspend_vote(const std::string& site) { suspended_members_.insert(site); }
   // No member answers for this long, as during an election.
   void start_outage(Duration duration) { outage_end_time_ = scheduler_.get_time() + duration; }
+  // Every answer of a transaction or a probe takes this much longer.
+  void set_latency(Duration latency) { latency_ = latency; }
+  // The last site that a client has asked for. It has no effect on the store.
+  [[nodiscard]] const std::string& get_leader_site() const { return leader_site_; }
   void enable_anomalies() { anomaly_percent_ = 3; }
   // For tests with a time limit: a lost response costs a whole timeout here, because no request is hedged.
   void disable_anomalies() { anomaly_percent_ = 0; }
@@ -55,6 +59,8 @@ class MemoryStore {
   Network& network_;
   std::map<std::string, int> down_counts_;
   Duration outage_end_time_{};
+  Duration latency_{};
+  std::string leader_site_;
   uint32_t anomaly_percent_ = 0;
   std::set<std::string> suspended_members_;
   std::map<std::string, Image> images_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "cluster/control/cluster_observer.h"
+#include "cluster/control/site_member.h"
+#include "cluster/control/store_member_health.h"
+
+namespace redoguard {
+
+// On the primary's coordinator: keeps the store's leader on the site that StoreMemberHealth selects. It is
+// independent of SiteCoordinator, whose step may be waiting for the slow leader.
+class StoreLeaderController {
+ public:
+  StoreLeaderController(EventLoop& loop, const InstanceIdentity& identity, const SiteMember& member,
+                        const ClusterObserver& observer, ConfigurationStore& store,
+                        StoreMemberHealth& health);
+
+ private:
+  [[nodiscard]] bool is_primary_coordinator() const;
+  void update_leader_site();
+  Task<> run_controller_loop();
+
+  const InstanceIdentity& identity_;
+  const SiteMember& member_;
+  const ClusterObserver& observer_;
+  ConfigurationStore& store_;
+  StoreMemberHealth& health_;
+  InterruptibleTimer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard
