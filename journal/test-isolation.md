@@ -28,7 +28,7 @@ Blaming only the test was a wrong guess. A reviewer, a model, showed from the co
 Such a commit crosses the slow link once, because the standby acknowledges to a.1 directly. The test now requires 300 ms of a.4's own clients, and 150 ms of the others.
 Two more failures came from a load average of 240 to 300, which no run of `.ci/run` reaches: that test's setup timed out, and a spinning writer needed 4 s to use its 0.6 s of CPU time.
 
-Two mutation tests failed because the new check for answers with one copy reports their mutations before their own scripts do. They now expect its message.
+Two mutation tests failed because the new check for answers with one copy reports their mutations before their own scripts do. Expecting its message weakened them, so their mutated runs now skip that check.
 
 In one run, `test_19_long_scans…` and `test_absent_standby_does_not_fill_primary_disk` failed in the same second. Both clusters had lost their write leases after 4 s of slow commits and slow etcd requests.
 A stall of the disk that they share with the builds is the likely cause, but was not measured. The tests are not isolated from that.

@@ -14,7 +14,7 @@ ProtectionChecker::ProtectionChecker(Environment& environment, SimulatedCluster&
 }
 
 void ProtectionChecker::check_revealed_scn(const Host& host, Scn scn) const {
-  if (unprotected_scns_.contains(scn))
+  if (is_enabled_ && unprotected_scns_.contains(scn))
     throw Violation("revealed a commit with one copy: host={} scn={}", host.get_name(), scn);
 }
 

@@ -14,6 +14,7 @@ class ProtectionChecker {
 
   // Throws Violation if `scn` is that of a record which fewer than two sites have stored.
   void check_revealed_scn(const Host& host, Scn scn) const;
+  void disable_check() { is_enabled_ = false; }
 
  private:
   struct UnprotectedFrame {
@@ -28,6 +29,7 @@ class ProtectionChecker {
   std::set<std::string> exempt_primary_sites_;
   absl::flat_hash_map<std::string, UnprotectedFrame> frames_;  // By the bytes of the header.
   std::set<Scn> unprotected_scns_;
+  bool is_enabled_ = true;
 };
 
 }  // namespace redoguard

@@ -48,6 +48,8 @@ class Simulation {
         faults_(environment_, cluster_, operator_, workload_, index_workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
     history_.wall_clock_start = kWallClockStart;
+    if (options.mutation != Mutation::kNone && !options.checks_protection_of_mutation)
+      workload_.get_protection_checker().disable_check();
     check_appended_frames(environment_.get_network());
     record_frame_times(environment_.get_network(), history_);
     environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {

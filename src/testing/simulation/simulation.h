@@ -38,6 +38,8 @@ struct SimulationOptions {
   // Replaces the random faults. It ends its own faults, and may throw Violation.
   std::function<void(const ScenarioContext&)> run_scenario;
   bool has_index_workload = false;  // An IndexWorkload runs beside the payments.
+  // If false, a run with a mutation skips ProtectionChecker, so that the scenario's own check must detect it.
+  bool checks_protection_of_mutation = true;
 };
 
 struct BranchCount {

@@ -19,9 +19,10 @@ void run_load_on_hanging_standby_disk(Scenario& scenario) {
 }
 
 TEST(StorageAcceptanceMutationTest, StandbyAcknowledgesOnlyDurableFrames) {
-  check_scenario_with_mutation(run_load_on_hanging_standby_disk,
-                               {.mutation = Mutation::kStandbyAcknowledgesAccepted},
-                               "revealed a commit with one copy");
+  check_scenario_with_mutation(
+      run_load_on_hanging_standby_disk,
+      {.mutation = Mutation::kStandbyAcknowledgesAccepted, .checks_protection_of_mutation = false},
+      "before the standby's flush");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ class Workload {
   Workload(Environment& environment, SimulatedCluster& cluster, History& history);
 
   [[nodiscard]] uint32_t get_account_count() const { return account_count_; }
+  [[nodiscard]] ProtectionChecker& get_protection_checker() { return protection_checker_; }
   void start_clients();
   [[nodiscard]] bool is_running() const { return is_running_; }
   void stop_clients() { is_running_ = false; }
