@@ -14,5 +14,4 @@ Keeping the granted leaf was rejected: every later lookup on that leaf would hav
 **Regression.** The commit tester, a model, found that a waiting range deadlocked with transfers on other rows of its leaf, of which 3% got 40001. A transaction that has
 rows now waits only for a claimed leaf, and a deadlock first revokes grants that nobody has claimed. `WaitingRangeTakesNoRowFromTheHoldersOnItsLeaf` shows it.
 
-**A regression that is still open.** The next tester, a model, found that two transactions deadlock if each locks a key and then a range, on disjoint rows of one leaf. The scan should wait only for rows within its bounds.
-`test_key_and_then_range_reservations_of_disjoint_rows_do_not_conflict` is expected to fail. The fix stays, because without it `FOR UPDATE` gave one row to two transactions at once.
+A [second regression](bug-disjoint-reservations.md) was a deadlock on rows outside the range.

@@ -96,6 +96,8 @@ class RowObserver {
   virtual ~RowObserver() = default;
   // The run looks up, inserts, replaces or erases the row with `key`, which need not exist.
   virtual void record_row_access(uint64_t tree_stamp, ByteSpan key) = 0;
+  // A cursor has advanced to the row with `key`.
+  virtual void record_scanned_row(uint64_t tree_stamp, ByteSpan key) = 0;
 };
 
 // Owned by the run.

@@ -322,5 +322,40 @@ TEST_F(ReservationTest, WaitingRangeTakesNoRowFromTheHoldersOnItsLeaf) {
   EXPECT_THAT(range_reader.read_responses(), testing::HasSubstr("D(301)"));
 }
 
+TEST_F(ReservationTest, KeyAndThenRangeReservationsOfDisjointRowsDoNotConflict) {
+  connect_client().run_query("INSERT INTO accounts VALUES (4, 100)");
+  WireClient older = reserve_account(1);
+  WireClient younger = reserve_account(3);
+  WireClient writer = connect_client();
+  send_blocked_query(writer, format_increment(3));
+  const uint64_t suspension_count = engine_.get_counters().suspension_count;
+  older.run_query("SELECT balance FROM accounts WHERE id < 3 FOR UPDATE");
+  ASSERT_EQ(engine_.get_counters().suspension_count, suspension_count);
+  send_blocked_query(younger, "SELECT balance FROM accounts WHERE id > 3 FOR UPDATE");
+  EXPECT_THAT(older.run_query(format_increment(1) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_THAT(younger.read_responses(), EndsWith("D(100) C(SELECT 1) Z(T)"));
+  EXPECT_THAT(younger.run_query(format_increment(3) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_EQ(writer.read_responses(), kUpdated);
+  EXPECT_EQ(read_balances(), "D(101) D(100) D(102) D(100)");
+}
+
+TEST_F(ReservationTest, SecondRangeOnAReservedLeafWaitsForARowWithinItsBounds) {
+  WireClient range_reader = reserve_account(1);
+  WireClient key_reader = reserve_account(3);
+  range_reader.run_query("SELECT balance FROM accounts WHERE id < 3 FOR UPDATE");
+  send_blocked_query(range_reader, "SELECT balance FROM accounts WHERE id > 2 FOR UPDATE");
+  key_reader.run_query("ROLLBACK");
+  EXPECT_THAT(range_reader.read_responses(), EndsWith("D(100) C(SELECT 1) Z(T)"));
+}
+
+TEST_F(ReservationTest, KeyListThatStartsWithAnOwnRowWaitsForAReservedRange) {
+  WireClient key_reader = reserve_account(1);
+  WireClient range_reader = reserve_account(3);
+  range_reader.run_query("SELECT balance FROM accounts WHERE id > 1 FOR UPDATE");
+  send_blocked_query(key_reader, "SELECT balance FROM accounts WHERE id IN (1, 2) FOR UPDATE");
+  EXPECT_THAT(range_reader.run_query(format_increment(2) + "; COMMIT"), EndsWith(kCommitted));
+  EXPECT_THAT(key_reader.read_responses(), EndsWith("D(100) D(101) C(SELECT 2) Z(T)"));
+}
+
 }  // namespace
 }  // namespace redoguard

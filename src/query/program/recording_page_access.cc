@@ -43,22 +43,35 @@ const Page* RecordingPageAccess::read_page(PageId page_id) {
   // An index scan also reads leaves of the table, but reserves those rows by key.
   const uint64_t tree_stamp = load_field<NodeHeader>(*page, 0).tree_stamp;
   if (reserves_leaves_ && !scanned_tree_stamp_) scanned_tree_stamp_ = tree_stamp;
-  const ReservationKey leaf_key = get_leaf_key(page_id);
   if (scanned_tree_stamp_ == tree_stamp) {
-    add_needed_key(leaf_key);
-    if (!reservations_.is_claimed_by(leaf_key, request_.owner_id)) add_blocking_row(*page, tree_stamp);
-  } else if (is_reserving_new_row_ && reservations_.blocks_read(leaf_key, request_.owner_id)) {
-    add_needed_key(leaf_key);
+    reserve_scanned_leaf(page_id, *page, tree_stamp);
+  } else {
+    check_leaf_of_new_row(page_id);
   }
   return page;
 }
 
-void RecordingPageAccess::add_blocking_row(const Page& leaf, uint64_t tree_stamp) {
+void RecordingPageAccess::reserve_scanned_leaf(PageId page_id, const Page& leaf, uint64_t tree_stamp) {
+  add_needed_key(get_leaf_key(page_id));
+  has_blocking_row_ = false;
+  // An owner with a claim could deadlock on a row outside the bounds of its scan.
+  if (reservations_.is_empty() || reservations_.has_claim(request_.owner_id)) return;
   const Node node(leaf);
-  for (size_t index = 0; index < node.get_entry_count() && !reservations_.is_empty(); ++index) {
-    const ReservationKey key = get_row_key(tree_stamp, node.get_entry(index).key);
-    if (reservations_.is_claimed_by_other(key, request_.owner_id)) return add_needed_key(key);
-  }
+  for (size_t index = 0; index < node.get_entry_count(); ++index)
+    record_scanned_row(tree_stamp, node.get_entry(index).key);
+}
+
+void RecordingPageAccess::record_scanned_row(uint64_t tree_stamp, ByteSpan key) {
+  if (scanned_tree_stamp_ != tree_stamp || has_blocking_row_) return;
+  const ReservationKey row_key = get_row_key(tree_stamp, key);
+  has_blocking_row_ = reservations_.is_claimed_by_other(row_key, request_.owner_id);
+  if (has_blocking_row_) add_needed_key(row_key);
+}
+
+void RecordingPageAccess::check_leaf_of_new_row(PageId page_id) {
+  const ReservationKey leaf_key = get_leaf_key(page_id);
+  if (is_reserving_new_row_ && reservations_.blocks_read(leaf_key, request_.owner_id))
+    add_needed_key(leaf_key);
 }
 
 const Page* RecordingPageAccess::open_page_for_write(PageId page_id) {
@@ -72,6 +85,8 @@ void RecordingPageAccess::record_row_access(uint64_t tree_stamp, ByteSpan key) {
   if (!reserves_rows_) return;
   add_needed_key(row_key);
   is_reserving_new_row_ = !reservations_.is_claimed_by(row_key, request_.owner_id);
+  // If the row is in the leaf of the previous one, TreeStore does not call read_page again.
+  if (!read_leaves_.empty()) check_leaf_of_new_row(read_leaves_.back());
 }
 
 void RecordingPageAccess::add_needed_key(ReservationKey key) {

@@ -37,6 +37,7 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   const Page* read_page(PageId page_id) override;
   const Page* open_page_for_write(PageId page_id) override;
   void record_row_access(uint64_t tree_stamp, ByteSpan key) override;
+  void record_scanned_row(uint64_t tree_stamp, ByteSpan key) override;
   const Page* read_hint(PageId page_id) override { return run_.pages.read_hint(page_id); }
   const Page* format_page(PageId page_id) override { return run_.pages.format_page(page_id); }
   void write_bytes(PageId page_id, size_t offset, ByteSpan bytes) override {
@@ -46,8 +47,8 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
 
  private:
   void add_needed_key(ReservationKey key);
-  // Makes the program wait for the first row of `leaf` that another transaction has claimed.
-  void add_blocking_row(const Page& leaf, uint64_t tree_stamp);
+  void reserve_scanned_leaf(PageId page_id, const Page& leaf, uint64_t tree_stamp);
+  void check_leaf_of_new_row(PageId page_id);
   void check_write(ReservationKey key);
 
   const RunContext& run_;
@@ -62,6 +63,7 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   bool records_leaves_ = false;
   bool reserves_leaves_ = false;       // A range scan also depends on the absence of rows.
   bool is_reserving_new_row_ = false;  // The last accessed row must wait for a reservation of its leaf.
+  bool has_blocking_row_ = false;      // The program waits for a row of the last scanned leaf.
   std::optional<uint64_t> scanned_tree_stamp_;
   std::vector<PageId> read_leaves_;
 };

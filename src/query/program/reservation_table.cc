@@ -79,8 +79,12 @@ bool ReservationTable::blocks_read(ReservationKey key, uint64_t owner_id) const 
   const auto found = entries_.find(key);
   if (found == entries_.end() || found->second.holder == nullptr || found->second.holder->id == owner_id)
     return false;
+  return found->second.is_claimed || !has_claim(owner_id);
+}
+
+bool ReservationTable::has_claim(uint64_t owner_id) const {
   const auto owner = owners_.find(owner_id);
-  return found->second.is_claimed || owner == owners_.end() || !has_claim(owner->second);
+  return owner != owners_.end() && has_claim(owner->second);
 }
 
 bool ReservationTable::has_claim(const Owner& owner) const {

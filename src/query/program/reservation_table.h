@@ -51,6 +51,7 @@ class ReservationTable {
   [[nodiscard]] bool is_empty() const { return owners_.empty(); }
   [[nodiscard]] bool is_claimed_by_other(ReservationKey key, uint64_t owner_id) const;
   [[nodiscard]] bool is_claimed_by(ReservationKey key, uint64_t owner_id) const;
+  [[nodiscard]] bool has_claim(uint64_t owner_id) const;
   // Whether another owner has claimed `key`, or was granted it while `owner_id` has claimed nothing.
   [[nodiscard]] bool blocks_read(ReservationKey key, uint64_t owner_id) const;
 

@@ -51,6 +51,8 @@ bool TreeCursor::advance_row() {
       std::memcpy(key_.data(), key.data(), key.size());
       stored_value_ = stored_value;
       is_key_in_range_ = true;
+      if (RowObserver* observer = store_.get_run().row_observer)
+        observer->record_scanned_row(tree_.stamp, key_);
       return true;
     }
     ++finished_leaf_count_;
