@@ -94,7 +94,8 @@ ShardContext ApplySession::make_shard_context(const RecoveryStart& start) {
             spdlog::critical("apply has stopped: {}", failure_);
             callbacks_.on_failure(failure_);
           }),
-          .partial_progress_count = partial_progress_count_};
+          .partial_progress_count = partial_progress_count_,
+          .min_snapshot_scn = min_snapshot_scn_};
 }
 
 bool ApplySession::update_record(const SiteRecord& record) {
@@ -167,12 +168,19 @@ void ApplySession::announce_reader_demand() {
   const TimePoint now = loop_.get_time();
   absl::erase_if(held_commit_points_, [now](const auto& entry) { return entry.second <= now; });
   ReaderDemand demand = reader_demand_;
+  demand.has_readers |= !held_commit_points_.empty();
   for (auto& [scn, deadline] : held_commit_points_) {
     if (scn < applied_.scn) deadline = std::min(deadline, now + kCommitPointHoldDuration);
     demand.snapshot_scns.insert(std::ranges::upper_bound(demand.snapshot_scns, scn), scn);
   }
   if (std::exchange(announced_demand_, demand) != demand)
     workers_.visit_shards([demand](ApplyShard& shard) { shard.set_reader_demand(demand); });
+  update_min_snapshot_scn();
+}
+
+// A first reader starts at the commit point, although the workers are already applying later batches.
+void ApplySession::update_min_snapshot_scn() {
+  *min_snapshot_scn_ = announced_demand_.has_readers ? Scn{} : std::max(applied_.scn, recovery_end_scn_);
 }
 
 Scn ApplySession::get_merge_limit() const {
@@ -302,6 +310,7 @@ void ApplySession::finish_batches() {
     workers_.visit_shards(&ApplyShard::resume_background_io);
   }
   callbacks_.on_published(finished);
+  update_min_snapshot_scn();
   for (const auto& batch : finished) recycle_batch(*batch);
 }
 

@@ -66,6 +66,7 @@ class ApplySession {
   void skip_handoff_log(const RecoveryStart& start);
   void add_change(ApplyBatch& batch, const ChangeReference& reference);
   void announce_reader_demand();
+  void update_min_snapshot_scn();
   void open_feed();
   void close_feed();
   [[nodiscard]] Scn get_merge_limit() const;
@@ -121,6 +122,7 @@ class ApplySession {
   bool has_newer_page_ = false;  // See ApplierStatus.
   const std::shared_ptr<std::atomic<uint64_t>> partial_progress_count_ =
       std::make_shared<std::atomic<uint64_t>>();
+  std::shared_ptr<std::atomic<Scn>> min_snapshot_scn_ = std::make_shared<std::atomic<Scn>>();
 
   uint64_t tick_count_ = 0;
   uint32_t unreported_worker_count_ = 0;  // Of the running collect_write_progress.

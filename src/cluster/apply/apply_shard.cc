@@ -69,7 +69,7 @@ void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_
 
 void ApplyShard::set_reader_demand(const ReaderDemand& demand) {
   archiver_.set_snapshots(demand.snapshot_scns);
-  writer_.set_keeps_replaced_pages(demand.has_readers);
+  writer_.set_has_readers(demand.has_readers);
   has_readers_ = demand.has_readers;
   archiver_.set_has_readers(has_readers_ && has_commit_point_);
 }

@@ -76,6 +76,41 @@ TEST(UncachedFormatTest, RegisteredSnapshotKeepsThePredecessor) {
   EXPECT_EQ(site.compare_pages(kFormatCount + 1, snapshot_scn), 0);
 }
 
+TEST(UncachedFormatTest, FirstReaderKeepsThePredecessorsOfUnpublishedFormats) {
+  constexpr uint64_t kFormatCount = 1000;
+  for (const uint64_t pages_per_record : {kFormatCount, uint64_t{1}}) {
+    ApplierSettings settings = TestSite::make_small_settings();
+    settings.cache_size = 64 * kPageSize;
+    settings.batch_size = 16 * kMebibyte;
+    if (pages_per_record == kFormatCount) settings.version_history_size = kMebibyte;
+    TestSite site(SiteRole::kStandby, settings);
+    const auto format_all_pages = [&] {
+      for (uint64_t page_id = 0; page_id < kFormatCount;) {
+        std::set<uint64_t> page_ids;
+        while (page_ids.size() < pages_per_record) page_ids.insert(page_id++);
+        site.commit_pages(0, page_ids, page_ids);
+      }
+      site.append_heartbeats();
+    };
+    format_all_pages();
+    ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
+    site.scheduler.run_for(2s);
+    const auto write_count = std::make_shared<int>();
+    site.environment.get_network().add_observer(
+        [write_count](const Host&, const Host&, const Message& message) {
+          *write_count += message.type == WritePages::kType ? 1 : 0;
+        });
+    format_all_pages();
+    ASSERT_TRUE(site.scheduler.run_until([&] { return *write_count >= 8; }, TestSite::kTimeout));
+    const Result<SubscriptionState> state = site.call_applier(
+        SubscribeCommitPoints{site.view.applier.token, site.get_epoch(), true, false, {}, {}, {}, true});
+    const Scn snapshot_scn = state.value().registered_scn.value();
+    ASSERT_LT(snapshot_scn, site.last_scn);
+    ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
+    EXPECT_EQ(site.compare_pages(kFormatCount, snapshot_scn), 0) << "pages_per_record=" << pages_per_record;
+  }
+}
+
 TEST(UncachedFormatTest, SnapshotsOfAnyAgeSurviveRandomBulkRecords) {
   constexpr uint64_t kTablePageCount = 400;
   for (uint64_t seed = 1; seed <= 8 && !HasFailure(); ++seed) {

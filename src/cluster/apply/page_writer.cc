@@ -125,7 +125,9 @@ size_t PageWriter::get_target_page_count() const {
 void PageWriter::select_group(const DirtyList& list, PageId group_start, std::vector<CachedPage*>& pages) {
   for (uint64_t index = 0; index < kGroupPageCount; ++index) {
     CachedPage* page = cache_.find_page(PageId{group_start.value + index});
-    if (page == nullptr || page->dirty_state != list.state || page->is_being_written) continue;
+    if (page == nullptr || page->dirty_state != list.state || page->is_being_written ||
+        is_write_deferred(*page))
+      continue;
     page->is_being_written = true;
     pages.push_back(page);
   }
@@ -135,7 +137,7 @@ void PageWriter::select_group(const DirtyList& list, PageId group_start, std::ve
 bool PageWriter::copy_oldest_pages(DirtyList& list) {
   std::vector<CachedPage*> pages;
   for (const auto& [key, oldest] : list.pages) {
-    if (pages.size() >= get_target_page_count()) break;
+    if (pages.size() >= get_target_page_count() || is_write_deferred(*oldest)) break;
     if (!oldest->is_being_written) select_group(list, get_group_start(oldest->page_id), pages);
   }
   return copy_pages(list, std::move(pages));
@@ -176,16 +178,26 @@ bool PageWriter::copy_pages(DirtyList& list, std::vector<CachedPage*> pages) {
                                       write.request.is_urgent || writes_.size() >= max_write_count_ / 2);
   }
   writes_.push_back(std::move(write));
-  if (keeps_replaced_pages_) read_replaced_pages(writes_.back());
+  read_replaced_pages(writes_.back());
   if (!has_write_failed_) send_covered_writes();
   return true;
+}
+
+bool PageWriter::is_predecessor_needed(const CachedPage& page) const {
+  return page.uncached_format != HistoryPosition{} &&
+         page.first_dirty_scn > context_.min_snapshot_scn->load();
+}
+
+// Without readers, waiting for the publication of a format saves the read of its predecessor.
+bool PageWriter::is_write_deferred(const CachedPage& page) const {
+  return !has_readers_ && is_predecessor_needed(page) && !needs_space();
 }
 
 // A failure costs only the reads of old snapshots, so it is not repeated.
 void PageWriter::read_replaced_pages(PendingWrite& write) {
   ReadPages request{.token = context_.token, .omits_unused_pages = true};
   for (const CachedPage* page : write.pages) {
-    if (page->uncached_format != HistoryPosition{}) request.page_ids.push_back(page->page_id);
+    if (is_predecessor_needed(*page)) request.page_ids.push_back(page->page_id);
   }
   if (request.page_ids.empty()) return;
   write.is_reading_replaced_pages = true;

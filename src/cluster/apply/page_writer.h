@@ -40,9 +40,7 @@ class PageWriter {
   void add_due_group(PageId group_start) { due_groups_.insert(group_start); }
   // `merged_period_count` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
   void advance_redo_clock(double merged_period_count, uint64_t logged_size);
-  // While set, a stored page that a format has replaced unread goes to `on_replaced_page` before it is
-  // overwritten.
-  void set_keeps_replaced_pages(bool keeps_pages) { keeps_replaced_pages_ = keeps_pages; }
+  void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
   [[nodiscard]] SkipReporter& get_skip_reporter() { return skip_reporter_; }
   [[nodiscard]] const SkipReporter& get_skip_reporter() const { return skip_reporter_; }
   void write_due_pages();
@@ -87,6 +85,9 @@ class PageWriter {
   bool copy_due_groups();
   // Returns false if `pages` is empty.
   bool copy_pages(DirtyList& list, std::vector<CachedPage*> pages);
+  // Whether a snapshot may need the stored version that a format of `page` has replaced unread.
+  [[nodiscard]] bool is_predecessor_needed(const CachedPage& page) const;
+  [[nodiscard]] bool is_write_deferred(const CachedPage& page) const;
   void read_replaced_pages(PendingWrite& write);
   void finish_write(std::list<PendingWrite>::iterator write, const Result<EmptyResponse>& response);
   void report_if_drained();
@@ -113,8 +114,8 @@ class PageWriter {
   uint64_t logged_size_ = 0;
   double clock_at_timer_start_ = 0;
   Duration idle_duration_{};  // Since the last batch, in timer intervals.
-  bool keeps_replaced_pages_ = false;
   bool has_write_failed_ = false;
+  bool has_readers_ = false;
   bool is_draining_ = false;
   std::function<void()> on_drained_;
 };

@@ -97,6 +97,8 @@ struct ShardContext {
   std::function<void(Scn, bool is_urgent)> on_page_scn_limit_needed;
   std::function<void(PageMismatch)> on_failure;
   std::shared_ptr<std::atomic<uint64_t>> partial_progress_count;  // See ApplierStatus.
+  // No open or future snapshot is below this SCN.
+  std::shared_ptr<const std::atomic<Scn>> min_snapshot_scn;
 
   [[nodiscard]] Address get_page_storage_address() const { return {site, {}, Service::kPageStorage}; }
 };
