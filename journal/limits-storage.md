@@ -24,8 +24,3 @@ One run on a cluster did not reach that state. The primary's XFS volume was fill
 
 No fix was built. A larger reserve file only moves the limit, because a transaction can take 3 GiB. A complete fix allocates each transaction's segments and pages on both sites before its commit, which adds a round trip to both and a
 release protocol for every way in which a transaction can end.
-
-## Still open: the eviction of a primary's instance ends its transactions
-
-The copy tester, a model, paused an instance of the primary for 1.5 s, and its open read ended with the session. The reader resets at every loss of its membership, because storage may return with an old disk. It could wait for the next view and
-reset only if storage has restarted or the role has changed. That was not built, for lack of time. `SnapshotOfAPrimarySurvivesTheEvictionOfItsInstance` is expected to fail.

@@ -94,7 +94,8 @@ class Agent::Implementation {
                         observer_.get_stored_barrier_term(),
                         observer_.get_storage_epoch_id(),
                         loop_monitor_.get_stall_time("log"),
-                        loop_monitor_.get_stall_time("apply")};
+                        loop_monitor_.get_stall_time("apply"),
+                        member_.is_rejoining()};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();

@@ -18,6 +18,7 @@ SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const 
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       storage_detector_(settings.storage_failure_timeout, 2 * settings.membership_renewal_interval,
                         loop.get_time()),
+      rejoin_detector_(storage_detector_),
       late_response_detector_(settings.storage_failure_timeout) {
   storage_.handle_notification<ViewChanged>([this](ViewChanged change) {
     if (!is_member()) return;
@@ -27,11 +28,21 @@ SiteMember::SiteMember(EventLoop& loop, const InstanceIdentity& identity, const 
   tick_timer_->start_after(Duration::zero());
 }
 
+// After a pause, storage refuses the instance until the other members have reported its links as restored.
+bool SiteMember::is_rejoining() const {
+  return !is_member() && !rejoin_detector_.has_failed() && !has_storage_failed_ && !has_stalled_loop() &&
+         loop_.get_time() >= rejoin_time_;
+}
+
 void SiteMember::handle_tick() {
   tick_timer_->start_after(settings_.membership_renewal_interval);
   late_response_detector_.count_tick();
   storage_detector_.count_silence(loop_.get_time());
   if (storage_detector_.has_failed()) report_storage_failure("it does not answer");
+  if (!rejoin_detector_.has_failed()) {
+    rejoin_detector_.count_silence(loop_.get_time());
+    if (rejoin_detector_.has_failed()) on_change_();
+  }
   // An instance that sends but does not receive would otherwise stay a member, although it can do no work.
   if (storage_detector_.get_silence() > failure_timing::kRenewalSilenceLimit) return probe_storage();
   if (is_member()) return renew_membership();
@@ -104,6 +115,7 @@ bool SiteMember::leave_if_storage_is_slow(const LateResponseDetector::RequestSta
 
 void SiteMember::accept_response(TimePoint send_time, MembershipResponse response) {
   storage_detector_.record_progress(loop_.get_time());
+  rejoin_detector_.record_progress(loop_.get_time());
   has_storage_failed_ = false;
   renewal_time_ = loop_.get_time();
   membership_deadline_ = send_time + response.lease_duration;

@@ -18,6 +18,8 @@ class SiteMember {
   void leave_site(TimePoint rejoin_time, std::function<void()> on_left);
 
   [[nodiscard]] bool is_member() const { return incarnation_ != FencingToken{}; }
+  // See InstanceState.
+  [[nodiscard]] bool is_rejoining() const;
   [[nodiscard]] bool is_coordinator() const {
     return is_member() && view_.members.front().instance == identity_.instance;
   }
@@ -66,6 +68,7 @@ class SiteMember {
   bool is_joining_ = false;
   bool has_storage_failed_ = false;
   FailureDetector storage_detector_;
+  FailureDetector rejoin_detector_;  // Counts from the last lease.
   LateResponseDetector late_response_detector_;
   std::string join_refusal_;
   TimePoint rejoin_time_;

@@ -22,10 +22,9 @@ constexpr uint64_t kValueCacheDivisor = 8;
 // wake this loop and the one thread of storage that serves all instances.
 constexpr Duration kValueBatchDelay = 250us;
 
-std::optional<Assignment> find_membership(const std::optional<SiteView>& view, InstanceId instance) {
-  if (!view) return std::nullopt;
-  const auto member = std::ranges::find(view->members, instance, &Assignment::instance);
-  return member == view->members.end() ? std::nullopt : std::optional(*member);
+std::optional<Assignment> find_membership(const SiteView& view, InstanceId instance) {
+  const auto member = std::ranges::find(view.members, instance, &Assignment::instance);
+  return member == view.members.end() ? std::nullopt : std::optional(*member);
 }
 
 }  // namespace
@@ -51,6 +50,7 @@ class SnapshotReader::Implementation {
       if (std::exchange(left_fork_count_, state.left_fork_count) != state.left_fork_count && point_) {
         reset_history(Epoch{point_->epoch.value + 1});
       }
+      if (is_point_unprotected_ && !can_keep_unprotected_point(state)) reset_history(first_valid_epoch_);
       update_view(state.view);
     });
   }
@@ -262,13 +262,23 @@ class SnapshotReader::Implementation {
     }
   }
 
+  // Between two memberships, storage may restart with an old disk that lacks the unprotected end of a
+  // primary's redo, or the site may change its role. The read gate is closed until the next view shows
+  // either.
+  [[nodiscard]] bool can_keep_unprotected_point(const InstanceState& state) const {
+    if (!state.view) return state.is_rejoining;
+    const SiteView& view = *state.view;
+    return find_membership(view, identity_.instance) == membership_ ||
+           (view.storage_start_id == storage_start_id_ && view.record.role == SiteRole::kPrimary &&
+            view.record.configuration.epoch == point_->epoch);
+  }
+
   void update_view(const std::optional<SiteView>& view) {
     const bool is_verified = view && view->verification.protection_term != 0;
-    const std::optional<Assignment> membership = find_membership(view, identity_.instance);
-    // Storage may have restarted with an old disk, on which the unprotected end of a primary's redo is
-    // missing.
-    if (is_point_unprotected_ && membership != membership_) reset_history(first_valid_epoch_);
-    membership_ = membership;
+    if (view) {
+      membership_ = find_membership(*view, identity_.instance);
+      storage_start_id_ = view->storage_start_id;
+    }
     if (view && view->record.role != SiteRole::kEmpty) adopt_configuration(view->record.configuration);
 
     is_primary_ = view && view->record.role == SiteRole::kPrimary;
@@ -445,7 +455,8 @@ class SnapshotReader::Implementation {
   PageFetcher fetcher_;
   ValueFetcher value_fetcher_;
   uint64_t cache_discard_count_ = 0;
-  std::optional<Assignment> membership_;
+  std::optional<Assignment> membership_;  // In the last view.
+  uint64_t storage_start_id_ = 0;         // The same.
   DatabaseId database_id_;
   std::vector<EpochCut> cuts_;
   bool is_primary_ = false;

@@ -410,10 +410,30 @@ TEST(SnapshotReaderTest, DroppedCutResetsOnlyAReaderThatNeedsIt) {
 TEST(SnapshotReaderTest, SnapshotOfAPrimarySurvivesTheEvictionOfItsInstance) {
   ReaderSite site(SiteRole::kPrimary);
   const CommitPoint point = site.commit_and_wait({1});
+  site.reader.update_state({.is_rejoining = true});
+  site.commit_pages(0, {1});
   site.view.members = {{kReaderHost.instance, {2}}};
   site.distribute_view();
-  if (site.reader.get_reset_count() != 0) GTEST_SKIP() << "expected failure: the sessions are closed";
+  ASSERT_EQ(site.reader.get_reset_count(), 0);
   EXPECT_TRUE(site.is_expected_version(site.fetch_pages({{1}}, point)->at(0), {1}, point.scn));
+}
+
+TEST(SnapshotReaderTest, RejoinAfterAStorageRestartOrARoleChangeResetsPrimaryReader) {
+  const std::vector<std::function<void(SiteView&)>> view_changes = {
+      [](SiteView& view) { ++view.storage_start_id; },
+      [](SiteView& view) { view.record.role = SiteRole::kClosed; },
+      [](SiteView& view) { ++view.record.configuration.epoch.value; }};
+  for (const auto& change_view : view_changes) {
+    ReaderSite site(SiteRole::kPrimary);
+    site.commit_and_wait({1});
+    site.reader.update_state({.is_rejoining = true});
+    SiteView view = site.view;
+    view.members = {{kReaderHost.instance, {2}}};
+    change_view(view);
+    site.reader.update_state({view});
+    site.scheduler.run_for(1ms);
+    EXPECT_EQ(site.reader.get_reset_count(), 1);
+  }
 }
 
 TEST(SnapshotReaderTest, LostMembershipResetsOnlyPrimaryReader) {

@@ -79,6 +79,7 @@ struct InstanceState {
   uint64_t epoch_id = 0;
   Duration log_stall_time{};    // How long the log's loop has not advanced; 0 unless that counts as a stall.
   Duration apply_stall_time{};  // The same for the loops of the applier.
+  bool is_rejoining = false;    // The membership has just ended, and no known fault prevents a new one.
 };
 
 }  // namespace redoguard
