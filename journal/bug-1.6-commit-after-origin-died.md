@@ -13,5 +13,4 @@ Rejected: cancelling when the origin's connection closes misses a program in fli
 
 The first version queued for the probe before it chose the executor. That bypassed the check for a late origin, and `LateOriginDelaysOnlyItsOwnPayments` failed.
 
-The commit tester, a model, showed that the lost transaction can still commit after a read. That order is serializable and overwrites nothing. It is kept, because
-a probe before each read would stop all reads whenever an instance is silent.
+[A later fix](bug-1.6-commit-after-a-read.md) makes reads wait for the probe too.

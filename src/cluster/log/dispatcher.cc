@@ -39,7 +39,7 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
       request.values.empty() ? State::kAwaitingDispatch : State::kAwaitingFrame);
   transaction.needs_coordinator = request.placement.has_reservations;
   transaction.number = ++last_number_;
-  if (!request.placement.is_short_read) transaction.probe_number = context_.peers.start_probe();
+  transaction.probe_number = context_.peers.start_probe();
   transaction.arrival_time = now;
   transaction.deadline =
       now + context_.settings.get_commit_timeout(request.program.size() + request.values.size());

@@ -14,7 +14,7 @@ Log::Log(Runtime& runtime, InstanceIdentity identity, LogSettings settings,
       writer_(writer),
       server_(loop_, Service::kLog),
       signal_(loop_, [this] { process_signal(); }),
-      read_gate_(loop_, settings_) {
+      read_gate_(loop_, settings_, [this] { primary_->schedule_batch(); }) {
   handle_peer_messages<PeerState, ReportSamples, AnnounceRoutes, ForwardedPrograms, ForwardedResults,
                        CancelProgram>();
   handle_link_messages(server_, [this] { return primary_ ? &primary_->get_links() : nullptr; });

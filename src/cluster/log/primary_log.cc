@@ -144,6 +144,8 @@ void PrimaryLog::process_batch() {
   writer_.release_results(streams_.get_own_stream().get_appender().get_accepted_scn());
   if (admission.is_granted()) dispatcher_.dispatch_programs(streams_.get_own_stream());
   update_writer(admission);
+  if (dependencies_.read_gate.needs_probe())
+    dependencies_.read_gate.assign_probe(context_.peers.start_probe());
   context_.peers.send_pending_states();
   release_replies();
 
@@ -285,6 +287,7 @@ void PrimaryLog::release_replies() {
   const ScnVector& protected_vector = context_.protection.get_protected_vector();
   // A published SCN needs no confirmation: every stream's writer has already sealed a frame at or above it.
   dependencies_.read_gate.update_limits(protected_vector, window);
+  dependencies_.read_gate.set_answered_probe_number(context_.peers.get_answered_probe_number());
   const TimePoint now = context_.loop.get_time();
   if (window.contains(now)) replies_.release_replies(protected_vector, now);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 
 #include "cluster/log/callback_registry.h"
@@ -23,12 +24,14 @@ struct ReplyWindow {
 // Holds back snapshot reads until what they reveal is protected and the instance's leases hold.
 class ReadGate {
  public:
-  ReadGate(EventLoop& loop, const LogSettings& settings);
+  // `on_probe_needed` runs on `loop` after needs_probe has become true.
+  ReadGate(EventLoop& loop, const LogSettings& settings, std::function<void()> on_probe_needed);
 
-  // Returns the clock at a time when the leases hold. On a primary that is at or above every commit that any
-  // client has seen; on a standby it is 0. Thread-safe.
+  // Returns the clock at a time when the leases hold; on a standby that is 0. A primary also waits for a
+  // probe of all members, so the result is at or above every commit that any client has seen, and every
+  // commit whose origin died before the call. Thread-safe.
   void get_snapshot_floor(std::function<void(Result<Scn>)> callback);
-  // What get_snapshot_floor would return if the leases hold. Thread-safe.
+  // A lower bound of what get_snapshot_floor would return. Thread-safe.
   [[nodiscard]] Scn peek_snapshot_floor() const;
   // Thread-safe.
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
@@ -43,22 +46,42 @@ class ReadGate {
   // Reads whose dependencies `revealable` covers pass within `window`.
   void update_limits(const ScnVector& revealable, ReplyWindow window);
 
+  [[nodiscard]] bool needs_probe() const {
+    return !floor_requests_.empty() && floor_requests_.back().probe_number == kNoProbe;
+  }
+  // The requests without a probe wait for `probe_number`, which has not been sent yet.
+  void assign_probe(uint64_t probe_number);
+  void set_answered_probe_number(uint64_t probe_number);
+
  private:
+  static constexpr uint64_t kNoProbe = UINT64_MAX;
+
   struct PendingRead {
-    std::optional<CommitPoint> snapshot;
+    CommitPoint snapshot;
     std::function<void(Result<>)> callback;
+  };
+  struct FloorRequest {
+    TimePoint arrival_time;
+    std::function<void(Result<>)> callback;
+    uint64_t probe_number = kNoProbe;
   };
 
   void queue_read(const ScnVector& dependencies, PendingRead read);
   void release_reads();
+  void release_floor_requests();
+  void expire_requests();
+  void schedule_retry();
   [[nodiscard]] Scn get_clock_scn() const { return clock_ ? clock_->get_scn() : Scn{}; }
   [[nodiscard]] bool is_in_current_history(const CommitPoint& snapshot) const;
 
   EventLoop& loop_;
   const LogSettings& settings_;
+  std::function<void()> on_probe_needed_;
   ClusterConfiguration configuration_;
   CallbackRegistry<Result<>> callbacks_;
   ReplyQueue<PendingRead> reads_;
+  std::deque<FloorRequest> floor_requests_;
+  uint64_t answered_probe_number_ = 0;
   std::unique_ptr<Timer> retry_timer_;
 
   // The loop writes these under the mutex, so that most reads can pass on their own thread.

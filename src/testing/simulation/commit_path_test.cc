@@ -122,6 +122,83 @@ TEST(CommitPathTest, SurvivorsLearnTheOutcomeOfEachPaymentOfAKilledExecutor) {
   check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
 }
 
+// The payment reaches its executor 20 ms after the death of its origin, and the new view after 80 ms.
+void read_payment_after_origin_death(Scenario& scenario, bool is_short_read) {
+  ConflictingPayments payments(scenario);
+  scenario.environment.set_thread_stalls(0, 1ms);
+  scenario.workload.submit_query(kOtherOrigin, {.scans_accounts = true}, [](const auto*) {});
+  scenario.run_for(100ms);
+  Network& network = scenario.environment.get_network();
+  network.get_link(kOrigin, kExecutor).extra_delay = 60ms;
+  payments.submit_payment(kOrigin);
+  const Payment payment = scenario.history.attempts.back().program.payment;
+  scenario.run_for(100ms);
+  for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = 80ms;
+  scenario.cluster.stop_host(kOrigin);
+
+  const auto is_missing = std::make_shared<bool>();
+  if (is_short_read) {
+    scenario.workload.submit_program(
+        kOtherOrigin, {Program::Kind::kLookUp, payment}, [=](const CommitAttempt& lookup) {
+          *is_missing =
+              lookup.outcome == CommitOutcome::kRolledBack && !lookup.output.payments.at(payment.id);
+        });
+  } else {
+    *is_missing = true;
+    scenario.workload.submit_query(kOtherOrigin, {.payment_ids = {payment.id}},
+                                   [=](const CompletedRead* read) {
+                                     *is_missing = read == nullptr || !read->result.payments.at(payment.id);
+                                   });
+  }
+  scenario.run_for(200ms);
+  for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = {};
+  network.get_link(kOrigin, kExecutor).extra_delay = {};
+  scenario.run_for(failure_timing::kMaxRecoveryTime);
+  const auto is_committed = std::make_shared<bool>();
+  scenario.workload.submit_query(kOtherOrigin, {.payment_ids = {payment.id}}, [=](const CompletedRead* read) {
+    *is_committed = read != nullptr && read->result.payments.at(payment.id);
+  });
+  scenario.run_for(1s);
+  EXPECT_TRUE(*is_committed);
+  EXPECT_FALSE(*is_missing);
+  scenario.cluster.start_host(kOrigin);
+}
+
+TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterASnapshotHasMissedIt) {
+  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, false); },
+                 {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterAShortReadHasMissedIt) {
+  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, true); },
+                 {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, OpenReadSurvivesThePauseAndEvictionOfItsInstance) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.run_for(2s);
+        scenario.run_until_all_writable("a");
+        const Instance& observer = *scenario.cluster.get_node(kOtherOrigin).instance;
+        const Host host = observer.get_view()->applier.instance == kOrigin.instance ? kExecutor : kOrigin;
+        const auto is_answered = std::make_shared<bool>();
+        scenario.workload.submit_query(
+            host, {.scans_accounts = true},
+            [=](const CompletedRead* read) { *is_answered = read != nullptr; }, 3s);
+        scenario.run_for(1s);
+        scenario.cluster.pause_host(host);
+        scenario.run_for(3s);
+        EXPECT_EQ(observer.get_view()->members.size(), 2);
+        scenario.cluster.resume_host(host);
+        // The history checker requires this read to include the commits during the pause.
+        scenario.workload.submit_query(host, {.scans_accounts = true}, [](const auto*) {});
+        scenario.run_for(3s);
+        EXPECT_TRUE(*is_answered);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 // Submits one payment at `origin` that stalls the writer of each other instance that receives it. Returns
 // the number of those instances.
 size_t run_stalling_payment(Scenario& scenario, const Host& origin) {
