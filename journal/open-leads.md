@@ -6,6 +6,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 |---|---|
 | Page SCNs | Nobody independent has tested the table, its manifest or their migration |
 | Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once |
+| Apply | Without readers, the 16 MiB of small records that are being applied could wrap the history of a cache below about 100 MiB, and a first read would then get 72000 |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 
 Still unexplained from earlier records: [different rows in a final read](bug-5.7-inconclusive-final-read.md) and a
