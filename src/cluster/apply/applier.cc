@@ -68,7 +68,7 @@ class Applier::Implementation {
     if (view_ && (!view || view->applier != view_->applier)) {
       spdlog::info("applier role ended");
       end_service();
-      snapshots_.start_grace_period({}, loop_.get_time());
+      snapshots_.start_grace_period(SnapshotRegistry::Scope::kAll, loop_.get_time());
       destroy_session();
       recovery_reader_.reset();
       early_protected_scn_ = {};
@@ -146,19 +146,19 @@ class Applier::Implementation {
     pending_page_count_ = 0;
     for (const auto& [query_id, pending] : std::exchange(queries_, {})) pending.fail(make_role_error());
     publisher_.close_subscriptions();
-    handle_closed_subscriptions({});
+    limit_registrations(SnapshotRegistry::Scope::kAll);
   }
 
-  // A standby's instance may be cut off and continue its transactions later. That of a primary loses them
-  // with its membership.
-  void handle_closed_subscriptions(std::optional<PeerId> peer) {
+  // A standby's instance may be cut off and continue its transactions later. That of a primary ends them.
+  void limit_registrations(SnapshotRegistry::Scope scope) {
     if (view_ && view_->record.role == SiteRole::kPrimary)
-      snapshots_.start_grace_period(peer, loop_.get_time());
+      snapshots_.start_grace_period(scope, loop_.get_time());
   }
 
   void handle_tick() {
     if (!view_) return;
     tick_timer_->start_after(settings_.tick_interval);
+    limit_registrations(SnapshotRegistry::Scope::kDisconnected);
     if (!session_) return read_recovery_start();
     update_reader_demand();
     session_->handle_tick();
@@ -184,7 +184,7 @@ class Applier::Implementation {
   void handle_close(PeerId peer) {
     offering_peers_.erase(peer);
     publisher_.remove_subscriber(peer);
-    handle_closed_subscriptions(peer);
+    snapshots_.record_disconnection(peer);
     for (const auto& [scn, query_id] : std::exchange(waiting_queries_, {})) {
       if (queries_.at(query_id).peer == peer) {
         remove_query(query_id);
@@ -236,7 +236,8 @@ class Applier::Implementation {
     if (!is_addressee(request)) return server_.send_response(responder, tl::unexpected(make_role_error()));
     publisher_.add_subscriber(responder.peer, request);
     SubscriptionState state;
-    if (request.registers_commit_point)
+    // Recovery may be unable to restore the versions at `received_scn`.
+    if (request.registers_commit_point && is_serving_ && session_->has_commit_point())
       state.registered_scn = std::max(publisher_.get_published_scn(), request.received_scn);
     snapshots_.set_snapshots(request.instance, responder.peer, request.snapshot_scns, state.registered_scn,
                              loop_.get_time());

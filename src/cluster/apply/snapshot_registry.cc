@@ -15,9 +15,14 @@ void SnapshotRegistry::set_snapshots(InstanceId instance, PeerId peer, const std
   if (new_scn) add_snapshot(*new_scn, now + kListingDelay);
 }
 
-void SnapshotRegistry::start_grace_period(std::optional<PeerId> peer, TimePoint now) {
+void SnapshotRegistry::record_disconnection(PeerId peer) {
+  for (auto& [instance, registration] : registrations_)
+    registration.is_disconnected |= registration.peer == peer;
+}
+
+void SnapshotRegistry::start_grace_period(Scope scope, TimePoint now) {
   for (auto& [instance, registration] : registrations_) {
-    if (!peer || registration.peer == *peer)
+    if (scope == Scope::kAll || registration.is_disconnected)
       registration.deadline = std::min(registration.deadline, now + kGracePeriod);
   }
 }

@@ -15,11 +15,14 @@ class SnapshotRegistry {
   // ApplierSettings::min_history_age covers it.
   static constexpr Duration kListingDelay = 100ms;
 
+  enum class Scope : uint8_t { kAll, kDisconnected };
+
   // Replaces the snapshots of `instance` by `scns` and `new_scn`.
   void set_snapshots(InstanceId instance, PeerId peer, const std::vector<Scn>& scns,
                      std::optional<Scn> new_scn, TimePoint now);
-  // Limits the lifetime of the registration of `peer`, or of all, to kGracePeriod.
-  void start_grace_period(std::optional<PeerId> peer, TimePoint now);
+  void record_disconnection(PeerId peer);
+  // Limits the lifetime of the registrations in `scope` to kGracePeriod.
+  void start_grace_period(Scope scope, TimePoint now);
   // Ascending and distinct.
   [[nodiscard]] std::vector<Scn> list_snapshots(TimePoint now);
 
@@ -28,6 +31,7 @@ class SnapshotRegistry {
     PeerId peer{};
     absl::btree_map<Scn, TimePoint> listing_times;
     TimePoint deadline;
+    bool is_disconnected = false;
   };
 
   absl::btree_map<InstanceId, Registration> registrations_;

@@ -55,6 +55,12 @@ class OpenSnapshots {
     return scns;
   }
 
+  // The next applier may lack the versions of these snapshots, so no new transaction may share them.
+  void clear_acknowledgements() {
+    const std::lock_guard lock(mutex_);
+    for (auto& [scn, entry] : entries_) entry.is_acknowledged = false;
+  }
+
   void remove_all_snapshots() {
     const std::lock_guard lock(mutex_);
     entries_.clear();

@@ -344,6 +344,7 @@ class SnapshotReader::Implementation {
   void close_subscription() {
     subscribe_timer_->cancel_schedule();
     fetcher_.set_route(std::nullopt);
+    open_snapshots_.clear_acknowledgements();
     client_.reset();
     is_subscription_in_flight_ = false;
   }
@@ -374,11 +375,14 @@ class SnapshotReader::Implementation {
         SubscribeCommitPoints{subscription_->applier.token, subscription_->epoch, lists_pages_, has_waiters_,
                               snapshot_scns_, identity_.instance, point_ ? point_->scn : Scn{},
                               needs_registration()},
-        settings_.fetch_timeout, [this](const Result<SubscriptionState>& state) {
+        settings_.fetch_timeout,
+        [this, is_registering = needs_registration()](const Result<SubscriptionState>& state) {
           if (!state) return retry_subscription();
           is_subscription_in_flight_ = false;
           if (state->registered_scn) answer_snapshot_requests(*state->registered_scn);
-          if (is_subscription_outdated_ || needs_registration()) send_subscription();
+          // An applier without a commit point refuses. Its first one repeats the request.
+          const bool is_refused = is_registering && !state->registered_scn;
+          if (is_subscription_outdated_ || (needs_registration() && !is_refused)) send_subscription();
         });
   }
 

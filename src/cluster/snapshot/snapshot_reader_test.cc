@@ -145,6 +145,37 @@ TEST_F(LongSnapshotTest, SurvivesAPartitionOfItsReaderRightAfterItsStart) {
   }
 }
 
+TEST_F(LongSnapshotTest, PromotionEndsOnlyTheRegistrationOfADisconnectedReader) {
+  for (const bool closes_connection : {false, true}) {
+    open_snapshot(kGibibyte);
+    Network& network = site->environment.get_network();
+    if (closes_connection) network.reset_connections(kReaderHost, kFirstApplierHost);
+    // The cut would otherwise hold back the end of the connection.
+    site->scheduler.run_for(1ms);
+    network.cut_link(kReaderHost, kFirstApplierHost);
+    site->scheduler.run_for(1s);
+    site->change_epoch(SiteRole::kPrimary, site->storage.tails);
+    site->scheduler.run_for(11s);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, closes_connection ? kMaxScn : snapshot.scn);
+  }
+}
+
+TEST(SnapshotReaderTest, SnapshotDuringAHandoffStartsAtTheFirstCommitPointOfTheSuccessor) {
+  for (const bool has_open_snapshot : {false, true}) {
+    ReaderSite site(SiteRole::kStandby);
+    site.commit_and_wait({1});
+    const CommitPoint open_snapshot = has_open_snapshot ? site.open_snapshot().value() : CommitPoint{};
+    site.environment.get_network().cut_link(kFirstApplierHost, kReaderHost);
+    site.commit_pages(0, {1}, {1});
+    site.append_heartbeats();
+    ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
+    site.environment.get_network().get_link(kSecondApplierHost, {"a"}).extra_delay = 50ms;
+    site.assign_applier({2});
+    const CommitPoint snapshot = site.open_snapshot().value();
+    EXPECT_TRUE(site.fetch_pages({{1}}, snapshot)) << "has_open_snapshot=" << has_open_snapshot;
+  }
+}
+
 TEST(SnapshotReaderTest, CutOffReaderOpensOnlyARegisteredSnapshot) {
   ReaderSite site(SiteRole::kStandby);
   site.commit_and_wait({1});
