@@ -45,6 +45,21 @@ TEST_F(SessionMemoryTest, ReplacedPortalsReleaseTheirRows) {
   EXPECT_THAT(connect_with_write().exchange_messages(request + make_sync()), EndsWith("s Z(T)"));
 }
 
+TEST_F(SessionMemoryTest, RecordedCallsOfOpenPortalsAreCharged) {
+  WireClient client = connect_client();
+  client.run_query("BEGIN");
+  // Each portal records 16 MB.
+  Bytes request = make_parse(fmt::format(
+      "SELECT {}",
+      fmt::join(std::vector<std::string>(200, "set_config('search_path', $1, true) IS NULL"), ",")));
+  for (int index = 0; index < 6; ++index) {
+    const std::string portal_name = std::to_string(index);
+    request +=
+        make_bind({fmt::format("{:<80000}", "public")}, "", portal_name) + make_execute(portal_name, 1);
+  }
+  EXPECT_THAT(client.exchange_messages(request + make_sync()), EndsWith("E(53200) Z(E)"));
+}
+
 TEST_F(SessionMemoryTest, WideRowIsCharged) {
   std::string query = "SELECT 1";
   for (int index = 0; index < 5; ++index) query += ", repeat('x', 16000000)";

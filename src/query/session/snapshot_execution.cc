@@ -318,6 +318,7 @@ auto SnapshotExecution::record_call(Bytes request, Function&& function) {
   if (transaction_.may_commit_writes() && recorded_calls_size_ < kMaxRecordedCallsSize) {
     SessionAnswers::Call call{std::move(request), encode_value(result), context_.output.substr(output_size)};
     recorded_calls_size_ += sizeof(call) + call.request.size() + call.result.size() + call.warnings.size();
+    recorded_calls_memory_.set_size(recorded_calls_size_);
     get_answers().calls.push_back(std::move(call));
   }
   return result;

@@ -90,6 +90,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   bool may_need_replacement_ = false;  // The result depends on the snapshot's SCN, or lacks discarded rows.
   bool has_changed_setting_ = false;
   size_t recorded_calls_size_ = 0;
+  SessionMemory::Reservation recorded_calls_memory_{context_.memory};
   bool is_accessing_setting_ = false;  // A writer cannot repeat an error about a variable or sessions.
   uint64_t row_limit_ = 0;             // Of the current fetch.
   uint64_t fetched_row_count_ = 0;     // Of the current fetch.
