@@ -38,9 +38,15 @@ def find_page_ids(cluster, marker):
     return {match.start() // PAGE_SIZE for match in re.finditer(marker.encode(), pages)}
 
 
-@pytest.mark.xfail(strict=False, reason="DROP TABLE reads the extent lists in the allocation pages")
-@pytest.mark.parametrize("damaged_tree", ["table", "index"])
-def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damaged_tree):
+@pytest.mark.parametrize(
+    "damaged_tree, statements",
+    [
+        ("table", ["DROP TABLE notes"]),
+        ("index", ["DROP TABLE notes"]),
+        ("table", ["BEGIN", "SAVEPOINT s", "TRUNCATE notes", "ROLLBACK TO s", "DROP TABLE notes", "COMMIT"]),
+    ],
+)
+def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damaged_tree, statements):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     marker = create_marker_table(cluster, "notes")
     (root_page_id,) = find_page_ids(cluster, marker)
@@ -55,9 +61,13 @@ def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damag
             file.write(b"\xff")
     cluster.run_dev("start", "a.1")
     cluster.wait_for_primary("a")
-    run_statement(cluster, "a", "DROP TABLE notes")
+    with wait_until(lambda: cluster.connect("a.1"), "a session", ignored=(psycopg.Error,)) as connection:
+        for statement in statements:
+            connection.execute(statement)
     with pytest.raises(psycopg.errors.UndefinedTable):
         run_statement(cluster, "a", "SELECT * FROM notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+    cluster.run_command("verify")
 
 
 def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_cluster):

@@ -1,5 +1,7 @@
 #include "cluster/writer/primary_writer.h"
 
+#include <spdlog/spdlog.h>
+
 namespace redoguard {
 namespace {
 
@@ -181,10 +183,17 @@ void PrimaryWriter::process_page_arrival(WriterPage& page) {
 }
 
 void PrimaryWriter::process_page_damage(WriterPage& page, const Error& damage) {
-  if (page.is_awaited_by_sliced_run)
-    end_transaction(sliced_runner_.get_transaction(), CommitOutcome::kDamaged, damage.message);
-  while (!page.waiters.empty())
-    end_transaction(page.waiters.front(), CommitOutcome::kDamaged, damage.message);
+  const auto end_wait = [&](WriterTransaction& transaction) {
+    if (!transaction.optional_pages.record_damage(page.page_id))
+      return end_transaction(transaction, CommitOutcome::kDamaged, damage.message);
+    spdlog::warn("a drop skips a damaged page, so the extents that it lists stay allocated: page_id={}",
+                 page.page_id);
+    if (transaction.state == ExecutionState::kInSlicedRun) return sliced_runner_.abort_run();
+    context_.acquirer.release_pages(transaction);
+    context_.transactions.set_state_with_priority(transaction, ExecutionState::kReady);
+  };
+  if (page.is_awaited_by_sliced_run) end_wait(sliced_runner_.get_transaction());
+  while (!page.waiters.empty()) end_wait(page.waiters.front());
   schedule_batch();
 }
 

@@ -59,6 +59,9 @@ class SlicedRun final : public WriterRun {
   // A page that was only read keeps its lock, but may lose its content.
   bool release_memory() override;
   [[nodiscard]] bool is_sliced() const override { return true; }
+  [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
+    return is_optional_page_damaged(transaction_, writer_.ownership, page_id);
+  }
   void defer_action(std::optional<PageId> page_id, Action action) override;
   bool commit_separately(const Action& action) override;
 

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "cluster/writer/primary_writer.h"
 #include "common/redo/frame.h"
@@ -89,6 +90,8 @@ class PrimaryWriterTest : public testing::Test {
     }
     applier_.emplace(writers_.front().loop, Service::kApplier);
     applier_->handle_request<GetCurrentPages>([this](const GetCurrentPages& request, auto responder) {
+      if (std::ranges::find_first_of(request.page_ids, damaged_page_ids_) != request.page_ids.end())
+        return applier_->send_response(responder, make_error(ErrorCode::kCorruption, "damaged page"));
       Bytes pages;
       for (const PageId page_id : request.page_ids) pages += get_object_bytes(stored_pages_[page_id]);
       applier_->send_response(
@@ -184,6 +187,7 @@ class PrimaryWriterTest : public testing::Test {
     max_record_size_ = std::max<uint64_t>(max_record_size_, record.header.size);
     for (ByteSpan changes = record.changes; !changes.empty();) {
       const PageChange change = take_page_change(changes);
+      if (change.header.is_format != 0) damaged_page_ids_.erase(change.header.page_id);
       ASSERT_EQ(apply_page_change(stored_pages_[change.header.page_id], change, record.header.scn),
                 ChangeOutcome::kApplied);
     }
@@ -283,6 +287,7 @@ class PrimaryWriterTest : public testing::Test {
   std::deque<TestWriter> writers_;
   std::optional<RpcServer> applier_;
   std::map<PageId, Page> stored_pages_;
+  std::set<PageId> damaged_page_ids_;
   std::deque<Submission> submissions_;
   size_t pending_count_ = 0;
   bool accepts_redo_ = true;

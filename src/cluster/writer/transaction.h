@@ -4,6 +4,7 @@
 
 #include "cluster/log/program_task.h"
 #include "cluster/log/transaction_table.h"
+#include "cluster/writer/optional_pages.h"
 
 namespace redoguard {
 
@@ -43,6 +44,7 @@ struct WriterTransaction : TransactionNode {
   uint32_t value_wait_count = 0;
   ProgramTask task;
   TimePoint deadline;
+  OptionalPages optional_pages;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
   size_t pinned_count = 0;                       // This prefix of needed_pages is pinned.
   std::shared_ptr<FetchedValues> values;         // nullptr until it reads a value.

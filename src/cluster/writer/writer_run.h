@@ -49,6 +49,12 @@ class WriterRun : public PageAccess, public ValueAccess, public ChangeReporter, 
   [[nodiscard]] static size_t get_value_work_count(const ValueReference& reference) {
     return (reference.size / kPageSize + 1) * kPageWorkCount;
   }
+  // A page that has been formatted since the failure of its load is readable again.
+  [[nodiscard]] static bool is_optional_page_damaged(WriterTransaction& transaction, PageOwnership& ownership,
+                                                     PageId page_id) {
+    const WriterPage* page = ownership.find_page(page_id);
+    return transaction.optional_pages.add_page(page_id) && (page == nullptr || !page->is_readable());
+  }
   void set_request_values(const std::optional<StoredValues>& values) {
     context_.request_values = values ? std::optional(values->position) : std::nullopt;
   }

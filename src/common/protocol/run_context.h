@@ -73,6 +73,9 @@ class RunControl {
   // Allows pages and values to be dropped from memory. After a call that returns true, only pointers obtained
   // since the previous such call stay valid.
   virtual bool release_memory() { return false; }
+  // Declares that the run can do without the content of `page_id`, at the cost of leaked space. Damage to it
+  // then repeats the run instead of ending it. After true, the run may format the page but must not read it.
+  [[nodiscard]] virtual bool should_skip_optional_page(PageId /*page_id*/) { return false; }
 
   // Whether other transactions run during this one. They wait if they change a page that this one has used,
   // so it should reach the pages that all of them change only through defer_action and commit_separately.

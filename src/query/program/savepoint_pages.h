@@ -48,6 +48,9 @@ class SavepointPages final : PageAccess, RunControl {
   [[nodiscard]] uint64_t generate_random() override { return base_->control.generate_random(); }
   void count_work(size_t unit_count) override { base_->control.count_work(unit_count); }
   bool release_memory() override { return base_->control.release_memory(); }
+  [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
+    return !pages_.contains(page_id) && base_->control.should_skip_optional_page(page_id);
+  }
   void defer_action(std::optional<PageId> /*page_id*/, Action action) override { action(context_); }
 
   const RunContext* base_;

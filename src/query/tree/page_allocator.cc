@@ -48,15 +48,22 @@ class PageStack {
     return trunk_id;
   }
 
-  // The result includes the trunks, which are also appended to `trunk_ids`.
-  [[nodiscard]] std::vector<PageId> list_pages(std::vector<PageId>* trunk_ids = nullptr) const {
+  // The result includes the trunks, which are also appended to `trunk_ids`. It ends with the first trunk that
+  // `skip_control` skips.
+  [[nodiscard]] std::vector<PageId> list_pages(std::vector<PageId>* trunk_ids = nullptr,
+                                               RunControl* skip_control = nullptr) const {
     std::vector<PageId> page_ids;
     for (std::optional<PageStack> stack = *this;;) {
       for (size_t index = 0; index < stack->get_count(); ++index) {
         page_ids.push_back(load_field<PageId>(stack->page_, stack->get_entry_offset(index)));
       }
       const PageId trunk_id = stack->get_trunk();
-      const Page* trunk = trunk_id == PageId{} ? nullptr : pages_.read_page(trunk_id);
+      if (trunk_id == PageId{}) return page_ids;
+      if (skip_control != nullptr && skip_control->should_skip_optional_page(trunk_id)) {
+        page_ids.push_back(trunk_id);
+        return page_ids;
+      }
+      const Page* trunk = pages_.read_page(trunk_id);
       if (trunk == nullptr) return page_ids;
       page_ids.push_back(trunk_id);
       if (trunk_ids != nullptr) trunk_ids->push_back(trunk_id);
@@ -191,16 +198,24 @@ void push_free_extents(const RunContext& run, StreamIndex stream, const std::vec
   for (const PageId extent : extents) free_extents.push_page(extent);
 }
 
+// Leaks the extents that only a damaged page lists.
 void release_extents(const RunContext& run, const TreeId& tree) {
   // A push may overwrite the first page of an extent, so all lists are read first.
   std::array<std::vector<PageId>, kMaxStreamCount> extents;
+  std::vector<PageId>& home_extents = extents[get_home_stream(tree.root, run.stream_count)];
   for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     const PageId state_id = get_tree_allocation_page(tree, stream);
-    const Page* state =
-        check_tree_page(run, run.pages.read_page(state_id), state_id, PageType::kAllocation, tree);
-    if (state != nullptr)
-      extents[stream] = PageStack(run.pages, state_id, *state, kOwnedExtentsOffset).list_pages();
+    if (run.control.should_skip_optional_page(state_id)) {
+      run.pages.format_page(state_id);
+    } else if (const Page* state = check_tree_page(run, run.pages.read_page(state_id), state_id,
+                                                   PageType::kAllocation, tree)) {
+      extents[stream] =
+          PageStack(run.pages, state_id, *state, kOwnedExtentsOffset).list_pages(nullptr, &run.control);
+    }
   }
+  // The extent of the root needs no list.
+  if (!run.control.is_incomplete() && std::ranges::count(home_extents, tree.root) == 0)
+    home_extents.push_back(tree.root);
   // For is_tree_dropped.
   if (const PageId state_id = get_tree_allocation_page(tree, 0); run.pages.open_page_for_write(state_id))
     write_field(run.pages, state_id, 0, PageType::kUnused);

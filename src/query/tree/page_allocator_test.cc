@@ -97,5 +97,20 @@ TEST(UnusedPageTest, ListsEveryPageOfADroppedTreeExceptForTrunks) {
   });
 }
 
+// Extents 1 to 500 are listed in the trunk, which is the first page of extent 501.
+TEST(UnusedPageTest, DropLeaksOnlyTheExtentsInADamagedTrunk) {
+  MemoryPages pages({.stream_count = 1, .skipped_page_id = PageId{501 * kExtentPageCount}});
+  const RunContext& run = pages.get_context();
+  pages.run_transaction(0, [&] {
+    const TreeId tree = allocate_tree(run).value();
+    PageAllocator allocator = PageAllocator::open_state(run, tree, 0).value();
+    for (size_t index = 0; index < 501 * kExtentPageCount; ++index) ASSERT_TRUE(allocator.allocate_page());
+    free_tree(run, tree);
+    const std::vector<PageRange> expected_ranges{{{kExtentPageCount}, {2 * kExtentPageCount}},
+                                                 {{501 * kExtentPageCount}, {503 * kExtentPageCount}}};
+    EXPECT_EQ(list_free_extent_pages(run), expected_ranges);
+  });
+}
+
 }  // namespace
 }  // namespace redoguard

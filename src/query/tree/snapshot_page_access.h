@@ -57,6 +57,10 @@ class SnapshotPageAccess final : public PageAccess,
   std::optional<ByteSpan> read_value(const ValueReference& reference) override;
   void prefetch_values(std::span<const ValueReference> references) override;
   bool release_memory() override;
+  // The private pages are never stored, so a leak has no effect, whereas a fetch could fail.
+  [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
+    return find_private_page(page_id) == nullptr;
+  }
   void defer_action(std::optional<PageId> /*page_id*/, Action action) override { action(context_); }
   [[nodiscard]] bool is_incomplete() const override {
     return !missing_pages_.empty() || !missing_values_.empty();

@@ -22,6 +22,7 @@ class MemoryPages final : public PageAccess, public ValueAccess, public ChangeRe
     double missing_probability = 0;  // That a page or value is missing at its first use.
     uint64_t random_seed = 1;
     bool is_sliced = false;
+    std::optional<PageId> skipped_page_id;
   };
 
   explicit MemoryPages(const Settings& settings) : settings_(settings), random_(settings.random_seed) {}
@@ -56,6 +57,9 @@ class MemoryPages final : public PageAccess, public ValueAccess, public ChangeRe
   }
   [[nodiscard]] bool is_sliced() const override { return settings_.is_sliced; }
   [[nodiscard]] bool is_new_page(PageId page_id) const override;
+  [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
+    return page_id == settings_.skipped_page_id;
+  }
   void defer_action(std::optional<PageId> page_id, Action action) override;
   bool commit_separately(const Action& action) override;
   [[nodiscard]] uint64_t generate_random() override { return random_(); }
