@@ -369,6 +369,7 @@ void PrimaryLog::leave_site(std::string_view reason) {
 }
 
 void PrimaryLog::end_requests(CommitOutcome refusal, const std::string& reason) {
+  context_.is_leaving = true;
   dependencies_.read_gate.update_limits({}, {});
   const Expiry expiry{TimePoint::max(), refusal, reason};
   writer_.expire_results(expiry);

@@ -44,6 +44,10 @@ void WriterProxy::release_results(Scn accepted_scn) {
 
 void WriterProxy::expire_results(const Expiry& expiry) {
   results_.release_expired(expiry.time, [&](const HeldResult& result) {
+    // Once this instance has left, the origin learns the outcome from the stream.
+    if (context_.is_leaving && result.header.scn != Scn{} &&
+        result.header.id.origin != context_.identity.instance)
+      return;
     deliver_result({.id = result.header.id,
                     .outcome = expiry.get_outcome(result.header.scn),
                     .size = static_cast<uint32_t>(expiry.reason.size())},

@@ -122,6 +122,27 @@ TEST(CommitPathTest, SurvivorsLearnTheOutcomeOfEachPaymentOfAKilledExecutor) {
   check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
 }
 
+TEST(CommitPathTest, SurvivorLearnsTheOutcomeOfEachPaymentOfAnExecutorThatLeaves) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        Network& network = scenario.environment.get_network();
+        const auto has_left = scenario.observe_departures();
+        // The executor always holds results that wait for storage.
+        network.get_link({"a"}, kExecutor).extra_delay = 40ms;
+        network.reset_connections(kExecutor, kOrigin);
+        const size_t first_index = payments.submit_payments(failure_timing::kBrokenConnectionTimeout + 200ms);
+        network.get_link({"a"}, kExecutor).extra_delay = {};
+        scenario.run_for(2s);
+        EXPECT_TRUE(*has_left);
+        for (const CommitAttempt& attempt : scenario.history.attempts | std::views::drop(first_index)) {
+          if (attempt.host == kOtherOrigin && attempt.outcome == CommitOutcome::kUnknown)
+            throw Violation("unknown outcome: attempt={}", attempt.program.attempt_index);
+        }
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 // The payment reaches its executor 20 ms after the death of its origin, and the new view after 80 ms.
 void read_payment_after_origin_death(Scenario& scenario, bool is_short_read) {
   ConflictingPayments payments(scenario);
