@@ -81,12 +81,7 @@ Task<PageBatch> PageFiles::restore_pages(SharedBytes copies) {
   for (size_t index = 0; index < entries.size(); ++index) {
     Bytes page = stored_pages.substr(index * kPageSize, kPageSize);
     ByteSpan lines = entries[index].lines;
-    // An intact page is not deleted, because it is newer than the entry if the disk lost a write of the
-    // copies.
-    if (lines.empty() &&
-        !validate_page(page, load_unaligned<PageHeader>(page.data()).database_id, page_ids[index])) {
-      page.assign(kPageSize, '\0');
-    }
+    if (lines.empty()) page.assign(kPageSize, '\0');
     entries[index].mask.visit_offsets(
         [&](size_t offset) { lines.remove_prefix(lines.copy(&page[offset], LineMask::kLineSize)); });
     // If another line is damaged or outdated, the checksum does not match, and the next read reports it.

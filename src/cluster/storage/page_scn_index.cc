@@ -157,15 +157,16 @@ ScnRange PageScnIndex::get_expected_range(const Entry& entry) const {
   if (entry.scn.value >= kSkippedChangeFlag) return {{entry.scn.value - kSkippedChangeFlag}, {}};
   if (entry.scn.value >= kRewoundPageFlag) {
     const Scn scn{entry.scn.value - kRewoundPageFlag};
-    return {.minimum = scn, .maximum = scn, .is_rewound = true};
+    return {.minimum = scn, .maximum = scn, .recorded_scn = scn, .is_rewound = true};
   }
-  if (entry.is_exact && entry.scn != Scn{}) return {entry.scn, entry.scn};
+  if (entry.is_exact && entry.scn != Scn{})
+    return {.minimum = entry.scn, .maximum = entry.scn, .recorded_scn = entry.scn};
   // An applier that repeats a format writes an older version, and a crash can hide that write. The redo after
   // the checkpoint changes such a page, so the applier itself repairs or detects a lost write.
   // A hidden write is still newer than the checkpoint at that crash.
   if (entry.scn > checkpoint_scn_ && entry.scn <= recovered_max_scn_)
-    return {.copy_minimum = {lowest_checkpoint_scn_.value_or(Scn{}).value + 1}};
-  return {entry.scn};
+    return {.copy_minimum = {lowest_checkpoint_scn_.value_or(Scn{}).value + 1}, .recorded_scn = entry.scn};
+  return {.minimum = entry.scn, .recorded_scn = entry.scn};
 }
 
 Future<std::vector<ScnRange>> PageScnIndex::find_expected_scns(const std::vector<PageId>& page_ids) {

@@ -12,6 +12,7 @@ struct ScnRange {
   Scn maximum = kMaxScn;
   // Only an applier may get an older version, because it repairs or detects that by the redo.
   Scn copy_minimum;
+  Scn recorded_scn;         // 0 if there is no entry, or the range is empty.
   bool is_rewound = false;  // See PageScnIndex::record_rewind.
 
   [[nodiscard]] bool is_empty() const { return maximum < minimum; }

@@ -230,6 +230,37 @@ TEST_F(LostWriteTest, OtherDamageHidesNeitherAMismatchNorAnIncompleteIndex) {
   EXPECT_TRUE(site.get_status().has_lost_page_scns);
 }
 
+TEST_F(LostWriteTest, OutdatedDoubleWriteFileKeepsANewerPage) {
+  ASSERT_TRUE(site.send_request(make_page_write({{1}}, 1)));
+  const SimulatedDisk::Image old_image = site.disk.copy_image();
+  ASSERT_TRUE(site.send_request(make_page_write({{1}}, 2)));
+  advance_checkpoint(2);
+  restart_with_old_files(old_image, "double-write");
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 2));
+}
+
+TEST_F(LostWriteTest, DoubleWriteFileFromBeforeASeedRestoresNoPage) {
+  ASSERT_TRUE(site.send_request(make_page_write({{1}, {2}}, 9)));
+  const SimulatedDisk::Image old_image = site.disk.copy_image();
+  WritePages request = make_page_write({{1}}, 4, true);
+  request.token = FencingToken{site.set_role(SiteRole::kEmpty)->view.record.revision};
+  ASSERT_TRUE(site.send_request(ResetStreams{request.token.value, {{5}, {{}, {}}}, true}));
+  ASSERT_TRUE(site.send_request(request));
+  ASSERT_TRUE(site.set_role(SiteRole::kStandby));
+  restart_with_old_files(old_image, "double-write");
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 4));
+  EXPECT_EQ(read_page({2}), Bytes(kPageSize, '\0'));
+}
+
+TEST_F(LostWriteTest, DoubleWriteFileRepairsALostWriteOfTheLastBatch) {
+  write_pages({{1}}, 1);
+  site.disk.lose_next_write("data-");
+  ASSERT_TRUE(site.send_request(make_page_write({{1}}, 2)));
+  advance_checkpoint(2);
+  restart_and_open();
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 2));
+}
+
 TEST_F(LostWriteTest, SeedDiscardsEarlierScns) {
   write_pages({{1}}, 9);
   overwrite_log(9);

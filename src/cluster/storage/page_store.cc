@@ -69,10 +69,29 @@ Task<> PageStore::recover_pages(uint64_t data_file_size, DatabaseId database_id,
   if (!scn_index_.is_complete()) spdlog::critical("{}", describe_incomplete_index());
   unfinished_batch_ = co_await files_.recover_files(data_file_size);
   for (const auto& [page_id, page] : unfinished_batch_) copied_page_ids_.insert(page_id);
+  co_await remove_unneeded_copies();
   co_await finish_batch();
   if (scn_index_.needs_rebuild()) co_await rebuild_scn_index();
   // After that batch, whose pages may still be invalid.
   recovered_invalid_page_ids_ = co_await invalid_pages_.load_pages();
+}
+
+// If the disk has lost a write of the double-write file, a copy may be outdated or of another history. A
+// valid page is not torn, so a copy replaces it only if the index shows that this very write was lost.
+Task<> PageStore::remove_unneeded_copies() {
+  const std::vector<PageId> page_ids(copied_page_ids_.begin(), copied_page_ids_.end());
+  const std::vector<ScnRange> expected_scns = co_await scn_index_.find_expected_scns(page_ids);
+  const Bytes stored_pages = co_await files_.read_pages(page_ids);
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const PageId page_id = page_ids[index];
+    const ByteSpan page = ByteSpan(stored_pages).substr(index * kPageSize, kPageSize);
+    const ByteSpan copy = unfinished_batch_.at(page_id).get_span();
+    const ScnRange& expected = expected_scns[index];
+    const bool is_write_lost = get_page_scn(copy) == expected.recorded_scn &&
+                               (get_page_scn(page) < expected.recorded_scn || expected.is_rewound) &&
+                               validate_page(copy, database_id_, page_id);
+    if (!is_write_lost && validate_page(page, database_id_, page_id)) unfinished_batch_.erase(page_id);
+  }
 }
 
 // A page without an entry would match a hole or any old version until its next write.

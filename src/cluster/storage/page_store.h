@@ -93,6 +93,7 @@ class PageStore {
   Task<> run_listing(PageRange range, ResultCallback<PageRanges> callback);
   void enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback);
   Task<Bytes> read_checked_pages(const std::vector<PageId>& page_ids, bool is_for_applier);
+  Task<> remove_unneeded_copies();
   Task<> rebuild_scn_index();
   Task<> run_overflow_scan();
   Task<> run_read(ReadPages request, ResultCallback<PageImages> callback);

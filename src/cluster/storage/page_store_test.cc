@@ -104,9 +104,12 @@ TEST_F(PageTest, NamesDamagedPageUntilItIsRewritten) {
 TEST_F(PageTest, FullDiskLeavesPagesOldOrNewAndResumes) {
   ASSERT_TRUE(site.send_request(make_page_write({{1}}, 1)));
   site.disk.set_capacity(site.disk.get_used_size() + kDiskBlockSize);
-  EXPECT_EQ(get_error_code(site.send_request(make_page_write({{1}, {2}}, 2))), ErrorCode::kDiskFull);
+  EXPECT_EQ(get_error_code(site.send_request(make_page_write({{1}, {2}, {5}}, 2))), ErrorCode::kDiskFull);
   EXPECT_EQ(get_error_code(site.send_request(make_page_write({{3}}, 2))), ErrorCode::kDiskFull);
+  // Page 2 is torn, and the write of page 5 has not begun.
+  site.disk.flip_bit("data-000000", 2 * kPageSize);
   restart_and_open();
+  EXPECT_EQ(read_page({5}), Bytes(kPageSize, '\0'));
   EXPECT_EQ(read_page({2}), make_test_page({2}, 2));
   site.disk.set_capacity(kGibibyte);
   ASSERT_TRUE(site.send_request(make_page_write({{3}}, 3)));
