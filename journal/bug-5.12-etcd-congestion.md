@@ -26,6 +26,27 @@ Leases still lapse briefly there, because an idle cluster needs about one core.
 **Wrong guesses.** No renewal queues behind client work, and refused commits do not sustain the overload. A threshold of 100 ms for slow status requests still allowed 9 transfers in 18 s.
 HTTP/2 would need one connection per member, but libcurl 7.88 has known bugs in its handling of reset streams.
 
+## No commits for 60 s after an etcd disk was replaced
+
+**Symptom.** The faults of that scenario, beside 3 busy loops, left no commit for over 40 s in both runs, with missed heartbeats and up to term 8. With the fixes above, it still took 13 s, 40 s and over 40 s.
+
+**Cause.** The waiting launcher listens on the peer port. Each running member dials two streams there every 100 ms, and the leader also posts its heartbeats. A closed port refuses them cheaply, but the launcher
+completed a TLS handshake for each. The two members that had to form the majority fell behind, and so the launcher kept waiting.
+
+**Fix.** The launcher refuses a stream only after 2 s, or when it stops, and keeps the connection of the heartbeats open. New connections to it fell from 93 to 5 per second. The test is `DelaysOnlyRaftStreams`.
+An idle connection can delay the member's start by 1 s.
+
+Commits then resumed after 4 to 11 s in five of seven runs. **The other two still had none after 40 s**, with missed heartbeats; their cause was not traced. The cluster had less CPU time than it uses when idle,
+and the launcher's own requests still take a handshake each.
+
+**Failed attempt.** With the heartbeats delayed too, four runs took 4 to 6 s. But that kept them in the sender's queue. One of an earlier term then reached a member with an old disk, and etcd panicked in `test_old_member_forms_no_majority_with_an_outdated_one`.
+
+## A stall of storage and etcd for 7 s
+
+The logs of that run are gone, so its trigger stays unknown. Storage and etcd share only the cores and the disk, and a COPY was writing 20 MB on each of three sites.
+Freezing the cluster's file system for 4 s, beside 3 busy loops, stopped commits for over 40 s more, with 278 aborted handshakes. With the fixes above they resumed after 5.4 s, with none.
+So the product prolonged such a stall. It cannot commit during one.
+
 ## The first half second of an epoch
 
 `test_a_slow_member_stops_commits_for_less_than_two_seconds` had been changed to wait for the epoch's opening. It no longer waits.

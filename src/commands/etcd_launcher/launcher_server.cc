@@ -5,14 +5,23 @@
 #include "commands/etcd_launcher/member_client.h"
 
 namespace redoguard {
+namespace {
 
 using Json = nlohmann::json;
 
-EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts)
+// Each connection occupies a thread. A member has 2 streams, 4 pipeline connections and 2 probers, and a
+// launcher or an operator sends a few requests.
+constexpr size_t kThreadsPerMember = 10;
+
+}  // namespace
+
+EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts,
+                                       Duration stream_refusal_delay)
     : server_(std::make_unique<httplib::SSLServer>(credentials.certificate.c_str(), credentials.key.c_str(),
                                                    credentials.authority_certificate.c_str())) {
-  // Running members also connect to this port, and an idle connection would occupy a thread.
-  server_->set_keep_alive_max_count(1);
+  // A leader posts its heartbeats here. A delayed refusal would keep them in its queue, and etcd exits when
+  // an outdated one names an entry that its log lacks. So the connection stays open instead.
+  server_->set_keep_alive_max_count(SIZE_MAX);
   server_->set_keep_alive_timeout(kEtcdMemberRequestTimeout / 1s);
   server_->set_read_timeout(kEtcdMemberRequestTimeout);
   server_->set_write_timeout(kEtcdMemberRequestTimeout);
@@ -21,6 +30,15 @@ EtcdLauncherServer::EtcdLauncherServer(const CredentialFiles& credentials, const
     const int is_enabled = 1;
     ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   });
+  server_->new_task_queue = [thread_count = kThreadsPerMember * (facts.peers.size() + 1)] {
+    return new httplib::ThreadPool(thread_count);
+  };
+  const auto refuse_stream = [=, this](const httplib::Request&, httplib::Response& response) {
+    std::unique_lock lock(mutex_);
+    stop_condition_.wait_for(lock, stream_refusal_delay, [this] { return is_stopping_; });
+    response.status = 404;
+  };
+  server_->Get("/raft/stream/.*", refuse_stream);
   server_->Get(kLastEntryPath, [this](const httplib::Request&, httplib::Response& response) {
     const std::lock_guard lock(mutex_);
     response.set_content(report_, "application/json");
@@ -39,6 +57,11 @@ EtcdLauncherServer::~EtcdLauncherServer() {
   while (!server_->is_running() && listener_.wait_for(1ms) == std::future_status::timeout) {
   }
   server_->stop();
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  stop_condition_.notify_all();
   listener_.wait();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -16,7 +17,10 @@ namespace redoguard {
 // and takes the operator's statement that members are off. Thread-safe.
 class EtcdLauncherServer {
  public:
-  EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts);
+  // A running member dials each refused Raft stream again within 100 ms, with a new TLS handshake. That can
+  // overload it, so the refusal comes only after `stream_refusal_delay`, or when the server stops.
+  EtcdLauncherServer(const CredentialFiles& credentials, const EtcdStartFacts& facts,
+                     Duration stream_refusal_delay = 2s);
   ~EtcdLauncherServer();
   EtcdLauncherServer(const EtcdLauncherServer&) = delete;
   EtcdLauncherServer& operator=(const EtcdLauncherServer&) = delete;
@@ -32,6 +36,8 @@ class EtcdLauncherServer {
   std::unique_ptr<httplib::SSLServer> server_;
   std::future<void> listener_;
   std::mutex mutex_;
+  std::condition_variable stop_condition_;
+  bool is_stopping_ = false;
   std::string report_;
   std::vector<EtcdPeer> peers_;
   std::vector<std::string> members_off_;
