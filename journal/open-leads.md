@@ -6,7 +6,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 |---|---|
 | Exports | Seen once in 9 runs, whose output is lost, and not in 18 later ones: both seeds of the runbook for a commit on an outdated page exited with 0 and wrote no export |
 | Page SCNs | Nobody independent has tested the table, its manifest or their migration |
-| Tests | At a load average above 120, `test_absent_standby_does_not_fill_primary_disk` reached the reserve once |
 | Apply | Without readers, the 16 MiB of small records that are being applied could wrap the history of a cache below about 100 MiB, and a first read would then get 72000 |
 | Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
 

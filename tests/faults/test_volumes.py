@@ -17,11 +17,11 @@ FREQUENT_CHECKPOINTS = {"checkpoint_interval": "500ms"}
 class Volume:
     """An XFS file system in a sparse file."""
 
-    def __init__(self, image_file):
+    def __init__(self, image_file, size_mib=2600):
         self.image_file = image_file
         self.mount_point = None
         with image_file.open("wb") as file:
-            file.truncate(2600 * 2**20)
+            file.truncate(size_mib * 2**20)
         subprocess.run(["mkfs.xfs", "-q", image_file], check=True)
 
     def mount_at(self, directory):
@@ -70,6 +70,13 @@ def volume(output_directory):
         created_volume.remove_mount()
 
 
+@pytest.fixture
+def large_volume(volume):
+    created_volume = Volume(volume.image_file.with_name("large.img"), size_mib=64 * 2**10)
+    yield created_volume
+    created_volume.remove_mount()
+
+
 def test_storage_never_stays_underneath_its_volume(start_scenario, volume):
     scenario = start_scenario(instance_count=1)
     directory = scenario.cluster.directory / "c.storage"
@@ -111,12 +118,13 @@ def test_storage_refuses_an_empty_volume_that_hides_its_database(start_scenario,
 
 
 @pytest.mark.slow
-def test_absent_standby_does_not_fill_primary_disk(start_scenario, volume):
-    scenario = start_scenario(
-        instance_count=1,
-        settings=FREQUENT_CHECKPOINTS,
-        prepare=lambda cluster: volume.move_storage(cluster, "a.storage"),
-    )
+def test_absent_standby_does_not_fill_primary_disk(start_scenario, volume, large_volume):
+    def move_storages(cluster):
+        volume.move_storage(cluster, "a.storage")
+        # On the shared disk, the redo of site b would delay the flushes of every etcd member.
+        large_volume.move_storage(cluster, "b.storage")
+
+    scenario = start_scenario(instance_count=1, settings=FREQUENT_CHECKPOINTS, prepare=move_storages)
     scenario.run_dev("kill", "c.1")
     # More than the volume holds above its reserve. A refused commit raises an exception.
     write_bulk_redo(scenario.cluster, 1700)

@@ -16,6 +16,8 @@ namespace {
 
 // The interval between releases is at least this multiple of the time that reading the counters takes.
 constexpr int kReleaseIntervalFactor = 20;
+// That time includes every stall, so the factor is lower while the disk is nearly full.
+constexpr int kLowSpaceIntervalFactor = 2;
 // Freeing a segment takes three intervals, in which a nearly full disk would fill up.
 constexpr int kLowSpaceIntervalDivisor = 4;
 constexpr size_t kMaxErasureCount = 16;  // Transactions per release.
@@ -50,6 +52,8 @@ class ValueCollector::Implementation {
     uint64_t record_revision = 0;
     bool has_space = true;  // At the last examination.
     TimePoint examination_time;
+    TimePoint read_time;  // The start and the duration of the last read of the counters.
+    Duration read_duration{};
     std::optional<ReleaseValues> pending_release;
     TimePoint release_time;
 
@@ -114,6 +118,9 @@ class ValueCollector::Implementation {
     term_.is_scan_paused = storage.has_seeding_peer;
     term_.has_space = !storage.view.is_disk_full && storage.free_disk_size >= settings_.min_free_disk_size;
     send_pending_release();
+    term_.examination_time = site_.get_time() + scale_interval(settings_.release_interval);
+    const int factor = term_.has_space ? kReleaseIntervalFactor : kLowSpaceIntervalFactor;
+    if (site_.get_time() < term_.read_time + factor * term_.read_duration) return;
     const std::vector<StreamRange> stored_ranges = list_value_segments(storage);
 
     const TimePoint start_time = site_.get_time();
@@ -132,9 +139,8 @@ class ValueCollector::Implementation {
     }
     const std::vector<SegmentUsage> segments = list_segment_usage(window, term_.window_start, stored_ranges);
     // A stalled request says nothing about the cost.
-    const Duration duration = std::min(site_.get_time() - start_time, settings_.release_interval);
-    term_.examination_time =
-        start_time + std::max(scale_interval(settings_.release_interval), kReleaseIntervalFactor * duration);
+    term_.read_duration = std::min(site_.get_time() - start_time, settings_.release_interval);
+    term_.read_time = start_time;
 
     if (!term_.window_scn) term_.window_scn = commit_point.scn;
     // While a lagging site or a snapshot holds back deletion, a relocation would only take more space.

@@ -167,6 +167,32 @@ TEST(ValuesTest, ALongReadKeepsADroppedTableUnlessTheDiskIsNearlyFull) {
   }
 }
 
+// The time that one examination has taken is the measure of its cost.
+TEST(ValuesTest, AStalledExaminationDelaysNoReleaseOnceTheDiskIsNearlyFull) {
+  constexpr uint64_t kMinFreeSize = 512 * kMebibyte;
+  const auto script = [](ValueScenario& scenario) {
+    scenario.fill_table("dropped");
+    scenario.run_for(1s);
+    const Host host{"a", scenario.get_storage_status("a").view.applier.instance};
+    const auto has_stalled = std::make_shared<bool>();
+    scenario.environment.get_network().add_observer(
+        [=, &scenario](const Host& source, const Host&, const Message& message) {
+          if (source == host && message.type == GetPagesAsOf::kType && !std::exchange(*has_stalled, true))
+            stall_loop(scenario, host, "collector", 500ms);
+        });
+    scenario.wait_until("an examination", [&] { return *has_stalled; });
+    scenario.run_for(600ms);
+    scenario.cluster.get_disk("a").set_capacity(kMinFreeSize);
+    const Scn scn = scenario.commit_transaction({{"DROP TABLE dropped"}}).scn;
+    scenario.run_for(3s);
+    EXPECT_GE(scenario.get_storage_status("a").deletion_scn, scn);
+  };
+  check_value_scenario(script, Mutation::kNone, "", [](ClusterSettings& settings) {
+    settings.collector.release_interval = 500ms;
+    settings.collector.min_free_disk_size = kMinFreeSize;
+  });
+}
+
 // With a low retention limit, the redo of the relocation made each seed fail, also without any client.
 TEST(ValuesTest, RelocationPausesDuringASeed) {
   check_value_scenario(
