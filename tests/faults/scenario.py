@@ -160,6 +160,20 @@ class Scenario:
                 f"a current read on {instance}",
             )
 
+    def wait_for_checkpoint(self, site: str) -> None:
+        """Waits until the data files of `site` hold every commit that has been acknowledged so far."""
+        threads = self.get_site_status(self.wait_for_primary())["threads"]
+        scn: int = max(thread["durable_scn"] for thread in threads)
+
+        def has_reached_scn(instance: str) -> bool:
+            with contextlib.suppress(IndexError):  # Only the applier's instance has the metric.
+                return self.cluster.read_metric(instance, "applier_checkpoint_scn") >= scn
+            return False
+
+        wait_until(
+            lambda: any(map(has_reached_scn, self.get_instances(site))), f"checkpoint_scn={scn} on {site}"
+        )
+
     def set_disk_faults(self, site: str, *faults: str) -> None:
         """Replaces the faults that src/testing/fault_injection/README.md describes. A running storage
         service applies them in 10 ms.

@@ -177,6 +177,7 @@ def test_15_lost_page_write_is_named_and_stops_apply(start_scenario):
     scenario.suspend_load()
     # With the load suspended and earlier pages written, the update causes the only page write.
     scenario.keep_fault()
+    scenario.wait_for_checkpoint("c")
     scenario.set_disk_faults("c", "lose-page-write")
     scenario.wait_for_log("c.storage", "disk faults: lose-page-write")
     with scenario.cluster.connect("a.1") as connection:
@@ -185,6 +186,7 @@ def test_15_lost_page_write_is_named_and_stops_apply(start_scenario):
         # Later page writes replace the copy in the double-write file, and checkpoints pass the redo.
         scenario.resume_load()
         scenario.keep_fault()
+        scenario.wait_for_checkpoint("c")
         scenario.run_dev("kill", "c")
         scenario.set_disk_faults("c")
         scenario.run_dev("start", "c")
@@ -209,6 +211,7 @@ def test_15_write_to_a_damaged_page_names_the_damage(start_scenario):
     directory = scenario.cluster.directory / "a.storage"
     # The marker's page is written, and the checkpoint passes its redo.
     scenario.keep_fault()
+    scenario.wait_for_checkpoint("a")
     scenario.run_dev("down")
     assert flip_bit(directory, "data-*", MARKER.encode())
     (directory / "double-write").unlink()

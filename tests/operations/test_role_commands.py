@@ -98,9 +98,10 @@ def test_an_empty_site_cannot_become_the_synchronous_standby(start_cluster):
 def test_maximum_availability_degrades_and_recovers(start_cluster):
     cluster = start_cluster(instance_count=2)
     cluster.run_command("set-protection", "maximum-availability")
-    cluster.run_dev("pause", "b")
-    wait_until(lambda: cluster.get_status()["protection"]["actual"] == "degraded", "the downgrade")
+    # Site b has etcd's leader. A commit waits for the lease after the election, but a connection is refused.
     with cluster.connect("a.1") as connection:
+        cluster.run_dev("pause", "b")
+        wait_until(lambda: cluster.get_status()["protection"]["actual"] == "degraded", "the downgrade")
         connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
     cluster.run_dev("resume", "b")
     wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
