@@ -16,9 +16,13 @@ constexpr Duration kSlowTimingMargin = 500ms;
 }  // namespace
 
 void FaultInjector::check_progress_during_fault() {
-  if (!prepare_timed_check(RecoveryGoal::kNoBacklog)) return;
+  if (!prepare_timed_check()) return;
   run_load();
-  const std::optional<Duration> max_gap = inject_lasting_fault();
+  const std::optional<Duration> max_gap = inject_lasting_fault([this] {
+    // The new primary's commits wait for the backlog of its standby, so no time limit holds with one.
+    if (!operator_.have_standbys_caught_up()) wait_for_complete_cluster(RecoveryGoal::kNoBacklog);
+  });
+  if (!operator_.have_standbys_caught_up()) spdlog::info("fault while a standby lags");
   spdlog::info("fault with required progress: max_gap_ms={}", max_gap.value_or(0s) / 1ms);
   for (const Duration end_time = scheduler_.get_time() + kSettlingTime;
        max_gap && scheduler_.get_time() < end_time;) {
@@ -29,9 +33,9 @@ void FaultInjector::check_progress_during_fault() {
 }
 
 void FaultInjector::check_reported_readiness() {
-  if (!prepare_timed_check(RecoveryGoal::kNoOverload)) return;
+  if (!prepare_timed_check()) return;
   for (int count = scheduler_.draw_element({0, 1, 1, 1, 2}); count > 0; --count) {
-    inject_lasting_fault();
+    inject_lasting_fault([] {});
     run_load();
     scheduler_.run_for(kSettlingTime);
   }
@@ -52,15 +56,15 @@ void FaultInjector::check_reported_readiness() {
 }
 
 // A lost response of the store costs a whole timeout here, because no request is hedged.
-bool FaultInjector::prepare_timed_check(RecoveryGoal goal) {
+bool FaultInjector::prepare_timed_check() {
   if (damaged_site_) return false;
   index_workload_.set_overload_allowed(false);
-  restore_cluster(goal);
+  restore_cluster(RecoveryGoal::kNoOverload);
   // Queued messages keep their arrival times when a bandwidth limit ends, and would be a second fault.
   for (Link* link : std::exchange(limited_links_, {})) network_.remove_bottleneck(*link);
   cluster_.get_store().disable_anomalies();
   scheduler_.run_for(1s);
-  restore_cluster(goal);
+  restore_cluster(RecoveryGoal::kNoOverload);
   operator_.set_repair_percent(0);
   return true;
 }
@@ -78,14 +82,20 @@ void FaultInjector::require_commit(Duration timeout, const std::string& failure,
   throw Violation("{}: timeout_ms={} {}", failure, timeout / 1ms, operator_.describe_status());
 }
 
-std::optional<Duration> FaultInjector::inject_lasting_fault() {
-  // The synchronous standby may have changed automatically since the last status.
-  if (recoveries_.empty()) operator_.read_stored_record();
+std::optional<Duration> FaultInjector::inject_lasting_fault(const std::function<void()>& prepare_takeover) {
   const std::string site = draw_site();
   const Host host = draw_process(site);
   bool disables_site = host.instance == InstanceId{} || cluster_.list_instances(site).size() == 1;
+  const uint64_t kind = scheduler_.draw_below(12);
+  const bool is_site_fault = kind == 2 || kind == 3;
+  const bool is_host_fault = kind < 2 || kind > 6;
+  if (site == operator_.get_configuration().primary_site &&
+      (is_site_fault || (is_host_fault && disables_site)))
+    prepare_takeover();
+  // The synchronous standby may have changed automatically since the last status.
+  if (recoveries_.empty()) operator_.read_stored_record();
   fault_duration_ = kUntilEnded;
-  switch (scheduler_.draw_below(12)) {
+  switch (kind) {
     case 0:
       stop_hosts({host});
       break;

@@ -131,11 +131,12 @@ class FaultInjector {
   // availability_faults.cc
   void check_progress_during_fault();
   void check_reported_readiness();
-  bool prepare_timed_check(RecoveryGoal goal);
+  bool prepare_timed_check();
   void finish_timed_check();
   void require_commit(Duration timeout, const std::string& failure, size_t pair_count = 1);
   // These return the longest permitted commit gap, or nothing if commits may stop.
-  std::optional<Duration> inject_lasting_fault();
+  // `prepare_takeover` runs before a fault that disables the primary site.
+  std::optional<Duration> inject_lasting_fault(const std::function<void()>& prepare_takeover);
   std::optional<Duration> cut_off_receiver();
   [[nodiscard]] std::optional<Duration> get_max_gap_without(const std::string& site) const;
 
