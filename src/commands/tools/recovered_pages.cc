@@ -45,6 +45,24 @@ std::vector<SnapshotPagePointer> RecoveredPages::fetch_pages(std::span<const Pag
   return pages;
 }
 
+std::map<PageId, SnapshotPagePointer> RecoveredPages::fetch_diverged_pages() const {
+  constexpr size_t kBatchPageCount = 512;
+  std::map<PageId, SnapshotPagePointer> diverged_pages;
+  for (auto next = changes_.begin(); next != changes_.end();) {
+    std::vector<PageId> page_ids;
+    for (; next != changes_.end() && page_ids.size() < kBatchPageCount;
+         next = changes_.upper_bound(next->first))
+      page_ids.push_back(next->first);
+    const std::vector<SnapshotPagePointer> pages = fetch_pages(page_ids);
+    for (size_t index = 0; index < pages.size(); ++index) {
+      const Scn last_scn = std::prev(changes_.upper_bound(page_ids[index]))->second.scn;
+      if (pages[index] && pages[index]->page.header.scn < last_scn)
+        diverged_pages[page_ids[index]] = pages[index];
+    }
+  }
+  return diverged_pages;
+}
+
 SnapshotPagePointer RecoveredPages::recover_page(PageId page_id, ByteSpan image) const {
   auto page = load_unaligned<Page>(image.data());
   bool is_valid = validate_page(image, database_id_, page_id).has_value();

@@ -17,6 +17,8 @@ class RecoveredPages {
   // A PageFetcher that returns nullptr for a damaged page. If the primary has changed an outdated version of
   // a page, it returns the version before that change.
   [[nodiscard]] std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids) const;
+  // The pages for which fetch_pages returns such a version.
+  [[nodiscard]] std::map<PageId, SnapshotPagePointer> fetch_diverged_pages() const;
 
  private:
   struct LoggedChange {

@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <set>
+
 #include "cluster/control/site_status.h"
 #include "commands/tools/json_descriptions.h"
 #include "commands/tools/recovered_pages.h"
@@ -52,9 +54,20 @@ class TableExporter {
       throw TreeError(result.error().code, result.error().message);
   }
 
-  void export_table(Scn scn) {
+  void export_table(Scn scn, const std::map<PageId, SnapshotPagePointer>& diverged_pages) {
+    for (const auto& [page_id, version] : diverged_pages) {
+      if (!is_table_node(version->page)) continue;
+      if (const Node node(version->page); node.get_level() == 0) {
+        diverged_leaves_.emplace(node.get_lower_fence(), node);
+      } else {
+        unvisited_diverged_ids_.insert(page_id);
+      }
+    }
     write_line("table", {{"scn", scn.value}, {"definition", describe_definition(record_.definition)}});
     visit_node(record_.tree.root, std::nullopt);
+    while (!diverged_leaves_.empty()) export_next_diverged_leaf();
+    for (const PageId page_id : unvisited_diverged_ids_)
+      write_damage(fmt::format("the primary has unlinked an outdated inner node: page_id={}", page_id));
     if (is_in_range_) write_line("range_end", Json::object());
   }
 
@@ -68,18 +81,27 @@ class TableExporter {
   // Rethrows the current exception, which is `error`, unless it reports damage.
   void record_damage(const TreeError& error) {
     if (error.get_code() != ErrorCode::kCorruption) throw;
-    if (losses_.first_damage.empty()) losses_.first_damage = error.what();
+    write_damage(error.what());
+  }
+
+  void write_damage(const std::string& reason) {
+    if (losses_.first_damage.empty()) losses_.first_damage = reason;
     begin_range();
-    write_line("unreadable", {{"reason", error.what()}});
+    write_line("unreadable", {{"reason", reason}});
+  }
+
+  [[nodiscard]] bool is_table_node(const Page& page) const {
+    return load_field<PageType>(page, 0) == PageType::kNode &&
+           load_field<uint64_t>(page, kTreeStampOffset) == record_.tree.stamp &&
+           Node(page).are_entries_in_bounds();
   }
 
   void visit_node(PageId page_id, std::optional<int> expected_level) try {
     pages_.release_memory();
     const Page page = read_intact_page(page_id);
     const Node node(page);
-    if (load_field<PageType>(page, 0) != PageType::kNode ||
-        load_field<uint64_t>(page, kTreeStampOffset) != record_.tree.stamp ||
-        node.get_level() != expected_level.value_or(node.get_level()) || !node.are_entries_in_bounds()) {
+    unvisited_diverged_ids_.erase(page_id);
+    if (!is_table_node(page) || node.get_level() != expected_level.value_or(node.get_level())) {
       throw TreeError(ErrorCode::kCorruption,
                       fmt::format("page_id={} is not a node of table {}", page_id, record_.definition.name));
     }
@@ -98,8 +120,23 @@ class TableExporter {
 
   void visit_leaf(const Node& leaf) {
     const Scn scn = leaf.get_page().header.scn;
-    for (size_t index = 0; index < leaf.get_entry_count(); ++index) visit_entry(leaf.get_entry(index), scn);
+    for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
+      const Entry entry = leaf.get_entry(index);
+      while (!diverged_leaves_.empty() && diverged_leaves_.begin()->first <= entry.key)
+        export_next_diverged_leaf();
+      if (diverged_end_ && entry.key >= *diverged_end_) visit_entry(entry, scn);
+    }
     if (scn > kept_scn_) begin_range();
+  }
+
+  // The primary may have split or unlinked its outdated version, so this one replaces all rows in its fences.
+  void export_next_diverged_leaf() {
+    const Node leaf = diverged_leaves_.begin()->second;
+    diverged_leaves_.erase(diverged_leaves_.begin());
+    begin_range();
+    for (size_t index = 0; index < leaf.get_entry_count(); ++index)
+      visit_entry(leaf.get_entry(index), kMaxScn);
+    diverged_end_ = leaf.get_upper_fence();
   }
 
   // `scn` is that of the leaf, which an update of overflow pages need not change.
@@ -174,6 +211,10 @@ class TableExporter {
   sql::RowDecoder decoder_;
   Json unchanged_key_ = Json::object();  // Of the last row that was not printed.
   bool is_in_range_ = false;
+  // From RecoveredPages::fetch_diverged_pages. The leaves that are not exported yet, by lower fence.
+  std::multimap<ByteSpan, Node> diverged_leaves_;
+  std::optional<ByteSpan> diverged_end_ = ByteSpan();  // The upper fence of the last exported one.
+  std::set<PageId> unvisited_diverged_ids_;            // Of inner nodes.
 };
 
 }  // namespace
@@ -187,6 +228,7 @@ Result<uint64_t> export_changed_rows(BlockingClient& client, const std::string& 
   std::vector<Bytes> catalog_values;
   TreeStore store(pages.get_context());
   sql::visit_table_records(store, [&](ByteSpan value) { catalog_values.emplace_back(value); });
+  const std::map<PageId, SnapshotPagePointer> diverged_pages = recovered_pages.fetch_diverged_pages();
   ExportLosses losses;
   if (pages.is_incomplete()) losses.first_damage = describe_damaged_page(pages.get_missing_pages().front());
   const std::map<std::string, TreeId> primary_trees = fetch_primary_trees(client, source);
@@ -196,7 +238,8 @@ Result<uint64_t> export_changed_rows(BlockingClient& client, const std::string& 
     // A rename changes no leaf, so the unchanged rows may not be those that the primary has under this name.
     const bool may_be_renamed = record.definition_stamp != 0 &&
                                 (primary_tree == primary_trees.end() || primary_tree->second != record.tree);
-    TableExporter(pages, source, may_be_renamed ? Scn{} : kept_scn, value, output, losses).export_table(scn);
+    TableExporter(pages, source, may_be_renamed ? Scn{} : kept_scn, value, output, losses)
+        .export_table(scn, diverged_pages);
   }
   if (!losses.first_damage.empty()) return make_error(ErrorCode::kCorruption, "{}", losses.first_damage);
   return losses.value_count;

@@ -14,6 +14,7 @@
 #include "platform/io/test_cluster.h"
 #include "query/sql/catalog.h"
 #include "query/sql/row_codec.h"
+#include "query/tree/descent.h"
 #include "query/tree/testing/memory_pages.h"
 
 namespace redoguard {
@@ -336,6 +337,42 @@ TEST_F(RedoExportTest, ExportsTheRowsOfAPageWhoseOutdatedVersionThePrimaryChange
     if (line["type"] == "row") row_ids.push_back(line["key"]["id"]);
   }
   EXPECT_THAT(row_ids, ElementsAre("2", "3", "4", "5"));
+}
+
+TEST_F(RedoExportTest, ExportsALeafWhoseOutdatedVersionThePrimaryUnlinked) {
+  std::vector<Bytes> keys(200);
+  commit_transaction(0, [&](TreeStore& store) {
+    const sql::Table table = sql::build_table(sql::find_table_record(store, "payments").value());
+    const Bytes note(100, 'n');
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const sql::Value row[] = {sql::Value::make_integer(static_cast<int64_t>(10 + index)),
+                                sql::Value::make_bytes(note)};
+      Bytes value;
+      sql::encode_row_key(table, row, keys[index]);
+      sql::encode_row_value(table, row, value);
+      store.put_row(tree, keys[index], value);
+    }
+  });
+  PageId leaf_id;
+  size_t row_count = 0;
+  Bytes record = pages.run_transaction(0, [&] {
+    const NodeLocation leaf = find_node(pages.get_context(), tree, {keys.back()});
+    leaf_id = leaf.page_id;
+    row_count = Node(*leaf.page).get_entry_count();
+    TreeStore store(pages.get_context());
+    for (const Bytes& key : std::span(keys).last(row_count)) store.erase_row(tree, key);
+  });
+  ASSERT_LT(row_count, keys.size());
+  ByteSpan bytes = record;
+  for (ByteSpan changes = take_record(bytes).changes; !changes.empty();) {
+    const size_t offset = changes.data() - record.data() + offsetof(PageChangeHeader, previous_scn);
+    if (take_page_change(changes).header.page_id == leaf_id) store_unaligned(&record[offset], Scn{1});
+  }
+  append_record(0, record);
+  std::stringstream lines;
+  ASSERT_TRUE(export_changed_rows(*client, "a", open_site_redo(*client, "a").value(), {}, {7}, lines));
+  const auto is_row = [](const json& line) { return line["type"] == "row"; };
+  EXPECT_EQ(std::ranges::count_if(parse_lines(lines), is_row), 204);
 }
 
 TEST_F(RedoExportTest, OmitsTheRedoAfterAnAdoptedCut) {
