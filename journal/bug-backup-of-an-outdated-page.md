@@ -14,4 +14,4 @@ Its series then ends before the mismatch. The format is unchanged.
 **Cost.** A run reads the redo since the previous base backup again, and the blocks of the pages that it changes. The SCNs take up to 1 MiB of memory per GiB of pages. `--follow` spends about 250 ms per step
 at most, so under heavy load the check may be behind the archive. Only small databases were run.
 
-**What remains.** An outdated page that never changes again is restored as its site serves it. `verify` finds it on the site.
+**What remains.** An outdated page that never changes again is restored as its site serves it. `verify` finds it on the site, and the [next increment](bug-increment-inherits-outdated-page.md) replaces it.

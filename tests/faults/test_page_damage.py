@@ -110,6 +110,39 @@ def test_backup_replaces_an_outdated_page_at_its_next_change(start_cluster, foll
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(3,)]
 
 
+def test_increment_replaces_an_outdated_page_of_its_parent(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "c")
+    wait_for_checkpoints(cluster, "a", "c")
+    backup.run_command("--site", "c")
+    cluster.run_command("seed", "c", "--discard-data")
+    create_marker_table(cluster, "other_notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+    backup.run_command()
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
+
+
+def test_increment_skips_a_damaged_page_of_a_dropped_table(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    create_marker_table(cluster, "other_notes")
+    marker = create_marker_table(cluster, "notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+    backup.run_command()
+    # The absent site keeps the others from deleting unused pages.
+    cluster.run_dev("kill", "c.storage")
+    run_statement(cluster, "a", "DROP TABLE notes")
+    wait_for_checkpoints(cluster, "a", "ab")
+    for site in "ab":
+        damage_page(cluster, site, marker)
+    backup.run_command()
+    base = backup.get_listing()["series"][-1]["bases"][-1]
+    assert base["incremental"] and base["restorable"]
+
+
 def start_faulty_cluster(start_cluster):
     environment = {"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_faulty"))}
     return start_cluster(instance_count=1, settings=SETTINGS, environment=environment)

@@ -18,7 +18,7 @@ Result<> validate_images(const PageImages& images, DatabaseId database_id) {
 }
 
 PageImages skip_damaged_pages(const PageImages& images, const PageTransfer& transfer) {
-  PageImages result{.unchanged_pages = images.unchanged_pages};
+  PageImages result{.unchanged_pages = images.unchanged_pages, .unchanged_scns = images.unchanged_scns};
   Bytes pages;
   for (size_t index = 0; index < images.page_ids.size(); ++index) {
     const PageId page_id = images.page_ids[index];

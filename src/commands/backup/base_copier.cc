@@ -52,6 +52,22 @@ Task<Result<PageBatch>> read_page_batch(OperatorContext& context, PageTransfer t
   co_return batch;
 }
 
+// Whether `parent` holds each page that the source has omitted as unchanged. It may hold a later version.
+bool has_unchanged_pages(PageReader& parent, const PageImages& images) try {
+  size_t index = 0;
+  for (const PageRange& range : images.unchanged_pages) {
+    for (PageId page_id = range.start; page_id < range.end; ++page_id.value) {
+      const ByteSpan page = parent.read_page(page_id);
+      if (page.empty() || load_unaligned<PageHeader>(page.data()).scn < images.unchanged_scns.at(index++))
+        return false;
+    }
+  }
+  return true;
+} catch (const BackupError& error) {
+  spdlog::warn("{}", error.what());
+  return false;
+}
+
 Task<Result<std::vector<StreamRange>>> list_value_ranges(OperatorContext& context, std::string site,
                                                          std::vector<StreamPosition> ends) {
   auto task = list_stored_ranges(context, site, {}, std::move(ends));
@@ -161,17 +177,25 @@ void BaseCopier::report_progress() {
 // The next batch arrives while one is written.
 void BaseCopier::copy_pages(TimePoint deadline) {
   BaseBackup& base = get_base();
-  const PageTransfer transfer{site_, directory_.get_catalog().database_id, true, base.unchanged_scn};
-  const auto start_read = [&] {
+  const BaseBackup parent{.page_layers = {base.page_layers.begin(), base.page_layers.end() - 1}};
+  PageReader parent_pages(directory_, parent);
+  const auto start_read = [&](Scn unchanged_scn) {
+    const PageTransfer transfer{site_, directory_.get_catalog().database_id, true, unchanged_scn};
     return cluster_.start_task(read_page_batch, transfer, PageRange{base.next_page_id, base.page_limit},
                                base.checkpoint, cluster_.get_table_checks());
   };
-  for (auto read = start_read(); read.valid();) {
-    const PageBatch batch = get_value<SiteError>(read.get());
+  for (auto read = start_read(base.unchanged_scn); read.valid();) {
+    PageBatch batch = get_value<SiteError>(read.get());
+    if (!std::ranges::all_of(batch.images, std::bind_front(has_unchanged_pages, std::ref(parent_pages)))) {
+      spdlog::warn(
+          "the previous base backup has an outdated or damaged page: start_page_id={} end_page_id={}",
+          base.next_page_id, batch.next_page_id);
+      batch = get_value<SiteError>(start_read({}).get());
+    }
     base.next_page_id = batch.next_page_id;
     base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), batch.skipped.unused_scn);
     throttle_.wait_for_budget(batch.read_size);
-    if (base.next_page_id < base.page_limit && Clock::now() < deadline) read = start_read();
+    if (base.next_page_id < base.page_limit && Clock::now() < deadline) read = start_read(base.unchanged_scn);
     for (const PageImages& images : batch.images) {
       const BlockHeader header{{}, images.page_ids, images.unchanged_pages};
       directory_.append_block(base.page_layers.back(), header, images.pages.get_span()).end =
