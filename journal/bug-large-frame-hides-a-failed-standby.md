@@ -10,7 +10,9 @@
 | Redo writes hang during the flush | 10 ms per MiB | Storage reports each completed write of an unfinished append, and only those count | `FlushWithoutCompletedWritesIsNoProgress` |
 | Apply stops after the flush | 4 ms per MiB | That time applies only while the applier reads from storage or its loop is busy | `LargeFrameHidesNoStallOfAnApplierThatReadsNothing` |
 
-**Cost.** 4 bytes per stream in an acknowledgement, and one message inside the standby's storage process per MiB of a large frame.
+**The opposite error.** `CommitWaitsForAStandbyThatKeepsReceiving` failed in 4 of 60 seeds. One data connection delivered for a second before the other, and bytes behind a gap did not count as progress. They do now.
+
+**Cost.** 12 bytes per stream in an acknowledgement, and one message inside the standby's storage process per MiB of a large frame.
 
 **Still by size.** One read of a frame and one task that validates it show no progress inside. A hang of exactly that read or task is noticed 4 ms per MiB later.
 A disk that hangs while bytes still arrive has nothing of that stream to write. With a single stream, it is noticed only when storage stops renewing leases, about 1.2 s later.

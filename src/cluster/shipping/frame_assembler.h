@@ -20,6 +20,8 @@ class FrameAssembler {
   [[nodiscard]] SharedBytes take_frames();
 
   [[nodiscard]] RedoOffset get_received_offset() const { return received_offset_; }
+  // The bytes that wait behind a gap.
+  [[nodiscard]] uint64_t get_reordered_size() const { return stored_size_; }
   [[nodiscard]] std::optional<FrameHeader> find_incomplete_header() const;
 
  private:

@@ -48,7 +48,8 @@ AcknowledgedStream IngestedStream::get_acknowledgement() const {
           assembler_.get_received_offset(),
           !refusal_.empty(),
           refusal_count_,
-          write_progress_count_};
+          write_progress_count_,
+          assembler_.get_reordered_size()};
 }
 
 }  // namespace redoguard

@@ -15,8 +15,13 @@ constexpr Duration kFlushTimePerMebibyte = 10ms;
 
 int64_t count_mebibytes(uint64_t size) { return static_cast<int64_t>(size / kMebibyte); }
 
+// One data connection can be far ahead of the other.
+uint64_t get_received_size(const AcknowledgedStream& stream) {
+  return stream.received_offset.value + stream.reordered_size;
+}
+
 uint64_t get_incomplete_size(const AcknowledgedStream& stream) {
-  return stream.received_offset.value - stream.appended_offset.value;
+  return get_received_size(stream) - stream.appended_offset.value;
 }
 
 }  // namespace
@@ -41,7 +46,7 @@ void LargeFrameTracker::process_acknowledgement(const std::vector<AcknowledgedSt
 
     const Duration transfer_time = now - progress.frame_start_time;
     const bool is_receiving =
-        incomplete_size >= kMinTransferSize && current.received_offset > previous.received_offset &&
+        incomplete_size >= kMinTransferSize && get_received_size(current) > get_received_size(previous) &&
         transfer_time >= kMinTransferTime &&
         transfer_time < kBaseTransferTime + count_mebibytes(incomplete_size) * kTransferTimePerMebibyte;
     const bool is_flushing =

@@ -33,6 +33,14 @@ TEST_F(LargeFrameTrackerTest, OnlyArrivingBytesOfTheSameStreamAreProgress) {
   EXPECT_EQ(get_idle_time(0), 1s);
 }
 
+TEST_F(LargeFrameTrackerTest, BytesBehindAGapAreProgress) {
+  for (int index = 0; index < 10; ++index) {
+    streams_[0].reordered_size += 256 * kKibibyte;
+    receive_bytes(0, 100ms);
+  }
+  EXPECT_EQ(get_idle_time(0), 0s);
+}
+
 TEST_F(LargeFrameTrackerTest, TransferThatWouldOutlastItsCommitStopsCounting) {
   receive_bytes(100 * kKibibyte, 7s);
   EXPECT_GT(get_idle_time(0), 1s);

@@ -95,6 +95,7 @@ struct AcknowledgedStream {
   bool is_refusing = false;           // The last frames did not continue the stream.
   uint32_t refusal_count = 0;         // Each refusal discards the bytes after appended_offset.
   uint32_t write_progress_count = 0;  // Changes with each AppendProgress.
+  uint64_t reordered_size = 0;        // The bytes that have arrived beyond received_offset.
 };
 
 struct Acknowledgement {
