@@ -24,8 +24,10 @@ bool is_lagging(const SiteStatus& primary, const std::string& site, const SiteSt
 // The lower, the better.
 std::pair<Suitability, bool> get_rank(const ClusterRecord& record, const std::string& site,
                                       const SiteStatuses& statuses) {
-  const size_t epoch_count = record.history.size();
-  const bool was_primary = epoch_count > 1 && record.history[epoch_count - 2].promotion.target == site;
+  const auto previous = std::find_if(
+      record.history.rbegin(), record.history.rend(),
+      [&](const EpochRecord& epoch) { return epoch.promotion.target != record.configuration.primary_site; });
+  const bool was_primary = previous != record.history.rend() && previous->promotion.target == site;
   if (!check_standby_candidate(record, site, statuses)) {
     const bool is_off = std::ranges::count(record.history.back().promotion.sites_off, site) != 0;
     return {is_off ? Suitability::kOff : Suitability::kUnavailable, was_primary};

@@ -76,6 +76,15 @@ TEST_F(StandbySelectionTest, OldPrimaryIsPreferredUntilItIsConfirmedOrTheOperato
   EXPECT_EQ(confirm_synchronous_standby(next).preferred_standby, "");
 }
 
+TEST_F(StandbySelectionTest, ReturningStandbyIsReplaceableAfterAFurtherEpochOfThePrimary) {
+  promote_site("b");
+  ClusterRecord next = record_;
+  next.promotion = Promotion{++last_promotion_id_, "b", PromotionReason::kRestart, true, true};
+  store_record(begin_epoch(next, sites_, statuses_));
+  for (const SiteTopology& site : sites_) adopt_record(site.name);
+  EXPECT_EQ(find_better_standby(plan_standby_return(record_, statuses_).value(), sites_, statuses_), "c");
+}
+
 // The storage of a primary with a hanging disk still answers, and has all redo.
 TEST_F(RoleRulesTest, LaggingSiteIsPreferredToTheFailedPrimary) {
   for (const char* site : {"a", "b"}) set_tails(site, 100'000, 100'000);
