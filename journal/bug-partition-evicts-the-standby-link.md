@@ -16,4 +16,12 @@ If no member does, and a waiting instance has for 2.5 s, it evicts the members t
 
 **Cost.** One connection and 10 empty requests per second from each instance to each other site. Links that fail in sequence stop commits for 3 to 5 s.
 
+**Defeated.** The next takeover tester, a model, found three more partitions. The first and the last test were seen to fail before their fixes.
+
+| Partition | Fix | Test |
+|---|---|---|
+| Redo already goes through the standby's receiver, so no ingest answers | While an ingest is silent, the instances of its site are probed too | `OnlyInstanceWithARouteThroughTheReceiverStaysAMember` |
+| Maximum availability degrades before the replacement, and stays degraded | The standby counts while degraded too. That can evict the larger part of a site that commits | `EvictedInstanceWithAStandbyLinkEndsADegradation` |
+| The larger part loses etcd, which is certain only after 1.6 s | The eviction of the only member with recent answers waits for that. The gap can exceed 1.5 s | `OnlyInstanceWithTheStoreStaysAMember` |
+
 **Not covered.** With `assisted_shipping` off, a member that reaches all its peers but no standby stays a member, and its stream is not shipped.

@@ -58,8 +58,11 @@ class Agent::Implementation {
   [[nodiscard]] bool has_stalled_loop() const { return !loop_monitor_.get_stalled_loop_name().empty(); }
 
   [[nodiscard]] MemberHealth get_health() const {
+    // A new process must not count as one that reaches the store before its first answer.
+    const Duration min_downtime =
+        observer_.has_store_answered() ? 0s : settings_.write_lease_duration + settings_.store_timeout;
     return {has_stalled_loop(), instance_prober_.list_unreachable_instances(), get_receiver_health_(),
-            observer_.get_store_downtime(), instance_prober_.list_reachable_sites()};
+            std::max(observer_.get_store_downtime(), min_downtime), instance_prober_.list_reachable_sites()};
   }
 
   [[nodiscard]] std::string describe_instance_fault() const {

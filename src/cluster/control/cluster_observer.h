@@ -68,6 +68,7 @@ class ClusterObserver {
   // For how long the store has answered every request, or has answered none.
   [[nodiscard]] Duration get_store_uptime() const;
   [[nodiscard]] Duration get_store_downtime() const { return loop_.get_time() - last_answer_time_; }
+  [[nodiscard]] bool has_store_answered() const { return snapshot_time_.has_value(); }
   // How long an instance may still hold a write lease, if none is renewed.
   [[nodiscard]] Duration get_remaining_lease_time() const;
 

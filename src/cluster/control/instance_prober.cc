@@ -25,32 +25,47 @@ InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity
   }
   if (links_.empty()) return;
   for (const SiteTopology& other : identity.sites) {
-    if (other.name != site.name)
-      site_links_.emplace(other.name, create_link({other.name, {}, Service::kIngest}));
+    if (other.name == site.name) continue;
+    SiteLinks links{create_link({other.name, {}, Service::kIngest})};
+    for (InstanceId instance{1}; instance.value <= other.instance_count; ++instance.value)
+      links.instances.push_back(create_link({other.name, instance, Service::kAgent}));
+    site_links_.emplace(other.name, std::move(links));
   }
   timer_->start_after(Duration::zero());
 }
 
-// A probe does not wait for the answer to the previous one, so a link with a long delay still shows progress.
+// A probe does not wait for the answer to the previous one, so the newest one is on time after a stall of
+// either end.
 template <typename Request>
-void InstanceProber::send_probe(Link& link) {
+void InstanceProber::send_probe(Link& link, uint64_t max_round_count) {
   link.detector.count_silence(loop_.get_time());
-  link.client->send_request(Request{}, failure_timing::kInstanceReconnectTimeout,
-                            [this, &detector = link.detector](const Result<EmptyResponse>& response) {
-                              if (response) detector.record_progress(loop_.get_time());
-                            });
+  const auto on_response = [this, &link, max_round_count,
+                            round = round_count_](const Result<EmptyResponse>& response) {
+    if (response && round_count_ - round <= max_round_count) link.detector.record_progress(loop_.get_time());
+  };
+  link.client->send_request(Request{}, failure_timing::kInstanceReconnectTimeout, on_response);
 }
 
 void InstanceProber::send_probes() {
+  // Each commit waits for the links between the instances, so a round trip of two intervals is a failure.
+  constexpr uint64_t kMaxInstanceRoundCount = 1;
+  constexpr uint64_t kConnectionRoundCount = failure_timing::kInstanceLinkTimeout / kInstanceProbeInterval;
   timer_->start_after(kInstanceProbeInterval);
-  for (auto& [instance, link] : links_) send_probe<ProbeInstance>(link);
-  for (auto& [site, link] : site_links_) send_probe<ProbeIngest>(link);
+  ++round_count_;
+  for (auto& [instance, link] : links_) send_probe<ProbeInstance>(link, kMaxInstanceRoundCount);
+  for (auto& [site, links] : site_links_) {
+    send_probe<ProbeIngest>(links.ingest);
+    const bool needs_relay = links.ingest.detector.has_failed() && round_count_ > kConnectionRoundCount;
+    for (Link& link : links.instances)
+      needs_relay ? send_probe<ProbeInstance>(link) : link.detector.record_failure();
+  }
 }
 
 std::vector<std::string> InstanceProber::list_reachable_sites() const {
+  const auto is_up = [](const Link& link) { return !link.detector.has_failed(); };
   std::vector<std::string> sites;
-  for (const auto& [site, link] : site_links_) {
-    if (!link.detector.has_failed()) sites.push_back(site);
+  for (const auto& [site, links] : site_links_) {
+    if (is_up(links.ingest) || std::ranges::any_of(links.instances, is_up)) sites.push_back(site);
   }
   return sites;
 }

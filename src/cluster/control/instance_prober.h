@@ -26,14 +26,22 @@ class InstanceProber {
     FailureDetector detector;
   };
 
+  struct SiteLinks {
+    Link ingest;
+    std::vector<Link>
+        instances;  // Each can relay redo. They are probed only while the ingest does not answer.
+  };
+
   void send_probes();
+  // The answer counts only if at most `max_round_count` further rounds of probes have started before it.
   template <typename Request>
-  void send_probe(Link& link);
+  void send_probe(Link& link, uint64_t max_round_count = UINT64_MAX);
 
   EventLoop& loop_;
   InstanceId instance_;
   std::map<InstanceId, Link> links_;
-  std::map<std::string, Link> site_links_;
+  std::map<std::string, SiteLinks> site_links_;
+  uint64_t round_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };
 

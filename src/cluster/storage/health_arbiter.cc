@@ -3,6 +3,14 @@
 #include <ranges>
 
 namespace redoguard::storage {
+namespace {
+
+// One lost request is enough for this.
+bool is_store_overdue(const MemberHealth& health) {
+  return health.store_downtime > failure_timing::kWriteLeaseDuration / 2;
+}
+
+}  // namespace
 
 void HealthArbiter::record_health(InstanceId instance, MemberHealth health, TimePoint now) {
   Report& report = reports_[instance];
@@ -68,7 +76,14 @@ std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint 
     }
   } else if (const std::optional<InstanceId> disconnected = find_disconnected_member(now)) {
     link_detector_.count_silence(now);
-    if (!link_detector_.has_failed()) return std::nullopt;
+    const auto is_certain_to_commit = [this](InstanceId instance) {
+      return can_commit(instance) && !is_store_overdue(get_health(instance));
+    };
+    // The choice waits until the store has answered another member, or they have all lost it.
+    const bool may_be_last =
+        is_certain_to_commit(*disconnected) &&
+        std::ranges::count_if(view_.members, is_certain_to_commit, &Assignment::instance) == 1;
+    if (!link_detector_.has_failed() || may_be_last) return std::nullopt;
     eviction = {*disconnected, "its link to another member has failed"};
   } else if (coordinator_detector_.has_failed()) {
     eviction = {view_.members.front().instance, "it coordinates the site, but cannot reach etcd"};
@@ -121,8 +136,7 @@ std::optional<InstanceId> HealthArbiter::find_disconnected_member(TimePoint now)
     if (can_commit(member.instance) && count_committing_members() == 1) continue;
     const int64_t failed_link_count =
         std::ranges::count_if(reports_, [&](const auto& entry) { return is_disconnected_from(entry.first); });
-    const bool has_lost_store =
-        get_health(member.instance).store_downtime > failure_timing::kWriteLeaseDuration / 2;
+    const bool has_lost_store = is_store_overdue(get_health(member.instance));
     const std::tuple rank(failed_link_count, has_lost_store, !reaches_standby(member.instance),
                           member.instance != view_.applier.instance, member.instance);
     worst = std::max(worst.value_or(rank), rank);
@@ -175,8 +189,10 @@ bool HealthArbiter::reaches_standby(InstanceId instance) const {
 }
 
 bool HealthArbiter::can_commit(InstanceId instance) const {
+  // A degraded primary needs the standby to return to protection.
   return can_hold_write_lease(instance) &&
-         (reaches_standby(instance) || !view_.record.configuration.requires_standby());
+         (reaches_standby(instance) ||
+          view_.record.configuration.protection_mode == ProtectionMode::kMaximumPerformance);
 }
 
 int64_t HealthArbiter::count_committing_members() const {

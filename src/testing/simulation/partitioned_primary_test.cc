@@ -67,6 +67,73 @@ TEST(PartitionedPrimaryTest, OnlyInstanceWithAStandbyLinkStaysAMember) {
   }
 }
 
+TEST(PartitionedPrimaryTest, OnlyInstanceWithARouteThroughTheReceiverStaysAMember) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Partition partition(scenario);
+        for (const Host& host : scenario.cluster.list_instances("a")) partition.cut_link(host, {"b"});
+        scenario.run_for(2s);
+        for (const Host& host : {Host{"a", {2}}, Host{"a", {3}}}) {
+          partition.cut_link(host, {"a", {1}});
+          partition.cut_standby_links(host);
+        }
+        EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime));
+      },
+      make_options(3));
+}
+
+TEST(PartitionedPrimaryTest, OnlyInstanceWithTheStoreStaysAMember) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Partition partition(scenario);
+        for (const Host& host : {Host{"a", {2}}, Host{"a", {3}}}) {
+          partition.cut_link(host, {"a", {1}});
+          partition.cut_store_links(host);
+        }
+        // The write leases of the other instances may allow commits until then.
+        scenario.run_for(failure_timing::kWriteLeaseDuration);
+        EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime));
+        EXPECT_TRUE(is_writable(scenario, "a"));
+      },
+      make_options(3));
+}
+
+TEST(PartitionedPrimaryTest, OneEndOfASlowLinkStaysEvicted) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.workload.stop_clients();
+        scenario.run_for(1s);
+        Link& link = scenario.environment.get_network().get_link({"a", {1}}, {"a", {2}});
+        link.extra_delay = scenario.environment.get_scheduler().draw_duration(250ms, 1500ms);
+        scenario.run_for(4s);
+        EXPECT_NE(scenario.workload.get_access_mode({"a", {1}}),
+                  scenario.workload.get_access_mode({"a", {2}}));
+        EXPECT_TRUE(scenario.workload.wait_for_commit(250ms));
+        link.extra_delay = {};
+      },
+      make_options(3));
+}
+
+TEST(PartitionedPrimaryTest, RestartsWithoutTheStoreEvictNoOtherInstance) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        scenario.run_for(1s);
+        set_site_power(scenario, {"a", "c"}, false);
+        scenario.run_for(4s);
+        force_promotion(scenario, "b", {"a", "c"});
+        for (int index = 0; index < 4; ++index) {
+          scenario.cluster.stop_host({"b", {2}});
+          scenario.cluster.start_host({"b", {2}});
+          EXPECT_FALSE(scenario.environment.get_scheduler().run_until(
+              [&] { return !is_writable(scenario, "b"); }, 1s));
+        }
+        set_site_power(scenario, {"a", "c"}, true);
+      },
+      make_options(2));
+}
+
 TEST(PartitionedPrimaryTest, EvictedInstanceReplacesAMemberThatLosesItsStandbyLink) {
   check_scenario(
       [](Scenario& scenario) {
@@ -75,6 +142,25 @@ TEST(PartitionedPrimaryTest, EvictedInstanceReplacesAMemberThatLosesItsStandbyLi
         scenario.run_for(2s);
         partition.cut_standby_links({"a", {is_writable(scenario, "a") ? 1U : 2U}});
         EXPECT_TRUE(scenario.workload.wait_for_commit(4s));
+      },
+      make_options(2));
+}
+
+TEST(PartitionedPrimaryTest, EvictedInstanceWithAStandbyLinkEndsADegradation) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Partition partition(scenario);
+        scenario.workload.stop_clients();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.run_for(2s);
+        partition.cut_link({"a", {1}}, {"a", {2}});
+        scenario.run_for(2s);
+        partition.cut_standby_links({"a", {is_writable(scenario, "a") ? 1U : 2U}});
+        for (const auto& [duration, is_degraded] : {std::pair(2s, true), std::pair(5s, false)}) {
+          scenario.run_for(duration);
+          scenario.cluster_operator.read_stored_record();
+          EXPECT_EQ(scenario.cluster_operator.get_configuration().is_degraded, is_degraded);
+        }
       },
       make_options(2));
 }
