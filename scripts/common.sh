@@ -12,7 +12,7 @@ get_job_count() {
   echo $((job_count > 1 ? job_count : 1))
 }
 
-# Runs a CPU-bound command that has no deadline. .ci/run sets the niceness, so that the linters use the cores that the other stages leave.
+# Runs a CPU-bound command that has no deadline. .ci/run sets the niceness of the linters.
 run_batch_job() { nice -n "${REDOGUARD_BATCH_NICENESS:-0}" "$@"; }
 
 # configure_build DIRECTORY [CMAKE_OPTION...]. It and build_targets lock DIRECTORY, which concurrent stages share.

@@ -9,7 +9,7 @@ from typing import IO, Iterator
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 64
-# Each of 8 jobs can hold a shared cluster, PostgreSQL and two clusters; the sanitizer stages use the rest.
+# Each of 8 jobs can hold a shared cluster, PostgreSQL and two clusters.
 BLOCK_COUNT = 40
 
 

@@ -8,7 +8,11 @@ namespace redoguard {
 
 void PartRetention::add_record(StreamIndex stream, Scn scn, const PartMarker& marker,
                                const StreamPosition& start) {
-  // A rollback writes no record.
+  // A rollback writes no record, but a stream has the parts of one transaction at a time.
+  for (RetainedTransaction& earlier : transactions_) {
+    if (earlier.stream == stream && earlier.first_scn < marker.first_scn)
+      earlier.end_scn = std::min(earlier.end_scn, scn);
+  }
   const Scn end_scn{scn.value + (marker.kind == PartMarker::Kind::kPart ? kReferenceHorizon : 0)};
   add_transaction({stream, start, marker.first_scn, end_scn});
 }

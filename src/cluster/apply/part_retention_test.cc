@@ -38,6 +38,13 @@ TEST_F(PartRetentionTest, ReleasesPartsWithoutAFinalRecordAfterTheHorizon) {
   EXPECT_EQ(get_start_offset(200 + kReferenceHorizon), kMergedOffset);
 }
 
+TEST_F(PartRetentionTest, NextTransactionOfTheStreamReleasesPartsWithoutAFinalRecord) {
+  retention_.add_record(1, {301}, {PartMarker::Kind::kFinal, {201}}, {});
+  EXPECT_EQ(get_start_offset(301), kFirstPartOffset);
+  retention_.add_record(0, {400}, {PartMarker::Kind::kPart, {400}}, {.offset = {3 * kFirstPartOffset}});
+  EXPECT_EQ(get_start_offset(400), 3 * kFirstPartOffset);
+}
+
 Scn append_marked_record(TestSite& site, PartMarker::Kind kind, std::optional<Scn> first_scn = {}) {
   const Scn scn{++site.last_scn.value};
   Bytes record(get_object_bytes(

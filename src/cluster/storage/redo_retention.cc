@@ -7,6 +7,19 @@ namespace {
 
 bool is_retained(RedoOffset offset, const RedoStream& stream) { return offset >= stream.get_start().offset; }
 
+// The redo that `checkpoint` covers, but keeps because the parts of a large transaction precede it.
+uint64_t measure_held_back_size(const Checkpoint& checkpoint, const std::deque<RedoStream>& streams) {
+  uint64_t size = 0;
+  for (StreamIndex stream = 0; stream < checkpoint.starts.size(); ++stream) {
+    RedoOffset end = checkpoint.starts[stream].offset;
+    for (const StreamPosition& boundary : streams[stream].get_boundaries()) {
+      if (boundary.scn <= checkpoint.scn) end = std::max(end, boundary.offset);
+    }
+    size += end.value - checkpoint.starts[stream].offset.value;
+  }
+  return size;
+}
+
 }  // namespace
 
 void RedoRetention::set_release(ReleaseRedo release) {
@@ -62,7 +75,8 @@ bool RedoRetention::advance_starts(const ControlRecord& control, uint64_t missin
   }
   // Each stream also holds up to one segment that nobody needs and that cannot be recycled yet.
   const uint64_t configured_size = std::min(settings_.max_retained_redo_size, retained_size) +
-                                   control.get_stream_count() * control.segment_size;
+                                   control.get_stream_count() * control.segment_size +
+                                   measure_held_back_size(control.checkpoint, streams_);
   // A lagging site loses its redo before this site becomes unable to commit.
   const uint64_t available_size = retained_size - std::min(retained_size, missing_size);
   const std::vector<RedoOffset> backup_offsets = get_backup_release(control).offsets;

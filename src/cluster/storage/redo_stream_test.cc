@@ -284,6 +284,17 @@ TEST_F(RedoTest, RecyclesUnreleasedRedoAboveRetentionLimit) {
   EXPECT_EQ(site.get_status().streams[0].start.offset.value, 6 * site.settings.segment_size);
 }
 
+TEST_F(RedoTest, RetentionLimitExcludesRedoThatPartsHoldBack) {
+  site.settings.max_retained_redo_size = 2 * site.settings.segment_size;
+  restart_and_open();
+  const StreamPosition first_part = append_frames(16);
+  const Scn scn = append_frames(64).scn;
+  ASSERT_TRUE(site.send_request(WriteCheckpoint{view.applier.token, {scn, {first_part, {}}, scn}}));
+  site.scheduler.run_for(200ms);
+  // Only the 2 segments before `first_part` are retained for a lagging site.
+  EXPECT_EQ(site.get_status().streams[0].start.offset.value, 0);
+}
+
 TEST_F(RedoTest, RetentionLimitSparesRedoThatIsInTransit) {
   const uint64_t segment_size = site.settings.segment_size;
   site.settings.max_retained_redo_size = 2 * segment_size;
