@@ -32,7 +32,8 @@ void check_degradation(bool is_expected,
 
         const std::function<void()> end_fault = inject_fault(scenario);
         scenario.run_for(failure_timing::kMaxRecoveryTime);
-        EXPECT_EQ(attempt.end_time != 0s && attempt.outcome == CommitOutcome::kCommitted, is_expected);
+        EXPECT_EQ(attempt.end_time != 0s, is_expected);
+        EXPECT_TRUE(!is_expected || attempt.outcome == CommitOutcome::kCommitted);
         end_fault();
         for (const Host& host : {kStandbyStorage, kReceiver})
           network.remove_bottleneck(network.get_link(primary, host));
