@@ -229,7 +229,9 @@ def test_no_cache_serves_an_outdated_page_that_verify_has_found(start_cluster, s
     for query in queries:
         wait_for_damage_error(cluster, site, query)
     if site == "a":
-        wait_for_damage_error(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
+        insert = "INSERT INTO notes VALUES (3, 'later row') RETURNING row_id"
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            wait_until(lambda: run_statement(cluster, "a", insert), ignored=(psycopg.OperationalError,))
     cluster.wait_for_primary("a")
     create_marker_table(cluster, "other_notes")
     wait_for_checkpoints(cluster, "a", "abc")
