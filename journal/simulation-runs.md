@@ -233,5 +233,5 @@ Both failures were errors of the new export check.
 | 110001313 | The run ended while a promoted site waited to repeat a failed export. It now waits for that export |
 | 130001652 | The check knew a record only from the response to its append. The executor stalled before that response, and the origin acknowledged the commit by the durable vector. The check now also reads the requests |
 
-Seed 140011895 failed at 545ad54 with `revealed a commit with one copy`, 1 ms after etcd had stored maximum performance. That was an error of the checker, which learned of a mode only from the later copy to the primary's storage.
-It now also accepts a newer record of the same epoch in the store.
+Seed 140011895 failed at 545ad54 with `revealed a commit with one copy`, 1 ms after etcd had stored maximum performance. That was an error of the checker, which ended the primary's exemption when the standby verified the previous protection term.
+It now ignores a term that the primary has ended. The first guess, that the checker learned of the mode too late, was wrong; that change did not make the seed pass and is reverted.

@@ -1,14 +1,12 @@
 #include "testing/simulation/protection_checker.h"
 
-#include "cluster/control/cluster_record.h"
 #include "common/protocol/storage_messages.h"
 #include "common/redo/record_compression.h"
 #include "testing/simulation/history.h"
 
 namespace redoguard {
 
-ProtectionChecker::ProtectionChecker(Environment& environment, SimulatedCluster& cluster)
-    : store_(cluster.get_store()) {
+ProtectionChecker::ProtectionChecker(Environment& environment, SimulatedCluster& cluster) {
   environment.get_network().add_observer(std::bind_front(&ProtectionChecker::observe_message, this));
   for (const std::string& site : cluster.list_sites())
     cluster.get_disk(site).set_write_observer(
@@ -16,20 +14,8 @@ ProtectionChecker::ProtectionChecker(Environment& environment, SimulatedCluster&
 }
 
 void ProtectionChecker::check_revealed_scn(const Host& host, Scn scn) const {
-  if (is_enabled_ && unprotected_scns_.contains(scn) && !has_store_ended_protection(host.site))
+  if (is_enabled_ && unprotected_scns_.contains(scn))
     throw Violation("revealed a commit with one copy: host={} scn={}", host.get_name(), scn);
-}
-
-bool ProtectionChecker::has_store_ended_protection(const std::string& primary_site) const {
-  return std::ranges::any_of(configurations_, [&](const auto& entry) {
-    const MemoryStore::Image image = store_.copy_image(entry.first);
-    const auto value = image->values.find(kRecordKey);
-    if (value == image->values.end()) return false;
-    const ClusterConfiguration stored = decode_cluster_record(value->second.value).value().configuration;
-    const ClusterConfiguration& adopted = configurations_.at(primary_site);
-    return stored.primary_site == primary_site && stored.epoch == adopted.epoch &&
-           stored.version > adopted.version && !stored.requires_standby();
-  });
 }
 
 void ProtectionChecker::observe_message(const Host& source, const Host& destination, const Message& message) {
@@ -43,6 +29,9 @@ void ProtectionChecker::observe_message(const Host& source, const Host& destinat
   } else if (message.type == SetSiteVerification::kType) {
     const ClusterConfiguration& configuration = configurations_[destination.site];
     const SiteVerification verification = decode_value<SetSiteVerification>(message.header)->verification;
+    // The standby can verify a term that the primary has already ended.
+    const ClusterConfiguration& primary = configurations_[configuration.primary_site];
+    if (primary.version > configuration.version && !primary.requires_standby()) return;
     if (configuration.requires_standby() && configuration.synchronous_site == destination.site &&
         verification.protection_term == configuration.protection_term) {
       exempt_primary_sites_.erase(configuration.primary_site);

@@ -22,12 +22,9 @@ class ProtectionChecker {
     std::set<std::string> sites;  // That have stored it.
   };
 
-  // The store's record takes effect at once, before the primary's storage has a copy of it.
-  [[nodiscard]] bool has_store_ended_protection(const std::string& primary_site) const;
   void observe_message(const Host& source, const Host& destination, const Message& message);
   void observe_disk_write(const std::string& site, ByteSpan data);
 
-  const MemoryStore& store_;
   std::map<std::string, ClusterConfiguration> configurations_;  // By site.
   std::set<std::string> exempt_primary_sites_;
   absl::flat_hash_map<std::string, UnprotectedFrame> frames_;  // By the bytes of the header.
