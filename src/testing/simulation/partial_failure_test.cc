@@ -134,6 +134,42 @@ TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
       }});
 }
 
+// Random faults rarely leave such a backlog for the progress check.
+TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
+  const auto script = [](Scenario& scenario) {
+    Scheduler& scheduler = scenario.environment.get_scheduler();
+    scenario.cluster.get_store().disable_anomalies();
+    const auto set_delay = [&](Duration delay) {
+      for (const Host& source : scenario.cluster.list_instances("a")) {
+        for (const Host& destination : scenario.cluster.list_processes("c"))
+          scenario.environment.get_network().get_link(source, destination).extra_delay = delay;
+      }
+    };
+    set_delay(2s);
+    for (const char* site : {"a", "b"}) {
+      scenario.run_load(50ms);
+      scenario.run_for(3s);
+      const auto is_lagging = [&] { return !scenario.cluster_operator.have_standbys_caught_up(); };
+      EXPECT_TRUE(scheduler.run_until(is_lagging, 10s));
+      const Host host = scheduler.draw_element(scenario.cluster.list_instances(site));
+      const bool is_crash = scheduler.draw_percent(50);
+      if (is_crash) {
+        scenario.cluster.stop_host(host);
+      } else {
+        stall_loop(scenario, host, host.site == "a" ? "writer" : "receiver", 1h);
+      }
+      for (int index = 0; index < 6; ++index) {
+        EXPECT_TRUE(scenario.workload.wait_for_commit(kMaxRecoveryTime)) << host.get_name();
+        scenario.run_for(300ms);
+      }
+      if (!is_crash) scenario.cluster.stop_host(host);
+      scenario.cluster.start_host(host);
+    }
+    set_delay({});
+  };
+  check_scenario(script, {.adjust_settings = use_three_instances});
+}
+
 TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoMembership) {
   check_scenario(
       [](Scenario& scenario) {
