@@ -122,6 +122,20 @@ TEST_F(SavepointTest, RollbackClosesOnlyLaterPortals) {
             "D(2) D(3) C(SELECT 2) E(34000) Z(E)");
 }
 
+TEST_F(SavepointTest, FailedBindClosesThePreviousUnnamedPortal) {
+  WireClient client = connect_client();
+  client.run_query("BEGIN READ ONLY; SELECT id FROM accounts");
+  EXPECT_EQ(
+      client.exchange_messages(make_parse("SELECT $1::int, $2::int", "pair") + make_bind({"1", "2"}, "pair") +
+                               make_parse("SAVEPOINT first") + make_bind({}, "", "command") +
+                               make_execute("command") + make_message('C', Bytes("Pcommand") + '\0') +
+                               make_bind({"3", "invalid"}, "pair") + make_sync()),
+      "1 2 1 2 C(SAVEPOINT) 3 E(22P02) Z(E)");
+  EXPECT_EQ(client.exchange_messages(make_parse("ROLLBACK TO first") + make_bind({}, "", "command") +
+                                     make_execute("command") + make_execute() + make_sync()),
+            "1 2 C(ROLLBACK) E(34000) Z(E)");
+}
+
 TEST_F(SavepointTest, DeepStackRollsBackToEachLevel) {
   WireClient client = connect_client();
   std::string savepoints;

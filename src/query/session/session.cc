@@ -274,6 +274,8 @@ void Session::bind_portal(const BindRequest& request) {
                      "bind message has {} result formats but query has {} columns",
                      request.result_formats.size(), prepared.plan->columns.size());
   }
+  // As in PostgreSQL, the previous unnamed portal does not survive a failed conversion and ROLLBACK TO.
+  if (request.portal_name.empty() && transaction_.state.savepoint) portals.set_entry("", nullptr);
   if (transaction_.state.has_statement && !transaction_.needs_statement_log() &&
       !coordinator_.is_deferring() && request.portal_name.empty() && portals.get_named_count() == 0) {
     // Nothing refers to earlier parameters, so a long read-only transaction stays small.
