@@ -238,3 +238,20 @@ def test_roles_records_and_the_schema_work_after_a_failover(start_cluster):
         administrator.execute("DROP TABLE fees")
     for pattern in ("login: .*teller", "slow transaction: .*teller", "schema change: .*DROP TABLE"):
         wait_for_log_line(cluster, "b.1", pattern)
+
+
+def test_rewind_does_not_repeat_a_signal(shared_cluster):
+    with shared_cluster.connect() as sender, shared_cluster.connect() as target:
+        process_id = target.info.backend_pid
+        sender.execute("CREATE TABLE rewound_rows (id int)")
+        sender.execute("INSERT INTO rewound_rows VALUES " + ", ".join(["(1)"] * 80))
+        # An error after more than 64 MiB of held results rewinds the round.
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            sender.execute(
+                f"SELECT pg_cancel_backend({process_id}); SELECT pg_cancel_backend({process_id});"
+                "INSERT INTO rewound_rows VALUES (0); SELECT repeat('x', 1000000) FROM rewound_rows;"
+                "SELECT 1 / id FROM rewound_rows"
+            )
+        assert fetch_value(sender, "SELECT pg_terminate_backend(%s)", process_id)
+        wait_for_log_line(shared_cluster, "a.1", f"signal=terminate target_pid={process_id}")
+        assert shared_cluster.read_log("a.1").count(f"signal=cancel target_pid={process_id}") == 2

@@ -7,6 +7,7 @@
 #include "common/fiber/await.h"
 #include "common/protocol/engine.h"
 #include "query/program/statement_cache.h"
+#include "query/session/delivered_signals.h"
 #include "query/session/session_activity.h"
 #include "query/session/session_memory.h"
 #include "query/session/session_settings.h"
@@ -139,6 +140,7 @@ class SessionContext {
   uint32_t process_id = 0;
   SessionActivity activity;
   SessionMemory memory;
+  DeliveredSignals delivered_signals;
   std::optional<Scn> last_commit_scn;
   Bytes output;
   // The output of the completed steps. An error discards the rest, which may be unconfirmed.

@@ -38,6 +38,7 @@ std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context
 }
 
 bool send_session_signal(SessionContext& context, int32_t process_id, sql::SessionSignal signal) {
+  if (context.delivered_signals.skip_delivery(process_id, signal)) return true;
   const std::string_view action = signal == sql::SessionSignal::kCancel ? "cancel" : "terminate";
   SignalRequest request{static_cast<uint32_t>(process_id), signal};
   if (!context.identity.is_administrator) request.user_name = context.identity.user_name;
@@ -56,7 +57,9 @@ bool send_session_signal(SessionContext& context, int32_t process_id, sql::Sessi
   }
   if (*outcome == SignalOutcome::kNotFound)
     context.append_warning(kWarningCode, fmt::format("PID {} is not a session of this site", process_id));
-  return *outcome == SignalOutcome::kDelivered;
+  if (*outcome != SignalOutcome::kDelivered) return false;
+  context.delivered_signals.record_delivery(process_id, signal);
+  return true;
 }
 
 }  // namespace redoguard

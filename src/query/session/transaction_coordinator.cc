@@ -183,6 +183,7 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
     transaction.snapshot.release_unpinned_snapshot();
   }
   context_.variables = rewind_point_->variables;
+  context_.delivered_signals.rewind_round();
   context_.output.resize(rewind_point_->output_size);
   context_.has_discarded_rows = false;
   context_.completed_output_size = context_.output.size();
@@ -528,6 +529,7 @@ void TransactionCoordinator::end_round() {
   pending_failure_.reset();
   retry_count_ = added_time_zone_count_ = 0;
   context_.reset_retry_deadline();
+  context_.delivered_signals.end_round();
   prepared_statements.forget_changes();
   portals.forget_changes();
   transaction.snapshot.release_unpinned_snapshot();
