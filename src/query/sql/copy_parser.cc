@@ -332,6 +332,10 @@ class CopyParser::Implementation {
   }
 
   void append_row(std::span<const Field> fields, Bytes& batch) {
+    if (options_.is_csv) {
+      const bool has_line_breaks = line_number_ > row_count_ + (options_.header == CopyHeader::kNone ? 1 : 2);
+      append_byte_string(has_line_breaks ? std::to_string(line_number_) : "", batch);
+    }
     for (size_t index = 0; index < plan_->columns.size(); ++index) {
       const ResultColumn& column = plan_->columns[index];
       if (index == fields.size())

@@ -98,6 +98,13 @@ TEST_F(CopyTest, TrailingBlankLineOfOneColumnIsRowIfValid) {
   EXPECT_THAT(load_rows("text PRIMARY KEY", "CSV"), ElementsAre("1"));
 }
 
+TEST_F(CopyTest, ConstraintErrorCountsQuotedLineBreaks) {
+  for (const char* data : {"1,a\n2,\"b\nc\"\n1,d\n", "3,a\n4,\"b\nc\"\n,d\n"}) {
+    EXPECT_THAT([&] { database_.run_query("COPY notes FROM STDIN CSV", data); },
+                testing::Throws<SqlError>(testing::Field(&SqlError::context, "COPY notes, line 4")));
+  }
+}
+
 TEST_F(CopyTest, RejectsBlankLineBeforeRow) {
   EXPECT_THAT([&] { database_.run_query("COPY notes (body, id) FROM STDIN CSV", "a,1\n\n\nb,2\n"); },
               testing::Throws<SqlError>(testing::Field(&SqlError::context, "COPY notes, line 2")));

@@ -64,6 +64,7 @@ class Execution : public WorkMeter {
   std::span<const Value> evaluate_targets(const std::vector<Expression>& targets) const;
   // Decodes into `buffers.row`.
   void load_row(const Table& table, ByteSpan key, ByteSpan value) const;
+  [[nodiscard]] bool reads_csv() const { return plan.kind == StatementKind::kCopyFrom && body.copy.is_csv; }
 
   const Plan& plan;
   const PlanBody& body;
@@ -72,6 +73,8 @@ class Execution : public WorkMeter {
   RowSink* const sink;
   std::optional<ByteSpan> precomputed_key;      // From encode_first_key.
   std::span<const RowAddress> index_addresses;  // Hints for the first index entries that it inserts.
+  // Of the current CSV row, in decimal. Empty before the first quoted line break: the row count gives it.
+  ByteSpan csv_line_number;
 
  private:
   void report_work(size_t unit_count) override;

@@ -83,9 +83,10 @@ class Precomputation final : public Execution, TimeZoneResolver {
       append_to_block(row.key);
       append_to_block(row.value);
       if (!row.index_entries.empty()) append_to_block(row.index_entries);
+      if (reads_csv()) append_to_block(csv_line_number);
       ++row_count;
     });
-    if (row_count != 1 || body.table->key_columns.empty()) return BlockKind::kPrecomputed;
+    if (row_count != 1 || reads_csv() || body.table->key_columns.empty()) return BlockKind::kPrecomputed;
     return body.table->indexes.empty() ? BlockKind::kSingleInsert : BlockKind::kIndexedInsert;
   }
 

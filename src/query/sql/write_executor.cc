@@ -274,6 +274,7 @@ class RowWriter {
 void read_copied_columns(Execution& execution, const InsertPlan& insert, ByteSpan& batch, Value* row) {
   const Table& table = *execution.body.table;
   ExecutionBuffers& buffers = execution.buffers;
+  if (execution.reads_csv()) execution.csv_line_number = take_byte_string(batch);
   for (const size_t index : insert.target_columns) {
     const Type type = table.columns[index].type;
     row[index] = take_stored_value(type.id, batch, buffers.row_arena, &buffers.large_values);
@@ -299,9 +300,11 @@ uint64_t insert_with_error_context(const Execution& execution, const RowWriter& 
 } catch (SqlError& error) {
   if (execution.plan.kind == StatementKind::kCopyFrom) {
     const uint64_t first_line_number = execution.body.copy.header == CopyHeader::kNone ? 1 : 2;
-    error.context =
-        fmt::format("COPY {}, line {}", execution.body.table->name,
-                    first_line_number + execution.context.copied_row_count + writer.get_row_count());
+    const uint64_t row_number =
+        first_line_number + execution.context.copied_row_count + writer.get_row_count();
+    error.context = fmt::format("COPY {}, line {}", execution.body.table->name,
+                                execution.csv_line_number.empty() ? std::to_string(row_number)
+                                                                  : std::string(execution.csv_line_number));
   }
   throw;
 }
@@ -313,17 +316,20 @@ void insert_precomputed_rows(Execution& execution, const InsertPlan& insert, Byt
   std::vector<RowAddress>& group = execution.buffers.row_addresses;
   std::vector<Entry>& entries = execution.buffers.row_entries;
   std::vector<ByteSpan>& index_entries = execution.buffers.row_index_entries;
+  std::vector<ByteSpan> line_numbers;
   if (ByteSpan input = rows; is_bulk_insert(execution, insert, rows))
     store.prepare_bulk_insert(table.tree, take_proposed_row(table, input).key);
   for (size_t group_index = 0, next_request_index = 0; !rows.empty(); ++group_index) {
     group.clear();
     entries.clear();
     index_entries.clear();
+    line_numbers.clear();
     while (!rows.empty() && group.size() < kLeafRequestGroupSize) {
       const ProposedRow row = take_proposed_row(table, rows);
       group.push_back({table.tree, row.key, true});
       entries.push_back({row.key, row.value});
       index_entries.push_back(row.index_entries);
+      if (execution.reads_csv()) line_numbers.push_back(take_byte_string(rows));
     }
     const bool requests_leaves =
         group.size() > 1 && !table.key_columns.empty() && group_index >= next_request_index;
@@ -338,6 +344,7 @@ void insert_precomputed_rows(Execution& execution, const InsertPlan& insert, Byt
       // Once that leaf has split, the leaf of the previous row is the better hint.
       if (std::exchange(previous_leaf, row.leaf.page_id) != row.leaf.page_id) store.set_leaf_hint(row.leaf);
       execution.start_row();
+      if (!line_numbers.empty()) execution.csv_line_number = line_numbers[index];
       writer.insert_row(insert, {entries[index].key, entries[index].value, index_entries[index]});
       index += writer.append_rows(insert, std::span(entries).subspan(index + 1));
     }
