@@ -6,6 +6,7 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -90,6 +91,35 @@ def test_instance_with_a_stalled_loop_is_evicted_and_returns(scenario, site, sta
         wait_until(lambda: get_health_code(scenario, instance) == 200, f"{instance} to be healthy")
         scenario.wait_for_commits("a")
     scenario.check_promises("a", "bc")
+
+
+def test_stalled_snapshot_loop_fails_the_health_check_and_max_standby_lag(start_scenario):
+    scenario = start_scenario(instance_count=1, settings={"automatic_failover": False})
+    wait_until(lambda: send_http_request(scenario, "b.1", "/standby?max_lag=60s")[0] == 200, "a commit point")
+    with stall_loop(scenario, "b.1", "snapshot"):
+        wait_until(lambda: get_health_code(scenario, "b.1") == 503, "b.1 to be unhealthy")
+
+        def has_lag_error():
+            try:
+                with scenario.cluster.connect("b.1") as connection:
+                    connection.execute("SET max_standby_lag = '1s'; SET statement_timeout = '10s'")
+                    connection.execute("SELECT current_scn()")
+            except psycopg.OperationalError as error:
+                return error.sqlstate == "55000"
+            return False
+
+        wait_until(has_lag_error, "SQLSTATE 55000")
+    wait_until(lambda: get_health_code(scenario, "b.1") == 200, "b.1 to be healthy")
+
+
+@pytest.mark.xfail(strict=False, reason="the snapshot loop runs the timeouts of its own requests")
+def test_read_fails_while_the_snapshot_loop_is_stalled(start_scenario):
+    scenario = start_scenario(instance_count=1, settings={"automatic_failover": False})
+    with scenario.cluster.connect("b.1") as connection, stall_loop(scenario, "b.1", "snapshot"):
+        wait_until(lambda: get_health_code(scenario, "b.1") == 503, "b.1 to be unhealthy")
+        connection.execute("SET statement_timeout = '12s'")
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            connection.execute("SELECT current_scn()")
 
 
 def test_standby_takes_over_soon_after_the_only_instance_stalls(start_scenario):

@@ -38,6 +38,8 @@ class Instance final : public Engine {
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;
+  // See SnapshotReader::probe_health.
+  [[nodiscard]] bool probe_snapshot_reader() { return snapshot_reader_.probe_health(); }
 
  private:
   void distribute_state(const InstanceState& state);

@@ -58,6 +58,13 @@ class SnapshotReader::Implementation {
   [[nodiscard]] std::optional<CommitPoint> get_commit_point() const { return register_.get_commit_point(); }
   [[nodiscard]] uint64_t get_reset_count() const { return reset_count_; }
 
+  bool probe_health() {
+    const TimePoint now = loop_.get_time();
+    if (TimePoint expected = TimePoint::max(); probe_time_.compare_exchange_strong(expected, now))
+      loop_.post_task([this] { probe_time_ = TimePoint::max(); });
+    return std::min(probe_time_.load(), first_failure_time_.load()) > now - settings_.fetch_timeout;
+  }
+
   void wait_for_commit_point(Scn minimum_scn, Duration timeout, CommitPointRegister::Callback callback) {
     if (const auto point = get_commit_point(); point && point->scn >= minimum_scn) return callback(*point);
     if (!has_recent_wait_ && !has_recent_wait_.exchange(true)) {
@@ -362,6 +369,7 @@ class SnapshotReader::Implementation {
   }
 
   void retry_subscription() {
+    first_failure_time_ = std::min(first_failure_time_.load(), loop_.get_time());
     close_subscription();
     subscribe_timer_->start_after(settings_.retry_interval);
   }
@@ -378,6 +386,7 @@ class SnapshotReader::Implementation {
         settings_.fetch_timeout,
         [this, is_registering = needs_registration()](const Result<SubscriptionState>& state) {
           if (!state) return retry_subscription();
+          first_failure_time_ = TimePoint::max();
           is_subscription_in_flight_ = false;
           if (state->registered_scn) answer_snapshot_requests(*state->registered_scn);
           // An applier without a commit point refuses. Its first one repeats the request.
@@ -455,6 +464,8 @@ class SnapshotReader::Implementation {
   OpenSnapshots open_snapshots_;
   std::atomic<Epoch> first_valid_epoch_;
   std::atomic<uint64_t> reset_count_ = 0;
+  std::atomic<TimePoint> probe_time_ = TimePoint::max();  // Of the probe that the loop has not run yet.
+  std::atomic<TimePoint> first_failure_time_ = TimePoint::max();  // Since the last accepted subscription.
 
   PageFetcher fetcher_;
   ValueFetcher value_fetcher_;
@@ -525,6 +536,8 @@ void SnapshotReader::open_snapshot(Scn minimum_scn, Duration timeout,
                                    std::function<void(Result<CommitPoint>)> callback) {
   implementation_->open_snapshot(minimum_scn, timeout, std::move(callback));
 }
+
+bool SnapshotReader::probe_health() { return implementation_->probe_health(); }
 
 uint64_t SnapshotReader::get_reset_count() const { return implementation_->get_reset_count(); }
 

@@ -46,6 +46,9 @@ class SnapshotReader final : public SnapshotSource {
   // Increases whenever a commit point that this reader had published may have left the history: by a cut, or
   // because a primary instance lost its membership. Thread-safe.
   [[nodiscard]] uint64_t get_reset_count() const;
+  // False if subscriptions to the applier have failed for `fetch_timeout`, or if the loop has not run the
+  // probe of an earlier call within that time. Thread-safe.
+  [[nodiscard]] bool probe_health();
 
  private:
   class Implementation;

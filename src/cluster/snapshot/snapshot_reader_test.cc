@@ -68,6 +68,21 @@ TEST(SnapshotReaderTest, WaitTimesOut) {
   EXPECT_EQ(site.wait_for_scn({1}, 1s).error().code, ErrorCode::kTimeout);
 }
 
+TEST(SnapshotReaderTest, HealthProbeFailsWhileTheApplierStaysUnreachable) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  Network& network = site.environment.get_network();
+  network.reset_connections(kReaderHost, kFirstApplierHost);
+  network.cut_link(kReaderHost, kFirstApplierHost);
+  site.scheduler.run_for(4s);
+  EXPECT_TRUE(site.reader.probe_health());
+  site.scheduler.run_for(10s);
+  EXPECT_FALSE(site.reader.probe_health());
+  network.heal_link(kReaderHost, kFirstApplierHost);
+  site.scheduler.run_for(10s);
+  EXPECT_TRUE(site.reader.probe_health());
+}
+
 TEST(SnapshotReaderTest, CachedPageServesLaterSnapshotsUntilItIsFormatted) {
   ReaderSite site(SiteRole::kStandby);
   const CommitPoint first = site.commit_and_wait({1, 2});

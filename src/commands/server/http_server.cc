@@ -4,9 +4,9 @@
 
 namespace redoguard {
 
-HttpServer::HttpServer(Engine& engine, const PgwireServer& sessions, const ValueCollector& collector,
+HttpServer::HttpServer(Instance& instance, const PgwireServer& sessions, const ValueCollector& collector,
                        InstanceMonitor& monitor)
-    : engine_(engine),
+    : instance_(instance),
       sessions_(sessions),
       collector_(collector),
       monitor_(monitor),
@@ -35,8 +35,9 @@ HttpResponse HttpServer::answer_health_check(const HttpRequest& request,
 }
 
 InstanceHealth HttpServer::get_health() const {
-  InstanceHealth health{is_draining_ ? AccessMode::kUnavailable : engine_.get_access().mode};
-  if (const auto commit_point = engine_.get_snapshot_source().get_commit_point()) {
+  const bool is_available = instance_.probe_snapshot_reader() && !is_draining_;
+  InstanceHealth health{is_available ? instance_.get_access().mode : AccessMode::kUnavailable};
+  if (const auto commit_point = instance_.get_snapshot_source().get_commit_point()) {
     health.commit_point_age = std::max<Duration>(std::chrono::system_clock::now() - commit_point->time, 0ns);
   }
   return health;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "cluster/instance/instance.h"
 #include "commands/server/health.h"
 #include "commands/server/instance_monitor.h"
 #include "platform/config/config.h"
@@ -14,7 +15,7 @@ namespace redoguard {
 // loop must stop before it is destroyed.
 class HttpServer {
  public:
-  HttpServer(Engine& engine, const PgwireServer& sessions, const ValueCollector& collector,
+  HttpServer(Instance& instance, const PgwireServer& sessions, const ValueCollector& collector,
              InstanceMonitor& monitor);
 
   [[nodiscard]] Result<> start_server(const Endpoint& endpoint) {
@@ -29,7 +30,7 @@ class HttpServer {
                                                  std::optional<AccessMode> expected_mode) const;
   [[nodiscard]] InstanceHealth get_health() const;
 
-  Engine& engine_;
+  Instance& instance_;
   const PgwireServer& sessions_;
   const ValueCollector& collector_;
   InstanceMonitor& monitor_;

@@ -12,6 +12,8 @@ namespace {
 
 // How often wait_for_scn notices a closed connection or a role change.
 constexpr Duration kCommitPointWaitTimeout = 250ms;
+// How often a session that waits for a snapshot checks max_standby_lag.
+constexpr Duration kLagCheckInterval = 1s;
 // Decompression takes about twice as long as everything else that a scan does with a value.
 constexpr size_t kDecompressionThreadCount = 2;
 // Only a scan that has already read many values fetches this much at once.
@@ -138,8 +140,18 @@ void TransactionSnapshot::advance_to_scn(Scn scn) {
 const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (commit_point_) return *commit_point_;
   Engine& engine = context_.environment.engine;
-  const auto opened = context_.await_cancellable<Result<CommitPoint>>(
-      [&](auto callback) { engine.open_snapshot(std::move(callback)); });
+  TimePoint lag_check_time = TimePoint::clock::now() + kLagCheckInterval;
+  const auto check_wait = [&] {
+    const TimePoint deadline = context_.check_for_cancellation();
+    if (!context_.is_on_standby) return deadline;
+    if (const TimePoint now = TimePoint::clock::now(); now >= lag_check_time) {
+      if (const auto point = engine.get_snapshot_source().get_commit_point()) check_standby_lag(*point);
+      lag_check_time = now + kLagCheckInterval;
+    }
+    return std::min(deadline, lag_check_time);
+  };
+  const auto opened = await_callback<Result<CommitPoint>>(
+      [&](auto callback) { engine.open_snapshot(std::move(callback)); }, check_wait);
   if (!opened) throw_read_error(opened.error());
   check_standby_lag(*opened);
   registration_ = engine.get_snapshot_source().register_snapshot(*opened);
