@@ -17,4 +17,4 @@ The second column is the transfer, and the third is a few round trips of 30 ms. 
 | Limit site c's backlog | Commits would wait for the asynchronous standby |
 | Site b ships while it waits for the old leases | It saves at most 1.2 s, and nothing after a release of the leases. The old primary may still resume, so site c would have two sources in one epoch. Site b also holds frames that the primary has not flushed; on site c they would make an intact disk of site a look old |
 
-**Not fixed.** The wait is a limit of maximum protection. `OpenPrimaryWaitsOnlyForTheBacklogOfItsNewStandby` keeps anything else from adding to it.
+**Not fixed.** The wait is a limit of maximum protection. `OpenPrimaryWaitsOnlyForTheBacklogOfItsNewStandby` keeps anything else from adding to it. `CommitsResumeInTimeWithABacklogOfTheRemainingStandby` is expected to fail: at 4 MiB/s, the whole takeover takes 2.9 to 3.1 s in 8 seeds, against the promised 2 s.

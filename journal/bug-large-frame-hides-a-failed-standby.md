@@ -15,4 +15,4 @@
 **Cost.** 12 bytes per stream in an acknowledgement, and one message inside the standby's storage process per MiB of a large frame.
 
 **Still by size.** One read of a frame and one task that validates it show no progress inside. A hang of exactly that read or task is noticed 4 ms per MiB later.
-A disk that hangs while bytes still arrive has nothing of that stream to write. With a single stream, it is noticed only when storage stops renewing leases, about 1.2 s later.
+A disk that hangs while bytes still arrive has nothing of that stream to write. With a single stream, it is noticed only when storage stops renewing leases, about 1.2 s later. `HangingStandbyDiskCausesADegradationInTime` is expected to fail: the commit waits 2.1 to 2.2 s in 8 seeds.

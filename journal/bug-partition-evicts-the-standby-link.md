@@ -24,4 +24,6 @@ If no member does, and a waiting instance has for 2.5 s, it evicts the members t
 | Maximum availability degrades before the replacement, and stays degraded | The standby counts while degraded too. That can evict the larger part of a site that commits | `EvictedInstanceWithAStandbyLinkEndsADegradation` |
 | The larger part loses etcd, which is certain only after 1.6 s | The eviction of the only member with recent answers waits for that. The gap can exceed 1.5 s | `OnlyInstanceWithTheStoreStaysAMember` |
 
-**Not covered.** With `assisted_shipping` off, a member that reaches all its peers but no standby stays a member, and its stream is not shipped.
+**Not covered.** With `assisted_shipping` off, a member that reaches all its peers but no standby stays a member, and its stream is not shipped. Its first commit gets 08007 and the later ones 57P03. In 7 of 8 seeds, its peer's commits then got 08007 or 57P03 too, or hung. `MemberWithoutAStandbyLinkCommitsOrLeavesWithoutAssistedShipping` is expected to fail, and passes with the setting on.
+
+**Still open.** When the larger part loses etcd, commits stop for 1.83 to 1.91 s in 8 seeds. `CommitsResumeInTimeAfterTheLargerPartLosesTheStore` is expected to fail.

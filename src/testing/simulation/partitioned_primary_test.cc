@@ -1,6 +1,7 @@
 // Partitions that divide the instances of the primary, and cut some of them off from the standbys or the
 // store.
 
+#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
@@ -39,10 +40,10 @@ class Partition {
   std::vector<std::pair<Host, Host>> cut_links_;
 };
 
-SimulationOptions make_options(uint32_t instance_count) {
-  return {.adjust_settings = [instance_count](ClusterSettings& settings) {
+SimulationOptions make_options(uint32_t instance_count, bool is_assistance_enabled = true) {
+  return {.adjust_settings = [=](ClusterSettings& settings) {
     settings.sites = {{"a", instance_count}, {"b", 2}, {"c", 1}};
-    settings.instance.shipping.is_assistance_enabled = true;
+    settings.instance.shipping.is_assistance_enabled = is_assistance_enabled;
   }};
 }
 
@@ -96,6 +97,47 @@ TEST(PartitionedPrimaryTest, OnlyInstanceWithTheStoreStaysAMember) {
         EXPECT_TRUE(is_writable(scenario, "a"));
       },
       make_options(3));
+}
+
+TEST(PartitionedPrimaryTest, CommitsResumeInTimeAfterTheLargerPartLosesTheStore) {
+  check_scenario_with_expected_failure(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        Partition partition(scenario);
+        for (const Host& host : {Host{"a", {2}}, Host{"a", {3}}}) {
+          partition.cut_link(host, {"a", {1}});
+          partition.cut_store_links(host);
+        }
+        // The gap may begin only when the write leases of the larger part expire.
+        const Scheduler& scheduler = scenario.environment.get_scheduler();
+        const Duration end_time = scheduler.get_time() + 2 * failure_timing::kWriteLeaseDuration;
+        while (scheduler.get_time() < end_time)
+          check_known_commit_gap(measure_commit_gap(scenario, 5s), failure_timing::kMaxRecoveryTime);
+      },
+      make_options(3));
+}
+
+TEST(PartitionedPrimaryTest, MemberWithoutAStandbyLinkCommitsOrLeavesWithoutAssistedShipping) {
+  check_scenario_with_expected_failure(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        Partition partition(scenario);
+        const Host host = draw_instance(scenario);
+        partition.cut_standby_links(host);
+        const Scheduler& scheduler = scenario.environment.get_scheduler();
+        const Duration start_time = scheduler.get_time();
+        const auto is_committed = std::make_shared<bool>();
+        while (!*is_committed && scenario.workload.get_access_mode(host) != AccessMode::kUnavailable &&
+               scheduler.get_time() < start_time + 8s) {
+          scenario.workload.submit_program(host, scenario.workload.draw_payment(0),
+                                           [is_committed](const CommitAttempt& attempt) {
+                                             *is_committed |= attempt.outcome == CommitOutcome::kCommitted;
+                                           });
+          scenario.run_for(250ms);
+        }
+        check_known_commit_gap(scheduler.get_time() - start_time, failure_timing::kMaxRecoveryTime);
+      },
+      make_options(2, false));
 }
 
 TEST(PartitionedPrimaryTest, OneEndOfASlowLinkStaysEvicted) {
