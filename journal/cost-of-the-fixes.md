@@ -32,4 +32,17 @@ Payments show no cost. The p99 of a run with an instance crash rose by 10 to 39 
 
 No difference in latency exceeds that between runs, which follows the steal time. An instance crash now refuses 24 to 42 payments with 57P03 that ran again before.
 
+`5262a94` adds the fixes of 5.14, of unprotected reads and of snapshot registration, and a probe before each read on the primary. Its cases were `zipf@60000 read-then-write@2000 primary-lookups@5000`.
+
+| Commit | Case | Per second | p50, ms | p99, ms | Steal, s |
+|---|---|---|---|---|---|
+| `ce4c048` | `zipf` | 60,011; 59,844; 60,015 | 4.5; 4.7; 4.5 | 6.0; 7.8; 5.9 | 0.3; 2.9; 0.5 |
+| `5262a94` | `zipf` | 60,081; 59,956; 60,137 | 5.5; 4.6; 4.9 | 11.0; 5.9; 7.7 | 12; 0.3; 2.0 |
+| `ce4c048` | `read-then-write` | 2,007; 2,000; 1,994 | 4.3; 4.2; 4.5 | 7.1; 6.8; 7.5 | 0.3; 0.2; 1.9 |
+| `5262a94` | `read-then-write` | 1,994; 1,998; 1,990 | 4.9; 4.4; 4.6 | 9.3; 7.3; 7.7 | 13; 0.3; 0.5 |
+| `ce4c048` | Lookups | 142,104; 148,812; 71,950 | 0.3; 0.3; 0.3 | 3.5; 3.3; 6.5 | 3.2; 0.2; 51 |
+| `5262a94` | Lookups | 74,815; 103,391; 88,314 | 0.5; 0.4; 0.5 | 4.8; 3.5; 3.7 | 22; 0.6; 3.8 |
+
+At similar steal times, payments show no cost, read-then-write transactions take about 0.2 ms more, and the primary serves 31 to 38% fewer lookups.
+
 Not measured: the probe between separate machines; `seed`, which first reads the whole primary; bulk apply under open snapshots.

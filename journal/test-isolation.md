@@ -21,8 +21,7 @@ was blocked too and the result was a race. The test now waits in `posix_spawn`, 
 
 `SnapshotReaderTest.EveryVersionMatchesModel` failed in the Clang build, whose random draws differ. Seed 10 replaced the applier in its last round, and the test, which plays the receiver, then never told it the protected SCN.
 The applier stayed at SCN 980, and a fetch at 994 timed out. The test now sends that one message; its seeds, redo and assertions are the same.
-Blaming only the test was a wrong guess. A reviewer, a model, showed from the code that a standby which is cut off from the primary sends no such message either. That bug is **open**, and has not been run on real processes:
-`CutOffStandbyServesItsCommitPointAfterAHandoff` shows it as an expected failure. The successor needs the last published SCN, for example from the readers' subscriptions.
+Blaming only the test was a wrong guess. A reviewer, a model, showed from the code that a standby which is cut off from the primary sends no such message either. That bug was fixed later, and `CutOffStandbyServesItsCommitPointAfterAHandoff` covers it.
 
 `test_02_failover_with_unassisted_late_link_loses_nothing` failed once with a commit of 184 ms in the thread whose round trip is 300 ms. Its record showed that placement had moved the rows of a.1 to a.4.
 Such a commit crosses the slow link once, because the standby acknowledges to a.1 directly. The test now requires 300 ms of a.4's own clients, and 150 ms of the others.
@@ -31,7 +30,11 @@ Two more failures came from a load average of 240 to 300, which no run of `.ci/r
 Two mutation tests failed because the new check for answers with one copy reports their mutations before their own scripts do. Expecting its message weakened them, so their mutated runs now skip that check.
 
 In one run, `test_19_long_scans…` and `test_absent_standby_does_not_fill_primary_disk` failed in the same second. Both clusters had lost their write leases after 4 s of slow commits and slow etcd requests.
-A stall of the disk that they share with the builds is the likely cause, but was not measured. The tests are not isolated from that.
+A stall of the disk that they share with the builds is the likely cause, but was not measured.
+
+A run on 3bcea9d, which had passed before, failed `test_overload_causes_no_eviction_or_failover` and one shard of `pgwire_test`. The first was a fault of the product, bug 5.12. The second test's name was not kept,
+and about 5,800 test runs of that shard with injected thread stalls did not reproduce it. Two of its tests could fail after a stall, by reading, and no longer can: `PartlyCopiedFileRevokesNothing` and `OpenPortalsAreCharged`.
+`.ci/run` now finishes all builds before any test with a real deadline, runs the process tests alone, and repeats the names of failed tests. That replaces the lock and the shared job above.
 
 ## Review of changed tests
 
@@ -46,3 +49,6 @@ The second SQL tester, a model, read the 14 changes that the fixes made to exist
 | The overload test uses one core instead of two | Another workload | The test on two cores is back, beside it |
 | `test_one_end_of_a_failed_link…` cuts three links at once | It no longer covers cuts in sequence, whose spacing depended on the start of a process | `LinksOfOneInstanceThatFailInSequenceCauseOneEviction` covers them, 20 and 50 ms apart |
 | The simulator repeats an audit that is refused as a short read | Slightly less coverage of short reads | Kept |
+
+A later reviewer, a model, read the changes after 3bcea9d. The progress check, the slow etcd test and both mutation tests are strict again. `test_01_late_link_is_routed_around` is weaker: it accepts a change of the assistant,
+which is intended behaviour, and a simulation with another workload checks that the assistant stays. Four former expected failures lost their limits on real time; their original forms passed five of five runs.

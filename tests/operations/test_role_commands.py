@@ -103,6 +103,8 @@ def test_maximum_availability_degrades_and_recovers(start_cluster):
         cluster.run_dev("pause", "b")
         wait_until(lambda: cluster.get_status()["protection"]["actual"] == "degraded", "the downgrade")
         connection.execute("CREATE TABLE receipts (receipt_id bigint PRIMARY KEY)")
+    with wait_until(cluster.connect, "a new connection", ignored=(psycopg.OperationalError,)) as connection:
+        connection.execute("INSERT INTO receipts VALUES (1)")
     cluster.run_dev("resume", "b")
     wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
     assert cluster.get_status()["protection"]["actual"] == "maximum-availability"

@@ -149,7 +149,7 @@ class Applier::Implementation {
     limit_registrations(SnapshotRegistry::Scope::kAll);
   }
 
-  // A standby's instance may be cut off and continue its transactions later. That of a primary ends them.
+  // A standby's instance may be cut off and continue its transactions later. A primary must free its space.
   void limit_registrations(SnapshotRegistry::Scope scope) {
     if (view_ && view_->record.role == SiteRole::kPrimary)
       snapshots_.start_grace_period(scope, loop_.get_time());
