@@ -41,14 +41,20 @@ void RenewalCombiner::execute_transaction(StoreTransaction transaction, Duration
               loop_.create_timer([this] { execute_directly(); })};
   const std::vector<Assignment>& members = member_.get_last_view().members;
   if (!member_.is_member() || members.size() == 1) return execute_directly();
-  // A slow store has a longer `timeout`, and direct copies of all renewals would slow it further.
+  // A slow store has a longer `timeout`, and direct copies of all renewals would slow it further. If a direct
+  // copy answered first, the delay was the coordinator's, and a longer wait for it could outlast the lease.
   const Duration direct_timeout = settings_.store_timeout - settings_.combined_renewal_timeout;
-  renewal_->fallback_timer->start_after(member_.is_coordinator() ? timeout : timeout - direct_timeout);
+  const Duration fallback_delay =
+      was_last_response_combined_ ? timeout - direct_timeout : settings_.combined_renewal_timeout;
+  renewal_->fallback_timer->start_after(member_.is_coordinator() ? timeout : fallback_delay);
   clients_.get_client({identity_.site, members.front().instance, Service::kAgent})
       .send_request(CombineRenewal{renewal_->transaction}, timeout,
                     [this, renewal_index = finished_count_](Result<StoreResponse> response) {
                       if (renewal_index != finished_count_) return;
-                      if (response) return finish_renewal(std::move(response));
+                      if (response) {
+                        was_last_response_combined_ = true;
+                        return finish_renewal(std::move(response));
+                      }
                       if (renewal_->fallback_timer) execute_directly();
                     });
 }
@@ -60,7 +66,9 @@ void RenewalCombiner::execute_directly() {
   }
   store_.execute_transaction(renewal_->transaction, renewal_->deadline - loop_.get_time(),
                              [this, renewal_index = finished_count_](Result<StoreResponse> response) {
-                               if (renewal_index == finished_count_) finish_renewal(std::move(response));
+                               if (renewal_index != finished_count_) return;
+                               if (response) was_last_response_combined_ = false;
+                               finish_renewal(std::move(response));
                              });
 }
 

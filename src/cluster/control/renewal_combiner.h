@@ -46,6 +46,7 @@ class RenewalCombiner final : public ConfigurationStore {
 
   std::optional<OwnRenewal> renewal_;
   uint64_t finished_count_ = 0;  // Tells the responses to earlier renewals apart.
+  bool was_last_response_combined_ = true;
 
   StoreTransaction batch_;
   std::vector<Responder<CombineRenewal>> responders_;
