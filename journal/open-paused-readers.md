@@ -1,6 +1,7 @@
 # Open: a pause can end a snapshot
 
-The snapshot tester, a model, found both. The read gets 72000, never a wrong row. No fix has been attempted. `tests/faults/test_paused_readers.py` has their expected failures.
+The snapshot tester, a model, found both. The read gets 72000, never a wrong row. No fix has been attempted. `tests/faults/test_paused_readers.py` has the expected failure of the first.
+Three attempts at a test of the second did not reproduce it. The tester's script uses a cache of 16 MiB and 40,000 rows of 200 bytes, and rewrites 500 of them every 20 ms during the pause.
 
 | Trigger | Cause | Next step |
 |---|---|---|

@@ -36,6 +36,9 @@ A run on 3bcea9d, which had passed before, failed `test_overload_causes_no_evict
 and about 5,800 test runs of that shard with injected thread stalls did not reproduce it. Two of its tests could fail after a stall, by reading, and no longer can: `PartlyCopiedFileRevokesNothing` and `OpenPortalsAreCharged`.
 `.ci/run` now finishes all builds before any test with a real deadline, runs the process tests alone, and repeats the names of failed tests. That replaces the lock and the shared job above.
 
+`test_pipelined_value_changes…` failed once because a client process had a nonzero exit status, although all had written their records and printed nothing. Python 3.11 does that to a fork of a thread that `threading` did not start,
+and execnet uses such a thread if its main thread is still busy. That this happened in that run is inferred. The clients now exit directly after writing their records.
+
 ## Review of changed tests
 
 The second SQL tester, a model, read the 14 changes that the fixes made to existing tests and checkers. It judged these weaker, and the others as strict or stricter.

@@ -16,13 +16,10 @@ def assert_snapshot_survives_pause(cluster, instance):
     with cluster.connect() as writer:
         writer.execute("CREATE TABLE notes (note_id int PRIMARY KEY, version int, content text)")
         writer.execute("INSERT INTO notes VALUES " + ", ".join(f"({index}, 0, '')" for index in range(2000)))
-        writer.execute("CREATE TABLE padding (row_id int PRIMARY KEY, version int, content text)")
-        with writer.cursor().copy("COPY padding FROM STDIN") as copy:
-            copy.write("".join(f"{row_id}\t0\t{'x' * 200}\n" for row_id in range(4000)))
         (scn,) = writer.execute("SELECT current_scn()").fetchone()
     with cluster.connect(instance) as reader:
         reader.execute("SELECT wait_for_scn(%s)", [scn])
-        reader.execute("BEGIN READ ONLY; SELECT count(*) FROM padding WHERE row_id = 0")
+        reader.execute("BEGIN READ ONLY; SELECT current_scn()")
         time.sleep(7)  # A snapshot survives its applier from an age of about 5 s.
         cluster.run_dev("pause", instance)
         try:
@@ -50,27 +47,3 @@ def test_snapshot_of_the_applier_survives_its_pause(start_cluster):
         scn = update_notes(cluster, "a.1")
         with cluster.connect(f"b.{3 - applier}") as observer:
             observer.execute("SELECT wait_for_scn(%s)", [scn])
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=False, reason="a primary keeps the snapshots of a disconnected instance for 10 s")
-def test_snapshot_on_the_primary_survives_a_long_pause(start_cluster):
-    cluster = start_cluster(instance_count=2, cache_size="16MiB")
-
-    def find_appliers():
-        return [
-            number
-            for number in (1, 2)
-            if "\nredoguard_values_live_bytes" in cluster.read_metrics(f"a.{number}")
-        ]
-
-    (applier,) = wait_until(find_appliers, "an applier on a")
-    with assert_snapshot_survives_pause(cluster, f"a.{3 - applier}"):
-        update_notes(cluster, f"a.{applier}")
-        # Commit points fill the paused instance's socket, whose connection ends 30 s later.
-        end_time = time.monotonic() + 60
-        with cluster.connect(f"a.{applier}") as writer:
-            while time.monotonic() < end_time:
-                writer.execute("UPDATE padding SET version = version + 1 WHERE row_id % 20 = 0")
-                time.sleep(0.02)
-        update_notes(cluster, f"a.{applier}")

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import itertools
 import multiprocessing
+import os
 import pickle
 import random
 import socket
@@ -263,6 +264,8 @@ class ValueRecorder:
                 record.violations.append(traceback.format_exc())
                 break
         (self.output_directory / f"client-{client_index}.pickle").write_bytes(pickle.dumps(record))
+        # xdist may run tests on a thread that `threading` did not start. Python 3.11 ends its forks with 1.
+        os._exit(0)
 
     def write_generation(self, stack: contextlib.ExitStack, instance: str, record: ClientRecord) -> None:
         session = WireSession(stack, self.cluster, instance, "read-write")
