@@ -72,6 +72,15 @@ class ConflictingPayments {
   // Each of `expected_outcomes` must occur, and no other one.
   void expect_outcomes(size_t first_index, size_t end_index, const Host& host, Duration max_latency,
                        const std::set<CommitOutcome>& expected_outcomes) const {
+    EXPECT_EQ(collect_outcomes(first_index, end_index, host, max_latency, expected_outcomes),
+              expected_outcomes)
+        << "host=" << host.get_name();
+  }
+
+  // Throws Violation for a late outcome, or one that is not among `expected_outcomes`.
+  [[nodiscard]] std::set<CommitOutcome> collect_outcomes(
+      size_t first_index, size_t end_index, const Host& host, Duration max_latency,
+      const std::set<CommitOutcome>& expected_outcomes) const {
     std::set<CommitOutcome> outcomes;
     for (const CommitAttempt& attempt :
          scenario_.history.attempts | std::views::take(end_index) | std::views::drop(first_index)) {
@@ -82,7 +91,7 @@ class ConflictingPayments {
       throw Violation("attempt={} host={} outcome={} latency_ms={}", attempt.program.attempt_index,
                       host.get_name(), static_cast<int>(attempt.outcome), latency / 1ms);
     }
-    EXPECT_EQ(outcomes, expected_outcomes) << "host=" << host.get_name();
+    return outcomes;
   }
 
  private:
@@ -94,7 +103,8 @@ void delay_origin(Scenario& scenario, Duration delay) {
     scenario.environment.get_network().get_link(kOrigin, host).extra_delay = delay;
 }
 
-void kill_executor_before_its_results_arrive(Scenario& scenario) {
+// Returns true if each origin had both a committed and a refused payment.
+bool kill_executor_before_its_results_arrive(Scenario& scenario) {
   ConflictingPayments payments(scenario);
   Network& network = scenario.environment.get_network();
   // The results that storage's answers would release stay at the executor; later records are not even stored.
@@ -110,16 +120,28 @@ void kill_executor_before_its_results_arrive(Scenario& scenario) {
   for (const Host& host : {kOrigin, kOtherOrigin}) payments.submit_payment(host);
   scenario.run_for(2s);
   // The history checker requires that exactly the committed payments exist.
+  const std::set expected_outcomes{CommitOutcome::kCommitted, CommitOutcome::kUnavailable};
+  bool has_all_outcomes = true;
   for (const Host& host : {kOrigin, kOtherOrigin}) {
     payments.expect_commits(end_index, host, failure_timing::kMaxRecoveryTime);
-    payments.expect_outcomes(first_index, end_index, host, failure_timing::kMaxRecoveryTime,
-                             {CommitOutcome::kCommitted, CommitOutcome::kUnavailable});
+    has_all_outcomes &=
+        payments.collect_outcomes(first_index, end_index, host, failure_timing::kMaxRecoveryTime,
+                                  expected_outcomes) == expected_outcomes;
   }
   scenario.cluster.start_host(kExecutor);
+  return has_all_outcomes;
+}
+
+// The schedule decides whether a kill leaves a payment of each origin without a record.
+void kill_executor_until_payments_are_refused(Scenario& scenario) {
+  for (int kill_count = 1; !kill_executor_before_its_results_arrive(scenario); ++kill_count) {
+    ASSERT_LT(kill_count, 3);
+    scenario.run_until_all_writable("a");
+  }
 }
 
 TEST(CommitPathTest, SurvivorsLearnTheOutcomeOfEachPaymentOfAKilledExecutor) {
-  check_scenario(kill_executor_before_its_results_arrive, {.adjust_settings = use_forwarding});
+  check_scenario(kill_executor_until_payments_are_refused, {.adjust_settings = use_forwarding});
 }
 
 TEST(CommitPathTest, SurvivorLearnsTheOutcomeOfEachPaymentOfAnExecutorThatLeaves) {

@@ -7,13 +7,21 @@ namespace {
 
 TEST(IndexWorkloadTest, IndexesMatchTheirTablesUnderRandomFaults) {
   std::vector<std::string> branch_names;
-  run_seeds({.has_index_workload = true}, kScenarioSeedCount, 2, [&](const SimulationResult& result) {
-    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
-    for (const BranchCount& branch : result.branch_counts) branch_names.push_back(branch.name);
-    return true;
-  });
-  for (const char* expected : {"an online index build completed", "aborted a schema change"})
-    EXPECT_THAT(branch_names, testing::Contains(testing::HasSubstr(expected)));
+  const auto has_expected_branches =
+      testing::AllOf(testing::Contains(testing::HasSubstr("an online index build completed")),
+                     testing::Contains(testing::HasSubstr("aborted a schema change")));
+  // Few seeds abandon a schema change for long enough.
+  for (uint64_t seed = SimulationOptions{}.seed;
+       seed < 5 * kScenarioSeedCount && !testing::Value(branch_names, has_expected_branches);
+       seed += kScenarioSeedCount) {
+    run_seeds({.seed = seed, .has_index_workload = true}, kScenarioSeedCount, 2,
+              [&](const SimulationResult& result) {
+                EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+                for (const BranchCount& branch : result.branch_counts) branch_names.push_back(branch.name);
+                return true;
+              });
+  }
+  EXPECT_THAT(branch_names, has_expected_branches);
 }
 
 // Random seeds omit these settings, because the overload would fail their timed checks.
