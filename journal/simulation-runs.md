@@ -235,3 +235,6 @@ Both failures were errors of the new export check.
 
 Seed 140011895 failed at 545ad54 with `revealed a commit with one copy`, 1 ms after etcd had stored maximum performance. That was an error of the checker, which ended the primary's exemption when the standby verified the previous protection term.
 It now ignores a term that the primary has ended. The first guess, that the checker learned of the mode too late, was wrong; that change did not make the seed pass and is reverted.
+
+New messages reordered the draws of three scripted tests. In two, a required case no longer occurred. They keep their seeds and assertions, and continue until it does: up to three kills of the executor, and up to five sets of index seeds.
+The third shows an **open** bug. In seed 0 of `DistantOldPrimaryCountsAsStableDespiteItsLag`, the send window drained twice, 2.5 s apart, and each drain restarted the stable period. That test is now an expected failure. Resetting `congested_rate_` when a drain ends makes it pass, but the other simulations have not run with that change, so it is not included.

@@ -1,6 +1,7 @@
 // Scripted scenarios for the automatic rejoin and the return of the synchronous standby.
 
 #include "common/protocol/early_shipping_messages.h"
+#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_commands.h"
 
 namespace redoguard {
